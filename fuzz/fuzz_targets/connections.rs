@@ -6,8 +6,6 @@
 #![no_main]
 
 // The library keeps these modules to itself.
-#[path = "../../crates/kinfold/src/net/addresses.rs"]
-mod addresses;
 #[allow(dead_code)]
 #[path = "../../crates/kinfold/src/net/record.rs"]
 mod record;
@@ -110,8 +108,9 @@ impl Stage {
                 write(
                     tls::connect(
                         &credentials(STRANGER),
-                        &self.relay.contact(),
+                        self.relay.contact().key,
                         kinfold::DialRank(0),
+                        || TcpStream::connect(self.relay.address()),
                     )
                     .await?,
                     records,

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::str::FromStr;
 use std::time::Duration;
 
+use jiff::fmt::friendly::SpanParser;
 pub use kinfold::same_code;
 
 use crate::failure::{About, Kind, Result};
@@ -100,8 +101,13 @@ pub fn choose<T>(
 }
 
 /// Parses `90s`, `2h 30m` or `3days`. A bare number is seconds.
-pub fn duration(text: &str) -> Result<Duration, humantime::DurationError> {
-    text.trim().parse().map(Duration::from_secs).or_else(|_| humantime::parse_duration(text))
+pub fn duration(text: &str) -> Result<Duration, jiff::Error> {
+    let in_words = |_| {
+        // Months and years need a date to count from, and any fixed one will do.
+        let span = SpanParser::new().parse_span(text.trim())?;
+        span.to_duration(jiff::civil::date(2001, 1, 1))?.try_into()
+    };
+    text.trim().parse().map(Duration::from_secs).or_else(in_words)
 }
 
 #[cfg(test)]
@@ -112,6 +118,32 @@ mod tests {
         let people = [("Bob", "aaaaaa11"), ("bob", "bbbbbb22"), ("aaaaaa11", "cccccc33")];
         let describe = |&index: &usize| (people[index].0.into(), people[index].1.into());
         choose("guardian", wanted, 0..3, describe).map_err(|failure| failure.kind)
+    }
+
+    #[test]
+    fn a_time_is_read_as_it_is_shown() {
+        for (text, seconds) in [
+            ("0s", 0),
+            ("1m 30s", 90),
+            ("2h 30m", 9000),
+            ("1day 1s", 86_401),
+            ("90days", 7_776_000),
+        ] {
+            assert_eq!(duration(text).unwrap().as_secs(), seconds);
+            assert_eq!(crate::output::span(seconds), text);
+        }
+        for (text, ms) in [
+            (" 90 ", 90_000),
+            ("250ms", 250),
+            ("1.5min", 90_000),
+            ("2w", 1_209_600_000),
+            ("1year", 31_536_000_000),
+        ] {
+            assert_eq!(duration(text).unwrap().as_millis(), ms);
+        }
+        assert!(
+            ["", "soon", "-1s", "1h ago", "3 parsecs"].iter().all(|text| duration(text).is_err())
+        );
     }
 
     #[test]

@@ -10,6 +10,7 @@ mod control;
 mod destination;
 mod failure;
 mod input;
+mod log;
 mod output;
 mod settings;
 mod source;

@@ -203,7 +203,12 @@ pub fn reasons(shortfalls: &[Shortfall]) -> String {
 
 /// A length of time in words.
 pub fn span(seconds: u64) -> String {
-    humantime::format_duration(Duration::from_secs(seconds)).to_string()
+    let days = if seconds / 86_400 == 1 { "day" } else { "days" };
+    let units = [(86_400, u64::MAX, days), (3600, 24, "h"), (60, 60, "m"), (1, 60, "s")];
+    let parts = units.map(|(unit_s, wrap, name)| (seconds / unit_s % wrap, name));
+    let shown =
+        parts.into_iter().filter(|(count, name)| *count > 0 || (seconds, *name) == (0, "s"));
+    Vec::from_iter(shown.map(|(count, name)| format!("{count}{name}"))).join(" ")
 }
 
 /// Seconds since 1970.

@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use kinfold::limits::{Limits, NAME_BYTES_MAX};
-use kinfold::{Config, Contact, PeerKey, PhoneOptions};
+use kinfold::{Config, Contact, PeerKey, PhoneOptions, Proxy};
 use serde::{Deserialize, Serialize};
 
 use crate::failure::{About, Kind, Result};
@@ -32,6 +32,9 @@ pub struct Settings {
     /// Where other phones reach that port, if not at the same address
     #[arg(long, value_name = "HOST:PORT", requires = "listen")]
     pub address: Option<String>,
+    /// Dial through this HTTP proxy: `http://[USER:PASSWORD@]HOST:PORT`
+    #[arg(long, value_name = "URL")]
+    pub proxy: Option<String>,
     #[arg(skip)]
     pub limits: Option<Limits>,
 }
@@ -74,10 +77,11 @@ impl Settings {
     }
 
     /// The options that open this phone, offline and not listening.
-    pub fn options(self, home: &Path) -> PhoneOptions {
+    pub fn options(self, home: &Path) -> kinfold::Result<PhoneOptions> {
         let mut options = PhoneOptions::new(home);
         options.online = false;
         options.operator = self.operator;
+        options.proxy = self.proxy.as_deref().map(str::parse).transpose()?;
         options.config = Config {
             name: self.name,
             address: self.address.or(self.listen.map(|at| at.to_string())),
@@ -85,7 +89,7 @@ impl Settings {
             limits: self.limits.unwrap_or_default(),
             ..Config::default()
         };
-        options
+        Ok(options)
     }
 
     fn check(&self) -> Result<()> {
@@ -95,6 +99,8 @@ impl Settings {
             "other phones remember where this one listens, so give it a fixed port".into()
         } else if self.address.is_none() && self.listen.is_some_and(|at| at.ip().is_unspecified()) {
             "a phone that listens on every interface needs an address for others to dial".into()
+        } else if let Some(Err(error)) = self.proxy.as_deref().map(str::parse::<Proxy>) {
+            error.to_string()
         } else {
             return Ok(());
         };

@@ -48,6 +48,9 @@ pub struct PhoneOptions {
     /// that a test need not sit out a wait of 30 days.
     #[uniffi(default = 0)]
     pub simulated_sleep_s: u32,
+    /// An HTTP proxy that carries every dial: `http://[user:password@]host:port`. See `set_proxy`.
+    #[uniffi(default = None)]
+    pub proxy: Option<String>,
 }
 
 /// Opens the phone in `options.home`, or makes a new one if the vault is empty.
@@ -65,6 +68,7 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     library.config.limits = options.limits.map(Into::into).unwrap_or_default();
     library.simulated_sleep_s = options.simulated_sleep_s;
     library.operator = options.operator_key;
+    library.proxy = options.proxy.as_deref().map(str::parse).transpose()?;
     library.vault = choose(&library.home, options.vault_key, vault)?;
     library.listener = options.listen.as_deref().map(listen).transpose()?;
     // It connects only once it knows whether the link is metered.
@@ -82,6 +86,13 @@ impl Phone {
     /// The key by which rosters and relays know this phone.
     pub fn key(&self) -> PeerKey {
         self.0.key()
+    }
+
+    /// Has later dials go through this HTTP proxy, or with none straight to the peer. Call it when the
+    /// platform says that the network has changed.
+    pub fn set_proxy(&self, proxy: Option<String>) -> Result<()> {
+        self.0.set_proxy(proxy.as_deref().map(str::parse).transpose()?);
+        Ok(())
     }
 
     /// Goes online and stays so, as when the app comes to the foreground.

@@ -41,6 +41,8 @@ pub enum Cause {
     AnotherVersion,
     /// The peer runs a newer release, and this app needs an upgrade before the two can sync.
     NeedsUpgrade,
+    /// The phone's HTTP proxy could not be reached, or refused to connect it to the peer.
+    Proxy,
     /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
     NoPass,
     /// The relay's operator has banned the journal.

@@ -36,7 +36,7 @@ pub use files::{open_key_file, read_toml};
 pub use folder::folder_in_home;
 pub use hook::Hook;
 pub use kinfold_core::*;
-pub use net::{Listener, Traffic, process_traffic};
+pub use net::{Listener, Proxy, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 pub use relay::{Admission, Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};

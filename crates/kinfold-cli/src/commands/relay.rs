@@ -5,6 +5,8 @@ use std::path::{Path, PathBuf};
 
 use kinfold::{Admission, Contact, PeerKey, Relay, RelayList, RelayOptions, open_key_file};
 use serde_json::json;
+use signal_hook::consts::{SIGHUP, SIGUSR1, SIGUSR2, SIGXFSZ};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::running::Daemon;
 use crate::arguments::Globals;
@@ -47,8 +49,15 @@ impl Run {
             let contact = Contact { key, address: Some(options.listen.to_string()) };
             return globals.output.show(contact_report(&contact, options.metrics));
         }
-        self.daemon.log(globals.output);
+        let _drain = self.daemon.log(globals.output)?;
+        // The relay fits itself to whatever limit is left.
+        kinfold_fleet::run::raise_file_limit().ok();
         tokio::runtime::Runtime::new()?.block_on(async {
+            // Log rotations and `reload` scripts send the first three by habit. The relay reads its files
+            // again by itself. The last says that a file has met its limit, and the write fails too.
+            for ignored in [SIGHUP, SIGUSR1, SIGUSR2, SIGXFSZ] {
+                drop(signal(SignalKind::from_raw(ignored))?);
+            }
             let relay = Relay::start(options).await?;
             let ready = contact_report(&relay.contact(), relay.metrics_address());
             self.daemon.run(globals.output, ready, relay.stopped()).await?;

@@ -14,6 +14,7 @@ use crate::arguments::Globals;
 use crate::control::{Client, Host};
 use crate::failure::{Kind, Result};
 use crate::input;
+use crate::log::{Drain, Log};
 use crate::output::{Output, Report, counted, reasons};
 
 /// How a process that runs until it is stopped logs and stops.
@@ -25,11 +26,13 @@ pub struct Daemon {
 }
 
 impl Daemon {
-    /// Sends logs to standard error, filtered by `KINFOLD_LOG`.
-    pub fn log(&self, output: Output) {
+    /// Sends logs to standard error, filtered by `KINFOLD_LOG`. Keep the result until the end.
+    pub fn log(&self, output: Output) -> Result<Drain> {
+        let (log, drain) = Log::start(io::stderr())?;
         let level = if output.quiet { "warn" } else { "info" };
         let filter = EnvFilter::try_from_env("KINFOLD_LOG").unwrap_or_else(|_| level.into());
-        let logs = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+        let logs =
+            tracing_subscriber::fmt().with_env_filter(filter).with_writer(move || log.clone());
         // It would report a failed write on standard error too, and panic when that fails.
         let logs = logs.log_internal_errors(false);
         if output.json {
@@ -37,6 +40,7 @@ impl Daemon {
         } else {
             logs.with_ansi(io::stderr().is_terminal()).init();
         }
+        Ok(drain)
     }
 
     /// Prints `ready`, and returns when the process is told to stop or its node has `stopped`.
@@ -71,7 +75,7 @@ pub struct Serve {
 
 impl Serve {
     pub fn run(self, globals: &Globals) -> Result<()> {
-        self.daemon.log(globals.output);
+        let _drain = self.daemon.log(globals.output)?;
         let host = Host::serve(&globals.home()?, globals.timeout)?;
         host.runtime.block_on(async {
             // First, because a call that shares its flush with a wake can meet the wake's damage.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold::{Listener, Phone, PhoneOptions};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixListener;
 use tokio::runtime::Runtime;
@@ -67,7 +66,7 @@ impl Host {
                 Err(_) if caller == Caller::Command => None,
                 bound => bound?,
             };
-            Phone::open(PhoneOptions { listener, ..settings.options(home) }).await.at(home)
+            Phone::open(PhoneOptions { listener, ..settings.options(home)? }).await.at(home)
         };
         let turns = Arc::new(Semaphore::new(LARGE_CALLS_MAX));
         Ok(Self { phone: runtime.block_on(opening)?, runtime, turns, door })
@@ -76,8 +75,7 @@ impl Host {
     /// Lets other processes in.
     pub(super) fn shared(self) -> Result<Self> {
         // Each client takes a descriptor. Those past the limit wait to be let in.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        kinfold_fleet::run::raise_file_limit().ok();
         let listener = self.door.listen()?;
         listener.set_nonblocking(true)?;
         let listener = self.runtime.block_on(async { UnixListener::from_std(listener) })?;

@@ -46,6 +46,8 @@ pub enum Cause {
     AnotherVersion,
     /// The peer runs a newer release, and this app needs an upgrade before the two can sync.
     NeedsUpgrade,
+    /// The phone's HTTP proxy could not be reached, or refused to connect it to the peer.
+    Proxy,
     /// The relay gives the journal no mailbox without a pass, and took none that this phone has.
     NoPass,
     /// The relay's operator has banned the journal.
@@ -89,6 +91,7 @@ impl fmt::Display for Shortfall {
                 write!(f, "{peer} is older than this app, and needs an upgrade")
             }
             Cause::NeedsUpgrade => write!(f, "this app is older than {peer}, and needs an upgrade"),
+            Cause::Proxy => write!(f, "the proxy is unreachable, or refuses to connect to {peer}"),
             Cause::NoPass => {
                 write!(f, "{peer} needs a pass from its operator before it holds this journal")
             }

@@ -13,7 +13,7 @@ use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
 use super::{Clock, Driver, Input, is_repairable, open};
 use crate::files::cannot;
-use crate::net::{Directory, Meter, Settings};
+use crate::net::{Directory, Meter, Proxy, Settings};
 use crate::phone::Home;
 use crate::{Error, Result};
 
@@ -27,6 +27,7 @@ pub struct Handle {
     pub key: Arc<Mutex<PeerKey>>,
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
+    pub proxy: Arc<Mutex<Option<Proxy>>>,
     inbox: Inbox,
     /// The process that has the thread. A child that was forked from it has not.
     process: u32,
@@ -53,6 +54,7 @@ impl Handle {
         let killed = CancellationToken::new();
         let switch = killed.child_token();
         let (directory, meter) = (settings.directory.clone(), settings.meter.clone());
+        let proxy = settings.proxy.clone();
         let key = Arc::new(Mutex::new(PeerKey::default()));
         let shared = (sender.clone(), killed.clone(), switch.clone(), key.clone());
         let (opened, is_open) = oneshot::channel();
@@ -86,6 +88,7 @@ impl Handle {
             key,
             directory,
             meter,
+            proxy,
             inbox: Inbox { sender, thread: running.thread().clone() },
             process: std::process::id(),
             room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),

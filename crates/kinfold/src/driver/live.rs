@@ -26,6 +26,7 @@ impl Live {
     pub fn set_hurry(&mut self, hurry: bool) {
         if std::mem::replace(&mut self.hurry, hurry) != hurry {
             self.node.set_hurry(hurry);
+            self.network.iter().filter(|_| hurry).for_each(Network::begin_wake);
         }
     }
 

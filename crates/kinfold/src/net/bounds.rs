@@ -10,8 +10,21 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 pub const UNREAD: Duration = Duration::from_secs(60);
 /// A phone probes a connection that has been quiet for this long.
 pub const PROBE: Duration = Duration::from_secs(60);
-/// The longest that a dial may take, with its name lookup and handshake.
+/// The longest that a dial to one address may take, with its handshake.
 pub const DIAL: Duration = Duration::from_secs(5);
+/// How long a dial waits for the resolver. That gives up on a silent name server after 5 s, and may
+/// have three.
+pub const LOOKUP: Duration = Duration::from_secs(12);
+/// Names that wait for the resolver, each with a thread. A dial to a further one uses its last answer.
+pub const LOOKUPS_MAX: usize = 64;
+/// Names whose last answer is kept. A further one takes another's place.
+pub const NAMES_MAX: usize = 2048;
+/// The addresses of one name that are tried.
+pub const ADDRESSES_MAX: usize = 16;
+/// A wake doubts an older link that does not answer within this time, and dials beside it.
+pub const DOUBT: Duration = Duration::from_secs(1);
+/// The longest answer to `CONNECT` that an HTTP proxy may give.
+pub const PROXY_ANSWER_BYTES_MAX: u64 = 16 << 10;
 /// How long a handshake may take while others wait for its place. Otherwise it has [`SILENCE`].
 pub const HANDSHAKE_CROWDED: Duration = Duration::from_secs(2);
 /// Connections that the kernel holds for a listener.

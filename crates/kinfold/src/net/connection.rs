@@ -110,6 +110,11 @@ impl Connection {
         state.task.take().into_iter().for_each(|(task, _)| task.wake());
     }
 
+    /// When the peer was last heard, if it owes an answer.
+    pub(super) fn silent_since(&self) -> Option<Instant> {
+        self.state.lock().liveness.silent_since()
+    }
+
     pub(super) fn is_closing(&self) -> bool {
         self.state.lock().closing.is_some()
     }

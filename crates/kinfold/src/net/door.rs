@@ -201,14 +201,26 @@ impl Door {
     }
 }
 
-/// A load balancer sends its header in one packet, so one look is enough.
+/// Takes the header off the stream, in however many pieces it comes, and leaves what follows it.
 async fn read_proxy_header(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
-    let mut buffer = vec![0; PROXY_HEADER_BYTES_MAX];
-    let seen = stream.peek(&mut buffer).await?;
+    let (mut buffer, mut taken) = (vec![0; PROXY_HEADER_BYTES_MAX], 0);
     let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
-    let (header, bytes) = ProxyHeader::parse(&buffer[..seen], config).map_err(io::Error::other)?;
-    let source = header.proxied_address().map(|address| address.source.ip());
-    stream.read_exact(&mut buffer[..bytes]).await.map(|_| source)
+    loop {
+        let seen = taken + stream.peek(&mut buffer[taken..]).await?;
+        match ProxyHeader::parse(&buffer[..seen], config) {
+            Ok((header, bytes)) => {
+                let source = header.proxied_address().map(|address| address.source.ip());
+                return stream
+                    .read_exact(&mut buffer[taken.min(bytes)..bytes])
+                    .await
+                    .map(|_| source);
+            }
+            Err(proxy_header::Error::BufferTooShort) if seen > taken => {
+                taken += stream.read_exact(&mut buffer[taken..seen]).await?;
+            }
+            Err(error) => return Err(io::Error::other(error)),
+        }
+    }
 }
 
 /// A connection's place among those of its address.
@@ -236,6 +248,35 @@ impl Drop for Counted {
         match addresses.get_mut(&self.1) {
             Some(count @ 2..) => *count -= 1,
             _ => drop(addresses.remove(&self.1)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncWriteExt;
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_proxy_header_may_be_split_at_any_byte() {
+        let second = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x07\xc0\0\x02\x01\0\x01\0\x02";
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        for header in [&b"PROXY TCP4 192.0.2.7 192.0.2.1 1 2\r\n"[..], second] {
+            for (first, rest) in (1..=header.len()).map(|at| header.split_at(at)) {
+                let mut near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+                let mut far = listener.accept().await.unwrap().0;
+                near.set_nodelay(true).unwrap();
+                near.write_all(first).await.unwrap();
+                far.readable().await.unwrap();
+                // The reader has its turn first, and so sees only the first piece.
+                let rest = [rest, b"!"].concat();
+                let (source, _) =
+                    tokio::join!(biased; read_proxy_header(&mut far), near.write_all(&rest));
+                assert_eq!(source.unwrap(), Some([192, 0, 2, 7].into()), "after {}", first.len());
+                assert_eq!(far.read_u8().await.unwrap(), b'!');
+            }
         }
     }
 }

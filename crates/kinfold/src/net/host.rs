@@ -5,19 +5,20 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
 use kinfold_core::{Contact, DialRank};
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use super::Listener;
 use super::body::Spares;
-use super::bounds::{Bounds, DIAL};
+use super::bounds::Bounds;
 use super::directory::Directory;
 use super::liveness::Side;
 use super::reader::Reader;
 use super::record::Kind;
-use super::tls::{self, Credentials};
+use super::tls::Credentials;
 use super::traffic::Meter;
+use super::{Listener, Proxy, dial};
 
 /// How a phone or relay goes online.
 #[derive(Clone)]
@@ -27,6 +28,7 @@ pub struct Settings {
     pub bounds: Bounds,
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
+    pub proxy: Arc<Mutex<Option<Proxy>>>,
 }
 
 /// One period online. Cutting it ends all its connections at once.
@@ -44,6 +46,9 @@ pub struct Host {
     pub spares: Spares,
     /// On a relay: whether a dialler of this rank gets a handshake.
     pub takes_dial: OnceLock<Box<dyn Fn(DialRank) -> bool + Send + Sync>>,
+    /// Rings when a phone begins a wake.
+    pub wakes: Notify,
+    proxy: Arc<Mutex<Option<Proxy>>>,
     runtime: Handle,
     cut: CancellationToken,
 }
@@ -65,6 +70,8 @@ impl Host {
             outbound_bytes: AtomicUsize::new(0),
             spares: Spares::default(),
             takes_dial: OnceLock::new(),
+            wakes: Notify::new(),
+            proxy: settings.proxy.clone(),
             runtime: settings.runtime.clone(),
             cut: switch.child_token(),
         })
@@ -102,9 +109,8 @@ impl Host {
     }
 
     pub async fn dial(self: &Arc<Self>, peer: &Contact, rank: DialRank) -> io::Result<Reader> {
-        let dialled =
-            tokio::time::timeout(DIAL, Box::pin(tls::connect(&self.credentials, peer, rank)));
-        let socket = dialled.await.unwrap_or_else(|late| Err(late.into())).inspect_err(
+        let proxy = self.proxy.lock().clone();
+        let socket = Box::pin(dial::connect(&self.credentials, peer, rank, proxy)).await.inspect_err(
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
         let reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));

@@ -119,12 +119,14 @@ impl Drop for Port {
 
 impl Incoming {
     pub async fn next(&self) -> (TcpStream, SocketAddr) {
+        let mut is_told = false;
         loop {
             let accepted = poll_fn(|context| {
                 self.0.lock().as_ref().map_or(Poll::Pending, |socket| socket.poll_accept(context))
             });
             match accepted.await {
                 Ok(accepted) => return accepted,
+                Err(_) if std::mem::replace(&mut is_told, true) => {}
                 Err(error) => tracing::warn!(%error, "cannot accept a connection"),
             }
             sleep(PAUSE).await;

@@ -65,6 +65,11 @@ impl Liveness {
         self.awaiting = self.awaiting.or((!is_ping).then_some(now));
     }
 
+    /// When the peer was last heard, if it owes an answer and could be heard.
+    pub fn silent_since(&self) -> Option<Instant> {
+        (self.awaiting.is_some() && !self.reading).then_some(self.heard)
+    }
+
     /// The next duty, and when it is due.
     pub fn next(&self) -> (Instant, Duty) {
         let quiet = match (self.awaiting, self.side) {

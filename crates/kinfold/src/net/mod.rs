@@ -1,15 +1,17 @@
 //! Links over TCP and TLS. Each link is one connection, and the core decides what it may carry.
 
-mod addresses;
 mod body;
 mod bounds;
 mod connection;
+mod dial;
 mod directory;
 mod door;
 mod host;
 mod listener;
 mod liveness;
+mod names;
 mod network;
+mod proxy;
 mod reader;
 mod record;
 #[cfg(test)]
@@ -25,6 +27,7 @@ pub(crate) use host::{Host, Settings};
 pub use listener::Listener;
 pub(crate) use listener::{Incoming, Port};
 pub(crate) use network::{Arrival, Delivery, Network};
+pub use proxy::Proxy;
 pub(crate) use reader::{Reader, Received};
 pub(crate) use tls::Credentials;
 pub(crate) use traffic::Meter;

@@ -9,15 +9,16 @@ use std::time::Instant;
 use kinfold_core::limits::FRAME_BYTES_MAX;
 use kinfold_core::{Cause, Contact, DialRank, LinkId, Node, PeerKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, sleep_until};
 use tokio_util::sync::CancellationToken;
 
-use super::Listener;
 use super::body::Body;
-use super::bounds::ITEM_BYTES;
+use super::bounds::{DOUBT, ITEM_BYTES, PING};
 use super::connection::Connection;
 use super::host::{Host, Settings};
 use super::reader::{Reader, Received};
 use super::tls::{self, Credentials};
+use super::{Listener, dial};
 use crate::RelayList;
 
 /// A node's links during one period online. Dropping it cuts them all, with no goodbye.
@@ -75,7 +76,9 @@ impl Network {
         let post = Arc::new(Post { period: unique(), inbound, deliver: Box::new(deliver) });
         if let Some(listener) = &settings.listener {
             let post = post.clone();
-            listener.add(&host, move |reader| Box::pin(post.clone().carry(reader)));
+            listener.add(&host, move |reader| {
+                Box::pin(post.clone().carry(LinkId(unique()), reader, None))
+            });
         }
         let listener = settings.listener.clone();
         let luck = getrandom::u32().map_or(u8::MAX, |it| it as u8);
@@ -94,7 +97,7 @@ impl Network {
             }
             Arrival::DialFailed(peer, error) => {
                 // What else answers at a phone's address says only that the phone is away.
-                match tls::fault(&error) {
+                match dial::fault(&error) {
                     _ if tls::is_hang_up(&error) => {
                         node.note_fault(peer, Cause::Unreachable);
                         node.dial_hung_up(peer);
@@ -127,10 +130,15 @@ impl Network {
         let (host, post) = (self.host.clone(), self.post.clone());
         self.host.spawn(async move {
             match host.dial(&peer, rank).await {
-                Ok(reader) => post.carry(reader).await,
+                Ok(reader) => post.carry_dialled(reader, &peer).await,
                 Err(error) => post.tell(Arrival::DialFailed(peer.key, error)),
             }
         });
+    }
+
+    /// Has the links that exist now show that they still work.
+    pub fn begin_wake(&self) {
+        self.host.wakes.notify_waiters();
     }
 
     /// Queues a frame. Returns false if that took the link down.
@@ -180,11 +188,28 @@ impl Drop for Network {
 }
 
 impl Post {
-    /// Runs a connection as a link of the node.
-    async fn carry(self: Arc<Self>, mut reader: Reader) {
-        let (link, peer, connection) = (LinkId(unique()), reader.peer, reader.connection.clone());
+    /// Runs a connection that was dialled, and then each that takes its place.
+    async fn carry_dialled(self: Arc<Self>, mut reader: Reader, peer: &Contact) {
+        let mut replaced = None;
+        loop {
+            let (link, connection, rank) =
+                (LinkId(unique()), reader.connection.clone(), reader.rank);
+            reader = tokio::select! {
+                biased;
+                () = self.clone().carry(link, reader, replaced) => return,
+                successor = successor(&connection, peer, rank) => successor,
+            };
+            replaced = Some(link);
+        }
+    }
+
+    /// Runs a connection as a link of the node. The link that it `replaces` goes down only once this
+    /// one is up, so that the node does not dial again.
+    async fn carry(self: Arc<Self>, link: LinkId, mut reader: Reader, replaces: Option<LinkId>) {
+        let (peer, connection) = (reader.peer, reader.connection.clone());
         let read = async {
             self.admit(Arrival::Up(link, peer, connection.clone()), 0).await;
+            replaces.into_iter().for_each(|old| self.tell(Arrival::Down(old)));
             loop {
                 let (bytes, arrival) = match reader.next().await? {
                     Received::Frame(frame) => (frame.len(), Arrival::Frame(link, frame)),
@@ -216,6 +241,27 @@ impl Post {
             since: Instant::now(),
             _share: None,
         });
+    }
+}
+
+/// After a change of network, links die with no reset. A wake cannot wait for them to time out, and
+/// must not cut one that is only slow. So it replaces a link that stays silent while a new dial gets through.
+async fn successor(connection: &Connection, peer: &Contact, rank: DialRank) -> Reader {
+    loop {
+        connection.host.wakes.notified().await;
+        let began = tokio::time::Instant::now();
+        let silent_since = || connection.silent_since().filter(|heard| *heard < began);
+        sleep(DOUBT).await;
+        let Some(heard) = silent_since() else { continue };
+        // A peer that is at work says so only this often.
+        sleep_until(heard + PING + DOUBT).await;
+        if silent_since().is_some()
+            && let Ok(successor) = connection.host.dial(peer, rank).await
+            && silent_since().is_some()
+            && !connection.is_closing()
+        {
+            return successor;
+        }
     }
 }
 

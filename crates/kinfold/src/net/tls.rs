@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 
 use kinfold_core::WIRE_VERSION;
 use kinfold_core::crypto::{SigningSecret, is_signed};
-use kinfold_core::{Cause, Contact, DialRank, PeerKey};
+use kinfold_core::{Cause, DialRank, PeerKey};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, ring};
@@ -17,6 +17,7 @@ use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
     PeerIncompatible, ServerConfig, SignatureScheme,
 };
+use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use zeroize::Zeroizing;
 
@@ -66,14 +67,20 @@ pub fn server_name(key: PeerKey) -> String {
     format!("k{key:.16}")
 }
 
-/// Dials `peer`. Our own key is shown only once the peer has proved its key.
-pub async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> io::Result<Socket> {
-    match handshake(own, peer, rank, [WIRE_VERSION].into_iter()).await {
+/// Shakes hands on a stream that `open` gives. Our own key is shown only once the peer has proved `key`.
+pub async fn connect<F: Future<Output = io::Result<TcpStream>>>(
+    own: &Credentials,
+    key: PeerKey,
+    rank: DialRank,
+    open: impl Fn() -> F,
+) -> io::Result<Socket> {
+    match handshake(own, key, rank, open().await?, [WIRE_VERSION].into()).await {
         // Any web server may send that alert, and it names no version. So the peer is offered them
         // all, and proves its key along with its choice.
         Err(error) if is_refused_protocol(&error) => {
             let others = (1..=u8::MAX).filter(|version| *version != WIRE_VERSION);
-            handshake(own, peer, rank, [WIRE_VERSION].into_iter().chain(others)).await
+            let versions = [WIRE_VERSION].into_iter().chain(others).collect();
+            handshake(own, key, rank, open().await?, versions).await
         }
         result => result,
     }
@@ -86,24 +93,24 @@ struct OtherVersion(u8);
 
 async fn handshake(
     own: &Credentials,
-    peer: &Contact,
+    key: PeerKey,
     rank: DialRank,
-    versions: impl Iterator<Item = u8>,
+    stream: TcpStream,
+    versions: Vec<u8>,
 ) -> io::Result<Socket> {
-    let address = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?;
-    let stream = Metered::new(super::addresses::connect(address).await?)?;
+    let stream = Metered::new(stream)?;
     let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&rustls::version::TLS13])
         .map_err(io::Error::other)?
         .dangerous()
-        .with_custom_certificate_verifier(Arc::new(Expect(peer.key)))
+        .with_custom_certificate_verifier(Arc::new(Expect(key)))
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             own.signer.clone(),
         )));
     config.alpn_protocols =
-        versions.map(protocol).chain([format!("rank/{}", rank.0).into()]).collect();
+        versions.into_iter().map(protocol).chain([format!("rank/{}", rank.0).into()]).collect();
     config.resumption = Resumption::disabled();
-    let name = ServerName::try_from(server_name(peer.key)).map_err(io::Error::other)?;
+    let name = ServerName::try_from(server_name(key)).map_err(io::Error::other)?;
     // Boxed, so that a connection's task does not keep room for its handshake.
     let socket = Box::pin(TlsConnector::from(Arc::new(config)).connect(name, stream)).await?.into();
     proved_key(&socket)?;

@@ -27,7 +27,7 @@ use crate::driver::Handle;
 use crate::folder::At;
 use crate::net::{Bounds, Directory, Meter, Settings};
 use crate::relay_list::check_relays;
-use crate::{Listener, RelayList, Result, SyncReport, Traffic};
+use crate::{Listener, Proxy, RelayList, Result, SyncReport, Traffic};
 
 /// An open phone. Clones share it, and dropping the last one closes it.
 ///
@@ -65,6 +65,7 @@ impl Phone {
             bounds: Bounds::PHONE.with_window(config.limits.window_bytes),
             directory: Arc::new(directory),
             meter: Arc::new(Meter::new()),
+            proxy: Arc::new(Mutex::new(options.proxy)),
         };
         let home = Home {
             vault: options.vault.map(|vault| AppVault::new(vault, &home)),
@@ -161,6 +162,11 @@ impl Phone {
     pub async fn set_relays(&self, relays: Vec<Contact>) -> Result<()> {
         check_relays(&relays)?;
         self.handle.set(|driver| driver.set_relays(relays)).await
+    }
+
+    /// Has later dials go through `proxy`, or straight to the peer, as after a change of network.
+    pub fn set_proxy(&self, proxy: Option<Proxy>) {
+        *self.handle.proxy.lock() = proxy;
     }
 
     /// On a metered link, values in chunks wait. Small facts, votes and receipts still flow.

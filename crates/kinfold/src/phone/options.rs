@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use kinfold_core::{Config, Event, PeerKey, Vault};
 
-use crate::{Hook, Listener};
+use crate::{Hook, Listener, Proxy};
 
 /// The settings of one [`Phone::open`](crate::Phone::open). The app passes them each time.
 pub struct PhoneOptions {
@@ -16,6 +16,8 @@ pub struct PhoneOptions {
     pub vault: Option<Box<dyn Vault>>,
     /// Where other phones can dial this one. With relays it needs none, which is the default.
     pub listener: Option<Listener>,
+    /// The HTTP proxy that carries every dial: none.
+    pub proxy: Option<Proxy>,
     /// Whether to connect at once: yes.
     pub online: bool,
     /// The key that signs relay lists. A signed list that a relay hands over replaces
@@ -40,6 +42,7 @@ impl PhoneOptions {
             config: Config::default(),
             vault: None,
             listener: None,
+            proxy: None,
             online: true,
             operator: None,
             clock_offset_s: 0,

@@ -146,7 +146,7 @@ impl Guest {
         if self.visit.awaits_sync() {
             let (opening, now) = (self.opening.clone(), self.service.clock.now());
             let (synced, _turn) =
-                tokio::task::spawn_blocking(move || (opening.mailboxes.sync(now), turn)).await?;
+                self.service.waits.spawn(move || (opening.mailboxes.sync(now), turn)).await?;
             self.report(|_| synced.map(|()| true))?;
         }
         Ok(())

@@ -43,6 +43,8 @@ pub struct Service {
     pub disk_failures: AtomicU64,
     /// When the disk last took all that was stored.
     pub tended_ms: AtomicU64,
+    /// When the runtime that serves the connections last ran a task of the metrics' server.
+    pub turned_ms: AtomicU64,
 }
 
 /// The mailboxes, from one opening of the disk until it is closed or fails.

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Weak, mpsc};
 use std::time::Duration;
 
 use hyper::header::{CONTENT_TYPE, HeaderValue};
@@ -18,7 +18,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::keeper::Service;
+use super::keeper::{Opening, Service};
 use crate::files::cannot;
 use crate::net::{Incoming, Port};
 use crate::{Error, Result};
@@ -29,6 +29,9 @@ const REQUESTS_MAX: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(10);
 /// A relay whose disk takes longer over a sync is not healthy.
 const UNTENDED_MS_MAX: u64 = TEND_MS + 5_000;
+/// How often the relay's runtime shows that it turns, and how long it may fail to.
+const TURN_EVERY: Duration = Duration::from_secs(1);
+const UNTURNED_MS_MAX: u64 = 10_000;
 /// The counters that can go down.
 const GAUGES: [&str; 3] = ["links", "channels", "held_bytes"];
 
@@ -60,6 +63,14 @@ impl Server {
     }
 }
 
+/// Runs among the relay's connections, so that `/health` can tell if those are served.
+pub async fn note_turns(relay: Weak<Service>) {
+    let note = |relay: Arc<Service>| relay.turned_ms.store(relay.clock.monotonic_ms(), Relaxed);
+    while relay.upgrade().map(note).is_some() {
+        tokio::time::sleep(TURN_EVERY).await;
+    }
+}
+
 async fn serve(incoming: Incoming, relay: Arc<Service>) {
     let mut requests = JoinSet::new();
     loop {
@@ -84,7 +95,7 @@ fn respond(path: &str, service: &Service) -> Response<String> {
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
     };
     let (status, body) = match path {
-        "/metrics" => answer(measure(service)),
+        "/metrics" => answer(Ok(measure(service))),
         "/health" => answer(check_health(service)),
         _ => (StatusCode::NOT_FOUND, "this port serves /metrics and /health\n".into()),
     };
@@ -95,16 +106,23 @@ fn respond(path: &str, service: &Service) -> Response<String> {
     response
 }
 
-fn measure(service: &Service) -> Result<String> {
-    let (opening, mut text) = (service.opening()?, String::new());
-    let (host, directory) = (&opening.host, &service.settings.directory);
-    add_fields(&mut text, "", opening.mailboxes.counters(), |name| GAUGES.contains(&name));
-    add_fields(&mut text, "tcp_", host.meter.read(), |_| false);
-    add(&mut text, "journals", opening.mailboxes.journal_count()?, true);
-    add(&mut text, "connections", host.connection_count(), true);
-    add(&mut text, "inbound_bytes", host.arriving_bytes(), true);
-    add(&mut text, "outbound_bytes", host.outbound_bytes.load(Relaxed), true);
-    add(&mut text, "backlog_bytes", opening.mailboxes.backlog_bytes(), true);
+/// While the disk is down, it leaves out what only the open mailboxes know.
+fn measure(service: &Service) -> String {
+    let (opening, directory, mut text) =
+        (service.opening(), &service.settings.directory, String::new());
+    add(&mut text, "disk_open", u8::from(opening.is_ok()), true);
+    if let Ok(Opening { mailboxes, host, .. }) = opening.as_deref() {
+        add_fields(&mut text, "", mailboxes.counters(), |name| GAUGES.contains(&name));
+        mailboxes
+            .journal_count()
+            .into_iter()
+            .for_each(|count| add(&mut text, "journals", count, true));
+        add(&mut text, "connections", host.connection_count(), true);
+        add(&mut text, "inbound_bytes", host.arriving_bytes(), true);
+        add(&mut text, "outbound_bytes", host.outbound_bytes.load(Relaxed), true);
+        add(&mut text, "backlog_bytes", mailboxes.backlog_bytes(), true);
+    }
+    add_fields(&mut text, "tcp_", service.settings.meter.read(), |_| false);
     add(&mut text, "disk_failures", service.disk_failures.load(Relaxed), false);
     add(&mut text, "relays", directory.relays().len(), true);
     add(&mut text, "relay_list_version", directory.version().unwrap_or(0), true);
@@ -125,12 +143,16 @@ fn measure(service: &Service) -> Result<String> {
     hurried.write(&mut text, "hurried_frame");
     backlog.write(&mut text, "other_frame");
     service.waits.disk.write(&mut text, "disk_work");
-    Ok(text)
+    text
 }
 
 fn check_health(service: &Service) -> Result<String> {
     if service.opening()?.mailboxes.is_disk_full() {
         return Err(DiskError::Full.into());
+    }
+    let unturned_ms = service.clock.monotonic_ms().saturating_sub(service.turned_ms.load(Relaxed));
+    if unturned_ms > UNTURNED_MS_MAX {
+        return Err(Error::Io(format!("no connection has been served for {unturned_ms} ms")));
     }
     match service.clock.monotonic_ms().saturating_sub(service.tended_ms.load(Relaxed)) {
         ..=UNTENDED_MS_MAX => Ok("ok\n".into()),

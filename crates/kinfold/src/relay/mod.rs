@@ -1,6 +1,7 @@
 //! A relay: mailboxes for journals.
 
 mod admission;
+mod descriptors;
 mod guest;
 mod histogram;
 mod keeper;
@@ -20,6 +21,7 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::admission::Admission;
+use self::descriptors::Sockets;
 use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
@@ -31,14 +33,11 @@ use crate::{Error, Listener, RelayList, Result, Traffic, open_key_file};
 
 /// How often the relay list's file is read.
 const LIST_POLL: Duration = Duration::from_secs(1);
-/// This many phones past `connections_max` get through their handshakes, each to take the place of
-/// an idle one, or else to hear `busy`.
-const SPARE_CONNECTIONS: usize = 1024;
 
 /// A running relay. Clones share it, and dropping the last one closes it.
 ///
 /// Each connection is a task on the runtime that started it, so it uses all of that runtime's
-/// threads. Work that waits for the disk goes to the runtime's blocking threads.
+/// threads. Work that waits for the disk goes to threads of the relay's own.
 #[derive(Clone)]
 pub struct Relay(Arc<Running>);
 
@@ -58,7 +57,7 @@ impl Drop for Running {
 
 impl Relay {
     /// Opens the mailboxes and starts to listen.
-    pub async fn start(options: RelayOptions) -> Result<Self> {
+    pub async fn start(mut options: RelayOptions) -> Result<Self> {
         options.check()?;
         options.pass_issuer()?;
         let secret = open_key_file(&options.key_file)?;
@@ -73,14 +72,17 @@ impl Relay {
                 Err(error) => return Err(error),
             }
         }
+        let sockets = Sockets::fit(options.connections_max)?;
+        options.connections_max = sockets.connections;
         let entry = Entry {
+            handshakes_max: sockets.handshakes,
             address_connections_max: options.address_connections_max,
             is_proxied: options.proxy_protocol,
             ..Entry::RELAY
         };
         let listener = Listener::bind_for(entry, options.listen)?;
-        let spare = options.connections_max.min(SPARE_CONNECTIONS);
-        let bounds = Bounds { connections_max: options.connections_max + spare, ..Bounds::RELAY };
+        let bounds =
+            Bounds { connections_max: sockets.connections + sockets.spare, ..Bounds::RELAY };
         let ((stop, stops), clock) = (mpsc::channel(), Clock::new(0));
         let service = Arc::new(Service {
             settings: Settings {
@@ -89,15 +91,17 @@ impl Relay {
                 bounds: bounds.with_window(options.limits.window_bytes),
                 directory: Arc::new(directory),
                 meter: Arc::new(Meter::new()),
+                proxy: Arc::default(),
             },
             pusher: urgent::Pusher::start(&options, clock.now())?,
             clock,
-            waits: Waits::new(options.disk_threads_max),
+            waits: Waits::new(options.disk_threads_max)?,
             killed: CancellationToken::new(),
             opening: Mutex::new(Err(Error::Closed)),
             handshakes: listener.handshakes(),
             disk_failures: 0.into(),
             tended_ms: 0.into(),
+            turned_ms: 0.into(),
             options,
             secret,
             credentials,
@@ -105,6 +109,9 @@ impl Relay {
         });
         let serve = |address| metrics::Server::start(address, &service);
         let metrics = service.options.metrics.map(serve).transpose()?.into();
+        if service.options.metrics.is_some() {
+            tokio::spawn(metrics::note_turns(Arc::downgrade(&service)));
+        }
         tokio::spawn(urgent::plan(Arc::downgrade(&service)));
         if let Some((path, operator)) = list {
             tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
@@ -177,7 +184,12 @@ async fn follow_list(relay: Weak<Service>, path: PathBuf, operator: PeerKey) {
     loop {
         tokio::time::sleep(LIST_POLL).await;
         let path = path.clone();
-        let loaded = tokio::task::spawn_blocking(move || RelayList::load(&path, operator)).await;
+        let Some(load) =
+            relay.upgrade().map(|it| it.waits.spawn(move || RelayList::load(&path, operator)))
+        else {
+            return;
+        };
+        let loaded = load.await;
         let (Ok(loaded), Some(relay)) = (loaded, relay.upgrade()) else { return };
         if last.replace(loaded.clone()).as_ref() == Some(&loaded) {
             continue;

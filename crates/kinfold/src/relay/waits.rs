@@ -4,11 +4,22 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 use super::histogram::Histogram;
+use crate::Result;
+use crate::files::cannot;
+
+/// How long an idle thread stays, which is for good. At a limit on tasks no new one could start, and
+/// work then waits for those that there are.
+const IDLE_MAX: Duration = Duration::from_secs(u32::MAX as u64);
 
 pub struct Waits {
+    /// Only its blocking threads are used. It is `None` once this is being dropped.
+    pool: Option<Runtime>,
+    handle: Handle,
     /// Threads that may wait for the disk: for backlogs, and for hurried work. Each kind has its
     /// own, so that a save never waits for a backlog's turn.
     threads: [Arc<Semaphore>; 2],
@@ -19,9 +30,23 @@ pub struct Waits {
 }
 
 impl Waits {
-    pub fn new(disk_threads_max: usize) -> Self {
+    pub fn new(disk_threads_max: usize) -> Result<Self> {
         let threads = [(); 2].map(|()| Arc::new(Semaphore::new(disk_threads_max.div_ceil(2))));
-        Self { threads, frames: Default::default(), disk: Default::default() }
+        let mut pool = Builder::new_current_thread();
+        // Two more, for a sync and for the relay list.
+        pool.max_blocking_threads(2 * disk_threads_max.div_ceil(2) + 2).thread_keep_alive(IDLE_MAX);
+        let pool = pool.thread_name("kinfold-disk").build().map_err(cannot("start a runtime"))?;
+        let (handle, (frames, disk)) = (pool.handle().clone(), Default::default());
+        drop(handle.spawn_blocking(|| {}));
+        Ok(Self { pool: Some(pool), handle, threads, frames, disk })
+    }
+
+    /// Runs work of which only one piece is open at a time.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> JoinHandle<T> {
+        self.handle.spawn_blocking(work)
     }
 
     pub fn note_frame(&self, is_hurried: bool, took: Duration) {
@@ -38,8 +63,14 @@ impl Waits {
             let (_place, start) = (place, Instant::now());
             (work(), start.elapsed())
         };
-        let (result, took) = tokio::task::spawn_blocking(work).await?;
+        let (result, took) = self.spawn(work).await?;
         self.disk.add(took);
         Ok(result)
+    }
+}
+
+impl Drop for Waits {
+    fn drop(&mut self) {
+        self.pool.take().into_iter().for_each(Runtime::shutdown_background);
     }
 }

@@ -83,6 +83,19 @@ async fn a_batch_is_posted_with_its_token_and_again_under_the_same_id() {
 }
 
 #[tokio::test]
+async fn a_new_token_is_used_without_a_restart() {
+    let (url, requests) = service(&[503; 9]);
+    let token = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&token, "first").unwrap();
+    let token_file = Some(token.path().into());
+    let _running =
+        waiting_save(UrgentMail { url: Some(url), token_file, ..UrgentMail::default() }).await;
+    std::fs::write(&token, "second").unwrap();
+    let has_it = |(head, _): &(String, Value)| head.contains("Bearer second\r\n");
+    eventually("the new token", async || requests.lock().unwrap().pop().filter(has_it)).await;
+}
+
+#[tokio::test]
 async fn a_service_that_hangs_holds_up_neither_saves_nor_the_relays_end() {
     let (url, requests) = service(&[]);
     let (cluster, ann, guardians) =

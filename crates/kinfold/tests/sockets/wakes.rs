@@ -110,3 +110,47 @@ async fn a_connected_phone_whose_socket_died_in_silence_catches_up_only_by_a_new
     assert_eq!(left(&ann, PATIENCE).await, []);
     assert_eq!(ann.traffic().connections, 2);
 }
+
+/// An HTTP proxy that connects Ann, with her password, to `relay` under the name `relay.invalid:443`.
+async fn http_proxy(relay: std::net::SocketAddr) -> String {
+    use tokio::io::{AsyncBufReadExt, BufReader, copy_bidirectional};
+    let (listener, address) = listen().await;
+    let serve = async move |near| {
+        let (mut near, mut head) = (BufReader::new(near), String::new());
+        while near.read_line(&mut head).await? > 2 {}
+        if !head.contains("\r\nProxy-Authorization: Basic YW5uOnNlY3JldA==\r\n") {
+            return near.write_all(b"HTTP/1.1 407 Who?\r\n\r\n").await;
+        } else if !head.starts_with("CONNECT relay.invalid:443 HTTP/1.1\r\n") {
+            return near.write_all(b"HTTP/1.1 502 Bad Gateway\r\n\r\n").await;
+        }
+        near.write_all(b"HTTP/1.0 200 OK\r\n").await?;
+        near.write_all(b"Via: test\r\n\r\n").await?;
+        copy_bidirectional(&mut near, &mut TcpStream::connect(relay).await?).await.map(drop)
+    };
+    tokio::spawn(async move {
+        while let Ok((near, _)) = listener.accept().await {
+            tokio::spawn(async move { serve(near).await });
+        }
+    });
+    address.unwrap()
+}
+
+#[tokio::test]
+async fn a_phone_syncs_through_a_proxy_and_tells_its_faults_from_the_relays() {
+    let cluster = Cluster::start(1).await;
+    let (ann, relay) = (owner(&cluster).await, &cluster.relays[0]);
+    let (proxy, closed) = (http_proxy(relay.address()).await, listen().await.1.unwrap());
+    let cases = [
+        (format!("http://ann:wrong@{proxy}"), "relay.invalid:443", Some(Cause::Proxy)),
+        (format!("http://{closed}"), "relay.invalid:443", Some(Cause::Proxy)),
+        (format!("http://ann:secret@{proxy}"), "other.invalid:443", Some(Cause::Unreachable)),
+        (format!("http://ann:secret@{proxy}"), "relay.invalid:443", None),
+    ];
+    for (url, address, cause) in cases {
+        let contact = Contact { address: Some(address.into()), ..relay.contact() };
+        ann.set_proxy(Some(url.parse().unwrap()));
+        ann.set_relays(vec![contact.clone()]).await.unwrap();
+        let expected = Vec::from_iter(cause.map(|cause| (cause, Some(contact))));
+        assert_eq!(left(&ann, PATIENCE).await, expected, "{url}");
+    }
+}

@@ -84,6 +84,12 @@ impl Waking {
         plan.take(turns, now)
     }
 
+    /// Takes back the last push to `phone`, which has surely not left. It is due again if it is still
+    /// wanted.
+    pub fn give_back(&self, phone: PeerKey) {
+        lock(&self.plan).give_back(phone);
+    }
+
     /// The monotonic time at which a push may next be due.
     pub fn next_ms(&self) -> Option<u64> {
         lock(&self.plan).next_ms()

@@ -114,6 +114,15 @@ impl Plan {
         look_ms.into_iter().for_each(|at_ms| self.timers.arm(key, at_ms));
     }
 
+    pub fn give_back(&mut self, key: PeerKey) {
+        if let Some(phone) = self.phones.get_mut(&key)
+            && let Some(at_ms) = phone.pushed_ms.pop()
+        {
+            phone.turn_beat_ms = 0;
+            self.timers.arm(key, at_ms);
+        }
+    }
+
     pub fn take(&mut self, turns: Turns, now: Time) -> Vec<PhonePush> {
         let (now_ms, mut pushes) = (now.monotonic_ms, Vec::new());
         while let Some(key) = self.timers.pop(now_ms) {

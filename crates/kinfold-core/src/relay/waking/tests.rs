@@ -54,6 +54,17 @@ fn a_phone_that_never_wakes_gets_its_budget_from_all_relays_together_and_then_no
 }
 
 #[test]
+fn a_push_that_is_given_back_spends_no_turn() {
+    let relay = relay(PushBudget::default());
+    need(&relay, 0, Need::Agreement, 0);
+    for start in (0..300).step_by(60) {
+        assert_eq!(pushes(&relay, start..start + 60).len(), 1, "from second {start}");
+        relay.give_back(phone(0));
+    }
+    assert_eq!(pushes(&relay, 300..HOUR_S / 2).len(), 2);
+}
+
+#[test]
 fn the_second_relay_pushes_only_if_the_first_push_was_lost() {
     for (arrives, expected) in [(true, 1), (false, 2)] {
         let (relays, mut count) = ([(); 2].map(|()| relay(PushBudget::default())), 0);

@@ -31,7 +31,7 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 pub struct UrgentMail {
     /// The push service, to which batches are posted as JSON: none.
     pub url: Option<String>,
-    /// A file with a bearer token for that service: none.
+    /// A file with a bearer token for that service, read for each request: none.
     pub token_file: Option<PathBuf>,
     /// A program and its arguments, run for each push with no shell. The phone's key in hex is
     /// added last.
@@ -116,15 +116,18 @@ impl Pusher {
             queues.push(sender);
             receiver
         };
+        let is_restart = options.data.read_dir().is_ok_and(|mut files| files.next().is_some());
+        let waking = Waking::new(budget, is_restart, now);
         if let Some(url) = mail.url {
-            post::start(url, mail.token_file.as_deref(), queue(), counts.clone())?;
+            let is_only_way = mail.command.is_empty() && options.on_urgent_mail.is_none();
+            let waking = is_only_way.then(|| waking.clone());
+            post::start(url, mail.token_file.as_deref(), queue(), counts.clone(), waking)?;
         }
         if !mail.command.is_empty() {
             let gap = Duration::from_millis(mail.gap_ms.into());
             tokio::spawn(command::serve(mail.command, gap, queue(), counts.clone()));
         }
-        let is_restart = options.data.read_dir().is_ok_and(|mut files| files.next().is_some());
-        Ok(Some(Self { waking: Waking::new(budget, is_restart, now), counts, queues }))
+        Ok(Some(Self { waking, counts, queues }))
     }
 
     fn hand_over(&self, push: PhonePush) {
