@@ -96,6 +96,8 @@ pub const CHANGED_KEYS_MAX: usize = 256;
 pub const KEY_SHARES_PAGE_MAX: usize = 128;
 /// The most facts that one health challenge samples.
 pub const CHALLENGE_FACTS_MAX: usize = 8;
+/// The most guardian changes whose handovers a proof names, in up to 3 bytes each. It leaves out later ones.
+pub const PROOF_DEALS_MAX: usize = 4096;
 /// A device seals a share to the key in a guardian's answer to one of its last this many
 /// challenges, or else to the key of the guardian's seat.
 pub const SEAL_CHALLENGES_MAX: usize = 3;

@@ -119,6 +119,10 @@ pub(crate) enum Table {
     /// and the last deal for whose handovers it no longer waits.
     /// On a guardian: the last deal for which it has given its handover.
     Handovers = 71,
+    /// On a device: the challenges as of which it is complete.
+    Complete = 72,
+    /// On a holder: since when each mailbox of its ward has been out of service.
+    Lapses = 73,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

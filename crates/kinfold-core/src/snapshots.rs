@@ -138,7 +138,7 @@ fn statements() {
         Body::Revoked,
         Body::Card(vec![8, 9]),
         Body::CardKey(vec![(AUTHOR, dealt().0.shares.remove(0))]),
-        Body::Proof {
+        Body::BareProof {
             device: AUTHOR,
             nonce: HASH,
             digest: Hash([7; 32]),
@@ -150,6 +150,18 @@ fn statements() {
         ),
         Body::Dates { epoch: 9, ends_s: vec![(7, 300)] },
         Body::Envelope(Envelope { topic: Topic(15), device: Some(AUTHOR), letter: vec![8, 9] }),
+        Body::Proof {
+            device: AUTHOR,
+            nonce: HASH,
+            digest: Hash([7; 32]),
+            share: dealt().1,
+            seal: seat().seal,
+            holds: crate::statement::Holds {
+                epoch: 9,
+                heads: vec![HEAD],
+                handovers: vec![crate::statement::Handed { by: 7, is_quorum: true }],
+            },
+        },
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

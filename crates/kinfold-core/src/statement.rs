@@ -6,10 +6,12 @@
 //! The kinds that are listed here are fixed. Each later kind is a [`Letter`] in an [`Envelope`].
 
 mod envelope;
+mod holds;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::envelope::{Envelope, Letter, Topic};
+pub(crate) use self::holds::{Extent, Handed, Holds};
 use crate::agreement::Vote;
 use crate::crypto::threshold::{Locked, Partial};
 use crate::crypto::{SealKey, Sealed, Signature, SigningSecret};
@@ -65,14 +67,23 @@ pub(crate) enum Body {
     Card(#[serde(with = "serde_bytes")] Vec<u8>),
     /// Standing: a device seals the card key to each holder whose seat shows that it lacked it.
     CardKey(Vec<(SeatKey, Sealed)>),
-    /// Standing: a guardian's answer to the challenge of one device, with a new seal key.
-    Proof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
+    /// Standing: a proof as 0.6.0 and 0.7.0 gave it, which names nothing.
+    BareProof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
     /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
     Handover(Locked),
     /// Standing: the wall time at which each of a guardian's waits ends, as of `epoch`. It is only shown.
     Dates { epoch: u64, ends_s: Vec<(u64, u64)> },
     /// Standing: any later kind, which a replica keeps and passes on even if it cannot read it.
     Envelope(Envelope),
+    /// Standing: a guardian's answer to the challenge of one device, with a new seal key.
+    Proof {
+        device: SeatKey,
+        nonce: Hash,
+        digest: Hash,
+        share: Partial,
+        seal: SealKey,
+        holds: Holds,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -231,9 +242,9 @@ impl Statement {
             Body::Objections(_) => (Kind::Objections, 0),
             Body::SeatLost => (Kind::SeatLost, 0),
             Body::Challenge { .. } => (Kind::Challenge, 0),
-            Body::Proof { device, .. } | Body::OldProof { device, .. } => {
-                (Kind::Proof, Hash(device.0).short())
-            }
+            Body::Proof { device, .. }
+            | Body::BareProof { device, .. }
+            | Body::OldProof { device, .. } => (Kind::Proof, Hash(device.0).short()),
             Body::Behind(_) => (Kind::Behind, 0),
             Body::Waits { .. } => (Kind::Waits, 0),
             Body::Dates { .. } => (Kind::Waits, 1),

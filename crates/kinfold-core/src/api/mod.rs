@@ -1,5 +1,6 @@
 //! The plain values that pass between a node and whoever drives it.
 
+mod completeness;
 mod contact;
 mod data;
 mod driver;
@@ -8,6 +9,7 @@ mod people;
 mod space;
 mod wake;
 
+pub use completeness::*;
 pub use data::*;
 pub use driver::*;
 pub use endpoint::Endpoint;

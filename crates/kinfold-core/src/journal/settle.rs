@@ -6,7 +6,7 @@ use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table, missing, unreadable};
-use crate::statement::{Kind, Section, Statement};
+use crate::statement::{Extent, Kind, Section, Statement};
 use crate::{Head, LogId, Result, SeatKey};
 
 /// A head that a closing names: the epoch, the guardian and the head.
@@ -144,6 +144,16 @@ impl Journal {
     /// A quorum of the closings behind epoch `number` whose heads are all held, if there is one.
     /// Every fact that was acknowledged before that epoch is below those heads.
     pub fn take_over(&self, rows: &mut Rows, number: u64) -> Result<Option<Vec<Statement>>> {
+        self.take_over_within(rows, number, Extent::Everything)
+    }
+
+    /// The same, for the heads and the facts within `extent`.
+    pub fn take_over_within(
+        &self,
+        rows: &mut Rows,
+        number: u64,
+        extent: Extent,
+    ) -> Result<Option<Vec<Statement>>> {
         let Some(closed) = number.checked_sub(1) else { return Ok(Some(Vec::new())) };
         let Beginning::Commit(commit) = self.beginning(rows, number)? else {
             return Err(missing());
@@ -159,7 +169,7 @@ impl Journal {
             if whole.len() < quorum
                 && whole.iter().all(|counted| counted.author != statement.author)
                 && let Some(closing) = statement.closing().filter(|c| c.proposal == won)
-                && self.find_all(rows, &closing.heads)?.is_some()
+                && self.holds_within(rows, closing.heads.iter(), extent)?
             {
                 whole.push(statement);
             }

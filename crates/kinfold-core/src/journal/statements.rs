@@ -4,8 +4,8 @@ use super::{Journal, News, Verdict};
 use crate::ids::encode;
 use crate::limits::{
     APPROVALS_MAX, CARD_BYTES_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX,
-    EPOCH_PROPOSALS_MAX, HEADS_MAX, HOLDERS_MAX, KEY_SHARES_PAGE_MAX, REQUESTS_MAX,
-    STATEMENT_BYTES_MAX,
+    DEVICES_MAX, EPOCH_PROPOSALS_MAX, HEADS_MAX, HOLDERS_MAX, KEY_SHARES_PAGE_MAX, PROOF_DEALS_MAX,
+    REQUESTS_MAX, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX,
 };
 use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::{Device, Epoch};
@@ -244,12 +244,16 @@ impl Journal {
             Body::Card(cipher) => cipher.len() <= CARD_BYTES_MAX,
             Body::CardKey(_) => encode(&statement.body).len() <= 128 * HOLDERS_MAX,
             Body::Behind(needs) => needs.iter().flatten().count() <= 2 * HEADS_MAX,
+            Body::Proof { holds, .. } => {
+                holds.heads.len() <= DEVICES_MAX * SEAT_BRANCHES_MAX
+                    && holds.handovers.len() <= PROOF_DEALS_MAX
+            }
             Body::Handover(_) => encode(&statement.body).len() <= 256,
             Body::SeatLost
             | Body::Revoked
             | Body::Unready(_)
             | Body::Envelope(_)
-            | Body::Proof { .. }
+            | Body::BareProof { .. }
             | Body::OldProof { .. } => true,
         })
     }
@@ -322,9 +326,9 @@ fn signer(epoch: &Epoch, statement: &Statement) -> Option<[u8; 32]> {
         Body::Card(_) => role,
         Body::Envelope(envelope) => envelope.fits(epoch, role).then_some(role)?,
         Body::CardKey(_) => Role::Device,
-        Body::Proof { device, .. } | Body::OldProof { device, .. } => {
-            epoch.device(*device).map(|_| Role::Guardian)?
-        }
+        Body::Proof { device, .. }
+        | Body::BareProof { device, .. }
+        | Body::OldProof { device, .. } => epoch.device(*device).map(|_| Role::Guardian)?,
         _ => Role::Guardian,
     };
     (role == needed).then_some(seat.key.0)

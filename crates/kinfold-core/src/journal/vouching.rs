@@ -3,6 +3,8 @@
 //! The settled facts only grow, and follow from what a replica holds. Both can be true only if
 //! nothing replaces a statement that counts for more, whatever their versions say.
 
+mod holds;
+
 use super::{Cut, Journal};
 use crate::roster::Epoch;
 use crate::rows::Rows;

@@ -6,18 +6,20 @@ use super::{Home, Node};
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
-use crate::statement::{Body, Kind, Section, Slot};
+
+use crate::statement::{Body, Holds, Kind, Section, Slot};
 use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
 
-/// The part of a challenge's nonce that comes before its time.
-const NONCE_SECRET_BYTES: usize = 24;
+/// A challenge's nonce has a secret part, then its steady time, and then its wall time.
+const NONCE_SECRET_BYTES: usize = 16;
+const NONCE_WALL_AT: usize = 24;
 
 /// When a device made the challenge with `nonce`, by its own clock. Releases before 0.7.0 had a
 /// hash in that place, which is no time that a clock shows.
 pub(super) fn challenged_at_s(nonce: &Hash) -> Option<u64> {
-    let at_s = u64::from_le_bytes(nonce.0[NONCE_SECRET_BYTES..].try_into().ok()?);
+    let at_s = u64::from_le_bytes(nonce.0[NONCE_WALL_AT..].try_into().ok()?);
     (at_s < 1 << 40).then_some(at_s)
 }
 
@@ -29,10 +31,7 @@ impl Node {
             if phase != Phase::Active {
                 return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
-            node.home.note_proofs(journal)?;
-            node.home.keeper.record_mut(journal.id)?.device.wants_challenge = true;
-            node.home.due.insert(journal.id);
-            Ok(())
+            node.home.want_challenge(journal)
         })
     }
 
@@ -90,6 +89,13 @@ impl Node {
 }
 
 impl Home {
+    pub(super) fn want_challenge(&mut self, journal: &Journal) -> Result<()> {
+        self.note_proofs(journal)?;
+        self.keeper.record_mut(journal.id)?.device.wants_challenge = true;
+        self.due.insert(journal.id);
+        Ok(())
+    }
+
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
         let DeviceRecord { challenged, wants_challenge, .. } =
             self.keeper.record(journal.id)?.device;
@@ -139,8 +145,17 @@ impl Home {
     fn nonce(&self, journal: &Journal, at: Moment) -> Hash {
         let secret = self.keeper.local_key().encrypt(&journal.id.0, &encode(&at));
         let mut nonce = Hash::of("kinfold 1 nonce", &secret);
-        nonce.0[NONCE_SECRET_BYTES..].copy_from_slice(&at.wall_s.to_le_bytes());
+        nonce.0[NONCE_SECRET_BYTES..NONCE_WALL_AT].copy_from_slice(&at.steady_s.to_le_bytes());
+        nonce.0[NONCE_WALL_AT..].copy_from_slice(&at.wall_s.to_le_bytes());
         nonce
+    }
+
+    /// When this phone made the challenge with `nonce`, if it did and the nonce has both times.
+    pub(super) fn time_of(&self, journal: &Journal, nonce: Hash) -> Option<Moment> {
+        let steady_s = nonce.0[NONCE_SECRET_BYTES..NONCE_WALL_AT].try_into().ok()?;
+        let at =
+            Moment { wall_s: challenged_at_s(&nonce)?, steady_s: u64::from_le_bytes(steady_s) };
+        (self.nonce(journal, at) == nonce).then_some(at)
     }
 
     /// When this device made the last challenge that a guardian met.
@@ -176,11 +191,19 @@ impl Home {
             let (device, share) = (challenge.author, share.sign(NAMESPACE, &nonce.0));
             let Some(number) = journal.epoch.device(device).map(|it| it.number) else { continue };
             let seal = self.give_seal_key(journal, number, nonce)?;
-            let body = Body::Proof { device, nonce, digest, share, seal };
-            if journal
-                .statement(&mut self.rows, proof_slot(me.1, device))?
-                .is_none_or(|said| said.body != body)
-            {
+
+            // What it held when it first answered is enough, since that was after the challenge.
+            let said = journal.statement(&mut self.rows, proof_slot(me.1, device))?;
+            let holds = match said.as_ref().map(|said| &said.body) {
+                Some(Body::Proof { nonce: met, holds, .. }) if *met == nonce => Some(holds.clone()),
+                _ => self.holds(journal)?,
+            };
+            let Some(holds) = holds else {
+                all = false;
+                continue;
+            };
+            let body = Body::Proof { device, nonce, digest, share, seal, holds };
+            if said.is_none_or(|said| said.body != body) {
                 self.say(journal, me.1, 0, body)?;
             }
         }
@@ -188,6 +211,16 @@ impl Home {
             (journal.root.local.answered, journal.dirty) = (asked, true);
         }
         Ok(())
+    }
+
+    /// What this guardian has vouched for, if it holds all of that.
+    fn holds(&mut self, journal: &Journal) -> Result<Option<Holds>> {
+        let guardian = &self.keeper.record(journal.id)?.guardian;
+        let epoch = journal.epoch.number.max(guardian.next_closing);
+        let Some(heads) = journal.heads_to_prove(&mut self.rows, &guardian.held)? else {
+            return Ok(None);
+        };
+        Ok(Some(Holds { epoch, heads, handovers: self.vouch_for_handovers(journal)? }))
     }
 
     /// Checks the answers to this device's last challenge.
@@ -213,7 +246,8 @@ impl Home {
             if !proved.contains(&(seat.key, at))
                 && let Some(proof) =
                     journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?
-                && let Body::Proof { digest, share, .. } = proof.body
+                && let Body::Proof { digest, share, .. } | Body::BareProof { digest, share, .. } =
+                    proof.body
                 && self.sample(journal, seat.key, nonce, &facts)? == Some(digest)
             {
                 shares.push((index, share));

@@ -294,7 +294,7 @@ impl Node {
                 node.net.review_withdrawn(&mut node.home, journal)?;
                 node.net.witness_refills(&mut node.home, journal)?;
                 node.net.review_drained(&mut node.home, id);
-                node.owner().review_handovers(journal);
+
                 Ok(())
             })?;
             return Ok(true);

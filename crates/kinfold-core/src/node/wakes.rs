@@ -1,5 +1,7 @@
 //! The calls that begin a wake and say what it came to.
 
+mod completeness;
+
 use super::Node;
 use super::net::channel::{Channel, State};
 use super::net::evidence::TopicEvidence;

@@ -6,6 +6,7 @@
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
 
 mod closings;
+mod completeness;
 mod deals;
 mod epochs;
 mod folders;

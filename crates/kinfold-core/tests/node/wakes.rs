@@ -5,6 +5,7 @@ use kinfold_core::*;
 use crate::world::*;
 
 mod bad_relays;
+mod completeness;
 mod many_logs;
 mod passes;
 mod refills;

@@ -121,6 +121,7 @@ impl Guardian<'_> {
         {
             let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
             (guardian.taken_over, guardian.held) = (journal.epoch.dealt, held);
+            self.home.vouch_for_handovers(journal)?;
         }
         Ok(())
     }

@@ -97,6 +97,8 @@ pub(in crate::node) struct GuardianRecord {
     /// The hash of the stance that it last published.
     pub stance: Option<Hash>,
     pub taken_over: u64,
+    /// The guardian changes of whose handovers it has held a quorum, by the epochs that they began.
+    pub handed: Vec<u64>,
     pub resigned_until_s: Option<u64>,
     /// As a leaver: when it may drop the data even if some of the new set lack it.
     pub free_at_s: Option<u64>,

@@ -89,7 +89,10 @@ impl Home {
         let Some(device) = self.device(journal) else { return Ok(None) };
         let slot = Slot::of_proof(guardian.key, device.seat.key);
         let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
-        let Some(Body::Proof { nonce, seal, .. }) = proof else { return Ok(None) };
+        let Some(Body::Proof { nonce, seal, .. } | Body::BareProof { nonce, seal, .. }) = proof
+        else {
+            return Ok(None);
+        };
         let challenges = &self.keeper.record(journal.id)?.device.challenges;
         Ok(challenges.contains(&short(nonce)).then_some(seal))
     }

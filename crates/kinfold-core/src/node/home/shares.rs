@@ -15,7 +15,7 @@ use crate::limits::WRAPPED_KEYS_MAX;
 use crate::node::Home;
 use crate::roster::Deal;
 use crate::rows::missing;
-use crate::statement::{Kind, Section};
+use crate::statement::Handed;
 use crate::{JournalId, Result, SeatKey};
 
 /// A key that is derived from a signature of the group, which is therefore a secret.
@@ -105,19 +105,44 @@ impl Home {
         })
     }
 
-    /// Whether some keys are in no wrap, and too few of the handovers that lead to them are held.
+    /// Whether this guardian holds too few handovers of a deal that it has yet to take over, or too few
+    /// of those that lead to keys which are in no wrap.
     pub(in crate::node) fn lacks_handovers(&mut self, journal: &Journal) -> Result<bool> {
         let (mut dealt, mut has_all) = (journal.epoch.dealt, true);
+        if self.keeper.record(journal.id)?.guardian.taken_over < dealt
+            && !journal.handovers_of(&mut self.rows, dealt)?.1.is_quorum
+        {
+            return Ok(true);
+        }
         while dealt > WRAPPED_KEYS_MAX {
-            let old = journal.epoch_at(&mut self.rows, dealt - 1)?;
-            let items = journal.items(&mut self.rows, Section::of(old.number))?.into_iter();
-            has_all &= items.filter(|it| it.slot.kind == Kind::Handover).count() >= old.quorum();
-            if !has_all && first_wrapped(old.dealt, dealt) > old.dealt + 1 {
+            let (before, handed) = journal.handovers_of(&mut self.rows, dealt)?;
+            has_all &= handed.is_quorum;
+            if !has_all && first_wrapped(before, dealt) > before + 1 {
                 return Ok(true);
             }
-            dealt = old.dealt;
+            dealt = before;
         }
         Ok(false)
+    }
+
+    /// The handovers for this guardian's proof to name. Once it has held a quorum of a deal's, its vault
+    /// remembers that. It then names a quorum even while its data folder lacks them.
+    pub(in crate::node) fn vouch_for_handovers(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Vec<Handed>> {
+        let mut named = Vec::new();
+        for (dealt, mut handed) in journal.handovers(&mut self.rows)? {
+            let guardian = &self.keeper.record(journal.id)?.guardian;
+            let is_noted = guardian.handed.contains(&dealt);
+            let is_awaited = dealt == journal.epoch.dealt && guardian.taken_over < dealt;
+            if handed.is_quorum && !is_noted {
+                self.keeper.record_mut(journal.id)?.guardian.handed.push(dealt);
+            }
+            handed.is_quorum |= is_noted || is_awaited;
+            named.push(handed);
+        }
+        Ok(named)
     }
 
     pub(in crate::node) fn deal_at(&mut self, journal: &Journal, dealt: u64) -> Result<Deal> {

@@ -21,7 +21,7 @@ use crate::journal::{Cut, Journal};
 use crate::limits::{GRACE_S, HEADS_MAX};
 use crate::node::Home;
 use crate::rows::{RowKey, Table};
-use crate::sync::Access;
+
 use crate::wire::{Gap, Message, Witness};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
 
@@ -75,18 +75,6 @@ impl Net {
             Some(Gap::Downtime) => shared.iter().all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
         }
-    }
-
-    /// Whether a peer that has no gap has sent all of its statements, which ends with those of old
-    /// epochs, and no other is still sending.
-    pub(in crate::node) fn has_heard_old_epochs(&self, home: &Home, id: JournalId) -> bool {
-        let Some(topic) = self.topics.get(&id) else { return false };
-        let is_heard = |it: &Channel| {
-            (it.reader.access == Access::Full && it.trouble != Some(Cause::Denied))
-                && it.has_shown_all()
-                && self.is_current(home, id, topic, it)
-        };
-        self.has_drained(id) && topic.channels.iter().any(is_heard)
     }
 
     pub(in crate::node) fn on_refilling(

@@ -1,10 +1,12 @@
 //! What a phone does as a device of its own identity.
 
+mod completeness;
 mod keys;
 pub(super) mod operations;
 pub(super) mod space;
 pub(super) mod values;
 
+pub(super) use self::completeness::Marks;
 pub(super) use self::values::indexing::Indexing;
 pub(super) use self::values::reader::Reader;
 pub(super) use self::values::rescue::{astray_key, is_drafted};
@@ -56,12 +58,14 @@ impl Owner<'_> {
     /// A device's duties. It holds all that its vault remembers.
     pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
         self.end_removed_seats(journal)?;
+        self.review_completeness(journal)?;
         if let Some(device) = self.home.device(journal) {
             if may_sign {
                 self.sign_base(journal, &device)?;
+                let awaits_handovers = self.reader(journal).awaits_handovers;
                 let record = &self.home.keeper.record(journal.id)?.device;
-                if record.needs_base && !record.ready && record.challenges.is_empty() {
-                    // The guardians who acknowledge its base then give it seal keys too.
+                if !record.ready && (record.needs_base || awaits_handovers) {
+                    // The guardians who acknowledge its base give their proofs in the same wake.
                     self.home.challenge_when_due(journal)?;
                 }
             }
@@ -124,6 +128,7 @@ impl Owner<'_> {
         let (root, needs_base) = (&journal.root, record.needs_base);
         if record.ready
             || root.local.keys < device.joined + 2
+            || (needs_base && !self.has_been_complete(journal))
             || !self.can_show(journal, &root.settled)?
         {
             return Ok(());

@@ -274,7 +274,8 @@ impl From<DeviceRecord> for record::DeviceRecord {
             objections: old.objections,
             challenged: old.challenged,
             setting: old.setting.map(Into::into),
-            wants_challenge: old.wants_challenge,
+            // The proofs that it has name nothing.
+            wants_challenge: old.wants_challenge || old.challenged != Moment::default(),
             challenges: old.challenges,
             proved: old.proved,
             revoking: old.revoking,

@@ -73,7 +73,7 @@ fn known_issue_a_guardian_that_slept_through_the_founding_takes_wiped_relays_for
 }
 
 /// Three relays. Each phone's list has the first two, but for what `change` does with all three.
-fn with_a_third_relay(change: impl Fn(usize, &mut Config, &[Contact])) -> World {
+pub(super) fn with_a_third_relay(change: impl Fn(usize, &mut Config, &[Contact])) -> World {
     let mut world = World::unfounded(3, |_| {});
     let all = world.peers[OWNER].config.relays.clone();
     for phone in ROSTER {
@@ -211,7 +211,7 @@ fn so_does_one_that_it_skips_after_it_has_started() {
 }
 
 /// The first relay is down during a save. Then the second is lost, and the phones' lists leave it out.
-fn leave_the_first_relay_alone(world: &mut World) {
+pub(super) fn leave_the_first_relay_alone(world: &mut World) {
     world.set_online(RELAY, false);
     save_without_the_second_device(world);
     world.restart(RELAY);
@@ -292,7 +292,7 @@ fn with_another_app(others: &[usize], wait_s: u64) -> World {
     world
 }
 
-fn set_shared_online(world: &mut World, online: bool) {
+pub(super) fn set_shared_online(world: &mut World, online: bool) {
     [RELAY, RELAY + 1].into_iter().for_each(|relay| world.set_online(relay, online));
 }
 

@@ -14,6 +14,7 @@ impl Stage {
         for phone in 0..NEW_PHONE {
             if self.node(phone).home.keeper.record(id).is_ok() {
                 self.drop_handovers(phone)?;
+                self.node(phone).home.keeper.record_mut(id)?.guardian.handed.clear();
                 self.node(phone).with(id, |node, journal| {
                     let table = journal.key(Table::Handovers);
                     node.home.rows.delete_range(&table, &table.clone().end())
@@ -169,17 +170,23 @@ fn a_device_that_has_lost_its_folder_waits_for_the_handovers_though_its_relay_is
     Ok(())
 }
 
-/// Recovers through a relay that has no handovers, though two sleeping guardians have them.
-fn recovered_without_handovers() -> Result<Stage> {
+/// Recovers through guardians and a relay that have no handovers, though two sleeping guardians do.
+/// Only after a deal of 0.6.0 have the first never held them.
+fn recovered_without_handovers(have_held_them: bool) -> Result<Stage> {
     let mut stage = Stage::with_a_stripped_wrap()?;
-    GUARDIANS[2..].iter().try_for_each(|guardian| stage.drop_handovers(*guardian))?;
+    let id = stage.story.journal;
+    for &guardian in &GUARDIANS[2..] {
+        stage.drop_handovers(guardian)?;
+        let noted = &mut stage.node(guardian).home.keeper.record_mut(id)?.guardian.handed;
+        noted.retain(|_| have_held_them);
+    }
     stage.wipe_relay();
     stage.recover_with(&GUARDIANS[2..]).map(|()| stage)
 }
 
 #[test]
 fn facts_that_no_handover_opens_do_not_stop_a_recovery() -> Result<()> {
-    let mut stage = recovered_without_handovers()?;
+    let mut stage = recovered_without_handovers(false)?;
     let id = stage.story.journal;
     assert!(stage.node(NEW_PHONE).status(id)?.unreadable_facts > 0);
     // It does not wait again, even offline.
@@ -194,8 +201,27 @@ fn facts_that_no_handover_opens_do_not_stop_a_recovery() -> Result<()> {
 }
 
 #[test]
-#[should_panic = "a save is left out"]
-fn known_issue_a_recovery_waits_for_handovers_that_its_relay_does_not_offer() {
-    let read = recovered_without_handovers().unwrap().reads(NEW_PHONE, "first");
-    assert_ne!(read, Ok(false), "a save is left out");
+fn a_recovery_waits_for_handovers_that_its_relay_does_not_offer() -> Result<()> {
+    let mut stage = recovered_without_handovers(true)?;
+    let read = stage.reads(NEW_PHONE, "first");
+    assert!(matches!(read, Err(Error::Busy(Busy::Recovering(_)))), "{read:?}");
+    stage.wake(&[GUARDIANS[0], RELAY])?;
+    stage.wake(&[NEW_PHONE, RELAY])?;
+    assert!(stage.reads(NEW_PHONE, "first")? && stage.reads(NEW_PHONE, "second")?);
+    Ok(())
+}
+
+#[test]
+fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<()> {
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    let (id, guardian) = (stage.story.journal, GUARDIANS[2]);
+    stage.drop_handovers(guardian)?;
+    stage.wipe_relay();
+    stage.node(guardian).home.keeper.record_mut(id)?.guardian.taken_over = 0;
+    for (first, has_taken_over) in [(guardian, false), (GUARDIANS[0], true)] {
+        [first, guardian].into_iter().try_for_each(|phone| stage.wake(&[phone, RELAY]))?;
+        let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
+        assert_eq!(taken_over > 0, has_taken_over);
+    }
+    Ok(())
 }

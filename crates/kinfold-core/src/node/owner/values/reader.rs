@@ -27,6 +27,10 @@ pub(in crate::node) struct Reader {
     pub(in crate::node::owner) peppers_tried: Option<Hash>,
     /// Whether the last duties left a fact waiting for handovers.
     pub(in crate::node::owner) awaits_handovers: bool,
+    /// The challenges as of which it is complete, once the duties have read their row.
+    pub(in crate::node) complete: Option<crate::node::owner::Marks>,
+    /// The sum of the ids of the proofs, when too few of them were newer than those.
+    pub(in crate::node::owner) proofs_used: Option<u64>,
     /// Whether the store is known to have the mark that the index has all that reads have shown.
     pub(in crate::node::owner) has_all_shown: bool,
     /// Whether a read has been refused, and the app not yet told that reads work again.

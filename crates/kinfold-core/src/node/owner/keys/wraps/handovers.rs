@@ -21,11 +21,11 @@ impl Owner<'_> {
     /// Mends the keys that the wraps gave, and ends the wait for handovers once no more are to come.
     ///
     /// A deal of 0.6.0 may never get a quorum of them, and a thief can write a fact that no key opens.
-    /// So a device that has caught up goes on with those that it has.
+    /// So a device goes on once it has all that a quorum's proofs name.
     pub(in crate::node::owner) fn mend_keys(&mut self, journal: &mut Journal) -> Result<()> {
         self.make_keys_again(journal)?;
         let mut awaits = self.awaits_handovers(journal, &journal.whole_cut())?;
-        if awaits && self.net.has_heard_old_epochs(self.home, journal.id) {
+        if awaits && self.holds_named_handovers(journal)? {
             self.end_wait_for_handovers(journal)?;
             awaits = false;
         }
@@ -55,17 +55,6 @@ impl Owner<'_> {
             }
         }
         Ok(false)
-    }
-
-    /// Makes the duties due if they were waiting for handovers, and no more are to come.
-    pub(in crate::node) fn review_handovers(&mut self, journal: &Journal) {
-        if self.home.own_journal() == Some(journal.id)
-            && self.reader(journal).awaits_handovers
-            && self.net.has_heard_old_epochs(self.home, journal.id)
-        {
-            self.reader(journal).awaits_handovers = false;
-            self.home.due.insert(journal.id);
-        }
     }
 
     fn end_wait_for_handovers(&mut self, journal: &Journal) -> Result<()> {

@@ -1,0 +1,43 @@
+//! The calls that say up to when a device lacks nothing. `owner/completeness.rs` has the rule.
+
+use crate::node::Node;
+use crate::node::home::record::Moment;
+use crate::{Asked, Completeness, Phase, Result};
+
+impl Node {
+    /// The latest time before which this device is known to hold every acknowledged save. There is
+    /// none on a phone that is no device, is catching up, or has had too few proofs. Ask after a flush.
+    pub fn complete_as_of(&self) -> Option<Completeness> {
+        let (at, lacks_large_values) = self.last_complete()?;
+        Some(Completeness { wall_s: at.wall_s, age_s: self.home.age_s(at), lacks_large_values })
+    }
+
+    /// Challenges the guardians as soon as a peer has answered.
+    pub fn ask_if_complete(&mut self) -> Result<Asked> {
+        self.with(self.home.own()?, |Self { home, net, .. }, journal| {
+            match net.phase(home, journal)? {
+                Phase::Active | Phase::CatchingUp | Phase::Recovering | Phase::Invited => {}
+                phase => return Err(net.inactive(home, journal, phase)?),
+            }
+            home.want_challenge(journal)?;
+            Ok(Asked { after_s: home.keeper.record(journal.id)?.device.challenged.steady_s })
+        })
+    }
+
+    /// Whether it is complete as of a challenge that it made after it was `asked`.
+    pub fn is_complete_since(&self, asked: Asked) -> bool {
+        self.last_complete().is_some_and(|(at, _)| at.steady_s > asked.after_s)
+    }
+
+    /// Also says whether that leaves out large values.
+    fn last_complete(&self) -> Option<(Moment, bool)> {
+        let id = self.home.own_journal().filter(|id| !self.home.is_repairing(*id))?;
+        let (record, marks) = (self.home.keeper.record(id).ok()?, self.state.reader.complete?);
+        let is_seated = record.seats.contains(&marks.seat) && !record.retired;
+        if !is_seated || record.behind || !record.device.ready {
+            return None;
+        }
+        let lacks_large_values = self.is_metered() && marks.small != marks.whole;
+        Some((if lacks_large_values { marks.small } else { marks.whole }?, lacks_large_values))
+    }
+}
