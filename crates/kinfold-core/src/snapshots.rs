@@ -18,7 +18,7 @@ use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
 use crate::statement::{Body, Closing, Envelope, Section, Stance, Statement, Topic};
-use crate::token::Accepted;
+use crate::token::{Accepted, Inviter, Offer, Terms};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Done, Header, Mark, Message, Seating, Tips};
 use crate::{
     Acceptance, Card, Contact, FactId, Hash, Head, IdentityId, Invitation, JournalId, Lane, LogId,
@@ -192,6 +192,8 @@ fn commits() {
 #[test]
 fn tokens() {
     let (owner, contacts) = ("Ann".into(), vec![seat().first_card(None).contact]);
+    let offer = Offer { wall_s: 1_800_000_000, steady_s: 1_700_000_000, quota_bytes: 1 << 28 };
+    let terms = Terms::new((JOURNAL, Role::Guardian), Inviter::Device, offer, &secret());
     let invitation = Invitation {
         chain: 3,
         journal: JOURNAL,
@@ -201,9 +203,10 @@ fn tokens() {
         contacts,
         card_key: None,
         mailboxes: Vec::new(),
+        terms: Some(terms.clone()),
     };
-    let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &secret());
-    let acceptance = Acceptance { accepted, name: "Ann".into() };
+    let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &terms, &secret());
+    let acceptance = Acceptance { accepted, name: "Ann".into(), terms: Some(terms) };
     let tokens: [&dyn ToString; 7] = [
         &seat().first_card(None),
         &invitation,
@@ -215,11 +218,14 @@ fn tokens() {
     ];
     insta::assert_snapshot!(tokens.map(ToString::to_string).join("\n"));
 
-    // The same tokens as 0.5.0 wrote them.
-    let old = include_str!("snapshots/tokens-1.txt");
-    assert_eq!((old.parse(), old.parse()), (Ok(invitation), Ok(acceptance)));
-    assert_eq!((old.parse(), old.parse()), (Ok(link()), Ok(request())));
-    assert_eq!(old.parse::<Card>().unwrap().name, "Ann");
+    // The same tokens as 0.5.0 and 0.7.0 wrote them.
+    for old in [include_str!("snapshots/tokens-1.txt"), include_str!("snapshots/tokens-2.txt")] {
+        assert_eq!(old.parse(), Ok(Invitation { terms: None, ..invitation.clone() }));
+        let read: Acceptance = old.parse().unwrap();
+        assert_eq!((read.code(), read.name(), &read.terms), (acceptance.code(), "Ann", &None));
+        assert_eq!((old.parse(), old.parse()), (Ok(link()), Ok(request())));
+        assert_eq!(old.parse::<Card>().unwrap().name, "Ann");
+    }
 }
 
 #[test]

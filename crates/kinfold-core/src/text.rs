@@ -10,8 +10,8 @@ use unicode_normalization::UnicodeNormalization;
 use crate::{Error, Hash, Result};
 
 const PREFIX: &str = "kinfold-";
-/// Version 1 is still read.
-const VERSION: u8 = 2;
+/// The earlier versions are still read.
+pub(crate) const VERSION: u8 = 3;
 const CHECKSUM_BYTES: usize = 5;
 const TEXT_BYTES_MAX: usize = 64 << 10;
 /// More than the largest token holds. It bounds the search for a token's end.

@@ -1,11 +1,14 @@
 //! What people pass by hand. Each has a text form with a checksum.
 
+pub(crate) mod earlier;
+mod terms;
+
 use std::fmt;
 use std::str::FromStr;
 
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
@@ -21,7 +24,7 @@ pub struct Card {
     pub contact: Contact,
 }
 
-/// An owner's offer of a seat. It gives no access by itself.
+/// An owner's offer of a seat, which is good for 30 days. It gives no access by itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Invitation {
     /// The journal.
@@ -36,6 +39,8 @@ pub struct Invitation {
     pub(crate) contacts: Vec<Contact>,
     pub(crate) card_key: Option<CardKey>,
     pub(crate) mailboxes: Vec<Contact>,
+    /// An invitation of an earlier release has none, and cannot be accepted.
+    pub(crate) terms: Option<Terms>,
 }
 
 /// An invited phone's answer, with a fresh seat key.
@@ -44,9 +49,11 @@ pub struct Acceptance {
     pub(crate) accepted: Accepted,
     /// The name in the seat, for whoever has no key to read it there.
     pub(crate) name: String,
+    /// Those of the invitation that it answers.
+    pub(crate) terms: Option<Terms>,
 }
 
-/// The signed part of an acceptance, which is all that the owner's data folder keeps.
+/// The seat that an acceptance offers. Its phone's signature covers the terms too.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Accepted {
     pub journal: JournalId,
@@ -137,15 +144,21 @@ impl Accepted {
         role: Role,
         seat: Seat,
         consent: Signature,
+        terms: &Terms,
         phone: &SigningSecret,
     ) -> Self {
         let mut acceptance = Self { journal, role, seat, consent, signature: Signature::NONE };
-        acceptance.signature = phone.sign(&acceptance.id());
+        acceptance.signature = phone.sign(&acceptance.digest(terms));
         acceptance
     }
 
-    pub fn is_genuine(&self) -> bool {
-        self.seat.card.check().is_ok() && self.signature.verify(&self.seat.phone().0, &self.id())
+    pub fn is_genuine(&self, terms: &Terms) -> bool {
+        self.seat.card.check().is_ok()
+            && self.signature.verify(&self.seat.phone().0, &self.digest(terms))
+    }
+
+    fn digest(&self, terms: &Terms) -> Hash {
+        Hash::of("kinfold 1 acceptance of terms", &(self.id(), terms))
     }
 
     fn id(&self) -> Hash {
@@ -181,18 +194,11 @@ impl Request {
     }
 }
 
-/// Reads an invitation or a link of version 1, which has no card key and no mailboxes.
-pub(crate) fn from_version_1<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    decode(&[bytes, &encode(&(None::<CardKey>, Vec::<Contact>::new()))].concat())
-}
-
-fn acceptance_from_version_1(bytes: &[u8]) -> Option<Acceptance> {
-    let accepted: Accepted = decode(bytes)?;
-    Some(Acceptance { name: accepted.seat.first_card(None).name, accepted })
-}
-
 macro_rules! text_form {
-    ($token:ident, $kind:literal, $from_version_1:expr) => {
+    ($token:ident, $kind:literal) => {
+        text_form!($token, $kind, |_, bytes| decode(bytes));
+    };
+    ($token:ident, $kind:literal, $earlier:expr) => {
         impl fmt::Display for $token {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
                 f.write_str(&text::to_text($kind, &encode(self)))
@@ -204,8 +210,8 @@ macro_rules! text_form {
 
             fn from_str(pasted: &str) -> Result<Self, Error> {
                 let token = match text::from_text($kind, pasted)? {
-                    (1, bytes) => $from_version_1(&bytes),
-                    (_, bytes) => decode(&bytes),
+                    (text::VERSION, bytes) => decode(&bytes),
+                    (version, bytes) => $earlier(version, &bytes),
                 };
                 token.ok_or_else(|| Error::Invalid(format!("this {} is malformed", $kind)))
             }
@@ -213,11 +219,11 @@ macro_rules! text_form {
     };
 }
 
-text_form!(Card, "card", decode);
-text_form!(Invitation, "invitation", from_version_1);
-text_form!(Acceptance, "acceptance", acceptance_from_version_1);
-text_form!(RecoveryLink, "link", from_version_1);
-text_form!(Request, "request", decode);
-text_form!(MoveRequest, "move", decode);
-text_form!(MoveReceipt, "receipt", decode);
-text_form!(MoveKey, "unlock", decode);
+text_form!(Card, "card");
+text_form!(Invitation, "invitation", earlier::invitation);
+text_form!(Acceptance, "acceptance", earlier::acceptance);
+text_form!(RecoveryLink, "link", earlier::link);
+text_form!(Request, "request");
+text_form!(MoveRequest, "move");
+text_form!(MoveReceipt, "receipt");
+text_form!(MoveKey, "unlock");

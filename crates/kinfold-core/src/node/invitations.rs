@@ -1,28 +1,26 @@
 //! Inviting phones, accepting, and turning acceptances into a roster.
 
+mod admitted;
+
+use self::admitted::{Admitted, row};
 use super::{Home, Node};
 use crate::journal::Journal;
-use crate::limits::HOLDERS_MAX;
 use crate::proposal::{Change, Motion};
 use crate::roster::{Circle, Seat};
-use crate::rows::{RowKey, Table};
-use crate::token::Accepted;
+use crate::rows::Table;
+use crate::token::{Accepted, Inviter, Terms};
 use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role};
 
-/// The most acceptances that wait for a seat on one device.
-const ADMITTED_MAX: usize = 8 * HOLDERS_MAX;
-
 impl Node {
-    /// An invitation to a seat in this phone's identity. Several people may use the same one.
+    /// An invitation to a seat in this phone's identity. Several people may use the same one, for 30 days.
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
         let id = self.home.own()?;
         self.with(id, |node, journal| node.keep_cards(journal, false))?;
-        if role == Role::Device && !self.home.keeper.record(id)?.device.has_invited_device {
-            self.home.keeper.record_mut(id)?.device.has_invited_device = true;
-        }
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         invitation.mailboxes = self.net.mailboxes_to_name(&self.home, id);
+        let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
+        invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
         let own = self.home.card()?.contact;
         if own.address.is_some() && !invitation.contacts.contains(&own) {
             invitation.contacts.push(own);
@@ -33,6 +31,17 @@ impl Node {
     /// Agrees to hold a journal. The owner must be handed the acceptance.
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
+        let mut terms = invitation.terms.clone().ok_or_else(|| undated("invitation"))?;
+        if terms.inviter == Inviter::Predecessor {
+            terms.offer = self.home.offer();
+        }
+        let (needed, quota) = (terms.offer.quota_bytes, self.home.config.limits.journal_bytes_max);
+        if role != Role::Device && quota < needed {
+            return Err(Error::Refused(format!(
+                "that identity may grow to {needed} bytes, and this phone's `journal_bytes_max` \
+                 lets it hold only {quota}"
+            )));
+        }
         if self.home.requested_seat(id).is_some() {
             return Err(Error::Refused("this phone has asked to recover that identity: cancel that operation before it takes another seat".into()));
         }
@@ -71,65 +80,42 @@ impl Node {
             record.noted.get_or_insert(0);
         }
         let consent = self.consent(id, &seat)?;
-        let accepted = Accepted::new(id, role, seat, consent, self.home.keeper.phone());
-        Ok(Acceptance { accepted, name: self.home.config.name.clone() })
+        let accepted = Accepted::new(id, role, seat, consent, &terms, self.home.keeper.phone());
+        Ok(Acceptance { accepted, name: self.home.config.name.clone(), terms: Some(terms) })
     }
 
-    /// Keeps an acceptance until a genesis or an operation seats its phone.
+    /// Keeps an acceptance for a genesis or an operation to seat, until its invitation is 30 days old.
     pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
-        let Acceptance { accepted, name } = acceptance;
+        let Acceptance { accepted, name, terms } = acceptance;
+        let terms = terms.as_ref().ok_or_else(|| undated("acceptance"))?;
         if accepted.journal != self.home.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
         // A device that 0.5.0 seated has no key to the cards before this.
         self.with(accepted.journal, |node, journal| node.keep_cards(journal, false))?;
-        if !accepted.is_genuine()
+        if !accepted.is_genuine(terms)
             || *name != self.home.first_card(accepted.journal, &accepted.seat).name
         {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));
-        }
-        // Whoever accepts can write any role, and a genesis seats each in the one that they wrote.
-        let record = self.home.keeper.record(accepted.journal)?;
-        if accepted.role == Role::Device
-            && record.founding.is_some()
-            && !record.device.has_invited_device
-        {
-            return Err(Error::Refused(
-                "this acceptance is to be a device, which can read everything, and this phone has \
-                 invited none"
-                    .into(),
-            ));
-        }
-        if self.admitted()?.len() >= ADMITTED_MAX {
-            return Err(Error::Refused(format!(
-                "{ADMITTED_MAX} acceptances already wait for a seat"
-            )));
         }
         self.with(accepted.journal, |node, journal| {
             if journal.root.number == 0 {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            node.home.rows.put(&admitted_key(journal, acceptance.phone()), accepted)
+            node.home.admit(journal, accepted, terms)
         })
     }
 
     /// The acceptances that wait for a seat.
     pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
         self.with(self.home.own()?, |node, journal| {
-            let (table, mut waiting) = (journal.key(Table::Admitted), Vec::new());
-            for (row, accepted) in
-                node.home.rows.scan::<Accepted>(&table, &table.clone().end(), ADMITTED_MAX)?
-            {
-                if journal.was_seated(&mut node.home.rows, accepted.seat.key)? {
-                    node.home.rows.delete(&row)?;
-                } else {
-                    waiting.push(Acceptance {
-                        name: node.home.first_card(journal.id, &accepted.seat).name,
-                        accepted,
-                    });
-                }
-            }
-            Ok(waiting)
+            let all = node.home.all_admitted(journal)?.into_iter();
+            let acceptance = |Admitted { accepted, terms }| Acceptance {
+                name: node.home.first_card(journal.id, &accepted.seat).name,
+                accepted,
+                terms: terms.map(|(terms, _)| terms),
+            };
+            Ok(all.map(acceptance).collect())
         })
     }
 
@@ -172,7 +158,7 @@ impl Node {
         phone: PeerKey,
         role: Role,
     ) -> Result<Accepted> {
-        match self.home.rows.get::<Accepted>(&admitted_key(journal, phone))? {
+        match self.home.admitted(journal, phone)?.map(|it| it.accepted) {
             Some(found)
                 if found.role == role
                     && !journal.was_seated(&mut self.home.rows, found.seat.key)? =>
@@ -235,7 +221,7 @@ impl Home {
         {
             let before = journal.epoch_at(&mut self.rows, number - 1)?;
             for seat in circle.seats().filter(|seat| before.seat(seat.key).is_none()) {
-                self.rows.delete(&admitted_key(journal, seat.phone()))?;
+                self.rows.delete(&row(journal, seat.phone()))?;
             }
         }
         Ok(())
@@ -252,14 +238,16 @@ impl Home {
         journal: &Journal,
         seat: &Seat,
     ) -> Result<()> {
-        let row = admitted_key(journal, seat.phone());
-        if self.rows.get::<Accepted>(&row)?.is_some_and(|admitted| admitted.seat == *seat) {
-            self.rows.delete(&row)?;
+        if self.admitted(journal, seat.phone())?.is_some_and(|it| it.accepted.seat == *seat) {
+            self.rows.delete(&row(journal, seat.phone()))?;
         }
         Ok(())
     }
 }
 
-fn admitted_key(journal: &Journal, phone: PeerKey) -> RowKey {
-    journal.key(Table::Admitted).bytes(&phone.0)
+fn undated(token: &str) -> Error {
+    Error::Refused(format!(
+        "this {token} has no date, since an earlier release of Kinfold made it: update the apps, \
+         and start again with a new invitation from the owner"
+    ))
 }

@@ -4,7 +4,7 @@ use super::Node;
 use super::home::record::Intent;
 use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
-use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
+use crate::limits::{DEVICES_MAX, INVITATION_DAYS, OPERATIONS_MAX};
 use crate::{Busy, Error, Operation, OperationId, OperationState, Phase, Result, Role, Space};
 
 impl Node {
@@ -71,6 +71,7 @@ impl Node {
                 }
                 Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
             };
+            node.home.check_dates(journal, intent.seats(), INVITATION_DAYS)?;
             // A device that it has yet to hear of may be the very one that was stolen.
             let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));

@@ -330,8 +330,7 @@ fn a_guardian_gets_its_copy_back_through_a_wiped_relay_while_the_third_is_metere
 }
 
 #[test]
-#[should_panic(expected = "photo ")]
-fn known_issue_a_member_with_a_lower_quota_does_not_stop_the_forgetting() {
+fn a_member_that_has_lowered_its_quota_does_not_stop_the_forgetting() {
     let mut world = small_relay();
     world.peers[6].config.limits.journal_bytes_max = 20_000;
     world.restart(6);

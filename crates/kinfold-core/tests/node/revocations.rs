@@ -317,16 +317,18 @@ fn removed_before_the_founding() -> (World, Holders) {
     (world, Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 })
 }
 
-/// Whether a seat that is given 40 days after the removal is revoked by a wake `later_s` after that.
-fn is_a_late_seat_revoked(later_s: u64) -> bool {
+/// Whether a seat that the mailboxes hear of `days` after the removal is revoked by a wake `later_s`
+/// after that. The ward gives it on the invitation's last day, and then stays offline.
+fn is_a_late_seat_revoked(days: u64, later_s: u64) -> bool {
     let (mut world, holders) = removed_before_the_founding();
     let wake_after = |world: &mut World, passed_s| {
         world.only(&[]);
         world.pass(passed_s);
         world.wake(&[BOBS_OTHER]);
     };
-    (0..40).for_each(|_| wake_after(&mut world, 24 * 3600));
+    (0..29).for_each(|_| wake_after(&mut world, 24 * 3600));
     world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    (29..days).for_each(|_| wake_after(&mut world, 24 * 3600));
     world.wake(&[OWNER]);
     wake_after(&mut world, later_s);
     world.wake(&[OWNER]);
@@ -335,12 +337,12 @@ fn is_a_late_seat_revoked(later_s: u64) -> bool {
 
 #[test]
 fn a_seat_that_is_given_long_after_the_removal_is_revoked_too() {
-    assert!(is_a_late_seat_revoked(24 * 3600));
+    assert!(is_a_late_seat_revoked(70, 24 * 3600));
 }
 
 #[test]
 fn a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
-    assert!(is_a_late_seat_revoked(0), "it still counts");
+    assert!(is_a_late_seat_revoked(59, 0), "it still counts");
 }
 
 #[test]

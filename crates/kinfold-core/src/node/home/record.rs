@@ -289,6 +289,7 @@ impl Record {
             contacts: self.contacts.clone(),
             card_key: self.card_key.clone(),
             mailboxes: Vec::new(),
+            terms: None,
         }
     }
 

@@ -252,11 +252,14 @@ impl Net {
         let may_use_reserve = journal.root.waiting > 0
             || journal.based() < journal.epoch.removal
             || home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let terms = quota.fact_terms(journal, &home.rows);
         let room_bytes = match may_use_reserve {
-            true => quota.fact_terms(journal, &home.rows).disk_bytes,
+            true => terms.disk_bytes,
             false => quota.total_room_bytes(&home.rows),
         };
-        room_bytes < 2 * RUN_BYTES_FULL as u64
+        // Its app may have lowered the quota since the phone took its seat.
+        let run_bytes = 2 * RUN_BYTES_FULL as u64;
+        room_bytes < run_bytes || terms.reserve_bytes < run_bytes.min(journal.root.bytes)
     }
 
     /// Ends the question that `link` was asked, if any, and returns it. A peer whose answers go on

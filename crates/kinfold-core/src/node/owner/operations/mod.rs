@@ -7,12 +7,12 @@ mod stalled;
 mod stuck_base;
 
 use crate::journal::{Journal, Poll, Starter};
-use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
+use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX, REVOKING_DAYS};
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::seats::check_not_holder;
 use crate::node::{Home, Owner};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::Device;
+use crate::roster::{Circle, Device, Seat};
 use crate::statement::{Body, Kind, Section};
 use crate::sync::Quota;
 use crate::{Error, Event, OperationId, OperationState, Request, Result, SeatKey};
@@ -271,7 +271,7 @@ impl Owner<'_> {
         let change = match self.change(journal, &intent) {
             Ok(Some(change)) => Ok(change),
             Ok(None) => return Ok(()),
-            Err(Error::Invalid(why)) => Err(why),
+            Err(Error::Invalid(why) | Error::Refused(why)) => Err(why),
             Err(error) => return Err(error),
         };
         let prior = journal.epoch.state;
@@ -401,6 +401,8 @@ impl Owner<'_> {
     /// The change that `intent` means on the current state, or `None` while a key is missing.
     fn change(&mut self, journal: &Journal, intent: &Intent) -> Result<Option<Change>> {
         check(journal, intent).map_err(Error::Invalid)?;
+        // The revocation of a seat that is proposed any later would no longer be sent in each wake.
+        self.home.check_dates(journal, intent.seats(), REVOKING_DAYS)?;
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
             Intent::CancelCompactions => Some(Change::CancelCompactions),
@@ -465,6 +467,18 @@ impl Home {
             own.finished.push((id, state.clone()));
         }
         self.emit(Event::Operation(id, state));
+    }
+}
+
+impl Intent {
+    /// The seats that it would give or keep, but for those of other devices.
+    pub(in crate::node) fn seats(&self) -> impl Iterator<Item = &Seat> + Clone {
+        let (device, circle) = match self {
+            Self::SeatDevice(seat, _) => (Some(seat), None),
+            Self::Deal(circle) => (None, Some(circle)),
+            _ => (None, None),
+        };
+        device.into_iter().chain(circle.into_iter().flat_map(Circle::seats))
     }
 }
 

@@ -17,7 +17,8 @@ use crate::node::Owner;
 use crate::node::home::record::Record;
 use crate::node::revocations::Rationed;
 use crate::statement::{Body, Statement};
-use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey, token};
+use crate::token::{Inviter, Offer, Terms, earlier};
+use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey};
 
 pub(in crate::node) const CONTEXT: &str = "kinfold:wards";
 /// The bits of a note's digest that stand for its mailboxes. The others stand for its seats.
@@ -41,7 +42,9 @@ impl Owner<'_> {
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
             let mailboxes = self.net.mailboxes_to_name(self.home, id);
-            let invitation = Invitation { mailboxes, ..record.invitation(id, record.role) };
+            let (seat, phone) = ((id, record.role), self.home.keeper.phone());
+            let terms = Some(Terms::new(seat, Inviter::Predecessor, Offer::default(), phone));
+            let invitation = Invitation { mailboxes, terms, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
             let noted = self.note_digest(id, record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
@@ -60,7 +63,7 @@ impl Owner<'_> {
     fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
         let seats = seats_digest(record)?;
         let mailboxes = (self.net.mailboxes_of(self.home, id), &record.mailboxes);
-        Some(seats | Hash::of("kinfold 1 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
+        Some(seats | Hash::of("kinfold 2 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
     }
 
     /// Has the notes written again, because they may be gone or in another journal.
@@ -119,11 +122,14 @@ impl Owner<'_> {
 }
 
 impl Note {
-    /// 0.5.0 noted only an invitation.
+    /// Earlier releases noted invitations of their own versions, and 0.5.0 no revocations.
     pub(in crate::node) fn read(bytes: &[u8]) -> Option<Self> {
-        let old =
-            || Some(Self { invitation: token::from_version_1(bytes)?, revocations: Vec::new() });
-        decode(bytes).or_else(old)
+        let of_version = |version| {
+            let (invitation, rest) = earlier::take_invitation(version, bytes)?;
+            let revocations = if version > 1 { decode(&rest)? } else { Vec::new() };
+            Some(Self { invitation, revocations })
+        };
+        decode(bytes).or_else(|| of_version(2)).or_else(|| of_version(1))
     }
 }
 
