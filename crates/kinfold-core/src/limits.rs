@@ -126,8 +126,10 @@ pub const DEAL_PATIENCE_S: u64 = 7 * 24 * 3600;
 pub const REVOKING_DAYS: u8 = 2 * INVITATION_DAYS;
 /// The most notes of removed phones that it takes in one wake. Further ones have their turn in later wakes.
 pub const WARD_NOTES_MAX: usize = 1024;
-/// A turn also ends at this many bytes of notes. An honest one has about 600.
-pub const WARD_NOTES_BYTES_FULL: u64 = 1 << 20;
+/// A turn also ends once its notes lead to this many addresses, which are all dialled at once.
+pub const ERRAND_CONTACTS_FULL: usize = 256;
+/// Or once it has this many revocations to send, each counted for every address: about 4 MiB of memory.
+pub const ERRAND_STATEMENTS_FULL: usize = 8192;
 /// The largest such note. No honest phone writes a larger one.
 pub const WARD_NOTE_BYTES_MAX: u64 = 16 << 10;
 /// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.

@@ -107,6 +107,17 @@ pub(in crate::node) struct GuardianRecord {
     pub earlier: EarlierSeats,
     /// Set while only relays answer that the owner may never dial: from when those will do.
     pub unheard_until_s: Option<u64>,
+    pub held_deals: Vec<HeldDeal>,
+}
+
+/// A proposed deal that a guardian has seen without a `Ready` from all who stay (R10).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::node) struct HeldDeal {
+    pub epoch: u64,
+    /// The start of the proposal's hash.
+    pub proposal: u64,
+    /// The steady time from which it passes over the silent ones.
+    pub until_s: u64,
 }
 
 /// The seats that a guardian had when it got a fresh one while it was behind. They may still owe
@@ -165,8 +176,8 @@ pub(in crate::node) struct DeviceRecord {
     /// The time of the last challenge that each guardian met.
     pub proved: Vec<(SeatKey, Moment)>,
     pub revoking: Revoking,
-    /// Whether it has made an invitation to be a device.
-    pub has_invited_device: bool,
+    /// The first note of a removed device whose turn it is in the next wake.
+    pub next_note: u64,
 }
 
 /// How things stood at a device's last challenge.

@@ -152,7 +152,7 @@ struct DeviceRecord {
     challenges: Vec<u32>,
     proved: Vec<(SeatKey, Moment)>,
     revoking: Revoking,
-    has_invited_device: bool,
+    _has_invited_device: bool,
 }
 
 #[derive(Deserialize)]
@@ -279,7 +279,7 @@ impl From<DeviceRecord> for record::DeviceRecord {
             challenges: old.challenges,
             proved: old.proved,
             revoking: old.revoking,
-            has_invited_device: old.has_invited_device,
+            next_note: 0,
             ..Self::default()
         }
     }
