@@ -74,6 +74,11 @@ impl MemoryDisk {
         self.lock().version
     }
 
+    /// Has the vault say that it could not notice a copy, as on a file system that tells too little.
+    pub fn set_blind(&self, is_blind: bool) {
+        self.lock().is_blind = is_blind;
+    }
+
     /// Empties the data folder. The vault stays.
     pub fn wipe(&self) {
         self.restore_data(&Snapshot::default());
@@ -224,6 +229,10 @@ impl Vault for MemoryDisk {
             disk.version += 1;
         })
     }
+
+    fn tells_copies(&mut self) -> Result<bool, DiskError> {
+        Ok(!self.lock().is_blind)
+    }
 }
 
 type Rows = BTreeMap<Arc<[u8]>, Cell>;
@@ -239,6 +248,7 @@ struct Disk {
     full: bool,
     fault: Option<Fault>,
     failed: Option<DiskError>,
+    is_blind: bool,
 }
 
 impl Disk {

@@ -11,6 +11,8 @@ use crate::{Result, SeatKey};
 
 /// A guardian that leaves challenges unanswered for longer than this counts as silent.
 const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
+/// The wall clock and steady time drift apart by less while a proof is fresh, and a restart takes more.
+const DRIFT_S_MAX: u64 = 30;
 
 impl Home {
     /// Notes the challenge that is about to be made, and starts the clock of each guardian that has
@@ -57,7 +59,12 @@ impl Home {
     /// say for how long the machine was off.
     pub(in crate::node) fn knows_age_of(&self, journal: &Journal, at: Moment) -> Result<bool> {
         let last = self.setting(journal)?;
-        Ok(last.is_some_and(|it| self.now.boot.continues(it.boot) && it.first_s <= at.steady_s))
+        // Where runs have no names, a restart shows as time that only the wall clock has counted.
+        let counted_s = at.wall_s.saturating_add(self.steady_s().saturating_sub(at.steady_s));
+        let has_gap = self.now.boot.id == 0 && counted_s.abs_diff(self.now.wall_s) > DRIFT_S_MAX;
+        let is_this_run =
+            |it: Setting| self.now.boot.continues(it.boot) && it.first_s <= at.steady_s;
+        Ok(last.is_some_and(is_this_run) && !has_gap)
     }
 
     /// For how long a guardian has left challenges unanswered that it could have met.

@@ -41,6 +41,7 @@ impl Node {
     }
 
     pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
+        self.home.keeper.check_fit_for_seats()?;
         let key = self.home.keeper.new_secret(&mut self.home.rng);
         self.home.keeper.record_mut(id)?.seats.push(key);
         self.seat(id, key)
@@ -68,6 +69,7 @@ impl Node {
         contacts: &[Contact],
         card_key: &Option<CardKey>,
     ) -> Result<()> {
+        self.home.keeper.check_fit_for_seats()?;
         self.check_not_deleted(id)?;
         let long =
             |contact: &Contact| contact.address.as_ref().is_some_and(|a| a.len() > NAME_BYTES_MAX);
@@ -161,8 +163,9 @@ impl Node {
         Ok(self.home.keeper.record_or(id, record))
     }
 
-    /// Fails if this phone is a device of an identity other than `except` that it would abandon.
+    /// Fails if this phone can take no seat as a device, or would abandon an identity other than `except`.
     pub(super) fn check_free(&mut self, except: Option<JournalId>) -> Result<()> {
+        self.home.keeper.check_fit_for_seats()?;
         let Some(own) = self.home.own_journal().filter(|own| Some(*own) != except) else {
             return Ok(());
         };

@@ -5,6 +5,7 @@
 mod addresses;
 mod agreement;
 mod behind;
+mod blind;
 mod bounds;
 mod cancels;
 mod cards;

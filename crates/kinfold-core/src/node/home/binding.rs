@@ -428,6 +428,14 @@ impl Keeper {
         secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
     }
 
+    /// Fails if an old copy of the vault could pass for it, and sign for a new seat twice (R15).
+    pub fn check_fit_for_seats(&mut self) -> Result<()> {
+        let why = "the vault's file system uses inodes again, and tells neither a file's birth time \
+                   nor its generation, so an old copy of the vault could sign: keep the home on \
+                   another file system";
+        if self.vault.tells_copies()? { Ok(()) } else { Err(Error::Refused(why.into())) }
+    }
+
     /// Makes a key. It is erased once no record names it.
     pub fn new_secret(&mut self, rng: &mut Rng) -> SeatKey {
         let secret = SigningSecret::generate(rng);

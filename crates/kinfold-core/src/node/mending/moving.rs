@@ -16,6 +16,7 @@ impl Node {
     /// unless the vault is put back from a copy. A parcel for an earlier request is still taken.
     pub fn request_move(&mut self) -> Result<MoveRequest> {
         self.check_vacant()?;
+        self.home.keeper.check_fit_for_seats()?;
         Ok(self.home.keeper.ask(&mut self.home.rng))
     }
 
