@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::cards::CardKey;
 use crate::crypto::Signature;
-use crate::roster::{Circle, Deal, Seat};
-use crate::{Hash, Head, Request, SeatKey};
+use crate::roster::{Circle, Deal, Epoch, Seat};
+use crate::{Hash, Head, PeerKey, Request, SeatKey};
 
 /// A motion tied to one prior state.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -90,6 +90,12 @@ impl Proposal {
             Motion::Change { change, .. } => Some(change),
             Motion::Recover(_) => None,
         }
+    }
+
+    /// The phone of the device of `epoch` that this would remove.
+    pub fn removed_phone(&self, epoch: &Epoch) -> Option<PeerKey> {
+        let Change::RemoveDevice(seat) = self.change()? else { return None };
+        Some(epoch.device(*seat)?.seat.phone())
     }
 
     /// What a person says yes to, or `None` if no yes is needed. Only a request outlasts the prior

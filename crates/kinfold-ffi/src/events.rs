@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kinfold::{JournalId, Key, Notice, OperationId};
+use kinfold::{JournalId, Key, Margin, Notice, OperationId, PeerKey};
 use tokio::sync::Mutex;
 
 use crate::operations::OperationState;
@@ -46,6 +46,11 @@ pub enum Event {
     Missed,
     /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
     Revoked { journal: JournalId },
+    /// Guardians of this device's identity are lost. It comes with each daily challenge.
+    GuardiansLost { margin: Margin },
+    /// The removal of this device of the own identity has been asked for. If that is this very
+    /// phone, warn its owner: a thief may be the one who asks.
+    Leaving { phone: PeerKey },
 }
 
 #[uniffi::export]
@@ -87,6 +92,8 @@ fn for_app(notice: Notice) -> Option<Event> {
         kinfold::Event::Revoked(journal) => Event::Revoked { journal },
         kinfold::Event::DeletionWaits => Event::DeletionWaits,
         kinfold::Event::Deleted(journal) => Event::Deleted { journal },
+        kinfold::Event::GuardiansLost(margin) => Event::GuardiansLost { margin },
+        kinfold::Event::Leaving(phone) => Event::Leaving { phone },
         kinfold::Event::Held(..) => return None,
     })
 }

@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: proofs, resignations and lost seats.
 
-use kinfold::{GuardianHealth, Health, JournalId, PeerKey, Trouble};
+use kinfold::{GuardianHealth, Health, JournalId, Margin, PeerKey, Trouble};
 
 use crate::error::Result;
 use crate::names::Count;
@@ -15,8 +15,26 @@ pub struct Health {
     pub recoverable: Option<bool>,
     /// How long ago a quorum was last shown to hold the data, if one that is still sound ever was.
     pub evidence_age_s: Option<u64>,
+    /// How many more guardians can be lost.
+    pub margin: Margin,
+    /// So many guardians are full that new saves cannot be acknowledged.
+    pub lacks_room: bool,
     pub threshold: Count,
     pub guardians: Vec<GuardianHealth>,
+}
+
+/// How many more guardians can be lost. One counts as lost if it needs a new seat, has lied or
+/// resigned, or has left challenges unanswered for 7 days.
+#[uniffi::remote(Enum)]
+pub enum Margin {
+    /// None is lost.
+    Whole,
+    /// Some are lost, and more than a quorum is left. Replace them.
+    Reduced,
+    /// Just a quorum is left. Replace the others now: after one more loss, no change can commit.
+    NoneToSpare,
+    /// Less than a quorum seems to be left. Sync, and ask the silent ones to open their app.
+    QuorumGone,
 }
 
 /// What one guardian has proved to this device. Times are seconds since 1970.
@@ -56,6 +74,8 @@ pub enum Trouble {
     /// Its own owner has removed that phone, which may be stolen. It no longer counts, and the
     /// person needs a new seat on another phone.
     Revoked,
+    /// It has no room for new saves. It keeps those that it has.
+    Full,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

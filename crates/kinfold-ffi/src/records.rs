@@ -205,6 +205,8 @@ pub struct Member {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
+    /// It is a device whose removal waits. It reads new saves until that has committed.
+    pub leaving: bool,
     /// On a device: when this guardian last met a challenge, in seconds since 1970.
     pub proved_s: Option<u64>,
 }

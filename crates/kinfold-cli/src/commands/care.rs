@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Phase, Role, Status, Trouble};
+use kinfold::{GuardianHealth, Health, Invitation, Margin, Phase, Role, Status, Trouble};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, status};
@@ -13,6 +13,8 @@ use crate::output::{Report, table, wall_s, when, word};
 const REPAIRS_MAX: usize = 8;
 /// How much a scrub reads before it lets the phone do other work.
 const SCRUB_STEP_BYTES: u64 = 8 * PIECE_BYTES as u64;
+
+const LACKS_ROOM: &str = "Too few guardians have room, so new saves stay pending. Ask the full ones to make room, or replace them.";
 
 #[derive(clap::Args)]
 pub struct ShowHealth {
@@ -61,6 +63,8 @@ impl ShowHealth {
         };
         Ok(Report::new(&health)
             .line(verdict(&health))
+            .lines(advice(health.margin).map(String::from))
+            .lines(health.lacks_room.then(|| LACKS_ROOM.to_owned()))
             .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
             .hint_if(
                 !self.check && health.recoverable.is_none(),
@@ -69,6 +73,20 @@ impl ShowHealth {
             .hint_if(open, "Challenged. Look again once the guardians have woken.")
             .hint_if(open && phone.is_alone(), SYNC_HINT))
     }
+}
+
+/// What the loss of guardians means, and the step to take.
+pub fn advice(margin: Margin) -> Option<&'static str> {
+    Some(match margin {
+        Margin::Whole => return None,
+        Margin::Reduced => "A guardian is lost. Replace them with `kinfold guardians change`.",
+        Margin::NoneToSpare => {
+            "No guardian is left to spare. Replace the lost ones now, with `kinfold guardians change`: after one more loss, that is too late."
+        }
+        Margin::QuorumGone => {
+            "The quorum seems gone, and without it no save or change completes. Sync, ask the silent guardians to open their app, and keep a copy with `kinfold export`."
+        }
+    })
 }
 
 fn verdict(health: &Health) -> String {

@@ -191,6 +191,14 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
                 "this identity is to be DELETED: `kinfold status` says when, and how to keep it";
             return Ok(Report::new(json!({ "event": "deletion_waits" })).line(line));
         }
+        Some(Event::GuardiansLost(margin)) => {
+            let json = json!({ "event": "guardians_lost", "margin": margin });
+            return Ok(Report::new(json).lines(super::care::advice(margin).map(String::from)));
+        }
+        Some(Event::Leaving(phone)) => {
+            let line = format!("the removal of device {phone:.12} waits: see `kinfold status`");
+            return Ok(Report::new(json!({ "event": "leaving", "phone": phone })).line(line));
+        }
         Some(Event::Deleted(journal)) => ("deleted", journal, "the identity has been deleted"),
         Some(Event::Settled(journal)) => ("settled", journal, "more facts are settled"),
         Some(Event::Held(journal, _)) => ("held", journal, "more facts are held"),

@@ -9,6 +9,8 @@ use crate::arguments::Globals;
 use crate::failure::Result;
 use crate::output::{Report, counted, span, table, when, word};
 
+const LEAVING: &str = "WARNING   this phone is about to be removed. If you did not ask for that, another of your devices may be stolen: see `kinfold recover`";
+
 #[derive(clap::Args)]
 pub struct ShowStatus {
     /// Show the journal of someone whom you guard, by name or id
@@ -32,6 +34,9 @@ impl ShowStatus {
         let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
         let (serving, situation) = (!phone.is_alone(), phone.situation()?);
 
+        let mut members = own.iter().flat_map(|status| &status.members);
+        let is_leaving = members.any(|it| it.leaving && it.phone == card.contact.key);
+
         let report = Report::new(json!({
             "name": card.name, "phone": card.contact.key, "serving": serving, "relays": relays,
             "own": own.first(), "held": held, "open_requests": requests, "situation": situation,
@@ -54,6 +59,7 @@ impl ShowStatus {
                 counted(relays.len(), "relay"),
             ))
             .lines(moving::advice(situation).map(|(state, advice)| format!("{state:9} {advice}")))
+            .lines(is_leaving.then(|| LEAVING.to_owned()))
             .lines(own.iter().flat_map(journal))
             .lines(held.first().map(|_| String::new()))
             .lines(held)
@@ -69,6 +75,7 @@ impl ShowStatus {
 pub fn members(status: &Status) -> Vec<String> {
     let holds = |member: &Member| match member.receipted_facts {
         _ if let Some(wrong) = member.trouble => trouble(wrong).into(),
+        _ if member.leaving => "leaving: it reads new saves until its removal commits".into(),
         Some(facts) => format!("{facts} of {}", counted(status.facts, "fact")),
         None => String::new(),
     };
@@ -91,6 +98,7 @@ pub fn trouble(trouble: Trouble) -> &'static str {
         Trouble::Silent => "silent: call them, or replace them",
         Trouble::Resigned => "resigned: replace them",
         Trouble::Revoked => "its owner removed this phone: seat their new one",
+        Trouble::Full => "full: ask them to make room, or replace them",
         Trouble::Lied => "signed for two rival changes: replace them",
     }
 }

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::News;
 use crate::limits::Limits;
-use crate::{FactId, Hash, JournalId, Key, OperationId, OperationState, PeerKey};
+use crate::{FactId, Hash, JournalId, Key, Margin, OperationId, OperationState, PeerKey};
 
 /// A node's settings. None of them can weaken a promise.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -174,6 +174,11 @@ pub enum Event {
     DeletionWaits,
     /// This identity has been deleted, and this phone has dropped its data.
     Deleted(JournalId),
+    /// Guardians of this device's identity are lost. It comes with each daily challenge.
+    GuardiansLost(Margin),
+    /// The removal of this device of the own identity has been asked for. If that is this very
+    /// phone, warn its owner: a thief may be the one who asks.
+    Leaving(PeerKey),
 }
 
 /// Counts since a node was opened, and its present size.

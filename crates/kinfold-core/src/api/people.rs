@@ -295,6 +295,8 @@ pub struct Member {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
+    /// It is a device whose removal waits. It reads new saves until that has committed.
+    pub leaving: bool,
     /// On a device: the wall time of the last challenge that this guardian met.
     pub proved_s: Option<u64>,
 }
@@ -320,6 +322,8 @@ pub enum Trouble {
     /// Its own owner has removed that phone, which may be stolen. It no longer counts, and the
     /// person needs a new seat on another phone.
     Revoked,
+    /// It has no room for new saves. It keeps those that it has.
+    Full,
 }
 
 /// Whether the owner could recover today.
@@ -331,10 +335,29 @@ pub struct Health {
     pub recoverable: Option<bool>,
     /// How long ago a quorum was last shown to hold the data, if one that is still sound ever was.
     pub evidence_age_s: Option<u64>,
+    /// How many more guardians can be lost.
+    pub margin: Margin,
+    /// So many guardians are full that new saves cannot be acknowledged.
+    pub lacks_room: bool,
     /// The size of a quorum.
     pub threshold: usize,
     /// Each guardian.
     pub guardians: Vec<GuardianHealth>,
+}
+
+/// How many more guardians can be lost. One counts as lost if it needs a new seat, has lied or
+/// resigned, or has left challenges unanswered for 7 days.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Margin {
+    /// None is lost.
+    Whole,
+    /// Some are lost, and more than a quorum is left. Replace them.
+    Reduced,
+    /// Just a quorum is left. Replace the others now: after one more loss, no change can commit.
+    NoneToSpare,
+    /// Less than a quorum seems to be left. Sync, and ask the silent ones to open their app.
+    QuorumGone,
 }
 
 /// What one guardian has proved to this device.

@@ -76,8 +76,23 @@ impl Home {
         };
         let has_met = self.proved(journal, seat)? == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
-        let until_s = if self.is_void(journal)? { challenged.steady_s } else { self.steady_s() };
+        let is_void = self.is_void(journal)?;
+        let until_s = if is_void { challenged.steady_s } else { self.listened_until_s(journal)? };
         Ok(until_s.saturating_sub(since_s))
+    }
+
+    /// A device that is behind checks no proof, so for it time stops at its last challenge.
+    fn listened_until_s(&self, journal: &Journal) -> Result<u64> {
+        let record = self.keeper.record(journal.id)?;
+        Ok(if record.behind { record.device.challenged.steady_s } else { self.steady_s() })
+    }
+
+    pub(super) fn has_ignored_challenges(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<bool> {
+        Ok(self.unanswered_s(journal, seat)? > ANSWER_WITHIN_S)
     }
 
     /// What 0.6.0 kept in a row. Answers to a challenge of 0.5.0 cannot be checked, so the row counts only
@@ -150,10 +165,11 @@ impl Node {
 
     /// Only a device challenges, so only a device can tell.
     pub(super) fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        let is_old = |at: Moment| self.home.steady_s().saturating_sub(at.steady_s) > GRACE_S;
+        let until_s = self.home.listened_until_s(journal)?;
+        let is_old = |at: Moment| until_s.saturating_sub(at.steady_s) > GRACE_S;
         Ok(self.home.device(journal).is_some()
             && (self.home.proved(journal, seat)?.is_some_and(is_old)
-                || self.home.unanswered_s(journal, seat)? > ANSWER_WITHIN_S))
+                || self.home.has_ignored_challenges(journal, seat)?))
     }
 }
 

@@ -55,6 +55,7 @@ impl Node {
         if may_sign {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
+            self.guardian().report_room(journal)?;
             self.guardian().guard(journal)?;
         }
         if journal.epoch.has_ended() {
@@ -62,7 +63,16 @@ impl Node {
         }
         self.guardian().keep_grounds(journal)?;
         if self.home.own_journal() == Some(journal.id) {
+            let challenged = self.home.keeper.record(journal.id)?.device.challenged;
             self.owner().serve_owner(journal, may_sign)?;
+            if self
+                .home
+                .keeper
+                .record(journal.id)
+                .is_ok_and(|it| it.device.challenged != challenged)
+            {
+                self.warn_of_margin(journal)?;
+            }
         }
         self.guardian().retire_if_free(journal)
     }
@@ -96,6 +106,7 @@ impl Node {
             }
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
+            self.guardian().report_room(journal)?;
             self.owner().doubt_while_behind(journal)?;
         }
         if !seated && self.home.own_journal() == Some(journal.id) {

@@ -8,7 +8,7 @@ use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
 
 use crate::statement::{Body, Holds, Kind, Section, Slot};
-use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, Role, SeatKey, Trouble};
+use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, SeatKey, Trouble};
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
 
@@ -38,8 +38,8 @@ impl Node {
     /// Whether the owner could recover today, as far as this device can tell.
     pub fn health(&mut self) -> Result<Health> {
         self.with(self.home.own()?, |node, journal| {
-            let members =
-                node.members(journal)?.into_iter().filter(|member| member.role == Role::Guardian);
+            let members = node.guardians(journal)?;
+            let (margin, members) = (node.margin(journal, &members)?, members.into_iter());
             let stances = journal.stances(&mut node.home.rows)?;
             let DeviceRecord { challenged, wants_challenge, ref proved, .. } =
                 node.home.keeper.record(journal.id)?.device;
@@ -71,6 +71,8 @@ impl Node {
                 }
             }
             ages_s.sort_unstable();
+            let full = left.clone().filter(|(_, it)| it.trouble == Some(Trouble::Full)).count();
+            let lacks_room = full > 0 && left.clone().count() - full < threshold;
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
             let recoverable = match node.net.phase(&node.home, journal)? {
@@ -83,7 +85,7 @@ impl Node {
                 Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };
-            Ok(Health { recoverable, evidence_age_s, threshold, guardians })
+            Ok(Health { recoverable, evidence_age_s, margin, lacks_room, threshold, guardians })
         })
     }
 }

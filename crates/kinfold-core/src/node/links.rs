@@ -35,12 +35,15 @@ impl Node {
         // A fork may still fit, and only an exact question brings that.
         let is_full =
             question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
-        if is_full && lacking.iter().any(is_needed) {
-            self.net.topics.entry(id).or_default().evidence.is_full = true;
-        }
+        let lacks_room = is_full && lacking.iter().any(is_needed);
+        self.net.topics.entry(id).or_default().evidence.is_full |= lacks_room;
         lacking.retain(|head| !is_full || question.leaves_out(head));
         let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
         self.net.note_lacking(id, link, lacking);
+        if let Some(channel) = self.net.channel(id, link).filter(|_| lacks_room) {
+            channel.offer_fit = Some(false);
+            self.home.due.insert(id);
+        }
         let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
         self.net.blame_lacking(id, link, |head| match question.chunks {
             // A small fact may follow from chunks.

@@ -16,6 +16,7 @@ mod invitations;
 #[cfg(feature = "liar")]
 pub mod liar;
 mod links;
+mod margin;
 mod mending;
 mod migrate;
 mod net;

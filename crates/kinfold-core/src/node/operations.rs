@@ -5,7 +5,9 @@ use super::home::record::Intent;
 use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
 use crate::limits::{DEVICES_MAX, INVITATION_DAYS, OPERATIONS_MAX};
-use crate::{Busy, Error, Operation, OperationId, OperationState, Phase, Result, Role, Space};
+use crate::{
+    Busy, Error, Event, Operation, OperationId, OperationState, Phase, Result, Role, Space,
+};
 
 impl Node {
     /// How much of its quota the journal uses, and how much of that can come back. It reads the
@@ -77,6 +79,9 @@ impl Node {
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
             if queued == 0 && (node.net.has_fetched(journal.id) || !may_be_new) {
                 check(journal, &intent).map_err(Error::Invalid)?;
+            }
+            if let Intent::RemoveDevice(phone) = intent {
+                node.home.emit(Event::Leaving(phone));
             }
             node.home.due.insert(journal.id);
             Ok(node.owner().queue(intent))

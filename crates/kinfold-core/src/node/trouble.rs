@@ -1,9 +1,11 @@
 //! Why an owner should not count on a seat: what its phone reports, and what it leaves unanswered.
 
 use super::Node;
+use super::guardian::room::IsFull;
+use super::home::record::Intent;
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Slot, Stance};
-use crate::{Member, Result, Role, SeatKey, Trouble};
+use crate::{Member, PeerKey, Result, Role, SeatKey, Trouble};
 
 impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
@@ -11,6 +13,7 @@ impl Node {
         self.check_roster(journal)?;
         self.home.note_proofs(journal)?;
         let (stances, mut members) = (journal.stances(&mut self.home.rows)?, Vec::new());
+        let leaving = self.leaving(journal)?;
         for (role, seat) in journal.epoch.seats() {
             let stance = stances.iter().find(|(by, _)| *by == seat.key).map(|(_, stance)| stance);
             let trouble = self.trouble(journal, seat.key, role, stance)?;
@@ -30,10 +33,24 @@ impl Node {
                     )
                 ),
                 trouble,
+                leaving: role == Role::Device && leaving.contains(&seat.phone()),
                 proved_s: self.home.proved(journal, seat.key)?.map(|at| at.wall_s),
             });
         }
         Ok(members)
+    }
+
+    /// The phones whose removal this phone has queued, or any device has proposed.
+    fn leaving(&mut self, journal: &Journal) -> Result<Vec<PeerKey>> {
+        let poll = journal.poll(&mut self.home.rows)?;
+        let proposed = poll.proposals.values().filter_map(|it| it.removed_phone(&journal.epoch));
+        let own = self.home.keeper.own();
+        let open = own.open.iter().filter(|_| own.journal == Some(journal.id));
+        let queued = open.filter_map(|operation| match operation.intent {
+            Intent::RemoveDevice(phone) => Some(phone),
+            _ => None,
+        });
+        Ok(proposed.chain(queued).collect())
     }
 
     /// Says that this guardian has fetched all that a peer has and is still behind, or that it no
@@ -85,7 +102,9 @@ impl Node {
         let until_s = stance.and_then(|stance| stance.resigned_until_s);
         let left = until_s.is_some_and(|until_s| until_s <= self.home.now.wall_s);
         let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
-        Ok(silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned)))
+        let is_full = journal.letter(&mut self.home.rows, seat, None)? == Some(IsFull(true));
+        let trouble = silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned));
+        Ok(trouble.or(is_full.then_some(Trouble::Full)))
     }
 }
 

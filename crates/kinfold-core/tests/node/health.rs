@@ -266,3 +266,109 @@ fn no_earlier_proof_passes_for_an_answer_to_a_check() {
     world.wake(&[OWNER, 2, 3, OWNER]);
     assert_eq!(met(&mut world), 2);
 }
+
+fn each_trouble(world: &mut World) -> Vec<Option<Trouble>> {
+    let guardians = health(world).guardians;
+    let of = |phone: usize| guardians.iter().find(|it| it.phone == world.peers[phone].key).unwrap();
+    GUARDIANS.map(|phone| of(phone).trouble).into()
+}
+
+fn set_room(world: &mut World, phone: usize, bytes: u64) {
+    world.peers[phone].config.limits.total_bytes_max = bytes;
+    world.restart(phone);
+}
+
+#[test]
+fn full_guardians_are_shown_until_they_hold_what_is_offered() {
+    const FULL: Option<Trouble> = Some(Trouble::Full);
+    for are_online in [false, true] {
+        let mut world = World::new(2);
+        [2, 3, 4].into_iter().for_each(|phone| set_room(&mut world, phone, 400_000));
+        world.run();
+        let round = |world: &mut World| match are_online {
+            true => world.run_for(60_000),
+            false => world.wake(&[OWNER, 2, 3, 4, 5, 6, OWNER]),
+        };
+        let mut last = None;
+        for photo in 0..5 {
+            last = Some(world.put(OWNER, &format!("photo{photo}"), &bytes(photo, 300_000)));
+            round(&mut world);
+        }
+        for _ in 0..3 {
+            assert_eq!(each_trouble(&mut world), [FULL, FULL, FULL, None, None]);
+            let health = health(&mut world);
+            assert!(health.lacks_room && health.margin == Margin::Whole, "{health:?}");
+            round(&mut world);
+        }
+        set_room(&mut world, 2, 40_000_000);
+        round(&mut world);
+        assert_eq!(each_trouble(&mut world), [None, FULL, FULL, None, None]);
+        assert!(!health(&mut world).lacks_room && world.acked(OWNER, last.unwrap()));
+    }
+}
+
+#[test]
+fn a_device_that_is_catching_up_calls_no_sound_guardian_silent() {
+    let mut world = World::new(2);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    sleep(&mut world, DAY_S + 60);
+    world.wake(&[OWNER, 2, 3, 4, 5, 6]);
+    world.peers[OWNER].disk.wipe();
+    world.peers[OWNER].metered = true;
+    world.restart(OWNER);
+    for day in 0..35 {
+        sleep(&mut world, DAY_S + 60);
+        world.wake(&[OWNER, 2, 3, 4, 5, 6]);
+        assert_eq!(world.status(OWNER).phase, Phase::CatchingUp);
+        assert_eq!(each_trouble(&mut world), [None; 5], "on day {day}");
+    }
+}
+
+#[test]
+fn each_lost_guardian_narrows_the_margin_and_the_app_is_told() {
+    let mut world = World::new(2);
+    for (lost, margin) in [Margin::Whole, Margin::Reduced, Margin::NoneToSpare, Margin::QuorumGone]
+        .into_iter()
+        .enumerate()
+    {
+        for _ in 0..9 {
+            sleep(&mut world, DAY_S + 60);
+            world.peers[OWNER].events.clear();
+            world.wake(&[&[OWNER], &GUARDIANS[lost..]].concat());
+        }
+        assert_eq!(health(&mut world).margin, margin);
+        let told =
+            world.peers[OWNER].events.iter().filter(|it| matches!(it, Event::GuardiansLost(_)));
+        assert!(told.eq((lost > 0).then_some(&Event::GuardiansLost(margin))));
+    }
+}
+
+#[test]
+fn a_device_that_has_slept_for_months_counts_no_guardian_as_lost() {
+    let mut world = World::new(2);
+    world.run();
+    sleep(&mut world, 100 * DAY_S);
+    world.wake(&[OWNER]);
+    assert_eq!(health(&mut world).margin, Margin::Whole);
+}
+
+#[test]
+fn a_device_is_leaving_from_when_its_removal_is_asked_for() {
+    let mut world = World::new(2);
+    let other = world.peers[SECOND].key;
+    let leaving = |world: &mut World, phone| {
+        let members = world.status(phone).members.into_iter();
+        let is_told = world.peers[phone].events.contains(&Event::Leaving(other));
+        (Vec::from_iter(members.filter(|it| it.leaving).map(|it| it.phone)), is_told)
+    };
+    world.only(&[]);
+    world.propose(OWNER, Operation::RemoveDevice(other));
+    assert_eq!(leaving(&mut world, OWNER), (vec![other], true));
+    assert_eq!(leaving(&mut world, SECOND), (vec![], false));
+    world.wake(&[OWNER, SECOND]);
+    assert_eq!(leaving(&mut world, SECOND), (vec![other], true));
+    world.only(&[OWNER, 2, 3, 4]);
+    world.run();
+    assert_eq!(leaving(&mut world, OWNER).0, []);
+}

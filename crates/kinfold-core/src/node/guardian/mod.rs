@@ -7,6 +7,7 @@ mod key_shares;
 mod leave;
 mod pending;
 mod receipts;
+pub(super) mod room;
 mod stance;
 mod vote;
 mod waits;

@@ -60,6 +60,13 @@ impl Owner<'_> {
                 if statement.body == Body::Revoked {
                     self.home.emit(Event::Revoked(id));
                 }
+                if let Body::Proposal(proposal) = &statement.body
+                    && let Some(phone) = proposal.removed_phone(&journal.epoch)
+                    && foreign
+                    && self.home.own_journal() == Some(id)
+                {
+                    self.home.emit(Event::Leaving(phone));
+                }
                 let asks = match &statement.body {
                     Body::Proposal(proposal) => proposal.question().is_some(),
                     Body::Stance(stance) => stance.asks_since(journal.epoch.generation),

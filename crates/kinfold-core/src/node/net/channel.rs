@@ -38,6 +38,8 @@ pub(in crate::node) struct Channel {
     pub is_unfit: bool,
     /// It has said in this wake that what it lacks is room on its disk, and not under a limit.
     pub is_disk_full: bool,
+    /// Whether this phone had room for the facts that the peer last offered, if that is known.
+    pub offer_fit: Option<bool>,
     /// Set once another mailbox waits for its turn.
     pub contest: Option<Contest>,
     /// The peer is a phone that has yet to be told of news from elsewhere.
@@ -142,6 +144,7 @@ impl Channel {
             may_have_more: false,
             is_unfit: false,
             is_disk_full: false,
+            offer_fit: None,
             contest: None,
             owes_change: false,
             has_pushed: false,

@@ -70,6 +70,9 @@ impl Net {
 
     /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
     pub(in crate::node) fn note_lacking(&mut self, id: JournalId, link: LinkId, heads: Vec<Head>) {
+        if let Some(channel) = self.channel(id, link) {
+            channel.offer_fit = heads.is_empty().then_some(true);
+        }
         if let Some((state, topic)) = self.links.get(&link).zip(self.topics.get_mut(&id)) {
             let TopicEvidence { lacking, withdrawn, is_full, .. } = &mut topic.evidence;
             let peer = state.session.peer;
@@ -87,6 +90,13 @@ impl Net {
             }
             lacking.splice(..0, heads.into_iter().map(|head| (head, peer, Cause::OutOfTime)));
         }
+    }
+
+    /// Whether this phone holds all that its peers offer (true), or had no room for some (false).
+    pub(in crate::node) fn offers_fit(&self, id: JournalId) -> Option<bool> {
+        // A peer that has yet to answer may have more than the others.
+        let all_fit = self.channels_of(id).filter_map(|channel| channel.offer_fit).min();
+        all_fit.filter(|fit| !fit || self.has_drained(id))
     }
 
     /// Keeps the withdrawn heads that still matter. Nobody need name a log that a base has retired.
