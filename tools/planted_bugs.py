@@ -266,8 +266,8 @@ BUGS: dict[str, list[Edit]] = {
         Edit("journal/compaction/opposition.rs", "if !waiting.unasked {", "if false {"),
         Edit(
             "node/owner/operations/objections.rs",
-            "if proposal.destroys() &&",
-            "if false && proposal.destroys() &&",
+            "if (proposal.destroys() || ends_waits) &&",
+            "if false && ends_waits &&",
         ),
     ],
     "declined-recovery-traps-phone": [
@@ -277,6 +277,14 @@ BUGS: dict[str, list[Edit]] = {
             "Phase::Active | Phase::Recovering => Err(",
         )
     ],
+    # R17: a device that has said nothing is taken to consent.
+    "silence-is-consent": [
+        Edit("consent.rs", ".all(|it| it.consents)", ".any(|it| it.consents)"),
+    ],
+    # R17: a device in a drawer, or one that a thief has seated, counts as a witness.
+    "any-device-is-a-witness": [
+        Edit("consent.rs", "it.is_established && it.is_used", "it.consents"),
+    ],
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
@@ -284,6 +292,7 @@ KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keep
 KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
+KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 
 
 def copy_source(to: Path) -> None:

@@ -113,7 +113,7 @@ async def restore(folder: Path, backup: Path, identity: kinfold.IdentityId) -> P
 
 
 async def ask_to_delete(owner: Phone, guardians: list[Phone]) -> None:
-    deletion = await owner.propose(kinfold.Operation.DELETE())
+    deletion = await owner.propose(kinfold.Operation.DELETE_FINALLY())
 
     async def agreed() -> bool:
         for guardian in guardians:

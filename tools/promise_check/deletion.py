@@ -50,6 +50,8 @@ class Deleter(Owner):
         self._live_on(phones, days=31)
         self._finish("delete-account")
         self._until_all(phones, "count the wait", _waits)
+        # It will be away at the end.
+        self.devices[1].insist("delete-account", "--final", "--wait")
         self._live_on(phones, days=29)
 
         self._end(phones, away=[self.devices[1], guardians[0]])

@@ -11,6 +11,7 @@ mod cards;
 mod chain;
 mod clock;
 pub mod cluster;
+pub mod consent;
 pub mod crypto;
 mod disk;
 pub mod eligibility;

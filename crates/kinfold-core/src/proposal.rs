@@ -117,6 +117,11 @@ impl Proposal {
         }
     }
 
+    /// The id of its question. A release and the end have one only while they lack consent.
+    pub fn question_id(&self) -> Hash {
+        self.question().unwrap_or_else(|| self.id().hash)
+    }
+
     /// Whether it is a compaction as 0.1.0 made them, which no recovery is sure to cancel.
     pub fn is_outdated(&self) -> bool {
         matches!(self.change(), Some(Change::Compact(compaction)) if compaction.terms < Compaction::UNASKED)

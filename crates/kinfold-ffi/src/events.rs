@@ -40,6 +40,8 @@ pub enum Event {
     SpaceLow { used_bytes: u64, quota_bytes: u64 },
     /// This device's identity will be deleted in 30 days. Tell the user, who may cancel that.
     DeletionWaits,
+    /// A wait is over, and ends only with the guardians' yeses. Have the user read them the code.
+    YesesNeeded { code: String },
     /// This identity has been deleted, and this phone has dropped its data.
     Deleted { journal: JournalId },
     /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
@@ -91,6 +93,7 @@ fn for_app(notice: Notice) -> Option<Event> {
         }
         kinfold::Event::Revoked(journal) => Event::Revoked { journal },
         kinfold::Event::DeletionWaits => Event::DeletionWaits,
+        kinfold::Event::YesesNeeded { code } => Event::YesesNeeded { code },
         kinfold::Event::Deleted(journal) => Event::Deleted { journal },
         kinfold::Event::GuardiansLost(margin) => Event::GuardiansLost { margin },
         kinfold::Event::Leaving(phone) => Event::Leaving { phone },

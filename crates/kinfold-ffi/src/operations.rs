@@ -26,8 +26,12 @@ pub enum Operation {
     /// It also cancels a deletion.
     CancelCompactions,
     /// Delete the identity and all its data, 30 days after the guardians' yeses. It is done when
-    /// that wait begins. Removing a device or recovering cancels it.
+    /// that wait begins. Removing a device or recovering cancels it. After the wait, each device
+    /// must wake to consent, or else the guardians must say yes again.
     Delete,
+    /// The same, and this device consents now, so that its app can be removed. If a deletion waits
+    /// already, it consents to that. A cancel after this can come too late.
+    DeleteFinally,
     /// Keep an identity whose deletion is waiting.
     CancelDeletion,
 }
@@ -97,6 +101,7 @@ impl From<Operation> for kinfold::Operation {
             Operation::SetHolders { holders } => Self::SetHolders(holders),
             Operation::Compact => Self::Compact,
             Operation::Delete => Self::Delete,
+            Operation::DeleteFinally => Self::DeleteFinally,
             Operation::CancelDeletion => Self::CancelDeletion,
             Operation::CancelCompactions => Self::CancelCompactions,
         }

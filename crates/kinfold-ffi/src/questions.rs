@@ -1,6 +1,6 @@
 //! What needs a guardian's own yes.
 
-use kinfold::{Holder, JournalId, PeerKey, Role};
+use kinfold::{DeviceNote, Holder, JournalId, PeerKey, Role};
 
 use crate::error::Result;
 use crate::names::{Count, QuestionId, parse};
@@ -31,8 +31,25 @@ pub struct Question {
     pub rivals: Vec<QuestionId>,
     /// The names of the owner's devices that object.
     pub objections: Vec<String>,
+    /// Each current device, and each that was removed lately. Show them all. It is empty in a recovery.
+    pub devices: Vec<DeviceNote>,
     /// When one of the owner's devices last made its daily challenge, in seconds since 1970.
     pub owner_active_s: Option<u64>,
+}
+
+/// What a guardian should know about one of the owner's devices before it says yes.
+#[uniffi::remote(Record)]
+pub struct DeviceNote {
+    pub name: String,
+    pub phone: PeerKey,
+    /// It was seated after the last recovery or guardian change, which a thief can do.
+    pub is_new: bool,
+    /// It has lost its seat, which a thief can do too.
+    pub is_removed: bool,
+    /// It has not consented to the end of the wait, and may have cancelled unheard.
+    pub is_silent: bool,
+    /// It cancels, or objects to a compaction or deletion that waits.
+    pub objects: bool,
 }
 
 /// A guardian or friend whom a guardian change seats or leaves out.
@@ -66,6 +83,11 @@ pub enum Subject {
     Compaction { facts: u64 },
     /// To delete the identity and all its data, after 30 days.
     Deletion,
+    /// To drop this many replaced facts now, for good. The waits that began these epochs are over,
+    /// but the devices' consent is lacking.
+    Release { waits: Vec<u64>, facts: u64 },
+    /// To delete the identity now, for good. Its wait is over, but the devices' consent is lacking.
+    End,
 }
 
 /// A guardian's answer to a question.
@@ -125,6 +147,7 @@ impl From<kinfold::Question> for Question {
             threshold: question.threshold,
             rivals: question.rivals,
             objections: question.objections,
+            devices: question.devices,
             owner_active_s: question.owner_active_s,
         }
     }
@@ -138,6 +161,8 @@ impl From<kinfold::Subject> for Subject {
                 Self::Holders { guardians, friends, threshold, wait_s }
             }
             kinfold::Subject::Deletion => Self::Deletion,
+            kinfold::Subject::Release { waits, facts } => Self::Release { waits, facts },
+            kinfold::Subject::End => Self::End,
             kinfold::Subject::Compaction(facts) => Self::Compaction { facts },
         }
     }

@@ -166,6 +166,10 @@ pub struct Status {
     pub large_values_wait: bool,
     /// On a device: the journal has used four fifths of its quota.
     pub space_low: bool,
+    /// On a device: the code that the user must read to the guardians, so that a wait can end.
+    pub release_code: Option<String>,
+    /// On a device: it consented before it cancelled, so its cancel can come too late.
+    pub cancel_may_be_late: bool,
     /// If a deletion is waiting: about when the identity goes, in seconds since 1970.
     pub deleting_s: Option<u64>,
 }

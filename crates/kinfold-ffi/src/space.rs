@@ -17,6 +17,9 @@ pub struct Space {
     pub waiting_bytes: u64,
     /// About when the first of those waits is over, in seconds since 1970.
     pub release_s: Option<u64>,
+    /// Whether two devices were seated at the last guardian change. If not, replaced values stay
+    /// until the guardians say yes, for which a device asks from three fifths of the quota.
+    pub frees_unasked: bool,
 }
 
 /// How much a phone may hold. Each limit that has no value keeps its default.

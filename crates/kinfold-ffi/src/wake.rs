@@ -64,6 +64,8 @@ pub enum Cause {
     Missing,
     /// The peer asked this phone to come back later.
     Busy,
+    /// This device cancelled after it had consented, and the guardians have yet to commit that.
+    LateCancel,
     /// Work was still under way.
     OutOfTime,
 }

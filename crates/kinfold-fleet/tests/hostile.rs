@@ -46,6 +46,15 @@ fn waits_end_after_months_of_short_wakes() {
 }
 
 #[test]
+fn nothing_goes_without_consent_or_a_second_yes() {
+    hold(
+        Kind::Consent,
+        0..6,
+        &["released_on_consent", "released_on_second_yes", "kept_without_consent"],
+    );
+}
+
+#[test]
 fn people_can_say_no_and_change_roles() {
     hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on", "revoke"]);
 }

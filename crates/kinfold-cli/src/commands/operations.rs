@@ -24,8 +24,13 @@ impl Waiting {
     }
 
     fn propose(self, phone: &mut Client, globals: &Globals, what: Operation) -> Result<Report> {
-        let needs_people =
-            matches!(what, Operation::SetHolders(_) | Operation::Compact | Operation::Delete);
+        let needs_people = matches!(
+            what,
+            Operation::SetHolders(_)
+                | Operation::Compact
+                | Operation::Delete
+                | Operation::DeleteFinally
+        );
         let id = phone.propose(what)?;
         if needs_people {
             globals.output.hint("Your guardians must say yes. Read each of them its code, which `kinfold requests` shows once it is proposed.");
@@ -39,17 +44,29 @@ pub struct DeleteAccount {
     /// Keep an identity whose deletion is waiting
     #[arg(long)]
     cancel: bool,
+    /// Consent now to the end of the wait, so that this app can be removed
+    #[arg(long = "final", conflicts_with = "cancel")]
+    is_final: bool,
     #[command(flatten)]
     waiting: Waiting,
 }
 
 impl DeleteAccount {
     pub fn run(self, globals: &Globals) -> Result<Report> {
-        let operation = if self.cancel { Operation::CancelDeletion } else { Operation::Delete };
-        Ok(self.waiting.run(globals, operation)?.hint_if(
-            !self.cancel,
+        let (operation, advice) = match (self.cancel, self.is_final) {
+            (true, _) => return self.waiting.run(globals, Operation::CancelDeletion),
+            (_, true) => (
+                Operation::DeleteFinally,
+                "This device has consented, so remove the app once the operation is done. A cancel can now come too late.",
+            ),
+            _ => (
+                Operation::Delete,
+                "Each device must sync after those days, or run `kinfold delete-account --final` now. Otherwise your guardians are asked again.",
+            ),
+        };
+        Ok(self.waiting.run(globals, operation)?.hint(
             "All data goes for good 30 days after their yeses. Until then `kinfold export` saves a copy, and `kinfold delete-account --cancel` keeps the identity.",
-        ))
+        ).hint(advice))
     }
 }
 
@@ -205,12 +222,26 @@ impl Operations {
             Some(Action::Wait { id }) => follow(phone, globals, OperationId(id), true),
             Some(Action::Cancel { id }) => {
                 phone.cancel(OperationId(id))?;
-                Ok(Report::new(json!({ "operation": id, "state": "cancelled" })).line(format!(
+                let report =
+                    with_lateness(phone, json!({ "operation": id, "state": "cancelled" }))?;
+                Ok(report.line(format!(
                     "Cancelled operation {id}. If it was published, it may still win."
                 )))
             }
         }
     }
+}
+
+/// A report of `json` that also says so if this device has cancelled after its own consent.
+pub fn with_lateness(phone: &mut Client, mut json: Value) -> Result<Report> {
+    let is_late = is_cancel_late(phone)?;
+    json["cancel_may_be_late"] = is_late.into();
+    Ok(Report::new(json).lines(is_late.then(|| status::LATE_CANCEL.into())))
+}
+
+fn is_cancel_late(phone: &mut Client) -> Result<bool> {
+    let Some(own) = phone.own_journal()? else { return Ok(false) };
+    Ok(phone.status(own)?.cancel_may_be_late)
 }
 
 /// The operations that are neither done nor refused.
@@ -254,6 +285,9 @@ pub fn describe(state: &OperationState) -> String {
 
 fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) -> Result<Report> {
     if wait {
+        if is_cancel_late(phone)? {
+            globals.output.hint(status::LATE_CANCEL);
+        }
         let spinner = globals.output.spinner("Waiting for guardians");
         let mut shown = Vec::new();
         phone.wait_until(globals.output, |phone| {
@@ -281,7 +315,7 @@ fn follow(phone: &mut Client, globals: &Globals, id: OperationId, wait: bool) ->
         })?;
     }
     let state = state(phone, id)?;
-    Ok(Report::new(to_json(id, &state))
+    Ok(with_lateness(phone, to_json(id, &state))?
         .line(format!("Operation {} is {}.", id.0, describe(&state)))
         .hint_if(!wait && phone.is_alone(), SYNC_HINT))
 }

@@ -1,9 +1,10 @@
 //! The questions that need a guardian's own yes, and the owner's objections.
 
-use kinfold::{Answer, Hash, Holder, Question, Subject};
+use kinfold::{Answer, DeviceNote, Hash, Holder, Question, Subject};
 use serde_json::json;
 
 use super::SYNC_HINT;
+use super::operations::with_lateness;
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -67,7 +68,7 @@ impl Chosen {
             asked => asked?,
         };
         phone.object(asked.id)?;
-        Ok(Report::new(json!({ "id": asked.id, "code": asked.code }))
+        Ok(with_lateness(&mut phone, json!({ "id": asked.id, "code": asked.code }))?
             .line("Objected. Your guardians will see it, but it is no veto: call them too.")
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
@@ -83,7 +84,7 @@ impl Chosen {
         let Some((id, code)) = found else { return Ok(None) };
         phone.object(id)?;
         Ok(Some(
-            Report::new(json!({ "id": id, "code": code }))
+            with_lateness(phone, json!({ "id": id, "code": code }))?
                 .line("Objected. It has had its yeses, so your devices now cancel all that waits.")
                 .hint_if(phone.is_alone(), SYNC_HINT),
         ))
@@ -127,6 +128,11 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
         }
         lines.push(format!("  recovery wait {}", span(*wait_s)));
     }
+    if let Subject::Release { waits, .. } = &question.subject {
+        let epochs = Vec::from_iter(waits.iter().map(u64::to_string));
+        lines.push(format!("  waited since  epoch {}", epochs.join(", ")));
+    }
+    lines.extend(question.devices.iter().map(device));
     if !about_me {
         lines.push(format!("  owner active  {}", when(question.owner_active_s)));
         lines.push(format!("  your answer   {}", answer(question.answer)));
@@ -142,6 +148,17 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
     lines
 }
 
+fn device(note: &DeviceNote) -> String {
+    let marks = [
+        (note.is_new, ", SEATED since the last guardian change"),
+        (note.is_removed, ", REMOVED"),
+        (note.is_silent, ", SILENT: it has not consented"),
+        (note.objects, ", OBJECTS"),
+    ];
+    let marks = String::from_iter(marks.iter().filter(|(is, _)| *is).map(|(_, mark)| *mark));
+    format!("  device        \"{}\" on phone {:.12}{marks}", note.name, note.phone)
+}
+
 /// Who asks for what.
 pub fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
     match subject {
@@ -149,6 +166,15 @@ pub fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
         Subject::Holders { .. } => format!("\"{asker}\" asks to set {owner}'s guardians"),
         Subject::Deletion => {
             format!("\"{asker}\" asks to DELETE {owner}'s identity and all its data, for good")
+        }
+        Subject::Release { facts, .. } => {
+            format!(
+                "\"{asker}\" asks to drop {} of {owner} NOW, for good",
+                counted(*facts, "replaced fact")
+            )
+        }
+        Subject::End => {
+            format!("The wait is over: DELETE {owner}'s identity and all its data NOW, for good")
         }
         Subject::Compaction(facts) => {
             format!("\"{asker}\" asks to drop {} of {owner}", counted(*facts, "replaced fact"))

@@ -87,8 +87,14 @@ impl Serve {
             let mut events = host.phone.events();
             let stopped = async {
                 while let Some(event) = events.next().await {
-                    if let Notice::Event(Event::SpaceLow { used_bytes, quota_bytes }) = event {
-                        tracing::warn!(used_bytes, quota_bytes, "the journal is nearly full");
+                    match event {
+                        Notice::Event(Event::SpaceLow { used_bytes, quota_bytes }) => {
+                            tracing::warn!(used_bytes, quota_bytes, "the journal is nearly full");
+                        }
+                        Notice::Event(Event::YesesNeeded { code }) => {
+                            tracing::warn!("{}", super::status::yeses_needed(&code))
+                        }
+                        _ => {}
                     }
                 }
             };
@@ -185,6 +191,10 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
                 "the journal holds {used_bytes} of {quota_bytes} bytes: see `kinfold space`"
             );
             return Ok(Report::new(json).line(line));
+        }
+        Some(Event::YesesNeeded { code }) => {
+            let line = super::status::yeses_needed(&code);
+            return Ok(Report::new(json!({ "event": "yeses_needed", "code": code })).line(line));
         }
         Some(Event::DeletionWaits) => {
             let line =

@@ -30,24 +30,27 @@ pub fn show(globals: &Globals) -> Result<Report> {
         [space.used_bytes, space.quota_bytes, space.reclaimable_bytes, space.waiting_bytes]
             .map(HumanBytes);
     let release = space.release_s.map(|at_s| {
-        format!("Of those, {waiting} wait to be dropped. The first go {}.", end_of_wait(at_s))
+        format!("Of those, {waiting} wait to be dropped. The first can go {}.", end_of_wait(at_s))
     });
     Ok(Report::new(space)
         .line(format!("{used} of {quota} are used."))
         .line(format!("Overwritten and deleted values take {reclaimable}."))
         .lines(release)
-        .hint_if(
-            space.reclaimable_bytes > 0,
-            "They go by themselves after 90 days. `kinfold compact` makes that 30, and `kinfold compact --cancel` starts the wait again.",
-        ))
+        .hint_if(space.reclaimable_bytes > 0, if space.frees_unasked { UNASKED } else { ASKED }))
 }
+
+const UNASKED: &str = "They go by themselves after 90 days, if two devices are in use and all wake. \
+    `kinfold compact` makes that 30, and `kinfold compact --cancel` starts the wait again.";
+const ASKED: &str = "They go only with your guardians' yeses, because fewer than two devices were \
+    seated at the last guardian change. This device asks from three fifths of the quota, and \
+    `kinfold compact` asks now. After adding a device, run `kinfold guardians deal`.";
 
 /// When a release or a deletion will come whose wait is over `at_s`, or what it still waits for.
 pub fn end_of_wait(at_s: u64) -> String {
     if at_s > wall_s() {
         return when(Some(at_s));
     }
-    "once a quorum of guardians has woken (a device's objection or doubt holds them back, \
-     and so does a yes to a recovery in the last 30 days)"
+    "once the devices have consented or the guardians have said yes again (a device's objection \
+     holds that back, and so does a yes to a recovery in the last 30 days)"
         .into()
 }

@@ -71,6 +71,16 @@ impl ShowStatus {
     }
 }
 
+pub const LATE_CANCEL: &str = "This device had consented, so its cancel can come too late: \
+    call your guardians, and sync until the cancel is done.";
+
+/// What an owner must do for a wait to end.
+pub fn yeses_needed(code: &str) -> String {
+    format!(
+        "a wait is over, and ends only if your guardians say yes: read them the code {code} (see `kinfold requests`)"
+    )
+}
+
 /// The roster as a table.
 pub fn members(status: &Status) -> Vec<String> {
     let holds = |member: &Member| match member.receipted_facts {
@@ -123,6 +133,11 @@ fn journal(status: &Status) -> Vec<String> {
     }
     if status.space_low {
         lines.push("WARNING   over four fifths of the quota are used (see `kinfold space`)".into());
+    }
+    lines
+        .extend(status.release_code.iter().map(|code| format!("WARNING   {}", yeses_needed(code))));
+    if status.cancel_may_be_late {
+        lines.push(format!("WARNING   {LATE_CANCEL}"));
     }
     if let Some(at_s) = status.deleting_s {
         lines.push(format!(

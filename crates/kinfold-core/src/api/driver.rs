@@ -159,7 +159,7 @@ pub enum Event {
     /// A lying guardian has caused two commits on one prior state. The journal has stopped.
     Halted(JournalId),
     /// A compaction of this device's identity has begun to wait. Once its wait is over, the
-    /// overwritten and deleted values that it names are gone for good.
+    /// overwritten and deleted values that it names can go for good.
     CompactionWaits,
     /// This device's journal has used four fifths of its quota. It comes once a day at most.
     SpaceLow {
@@ -172,6 +172,12 @@ pub enum Event {
     Revoked(JournalId),
     /// The guardians have agreed to delete this device's identity in 30 days, unless that is cancelled.
     DeletionWaits,
+    /// A wait of this device's identity is over, and ends only with the guardians' yeses. The owner
+    /// must read them the code. It comes once a day at most, and for each new code.
+    YesesNeeded {
+        /// The code of the question.
+        code: String,
+    },
     /// This identity has been deleted, and this phone has dropped its data.
     Deleted(JournalId),
     /// Guardians of this device's identity are lost. It comes with each daily challenge.

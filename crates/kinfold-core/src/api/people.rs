@@ -59,14 +59,18 @@ pub enum Operation {
     /// Change the holders and deal fresh shares. With the same holders, only deal.
     SetHolders(Holders),
     /// Have overwritten and deleted values dropped in 30 days, which needs the guardians' yeses.
-    /// Without this, devices have them dropped in 90.
+    /// Without this they wait for 90 days, and with one device until the journal is three fifths full.
     Compact,
     /// Keep the values that wait to be dropped. Their wait starts again with the next compaction.
     /// It also cancels a deletion.
     CancelCompactions,
     /// Delete the identity and all its data, 30 days after the guardians' yeses. It is done when
-    /// that wait begins. Removing a device or recovering cancels it.
+    /// that wait begins. Removing a device or recovering cancels it. After the wait, each device
+    /// must wake to consent, or else the guardians must say yes again.
     Delete,
+    /// The same, and this device consents now, so that its app can be removed. If a deletion waits
+    /// already, it consents to that. A cancel after this can come too late.
+    DeleteFinally,
     /// Keep an identity whose deletion is waiting. It also cancels the compactions that wait.
     CancelDeletion,
 }
@@ -156,8 +160,28 @@ pub struct Question {
     pub rivals: Vec<Hash>,
     /// The names of the owner's devices that object.
     pub objections: Vec<String>,
+    /// Each current device, and each that has been removed since the last recovery or guardian
+    /// change or during the wait. Show them all. It is empty in a recovery.
+    pub devices: Vec<DeviceNote>,
     /// When one of the owner's devices last challenged its guardians, as each does once a day.
     pub owner_active_s: Option<u64>,
+}
+
+/// What a guardian should know about one of the owner's devices before it says yes.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeviceNote {
+    /// The name in its seat.
+    pub name: String,
+    /// The phone in its seat.
+    pub phone: PeerKey,
+    /// It was seated after the last recovery or guardian change, which a thief can do.
+    pub is_new: bool,
+    /// It has lost its seat, which a thief can do too.
+    pub is_removed: bool,
+    /// It has a seat, and has not consented to the end of the wait. It may have cancelled unheard.
+    pub is_silent: bool,
+    /// It cancels, or objects to a compaction or deletion that waits.
+    pub objects: bool,
 }
 
 /// A guardian or friend whom a guardian change seats or leaves out.
@@ -192,6 +216,15 @@ pub enum Subject {
     Compaction(u64),
     /// To delete the identity and all its data, after 30 days.
     Deletion,
+    /// To drop replaced values now, for good. Their wait is over, but the devices' consent is lacking.
+    Release {
+        /// The epochs that those waits began.
+        waits: Vec<u64>,
+        /// How many facts they name.
+        facts: u64,
+    },
+    /// To delete the identity now, for good. Its wait is over, but the devices' consent is lacking.
+    End,
 }
 
 /// A guardian's answer to a question.
@@ -252,6 +285,10 @@ pub struct Status {
     pub large_values_wait: bool,
     /// On a device: the journal has used four fifths of its quota.
     pub space_low: bool,
+    /// On a device: the code that its owner must read to the guardians, so that a wait can end.
+    pub release_code: Option<String>,
+    /// On a device: it consented before it cancelled, so its cancel can come too late.
+    pub cancel_may_be_late: bool,
     /// If a deletion is waiting: about the wall time at which the identity goes.
     pub deleting_s: Option<u64>,
 }
@@ -375,6 +412,6 @@ pub struct GuardianHealth {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
-    /// If it has resigned, the wall time until which it keeps the data.
+    /// If it has resigned: `u64::MAX` while it keeps the data, and a past time once it has dropped it.
     pub resigned_until_s: Option<u64>,
 }

@@ -15,4 +15,7 @@ pub struct Space {
     pub waiting_bytes: u64,
     /// About the wall time at which the first of those waits is over.
     pub release_s: Option<u64>,
+    /// Whether two devices were seated at the last guardian change. If not, replaced values stay
+    /// until the guardians say yes, for which a device asks from three fifths of the quota.
+    pub frees_unasked: bool,
 }

@@ -69,9 +69,14 @@ pub enum Cause {
     Missing,
     /// The peer asked this phone to come back later.
     Busy,
+    /// This device cancelled after it had consented, and the guardians have yet to commit that.
+    LateCancel,
     /// Work was still under way.
     OutOfTime,
 }
+
+const LATE_CANCEL: &str = "this device consented before it cancelled, so the cancel can come too \
+                           late until the guardians have committed it";
 
 impl fmt::Display for Shortfall {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -79,6 +84,7 @@ impl fmt::Display for Shortfall {
             return f.write_str(match self.cause {
                 Cause::Full => "this phone has no room for some facts",
                 Cause::Missing => "this phone once held facts that no peer has offered",
+                Cause::LateCancel => LATE_CANCEL,
                 Cause::OutOfTime => "time ran out with work left",
                 _ => "this phone knows no relay or phone that it could reach",
             });
@@ -108,6 +114,7 @@ impl fmt::Display for Shortfall {
             Cause::Unreachable => write!(f, "{peer} is unreachable"),
             Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),
             Cause::Busy => write!(f, "{peer} is busy"),
+            Cause::LateCancel => f.write_str(LATE_CANCEL),
             Cause::OutOfTime => write!(f, "time ran out with work left with {peer}"),
         }
     }

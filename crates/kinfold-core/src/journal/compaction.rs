@@ -3,6 +3,7 @@
 //! Bodies go only after a second commit, the release. So the chain alone shows whether a compaction
 //! was cancelled in time, and no replica has to take a peer's word for it.
 
+mod consents;
 mod former;
 mod opposition;
 mod released;
@@ -101,11 +102,6 @@ impl Waiting {
         Hash::of("kinfold 1 waiting", &epoch)
     }
 
-    /// What a device names among its objections until it is sure of this compaction.
-    pub fn doubt(&self) -> Hash {
-        Hash::of("kinfold 1 doubt", &self.epoch)
-    }
-
     pub fn left_s(&self, now_s: u64) -> u64 {
         self.until_s.saturating_sub(now_s).max(self.owed_s)
     }
@@ -144,6 +140,12 @@ impl Waiting {
 }
 
 impl Compaction {
+    /// How many facts it names.
+    pub fn fact_count(&self) -> u64 {
+        let spans = self.logs.iter().flat_map(|(_, spans)| spans);
+        spans.fold(0, |sum, span| span.count.saturating_add(sum))
+    }
+
     /// Each head with the positions that it names, in order and none of them above it.
     pub fn named(&self) -> impl Iterator<Item = (Head, Spans)> {
         self.logs.iter().map(|(head, spans)| {

@@ -182,6 +182,7 @@ impl Journal {
                     DiskError::Damaged("a journal's summary contradicts itself".into()).into()
                 );
             }
+            journal.forget_unheard_devices(rows)?;
             journal.load_orphaned(rows)?;
         }
         Ok(journal)

@@ -187,7 +187,7 @@ impl Journal {
         Ok(match (signer(epoch, statement), &statement.body) {
             // Or a thief could silence a device's warning against his recovery by removing it.
             (None, Body::Objections(_)) => {
-                self.hears_former(rows, statement.author)?.then_some(statement.author.0)
+                self.former_device(rows, statement.author)?.map(|_| statement.author.0)
             }
             (key, _) => key,
         })

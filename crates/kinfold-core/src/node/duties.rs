@@ -107,7 +107,8 @@ impl Node {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
             self.guardian().report_room(journal)?;
-            self.owner().doubt_while_behind(journal)?;
+
+            self.owner().object_while_behind(journal)?;
         }
         if !seated && self.home.own_journal() == Some(journal.id) {
             self.owner().serve_owner(journal, false)?;
@@ -229,7 +230,7 @@ impl Node {
     /// The journals that one of this person's devices held and this phone does not. Accept each
     /// invitation again, and hand the acceptance to its owner, who seats this phone.
     pub fn wards(&mut self) -> Result<Vec<Invitation>> {
-        self.reading(|node, journal| {
+        self.inspecting(|node, journal| {
             let mut wards = Vec::new();
             for entry in
                 node.owner().entries(journal, CONTEXT, "", None, usize::MAX, Scope::Latest)?

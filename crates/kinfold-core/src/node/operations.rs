@@ -4,6 +4,7 @@ use super::Node;
 use super::home::record::Intent;
 use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
+use crate::journal::Waiting;
 use crate::limits::{DEVICES_MAX, INVITATION_DAYS, OPERATIONS_MAX};
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Result, Role, Space,
@@ -13,7 +14,7 @@ impl Node {
     /// How much of its quota the journal uses, and how much of that can come back. It reads the
     /// whole index.
     pub fn space(&mut self) -> Result<Space> {
-        self.reading(|node, journal| {
+        self.inspecting(|node, journal| {
             let Finds { reclaimable_bytes, unnamed_bytes, .. } =
                 node.owner().survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
@@ -23,6 +24,10 @@ impl Node {
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
                 release_s: node.first_date(journal, waiting)?,
+                frees_unasked: journal
+                    .consents(&mut node.home.rows)?
+                    .case(&Waiting::new(u64::MAX, true))
+                    .may_get_consent(),
             })
         })
     }
@@ -49,7 +54,10 @@ impl Node {
             }
             if !matches!(
                 operation,
-                Operation::Compact | Operation::SetHolders(_) | Operation::Delete
+                Operation::Compact
+                    | Operation::SetHolders(_)
+                    | Operation::Delete
+                    | Operation::DeleteFinally
             ) && !cancels
                 && !node.owner().may_propose_unasked(journal)?
             {
@@ -59,6 +67,7 @@ impl Node {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,
                 Operation::Delete => Intent::Delete,
+                Operation::DeleteFinally => return node.owner().queue_final_deletion(journal),
                 Operation::CancelCompactions | Operation::CancelDeletion => {
                     return node.owner().queue_cancel(journal);
                 }
@@ -106,7 +115,8 @@ impl Node {
         let why = match operation.intent.clone() {
             Intent::Delete | Intent::Compact => {
                 self.with(self.home.own()?, |node, journal| {
-                    node.owner().object_to_own(journal, &operation)
+                    node.owner().object_to_own(journal, &operation)?;
+                    node.owner().withdraw_final_consent(journal, id)
                 })?;
                 "it was cancelled".into()
             }

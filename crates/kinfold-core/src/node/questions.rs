@@ -1,4 +1,6 @@
-//! The questions that people answer: recoveries, guardian changes and compactions (R6, R12).
+//! The questions that people answer (R6, R12, R17, R18).
+
+mod waits;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -59,7 +61,7 @@ impl Node {
                 .home
                 .asked(journal)?
                 .into_iter()
-                .find(|(p, _)| p.question() == Some(question))
+                .find(|(p, _)| p.question_id() == question)
                 .ok_or_else(|| unknown(question))?;
             let given = node.answer_given(journal.id, question)?;
             let answer = match (given, yes) {
@@ -93,7 +95,7 @@ impl Node {
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.home.own()?, |node, journal| {
-            match node.home.asked(journal)?.iter().find(|(it, _)| it.question() == Some(question)) {
+            match node.home.asked(journal)?.iter().find(|(it, _)| it.question_id() == question) {
                 Some((proposal, _)) => node.owner().cancel_if_destructive(journal, proposal)?,
                 // Its yeses may have come in since the person read it.
                 None if journal.names_of_waits(&mut node.home.rows)?.contains(&question) => {
@@ -143,7 +145,9 @@ impl Node {
         let name = |key| names.get(&key).cloned();
         let mut questions = Vec::new();
         for (proposal, approvals) in asked {
-            let id = proposal.question().unwrap_or_default();
+            let (id, devices) =
+                (proposal.question_id(), self.describe_devices(journal, &proposal)?);
+            let ends_waits = proposal.question().is_none();
             let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
                 Motion::Recover(request) => {
@@ -155,21 +159,19 @@ impl Node {
                     (name(proposer), subject)
                 }
                 Motion::Change { proposer, change: Change::Compact(compaction), .. } => {
-                    let spans = compaction.logs.iter().flat_map(|(_, spans)| spans);
-                    (
-                        name(proposer),
-                        Subject::Compaction(
-                            spans.fold(0, |sum, span| span.count.saturating_add(sum)),
-                        ),
-                    )
+                    (name(proposer), Subject::Compaction(compaction.fact_count()))
                 }
                 Motion::Change { proposer, change: Change::Delete, .. } => {
                     (name(proposer), Subject::Deletion)
                 }
-                Motion::Change { .. } => continue,
+                Motion::Change { proposer, change, .. } => {
+                    (name(proposer), self.describe_end_of_waits(journal, &change)?)
+                }
             };
             let objecting = objections.iter().filter(|(_, to)| to.contains(&id));
-            let objecting = BTreeSet::from_iter(objecting.map(|(name, _)| name.clone()));
+            let mut objecting = BTreeSet::from_iter(objecting.map(|(name, _)| name.clone()));
+            let opposed = devices.iter().filter(|it| ends_waits && it.objects && !it.is_removed);
+            objecting.extend(opposed.map(|it| it.name.clone()));
             questions.push(Question {
                 id,
                 journal: journal.id,
@@ -184,6 +186,7 @@ impl Node {
                 threshold: journal.epoch.quorum(),
                 rivals: requests.iter().copied().filter(|request| *request != id).collect(),
                 objections: objecting.into_iter().collect(),
+                devices,
                 owner_active_s: journal.root.owner_active_s,
             });
         }
@@ -303,13 +306,13 @@ impl Home {
             record.role == Role::Device || record.guardian_in(&journal.epoch.circle).is_some();
         let own = self.keeper.own().request().map(Request::id);
         let mut asked: Vec<(Proposal, usize)> = Vec::new();
-        for proposal in poll.proposals.values().cloned().chain(handed) {
-            let (id, question) = (proposal.id(), proposal.question());
-            if question.is_some()
+        for proposal in Vec::from_iter(poll.proposals.values().cloned().chain(handed)) {
+            let (id, question) = (proposal.id(), proposal.question_id());
+            if (proposal.question().is_some() || self.needs_second_yes(journal, &proposal)?)
                 && !proposal.is_outdated()
-                && question != own
+                && Some(question) != own
                 && (sees_changes || id.recovery)
-                && asked.iter().all(|(p, _)| p.question() != question)
+                && asked.iter().all(|(p, _)| p.question_id() != question)
             {
                 asked.push((proposal, poll.approvals(id)));
             }

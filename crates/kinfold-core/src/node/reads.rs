@@ -103,7 +103,19 @@ impl Node {
         })
     }
 
+    /// A read by the app, which shows that the device is in use (R17).
     pub(super) fn reading<T>(
+        &mut self,
+        read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
+    ) -> Result<T> {
+        self.inspecting(|node, journal| {
+            node.home.note_use(journal)?;
+            read(node, journal)
+        })
+    }
+
+    /// A read that shows none of the owner's data.
+    pub(super) fn inspecting<T>(
         &mut self,
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {

@@ -164,6 +164,7 @@ impl Node {
     ) -> Result<Head> {
         self.with_unsealed(self.home.own()?, |node, journal| {
             node.owner().check_shows_replaced(journal)?;
+            node.home.note_use(journal)?;
             node.owner().write_mutation(journal, key, lane, value, lost)
         })
     }

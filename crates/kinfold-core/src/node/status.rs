@@ -83,6 +83,11 @@ impl Node {
                 members,
                 space_low: node.home.device(journal).is_some()
                     && node.owner().is_space_low(journal),
+                release_code: node
+                    .owner()
+                    .question_to_read_out(journal)?
+                    .map(|id| crate::text::short_code(&id)),
+                cancel_may_be_late: node.home.is_cancel_late(journal.id),
                 deleting_s: node.first_date(
                     journal,
                     journal

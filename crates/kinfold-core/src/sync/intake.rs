@@ -55,8 +55,6 @@ pub(crate) struct Taken {
     pub lacks_needed_room: bool,
     /// All that follows would be dropped too.
     pub is_full: bool,
-    /// A commit or statement was dropped because there is room for none. It may have been a cancel.
-    pub is_deaf: bool,
     /// A run was forged.
     pub is_forged: bool,
     /// A forgotten statement of the phone's own was genuine, but could not be stored.
@@ -72,7 +70,7 @@ impl Intake<'_> {
             let is_orphan =
                 matches!(&message, Message::Run(it) if self.journal.has_base_for(it.log.seat));
             let is_needed = !is_orphan || self.is_from_source();
-            let is_run = matches!(message, Message::Run(_));
+
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
                 Message::Statement(statement) if self.access.may_send(&statement) => {
@@ -114,8 +112,6 @@ impl Intake<'_> {
                 Verdict::Full => {
                     (taken.is_short_of_room, taken.is_full) = (true, true);
                     taken.lacks_needed_room |= is_needed;
-                    taken.is_deaf |=
-                        !is_run && !self.quota.has_room_for_commit(self.journal, self.rows);
                 }
                 Verdict::Refused => taken.refused += 1,
             }

@@ -7,6 +7,7 @@
 
 mod closings;
 mod completeness;
+mod consents;
 mod deals;
 mod epochs;
 mod folders;

@@ -5,9 +5,9 @@ mod keys;
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;
 
+use crate::consent::{agree, say_second_yeses};
 use crate::world::*;
 
-const DAY_S: u64 = 24 * 3600;
 const OTHERS: [usize; 6] = [OWNER, 2, 3, 4, 5, 6];
 const CATCHING_UP: Error = Error::Busy(Busy::CatchingUp);
 
@@ -69,11 +69,10 @@ fn a_refetch_after_a_compaction_shows_no_value_from_before_the_one_that_went() {
     assert_eq!(world.settled(SECOND, "note"), [b"second"]);
     world.only(&OTHERS);
     world.put(OWNER, "note", &bytes(1, 200_000));
-    for _ in 0..30 {
-        world.only(&[]);
-        world.pass(5 * DAY_S);
-        world.only(&OTHERS);
-    }
+    world.run();
+    agree(&mut world, OWNER, Operation::Compact);
+    [31, 7].into_iter().for_each(|days| crate::deletion::pass_days(&mut world, days, &OTHERS));
+    say_second_yeses(&mut world);
     assert_eq!(world.get(OWNER, "note", Scope::History).unwrap().len(), 1);
     put_back(&mut world, SECOND, &backup);
     world.peers[SECOND].node.as_mut().unwrap().set_metered(true);

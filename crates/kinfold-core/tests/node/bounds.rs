@@ -193,7 +193,10 @@ fn a_change_that_was_cancelled_does_not_hold_up_a_release_for_good() {
         world.run();
         world.call(OWNER, |node| node.cancel(change)).unwrap();
         for months in 1..=2 {
-            pass_days(&mut world, GRACE_S + 10, &[device, 2, 3, 4]);
+            pass_days(&mut world, GRACE_S + 10, &[2, 3, 4]);
+            // The other one consents first, and has no more to do with it.
+            world.wake(&Vec::from_iter((months == 1).then_some(OWNER + SECOND - device)));
+            world.only(&[device, 2, 3, 4]);
             assert_eq!(world.status(2).bytes < 100_000, months >= released_after);
         }
     }

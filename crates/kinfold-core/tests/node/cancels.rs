@@ -5,6 +5,7 @@ mod model;
 
 use kinfold_core::*;
 
+use crate::consent::say_second_yeses;
 use crate::deletion::pass_days;
 use crate::world::*;
 
@@ -28,6 +29,13 @@ fn deleting(world: &mut World) {
 /// Whether the identity is gone after `phones` have been online now and then for 40 days.
 fn ends(world: &mut World, phones: &[usize]) -> bool {
     [0, 31, 9].into_iter().for_each(|days| pass_days(world, days, phones));
+    world.status(2).phase == Phase::Deleted
+}
+
+/// The same, if the guardians then say yes again.
+fn ends_on_yeses(world: &mut World, phones: &[usize]) -> bool {
+    ends(world, phones);
+    say_second_yeses(world);
     world.status(2).phase == Phase::Deleted
 }
 
@@ -100,7 +108,7 @@ fn a_new_key_drops_no_cancel_and_stops_no_deletion() {
             world.propose(OWNER, Operation::CancelDeletion);
             world.wake(&[OWNER]);
         }
-        assert_eq!(ends(&mut world, &GUARDIANS), !cancels);
+        assert!(!ends(&mut world, &GUARDIANS));
         assert_eq!(ends(&mut world, &ROSTER), !cancels);
     }
 }
@@ -112,7 +120,8 @@ fn a_device_whose_seat_another_has_ended_need_not_object() {
     let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
     let seating = world.propose(OWNER, Operation::AddDevice(phone));
     assert!(!ends(&mut world, &ROSTER) && world.done(OWNER, seating));
-    assert_eq!(world.status(2).deleting_s, None);
+    let asked = world.call(2, Node::questions).unwrap().remove(0);
+    assert!(asked.devices.iter().any(|it| it.is_removed && it.phone == phone));
 }
 
 #[test]
@@ -156,7 +165,9 @@ fn a_devices_own_cancelling_of_compactions_spares_a_deletion() {
     world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
     [0, 20].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
     deleting(&mut world);
+    world.put(OWNER, "more", &bytes(3, 50_000));
     pass_days(&mut world, 21, &ROSTER);
+    say_second_yeses(&mut world);
     assert!(is_compacted(&mut world), "so the journal has room, and the second could be cancelled");
     assert!(ends(&mut world, &ROSTER));
 }
@@ -174,7 +185,9 @@ fn a_metered_device_holds_a_release_back_until_it_has_fetched_enough_to_check() 
         let awake = [if wakes_again { SECOND } else { OWNER }, OWNER, 2, 3, 4];
         [70, 21].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
         assert_eq!(is_compacted(&mut world), wakes_again);
-        [14, 8, 22, 91].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
+        [14, 8].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
+        assert_eq!(is_compacted(&mut world), wakes_again);
+        pass_days(&mut world, 0, &ROSTER);
         assert!(is_compacted(&mut world));
     }
 }
@@ -188,8 +201,9 @@ fn the_cancel_of_a_device_that_then_sleeps_costs_one_more_wait() {
     world.wake(&[OWNER, 2, 3, 4]);
     world.propose(SECOND, Operation::CancelCompactions);
     world.wake(&[SECOND]);
-    for (days, is_gone) in [(0, false), (8, false), (22, false), (61, false), (30, true)] {
-        pass_days(&mut world, days, &[OWNER, 2, 3, 4]);
+    [0, 8, 22].into_iter().for_each(|days| pass_days(&mut world, days, &[OWNER, 2, 3, 4]));
+    for (days, is_gone) in [(61, false), (30, true)] {
+        pass_days(&mut world, days, &ROSTER);
         assert_eq!(is_compacted(&mut world), is_gone);
     }
 }
@@ -256,7 +270,10 @@ fn a_cancel_through_a_wiped_relay_holds_however_many_commits_its_phone_lacks() {
     pass_days(&mut world, 0, &others);
     assert_eq!(world.status(2).deleting_s, None);
     delete(&mut world);
-    assert!(ends(&mut world, &GUARDIANS), "a cancel that was carried out stops no later deletion");
+    assert!(
+        ends_on_yeses(&mut world, &GUARDIANS),
+        "a cancel that was carried out stops no later deletion"
+    );
 }
 
 #[test]
@@ -422,7 +439,8 @@ fn guardians_with_no_room_for_a_cancel_approve_no_end() {
         pass_days(&mut world, 31, &YES);
         world.only(&[]);
         set_room(&mut world, 1 << 30);
-        assert_eq!(ends(&mut world, &YES), !cancels);
+        assert!(!ends(&mut world, &YES));
+        assert_eq!(ends_on_yeses(&mut world, &YES), !cancels);
     }
 }
 
@@ -433,7 +451,7 @@ fn a_cancel_that_comes_too_late_for_a_release_is_refused() {
         compacting(&mut world);
         pass_days(&mut world, 91, &[]);
         world.wake(&YES);
-        world.wake(&[OWNER]);
+        world.wake(&[SECOND, OWNER]);
         if is_late {
             world.wake(&YES);
         }

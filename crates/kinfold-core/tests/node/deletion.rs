@@ -2,6 +2,7 @@
 
 use kinfold_core::*;
 
+use crate::consent::use_apps;
 use crate::world::*;
 
 const DAY_S: u64 = 24 * 3600;
@@ -10,10 +11,12 @@ const NEW: usize = SPARE[1];
 const ROSTER: [usize; 8] = [0, 1, 2, 3, 4, 5, 6, FRIEND];
 const RELAY: usize = PHONES;
 
+/// After `days`, these phones wake, and the devices among them are used.
 pub fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
     world.only(&[]);
     world.pass(days * DAY_S + 10);
     world.only(phones);
+    use_apps(world, phones);
     world.run_for(60_000);
 }
 
@@ -32,6 +35,16 @@ fn deleting(relays: usize) -> World {
         world.run_for(60_000);
         assert!(world.done(OWNER, id));
     }
+    world
+}
+
+/// The same, and both devices have consented in advance.
+fn deleting_finally(relays: usize) -> World {
+    let mut world = deleting(relays);
+    [OWNER, SECOND]
+        .into_iter()
+        .for_each(|device| _ = world.propose(device, Operation::DeleteFinally));
+    world.run_for(60_000);
     world
 }
 
@@ -65,7 +78,7 @@ fn a_mailbox_that_moves_while_a_deletion_waits_does_not_outlast_the_end() {
 #[test]
 fn everyone_drops_the_data_after_thirty_days_though_no_device_wakes() {
     for relays in [0, 2] {
-        let mut world = deleting(relays);
+        let mut world = deleting_finally(relays);
         assert!(world.peers[SECOND].events.contains(&Event::DeletionWaits));
         pass_days(&mut world, 29, &ROSTER);
         assert!(world.status(SECOND).deleting_s.is_some() && holds_photo(&world, 2));
@@ -202,7 +215,7 @@ fn whoever_deletes_their_identity_still_guards_their_wards() {
 
 #[test]
 fn a_phone_that_was_away_refills_a_wiped_relay_only_until_another_wakes() {
-    let mut world = deleting(1);
+    let mut world = deleting_finally(1);
     pass_days(&mut world, 30, &[2, 3, 4]);
     pass_days(&mut world, 400, &[]);
     world.peers[RELAY].disk.wipe();
@@ -233,8 +246,7 @@ fn a_holder_that_had_left_keeps_nothing_from_a_data_folder_that_is_put_back() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel was lost")]
-fn known_issue_a_cancel_outlasts_the_loss_of_every_mailbox_while_its_device_sleeps() {
+fn a_cancel_outlasts_the_loss_of_every_mailbox_while_its_device_sleeps() {
     let mut world = deleting(1);
     world.only(&[]);
     world.propose(OWNER, Operation::CancelDeletion);

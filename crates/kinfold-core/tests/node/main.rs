@@ -9,6 +9,7 @@ mod blind;
 mod bounds;
 mod cancels;
 mod cards;
+mod consent;
 mod copies;
 mod deletion;
 mod disks;

@@ -2,6 +2,7 @@
 
 use kinfold_core::*;
 
+use crate::consent::say_second_yeses;
 use crate::deletion::pass_days;
 use crate::world::*;
 
@@ -62,19 +63,19 @@ fn phase_after_an_unheard_cancel(told: usize, listens: bool) -> Phase {
 }
 
 #[test]
-fn guardians_ask_each_mailbox_again_once_a_deletions_wait_is_over() {
+fn a_cancel_holds_that_lies_in_a_mailbox_to_which_guardians_have_lost_their_link() {
     for told in RELAYS {
         assert_eq!(phase_after_an_unheard_cancel(told, false), Phase::Active);
     }
 }
 
 #[test]
-fn guardians_that_reach_only_each_other_wait_for_a_mailbox() {
+fn it_holds_while_guardians_reach_only_each_other() {
     assert_eq!(phase_after_an_unheard_cancel(RELAYS[0], true), Phase::Active);
 }
 
 #[test]
-fn guardians_wait_for_the_mailbox_that_still_has_the_cancel() {
+fn it_holds_while_the_only_mailbox_that_has_it_is_down() {
     let mut world = founded(2, false);
     agree(&mut world, Operation::Delete);
     world.only(&[]);
@@ -108,13 +109,13 @@ fn a_wake_that_takes_a_cancel_only_to_another_phone_has_not_caught_up() {
 }
 
 #[test]
-fn a_deletion_ends_a_week_late_if_a_mailbox_never_comes_back() {
+fn a_final_deletion_ends_on_time_though_a_mailbox_never_comes_back() {
     for relays in [1, 2] {
         let mut world = founded(relays, true);
-        agree(&mut world, Operation::Delete);
+        agree(&mut world, Operation::DeleteFinally);
         world.only(&GUARDIANS);
         world.set_online(RELAYS[0], false);
-        for (days, phase) in [(31, Phase::Active), (6, Phase::Active), (1, Phase::Deleted)] {
+        for (days, phase) in [(29, Phase::Active), (1, Phase::Deleted)] {
             world.pass(days * DAY_S);
             world.run_for(2 * HOUR_MS);
             assert_eq!(world.status(2).phase, phase);
@@ -162,7 +163,7 @@ fn a_wake_that_takes_a_cancel_to_only_one_mailbox_has_not_caught_up() {
 }
 
 #[test]
-fn guardians_that_wake_late_still_give_a_mailbox_its_week() {
+fn a_cancel_holds_though_its_mailbox_is_down_long_after_the_wait() {
     let (mut world, _) = cancelled_at_one_mailbox(true);
     for (days, is_up) in [(38, false), (6, false), (0, true), (30, true)] {
         world.set_online(RELAYS[0], is_up);
@@ -183,7 +184,7 @@ fn replace_first_relay(world: &mut World, all: &[Contact], is_told: bool) {
 }
 
 #[test]
-fn guardians_fetch_a_cancel_from_a_mailbox_that_has_left_the_list() {
+fn a_cancel_holds_though_its_mailbox_has_left_the_list() {
     for (is_told, days, is_up) in itertools::iproduct!([true, false], [1, 40], [true, false]) {
         let (mut world, all) = cancelled_at_one_mailbox(true);
         replace_first_relay(&mut world, &all, is_told);
@@ -200,7 +201,7 @@ fn guardians_fetch_a_cancel_from_a_mailbox_that_has_left_the_list() {
 }
 
 #[test]
-fn it_is_not_given_up_while_it_is_down_or_the_guardians_are_full_early_in_the_wait() {
+fn it_holds_though_that_mailbox_is_down_or_the_guardians_are_full_early_in_the_wait() {
     for is_full in [false, true] {
         let (mut world, all) = cancelled_at_one_mailbox(true);
         let set_trouble = |world: &mut World, is_on: bool| {
@@ -242,14 +243,14 @@ fn a_mailbox_that_has_left_the_list_keeps_a_removal_that_stops_the_deletion() {
 }
 
 #[test]
-fn a_mailbox_that_has_left_the_list_puts_a_deletion_off_by_a_week_at_most() {
+fn a_mailbox_that_has_left_the_list_puts_off_no_deletion() {
     for (is_told, is_up) in [(true, true), (false, true), (false, false)] {
         let (mut world, all) = cancelled_at_one_mailbox(false);
         replace_first_relay(&mut world, &all, is_told);
         world.set_online(RELAYS[0], is_up);
-        let is_deleted = phase_after_days(&mut world, 31) == Phase::Deleted;
-        assert_eq!(is_deleted, is_told);
-        assert_eq!(phase_after_days(&mut world, 7), Phase::Deleted);
+        assert_eq!(phase_after_days(&mut world, 31), Phase::Active);
+        say_second_yeses(&mut world);
+        assert_eq!(world.status(2).phase, Phase::Deleted);
     }
 }
 
@@ -281,8 +282,7 @@ fn phase_after_two_lists(guardians_see_both: bool) -> Phase {
 }
 
 #[test]
-#[should_panic(expected = "the cancel is lost")]
-fn known_issue_guardians_fetch_a_cancel_from_a_mailbox_that_came_and_went_in_their_sleep() {
+fn a_cancel_holds_though_its_mailbox_came_and_went_while_the_guardians_slept() {
     assert_eq!(phase_after_two_lists(true), Phase::Active);
     assert_eq!(phase_after_two_lists(false), Phase::Active, "the cancel is lost");
 }
@@ -302,8 +302,7 @@ fn phase_after_harm(harm: impl Fn(&mut World, usize)) -> Phase {
 }
 
 #[test]
-#[should_panic(expected = "the cancel is lost")]
-fn known_issue_guardians_that_have_repaired_their_data_still_read_a_former_mailbox() {
+fn a_cancel_in_a_former_mailbox_holds_though_the_guardians_have_repaired_their_data() {
     assert_eq!(phase_after_harm(|world, guardian| world.restart(guardian)), Phase::Active);
     let phase = phase_after_harm(|world, guardian| {
         let disk = &world.peers[guardian].disk;
@@ -438,6 +437,8 @@ fn phase_after(steps: &[Step]) -> Option<Phase> {
     world.pass(31 * DAY_S);
     world.run_for(2 * HOUR_MS);
     bring_up(&mut world);
+    // Not even people who do not know of the cancel can overrule one that is in the mailbox.
+    say_second_yeses(&mut world);
     Some(world.status(2).phase)
 }
 

@@ -9,6 +9,7 @@ use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};
 use kinfold_core::*;
 
 use crate::agreement::change_guardians;
+use crate::consent::{agree, say_second_yeses, use_apps};
 use crate::world::*;
 
 const DAY_S: u64 = 24 * 3600;
@@ -21,6 +22,7 @@ fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
         world.only(&[]);
         world.pass(DAY_S);
         world.only(phones);
+        use_apps(world, phones);
         world.frames.clear();
     }
 }
@@ -110,7 +112,7 @@ fn any_device_can_cancel_the_compactions_that_wait() {
 
 #[test]
 fn after_a_theft_the_wait_starts_again_or_in_a_fuller_journal_lasts_thirty_days_more() {
-    for (live_bytes, kept_days, gone_days) in [(10, 89, 100), (400_000, 29, 31)] {
+    for (live_bytes, kept_days, gone_days) in [(10, 89, 100), (550_000, 29, 31)] {
         for recovers in [false, true] {
             let mut world = compacting(live_bytes);
             pass_days(&mut world, 85, &ROSTER);
@@ -123,8 +125,13 @@ fn after_a_theft_the_wait_starts_again_or_in_a_fuller_journal_lasts_thirty_days_
             };
             world.run_for(60_000);
             pass_days(&mut world, kept_days, &phones);
+            // A lone device asks only for space that it needs.
+            world.put(device, "more", &bytes(3, 550_000 - live_bytes));
+            say_second_yeses(&mut world);
             assert!(has_original(&mut world, device));
             pass_days(&mut world, gone_days - kept_days, &phones);
+            assert!(has_original(&mut world, device));
+            say_second_yeses(&mut world);
             assert!(!has_original(&mut world, device));
         }
     }
@@ -178,7 +185,7 @@ fn an_unanswered_guardian_change_only_delays_it() {
 #[test]
 fn more_spans_than_one_compaction_holds_take_two() {
     let mut world = World::new(0);
-    let phones = [OWNER, 2, 3, 4];
+    let phones = [OWNER, SECOND, 2, 3, 4];
     world.only(&phones);
     for batch in 0..34 {
         let save = |node: &mut Node| {
@@ -272,10 +279,15 @@ fn a_release_spoils_no_proof_whether_the_device_proposed_it_or_slept_through_it(
     (0..40).for_each(|n| _ = world.put(OWNER, "note", &bytes(n, 10)));
     world.run();
     pass_days(&mut world, 1, &[SECOND]);
-    pass_days(&mut world, 28, &[OWNER, 2, 3, 4, 5, 6]);
-    world.pass(UNASKED_WAIT_S);
+    world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    agree(&mut world, OWNER, Operation::Compact);
+    pass_days(&mut world, 31, &[OWNER, 2, 3, 4, 5, 6]);
+    world.only(&[]);
+    world.pass(87 * DAY_S);
     // The guardians answer a challenge and approve the release in the same wake.
     world.wake(&[2, 3, 4, 5, 6, OWNER]);
+    world.wake(&GUARDIANS);
+    world.approve_all(&GUARDIANS);
     world.wake(&[GUARDIANS, GUARDIANS, GUARDIANS].concat());
     world.pass(8 * DAY_S);
     for (device, day) in [(OWNER, 118), (SECOND, 1)] {
@@ -318,7 +330,7 @@ fn a_long_survey_and_a_large_release_go_on_in_steps_through_restarts() {
     assert_eq!(space(&mut world, OWNER).waiting_bytes, 4_800_000);
 
     world.pass(UNASKED_WAIT_S);
-    pass_days(&mut world, 1, &phones);
+    pass_days(&mut world, 2, &[OWNER, SECOND, 2, 3, 4]);
     let mut sizes = vec![world.status(5).bytes];
     world.set_online(5, true);
     while sizes[sizes.len() - 1] > sizes[0] - 4_000_000 {
@@ -375,6 +387,7 @@ fn history_lists_no_value_that_a_release_has_half_dropped() {
     world.run();
     pass_days(&mut world, 8, &ROSTER);
     world.pass(UNASKED_WAIT_S);
+    world.wake(&[2, 3, 4, SECOND]);
     pass_days(&mut world, 2, &[OWNER, 2, 3, 4]);
     world.set_online(SECOND, true);
     assert!((0..1_000).any(|_| {

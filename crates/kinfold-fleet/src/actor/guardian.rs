@@ -71,7 +71,10 @@ impl Approvals {
         if std::mem::take(&mut self.asked) {
             let questions = tolerate(turn.node.questions())?.unwrap_or_default().into_iter();
             let open = questions.filter(|question| question.answer == Answer::Open);
-            let changes = open.filter(|question| question.subject != Subject::Recovery);
+            // Nobody says yes to the end of a wait without having spoken to the owner.
+            let changes = open.filter(|it| {
+                !matches!(it.subject, Subject::Recovery | Subject::Release { .. } | Subject::End)
+            });
             yeses.extend(changes.map(|question| (question.journal, question.id)));
         }
         yeses.sort_unstable();

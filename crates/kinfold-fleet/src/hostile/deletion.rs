@@ -8,6 +8,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail, ensure};
 use kinfold_core::{Operation, OperationId, OperationState, Phase, Role, Scope, Status};
 
+use super::consent::say_second_yeses;
 use super::life::{DAY_US, sleep_for};
 use super::storm::{blow, phones};
 use super::trial::{Harm, Trial};
@@ -109,8 +110,13 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
     trial.life.reboot_percent = 0;
     for _ in 0..3 {
         calm::rest(trial, ROUNDS)?;
+        // A device may be lost, and so never consent.
+        say_second_yeses(trial)?;
+        calm::rest(trial, 3)?;
         sleep_for(trial, 31)?;
     }
+    calm::rest(trial, ROUNDS)?;
+    say_second_yeses(trial)?;
     calm::rest(trial, ROUNDS)?;
     judge(trial)
 }

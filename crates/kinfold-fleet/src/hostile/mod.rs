@@ -6,6 +6,7 @@
 mod calm;
 mod check;
 mod command;
+mod consent;
 mod deletion;
 mod dice;
 mod edits;
@@ -54,6 +55,8 @@ pub enum Kind {
     Months,
     /// A few faults, and then people who say no or whose phones change roles
     People,
+    /// A few faults, and then a wait during which devices sleep, cancel unheard or are removed
+    Consent,
 }
 
 /// What a range of seeds did.

@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, anyhow, ensure};
-use kinfold_core::{Error, FactId, Node, SaveState, Scope};
+use kinfold_core::{Error, FactId, Node, Operation, Role, SaveState, Scope};
 
 use super::calm::{self, Calm};
 use super::check::CONTEXT;
+use super::consent::say_second_yeses;
 use super::edits;
 use super::life::pass_days;
+use super::people::must;
 use super::storm::{self, phones};
 use super::trial::Trial;
 use crate::sim::{HostId, MILLISECOND_US};
@@ -64,10 +66,24 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     }
     (0..4).try_for_each(|_| calm.round(trial))?;
     let mut replaced = read_history(trial, lead)?;
+    // Without two devices that count, or while one is gone, the owner has to ask the guardians.
+    let members = trial.status(lead).map(|status| status.members).unwrap_or_default();
+    let asks = members.iter().filter(|it| it.role == Role::Device).count() > devices.len()
+        || !must(trial, lead, Node::space)?.frees_unasked;
+    if asks {
+        trial.has_asked_to_compact = true;
+        must(trial, lead, |node| node.propose(Operation::Compact))?;
+    }
     for _ in 0..DAYS.div_ceil(GAP_DAYS) {
         pass_days(trial, GAP_DAYS)?;
         phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
         trial.run_for(calm::WAKE_US, 0)?;
+        for device in &devices {
+            trial.world.call(*device, Node::contexts);
+        }
+        if asks {
+            say_second_yeses(trial)?;
+        }
     }
     metered.into_iter().for_each(|phone| trial.world.set_metered(phone, false));
     let left = read_history(trial, lead)?;
@@ -78,11 +94,11 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         "stuck: {DAYS} days after they were replaced, {} still holds {replaced:?}",
         trial.name(lead)
     );
-    trial.record("compacted", lead, format_args!(""));
+    trial.record(if asks { "compacted_on_yeses" } else { "compacted" }, lead, format_args!(""));
     trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
 }
 
-const PHOTOS: &str = "photos";
+pub(super) const PHOTOS: &str = "photos";
 
 /// Reads every value that `phone` lists, and returns the settled ones that have been replaced.
 fn read_history(trial: &mut Trial<'_>, phone: HostId) -> Result<BTreeSet<FactId>> {

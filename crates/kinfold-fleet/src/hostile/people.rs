@@ -28,7 +28,7 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
 
 /// Picks a device that works. Its user first cancels what the storm left waiting for a phone that is
 /// gone, since a device's operations run one at a time.
-fn free_device(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<Option<HostId>> {
+pub(super) fn free_device(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<Option<HostId>> {
     loop {
         let devices = calm::sound_devices(trial);
         let Some(&lead) = trial.dice.sample(&devices, 1).first() else { return Ok(None) };
@@ -230,7 +230,12 @@ fn replace_one(trial: &mut Trial<'_>, newcomer: HostId) -> (HostId, Vec<HostId>)
 }
 
 /// Makes a call that must be done in the end.
-fn achieve(trial: &mut Trial<'_>, calm: &mut Calm, phone: HostId, call: Call) -> Result<()> {
+pub(super) fn achieve(
+    trial: &mut Trial<'_>,
+    calm: &mut Calm,
+    phone: HostId,
+    call: Call,
+) -> Result<()> {
     let line = trial.call(OWNER, phone, call)?;
     await_line(trial, calm, line)?;
     ensure!(trial.ledger.0[&line].outcome == Some(Outcome::Done), "line {line} was refused");
@@ -244,7 +249,7 @@ fn await_line(trial: &mut Trial<'_>, calm: &mut Calm, line: Line) -> Result<()> 
 }
 
 /// Makes a call that must succeed.
-fn must<T>(
+pub(super) fn must<T>(
     trial: &mut Trial<'_>,
     phone: HostId,
     call: impl FnOnce(&mut Node) -> kinfold_core::Result<T>,

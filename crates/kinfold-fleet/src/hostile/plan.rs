@@ -148,10 +148,10 @@ impl Plan {
                 self.moves.extend(vec![Move::Unseat; self.moves.len().div_ceil(12)]);
                 (self.move_count, self.spins) = (self.move_count.div_ceil(2), false);
             }
-            Kind::Months | Kind::People => {
+            Kind::Months | Kind::People | Kind::Consent => {
                 self.add_devices(dice.pick(&[1, 2, 2, 3]));
                 (self.move_count, self.spins, self.reckless) = (self.move_count / 3, false, false);
-                if kind == Kind::People {
+                if kind != Kind::Months {
                     (self.neighbour, self.small_quota) = (dice.percent(40), false);
                     for index in 0..2 {
                         self.unused.insert(0, self.names.len());

@@ -1,83 +1,94 @@
-//! The former devices whose objections replicas keep (R17).
+//! Which devices have come and gone in this generation (R17).
 //!
-//! A thief can make seats without end, so not all are kept. The chain alone says which are, and so
-//! every replica keeps the same ones, and knows where a device's word may be missing.
+//! A thief can make seats without end, so only the first are looked at. Those are as many as can ever
+//! start a log, and so his seats push none of the owner's out.
 
 use crate::journal::Journal;
-use crate::limits::{GENERATION_BRANCHES_MAX, HEARD_SEATS_MAX};
+use crate::limits::GENERATION_BRANCHES_MAX;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Device, Epoch};
 use crate::rows::{Rows, missing};
+use crate::statement::{Kind, Slot, Statement};
 use crate::{Result, SeatKey};
 
 impl Journal {
-    /// Whether the objections of `key`, which is no device's now, are kept. A device may not have heard
-    /// of its new key, so its last one can still speak, however many seats ago that was.
-    pub fn hears_former(&self, rows: &mut Rows, key: SeatKey) -> Result<bool> {
-        if self.heard_number(rows, key)?.is_some() {
-            return Ok(true);
-        }
-        for device in &self.epoch.devices {
-            if self.renewed(rows, device)?.is_some_and(|former| former.seat.key == key) {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    /// The objections of all who have been devices in this epoch or a later one are kept.
-    pub fn heard_since(&self, rows: &mut Rows) -> Result<u64> {
-        let first = self.epoch.devices_seated.saturating_sub(HEARD_SEATS_MAX);
-        Ok(if first == 0 { 0 } else { self.tenure(rows, first)?.ok_or_else(missing)?.joined })
-    }
-
-    /// The number of the seat `key`, if it has left and is among the last ones or those of this generation.
-    pub(super) fn heard_number(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<u32>> {
-        let since = self.heard_since(rows)?;
-        let first = self.epoch_at(rows, since)?;
-        let seated = first.devices.iter().map(|device| device.number);
-        let numbers = seated.chain(first.devices_seated..self.epoch.devices_seated);
-        if let Some((number, _)) = self.find_former(rows, numbers, key)? {
-            return Ok(Some(number));
-        }
-        Ok(self.former_device(rows, key)?.map(|device| device.number))
-    }
-
-    /// The device that had the seat `key` in this generation or as it began, and has left. Only the
-    /// first count, which are as many as can ever start a log, so a thief's seats push none out.
+    /// The device that had the seat `key` in this generation or as it began, and has left. Replicas
+    /// keep its objections.
     pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
-        let first = self.epoch_at(rows, self.epoch.generation)?;
-        let later = (first.devices_seated..self.epoch.devices_seated).take(GENERATION_BRANCHES_MAX);
-        let before = self.epoch_at(rows, first.number.saturating_sub(1))?;
-        let earlier = before.devices.iter().chain(&first.devices).map(|device| device.number);
-        let Some((_, joined)) = self.find_former(rows, earlier.chain(later), key)? else {
-            return Ok(None);
-        };
-        Ok(self.epoch_at(rows, joined)?.device(key).cloned())
-    }
-
-    /// The seat that `device` had before, if it replaced its own key.
-    pub(super) fn renewed(&self, rows: &mut Rows, device: &Device) -> Result<Option<Device>> {
-        let Some(closed) = device.joined.checked_sub(1) else { return Ok(None) };
-        Ok(renewer(&self.epoch_at(rows, closed)?, &self.winner(rows, closed)?).cloned())
-    }
-
-    /// The number and first epoch of the seat `key`, if it is among `numbers` and has left.
-    fn find_former(
-        &self,
-        rows: &mut Rows,
-        numbers: impl Iterator<Item = u32>,
-        key: SeatKey,
-    ) -> Result<Option<(u32, u64)>> {
-        for number in numbers {
+        for number in self.seats_since(rows, self.epoch.generation.saturating_sub(1))? {
             if let Some(tenure) = self.tenure(rows, number)?
                 && tenure.key == key
                 && tenure.left.is_some()
             {
-                return Ok(Some((number, tenure.joined)));
+                return Ok(self.epoch_at(rows, tenure.joined)?.device(key).cloned());
             }
         }
         Ok(None)
+    }
+
+    /// Each device of epoch `first` or a later one, as the seats that it has had by replacing its key.
+    pub fn devices_since(&self, rows: &mut Rows, first: u64) -> Result<Vec<Vec<Device>>> {
+        let mut numbers = self.seats_since(rows, first)?;
+        numbers.extend(self.epoch.devices.iter().map(|device| device.number));
+        numbers.sort_unstable();
+        numbers.dedup();
+        let mut devices: Vec<Vec<Device>> = Vec::new();
+        for number in numbers {
+            let tenure = self.tenure(rows, number)?.ok_or_else(missing)?;
+            let joined = self.epoch_at(rows, tenure.joined)?;
+            let device = joined.device(tenure.key).ok_or_else(missing)?.clone();
+            let former = self.renewed(rows, &device)?;
+            match devices.iter_mut().find(|seats| seats.last() == former.as_ref()) {
+                Some(seats) => seats.push(device),
+                None => devices.push(vec![device]),
+            }
+        }
+        Ok(devices)
+    }
+
+    /// Whether `device` was seated when this generation began, if only under an earlier key.
+    pub fn is_established(&self, rows: &mut Rows, device: &Device) -> Result<bool> {
+        let mut device = device.clone();
+        while device.joined > self.epoch.generation {
+            let Some(former) = self.renewed(rows, &device)? else { return Ok(false) };
+            device = former;
+        }
+        Ok(true)
+    }
+
+    /// Leaves out the objections that no replica takes any more, or two could never hold the same.
+    pub(in crate::journal) fn forget_unheard_devices(&mut self, rows: &mut Rows) -> Result<()> {
+        let is_seated = |slot| {
+            let mut keys = self.epoch.devices.iter().map(|device| device.seat.key);
+            keys.any(|key| slot == Slot::new(0, Kind::Objections, key, 0))
+        };
+        let slots = self.root.recent.iter().map(|item| item.slot);
+        let others = slots.filter(|slot| slot.kind == Kind::Objections && !is_seated(*slot));
+        for slot in Vec::from_iter(others) {
+            let said: Statement = rows.need(&self.slot_key(slot))?;
+            if self.former_device(rows, said.author)?.is_none() {
+                self.root.recent.retain(|item| item.slot != slot);
+            }
+        }
+        Ok(())
+    }
+
+    /// The seat that `device` had before, if it replaced its own key.
+    fn renewed(&self, rows: &mut Rows, device: &Device) -> Result<Option<Device>> {
+        let Some(closed) = device.joined.checked_sub(1) else { return Ok(None) };
+        Ok(renewer(&self.epoch_at(rows, closed)?, &self.winner(rows, closed)?).cloned())
+    }
+
+    /// The numbers of the devices of epoch `first`, and of the first that were seated after it and
+    /// after the start of this generation.
+    fn seats_since(&self, rows: &mut Rows, first: u64) -> Result<Vec<u32>> {
+        let mut numbers = Vec::new();
+        for epoch in [self.epoch_at(rows, first)?, self.epoch_at(rows, self.epoch.generation)?] {
+            numbers.extend(epoch.devices.iter().map(|device| device.number));
+            let later = epoch.devices_seated..self.epoch.devices_seated;
+            numbers.extend(later.take(GENERATION_BRANCHES_MAX));
+        }
+        Ok(numbers)
     }
 }
 

@@ -47,6 +47,7 @@ impl Guardian<'_> {
                 break;
             }
         }
+        self.tell_of_second_question(journal)?;
         let decided = self.decided(journal)?;
         self.give_key_shares(journal, decided.as_ref())?;
         self.give_receipts(journal, decided.as_ref())?;

@@ -109,14 +109,15 @@ impl Guardian<'_> {
         }
         for (id, proposal) in poll.proposals.iter().rev() {
             let Some(change) = proposal.change() else { continue };
-            let wanted = match proposal.question() {
-                Some(question) => self
-                    .home
-                    .keeper
-                    .record(journal.id)?
-                    .guardian
-                    .answers
-                    .contains(&(question, true)),
+            let answers = &self.home.keeper.record(journal.id)?.guardian.answers;
+            let answer = answers.iter().find(|(question, _)| *question == id.hash);
+            let wanted = match answer {
+                Some((_, yes)) => *yes,
+                None if proposal.question().is_some()
+                    || journal.lacks_consent(&mut self.home.rows, change)? =>
+                {
+                    false
+                }
                 // Half of the quota is kept for what people approve.
                 None => {
                     let quota = self.home.quota().for_proposal(proposal, poll);

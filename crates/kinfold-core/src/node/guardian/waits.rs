@@ -5,13 +5,13 @@
 //! folder, does not start again, and devices know when to propose the release.
 
 use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::{COMPACTIONS_MAX, GRACE_S, MAILBOX_PATIENCE_S};
+use crate::limits::{COMPACTIONS_MAX, GRACE_S};
 use crate::node::net::Net;
 use crate::node::{Guardian, Home};
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
 use crate::statement::{Body, Kind, Section, Slot};
-use crate::{Answer, Hash, Result, SeatKey};
+use crate::{Answer, Event, Hash, Result, SeatKey};
 
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
 const STALE_S: u64 = 3600;
@@ -116,62 +116,33 @@ impl Guardian<'_> {
             return Ok(compaction.is_unasked()
                 && !journal.has_settled_heads_of(&mut self.home.rows, compaction)?);
         }
-        let waiting = &journal.root.compactions.waiting;
-        let ends = |it: &&Waiting| {
-            change.released().contains(&it.epoch) || (it.deletes && *change == Change::End)
-        };
-        let mut ended = waiting.iter().filter(ends).peekable();
-        if ended.peek().is_none() {
+        if journal.ended_by(change).next().is_none() {
             return Ok(false);
         }
-        if ended.clone().any(|it| it.left_s(self.home.steady_s()) > 0) {
-            return Ok(true);
-        }
-        let over_s = ended.clone().map(|it| it.until_s);
-        let (first_s, last_s) = (over_s.clone().min().unwrap_or(0), over_s.max().unwrap_or(0));
-        if self.awaits_unheard_mailbox(journal, first_s, last_s)?
-            || self.net.has_former_mailbox(self.home, journal)?
-        {
-            return Ok(true);
-        }
-        // An objection stands across epochs, so a thief cannot outrun it by rotating.
-        let opposition = journal.opposition(&mut self.home.rows)?;
-        // Nor must a removal come too late, or a recovery that it has said yes to.
+        // A removal must not come too late, nor a recovery that it has said yes to.
         let cancels =
             |change: &Change| matches!(change, Change::CancelCompactions | Change::RemoveDevice(_));
-        Ok(ended.any(|it| opposition.holds_back(it))
+        Ok(!self.home.are_waits_over(journal, change)
+            // An objection stands across epochs, so a thief cannot outrun it by rotating.
+            || journal.opposition(&mut self.home.rows)?.objects
             || poll.proposals.values().filter_map(Proposal::change).any(cancels)
-            || self.awaits_recovery(journal)?
-            // Any of those waits may have ended just now.
-            || !self.net.has_fetched_whole(self.home, journal))
+            || self.awaits_recovery(journal)?)
     }
 
-    /// Whether the waits that were over from `first_s` to `last_s` go on, because a cancel may lie in just
-    /// the mailbox that has not answered. Its days begin only when it is first missed, however late this phone wakes.
-    fn awaits_unheard_mailbox(
-        &mut self,
-        journal: &Journal,
-        first_s: u64,
-        last_s: u64,
-    ) -> Result<bool> {
-        let (row, phone) = (journal.key(Table::Missed), Hash(self.home.keeper.phone().public()));
-        let missed = self.home.rows.get::<(Hash, u64)>(&row)?;
-        if self.net.has_heard_each_mailbox(self.home, journal.id) {
-            return missed.map_or(Ok(()), |_| self.home.rows.delete(&row)).map(|()| false);
+    /// Tells its app when a wait is over that can end only with its person's yes.
+    pub(super) fn tell_of_second_question(&mut self, journal: &Journal) -> Result<()> {
+        let mut asked = None;
+        if journal.root.compactions.waiting.iter().any(|it| it.left_s(self.home.steady_s()) == 0) {
+            let poll = journal.poll(&mut self.home.rows)?;
+            let ids = self.home.second_questions(journal, &poll)?;
+            let ids = Vec::from_iter(ids.into_iter().map(Proposal::question_id));
+            asked = (!ids.is_empty()).then(|| Hash::of("kinfold 1 questions", &ids));
         }
-        let now_s = self.home.steady_s();
-        let missed_s = match missed {
-            // Steady time is one phone's own.
-            Some((by, at_s)) if by == phone && (first_s..=now_s).contains(&at_s) => at_s,
-            // It may be this phone that is out of reach.
-            _ if !self.net.has_fetched(journal.id) => return Ok(true),
-            _ => self.home.rows.put(&row, &(phone, now_s)).map(|()| now_s)?,
-        };
-        Ok(!self.net.has_waited(
-            self.home,
-            journal.id,
-            last_s.max(missed_s + 1) + MAILBOX_PATIENCE_S,
-        ))
+        if asked != self.home.keeper.record(journal.id)?.guardian.told {
+            self.home.keeper.record_mut(journal.id)?.guardian.told = asked;
+            self.home.emit(Event::Asked(journal.id));
+        }
+        Ok(())
     }
 
     /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30

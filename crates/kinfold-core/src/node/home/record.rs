@@ -108,6 +108,8 @@ pub(in crate::node) struct GuardianRecord {
     /// Set while only relays answer that the owner may never dial: from when those will do.
     pub unheard_until_s: Option<u64>,
     pub held_deals: Vec<HeldDeal>,
+    /// The last questions about the end of a wait that it has told its app of.
+    pub told: Option<Hash>,
 }
 
 /// A proposed deal that a guardian has seen without a `Ready` from all who stay (R10).
@@ -167,6 +169,7 @@ pub(in crate::node) struct DeviceRecord {
     /// It has asked, and those that a peer has are large values that wait for an unmetered link.
     pub awaits_large: bool,
     pub objections: Vec<Hash>,
+    pub consenting: Consenting,
     /// When it last challenged its guardians.
     pub challenged: Moment,
     pub setting: Option<Setting>,
@@ -178,6 +181,22 @@ pub(in crate::node) struct DeviceRecord {
     pub revoking: Revoking,
     /// The first note of a removed device whose turn it is in the next wake.
     pub next_note: u64,
+}
+
+/// A device's part in ending waits (R17, R18). A wait is named by the epoch that it began.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) struct Consenting {
+    /// Its app has read or saved since it heard of each wait up to this one.
+    pub used_in: u64,
+    /// The last wait to which it has consented, while any such consent may still count.
+    pub signed_up_to: Option<u64>,
+    /// The request for a deletion to which its owner has consented in advance, and that wait.
+    pub final_operation: Option<OperationId>,
+    pub in_advance: Option<u64>,
+    /// The oldest wait in the last release for which it needed yeses, and the steady time of that.
+    pub asked: Option<(u64, u64)>,
+    /// The last question whose code it gave its app, and the steady time of that.
+    pub told: Option<(Hash, u64)>,
 }
 
 /// How things stood at a device's last challenge.

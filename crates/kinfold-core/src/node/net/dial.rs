@@ -1,7 +1,5 @@
 //! Whom a phone dials: each journal's mailboxes, and its phones when those cannot be reached.
 
-mod former;
-
 use super::Net;
 use super::addresses::{Round, Tries};
 use super::channel::Channel;
@@ -93,7 +91,7 @@ impl Net {
         {
             self.add_mailbox(id, spare);
         }
-        let former = self.review_former_mailboxes(home, journal)?;
+
         let topic = &self.topics[&id];
         let mut wanted = topic.mailboxes.clone();
         // A phone that its mailbox goes on denying can learn its fate only from the others.
@@ -117,7 +115,7 @@ impl Net {
         let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
         let sources =
             if is_stranded && lacks_pass { self.pass_sources(home, id) } else { Vec::new() };
-        for Contact { key, address } in sources.into_iter().chain(former) {
+        for Contact { key, address } in sources {
             if !wanted.contains(&key) {
                 self.peers.entry(key).or_default().address = address;
                 wanted.push(key);

@@ -251,6 +251,7 @@ impl Net {
                     peers.retain(|(_, standing)| *standing != Standing::Level);
                 }
             }
+            lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
             // A revocation waits to try the address in its note.
             let owed = self.peers.iter();
             let owed =

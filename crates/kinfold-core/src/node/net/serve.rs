@@ -111,9 +111,7 @@ impl Net {
             state.session.send(id, &Message::Full { is_final: taken.is_full });
             self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
         }
-        if taken.is_deaf {
-            self.note_deaf(id);
-        }
+
         if let Some(channel) = self.channel(id, link) {
             channel.is_unfit |= taken.is_forged;
             // A mailbox that is the first to bring facts should push them from now on.

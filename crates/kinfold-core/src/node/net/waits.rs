@@ -20,14 +20,12 @@ const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
 const VOTE_PATIENCE_MS: u64 = 5_000;
 /// A wake that ends sooner than this after the first answer has not given the other peers a chance.
 const LAG_MS: u64 = 500;
-/// How often a phone that had no room for statements looks whether it has some again.
-const ROOM_EVERY_MS: u64 = 3_600_000;
 
 #[derive(Default)]
 pub(super) struct Waits {
     /// The steady time from which answers count.
     since_s: Option<u64>,
-    /// Whether an approval waits for the answer of each mailbox.
+    /// Whether a step waits for the answer of a peer that the devices dial too.
     needs_all: bool,
     /// The mailboxes that have sent the statements that this phone lacked, in this wake.
     answered: Vec<PeerKey>,
@@ -39,8 +37,7 @@ pub(super) struct Waits {
     fetched_ms: u64,
     /// Whether one of those peers was a phone.
     has_met_phone: bool,
-    /// Whether it has dropped a commit or a statement since then, with room for none.
-    was_deaf: bool,
+
     has_drained: bool,
     was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
@@ -54,7 +51,7 @@ pub(super) struct Waits {
 const LOOK_EVERY_S: u64 = 3600;
 
 impl Waits {
-    /// Notes that `mailbox` has answered. Returns whether an approval was waiting for that.
+    /// Notes that `mailbox` has answered. Returns whether a step was waiting for that.
     fn note_answer(&mut self, mailbox: PeerKey) -> bool {
         let is_new = !self.answered.contains(&mailbox);
         self.answered.extend(is_new.then_some(mailbox));
@@ -71,14 +68,6 @@ impl Waits {
 impl Net {
     pub fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
-    }
-
-    pub(super) fn was_deaf(&self, id: JournalId) -> bool {
-        self.topics.get(&id).is_some_and(|topic| topic.waits.was_deaf)
-    }
-
-    pub(super) fn note_deaf(&mut self, id: JournalId) {
-        self.topics.entry(id).or_default().waits.was_deaf = true;
     }
 
     /// Whether it has fetched, and still has a channel on which news would leave.
@@ -145,25 +134,6 @@ impl Net {
         }
     }
 
-    /// Whether it has fetched, and had room for the commits and statements that came. If it had none,
-    /// it asks each peer again once it has.
-    pub(in crate::node) fn has_fetched_whole(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-    ) -> bool {
-        let id = journal.id;
-        if !self.was_deaf(id) {
-            return self.has_fetched(id);
-        }
-        if home.quota().has_room_for_commit(journal, &home.rows) {
-            self.hear_afresh(home, id);
-        } else {
-            home.arm(Timer::Due(id), ROOM_EVERY_MS);
-        }
-        false
-    }
-
     /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
     pub(in crate::node) fn has_heard_shared_peer(
         &mut self,
@@ -176,28 +146,6 @@ impl Net {
             || topic.waits.answered.iter().any(|mailbox| shared.contains(mailbox));
         self.topics.entry(id).or_default().waits.needs_all |= !has_heard;
         has_heard
-    }
-
-    /// Whether each mailbox has answered, or has said that it keeps no such journal. A spare stands
-    /// in for none.
-    pub(in crate::node) fn has_heard_each_mailbox(
-        &mut self,
-        home: &mut Home,
-        id: JournalId,
-    ) -> bool {
-        let mailboxes = self.mailboxes_of(home, id);
-        let Some(Topic { waits, channels, .. }) = self.topics.get_mut(&id) else {
-            return false;
-        };
-        let refuses = |it: &Channel| match it.trouble.filter(|_| !it.is_outdated) {
-            Some(Cause::Denied) => it.denied_chain == 0,
-            trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
-        };
-        waits.needs_all = true;
-        mailboxes.iter().all(|mailbox| {
-            waits.answered.contains(&mailbox.key)
-                || channels.iter().any(|it| it.reader.peer == mailbox.key && refuses(it))
-        })
     }
 
     /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late

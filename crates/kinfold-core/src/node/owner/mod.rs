@@ -89,7 +89,11 @@ impl Owner<'_> {
             }
         }
         self.advance_operations(journal, may_sign)?;
-        if may_sign { self.publish_objections(journal) } else { Ok(()) }
+        if may_sign {
+            self.publish_objections(journal)?;
+            self.publish_consent(journal)?;
+        }
+        self.tell_of_question(journal)
     }
 
     /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).

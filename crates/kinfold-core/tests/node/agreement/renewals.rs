@@ -37,6 +37,9 @@ fn a_cancel_by_an_old_key_holds_across_a_guardian_change() {
             world.wake(&[SECOND]);
         }
         [0, 31, 9].into_iter().for_each(|days| pass_days(&mut world, days, &GUARDIANS));
+        let asked = world.call(2, Node::questions).unwrap().remove(0);
+        assert_eq!((asked.subject, asked.devices[1].is_silent), (Subject::End, true));
+        pass_days(&mut world, 0, &ROSTER);
         assert_eq!(world.status(2).phase == Phase::Deleted, !cancels, "cancels: {cancels}");
     }
 }

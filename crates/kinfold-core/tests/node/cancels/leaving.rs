@@ -2,16 +2,18 @@
 //!
 //! A compaction waits in a journal that is too full for devices to cancel it by themselves. The second
 //! device cancels before each guardian's wake of the agreement on its removal, or on a recovery.
+//! The guardians say yes to any release.
 
 use kinfold_core::*;
 
 use super::{YES, compacting};
+use crate::consent::say_second_yeses;
 use crate::deletion::pass_days;
 use crate::world::*;
 
 /// Returns whether the cancel was passed on while its device had a seat.
 fn check(recovers: bool, wakes_before: usize) -> bool {
-    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 250_000);
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 150_000);
     compacting(&mut world);
     pass_days(&mut world, 50, &ROSTER);
     world.only(&[]);
@@ -29,7 +31,10 @@ fn check(recovers: bool, wakes_before: usize) -> bool {
 
     let (awake, case) = ([device, 2, 3, 4], (recovers, wakes_before));
     let mut is_kept_after = |days: &[u64]| {
-        days.iter().for_each(|days| pass_days(&mut world, *days, &awake));
+        for days in days {
+            pass_days(&mut world, *days, &awake);
+            say_second_yeses(&mut world);
+        }
         world.get(device, "photo", Scope::History).unwrap().contains(&bytes(1, 100_000))
     };
     assert_eq!(is_kept_after(&[0, 0, 31, 8, 50]), is_passed_on, "{case:?}");
@@ -46,8 +51,8 @@ fn a_cancel_that_was_passed_on_outlasts_its_seat_and_stops_no_later_compaction()
 }
 
 #[test]
-fn it_outlasts_two_recoveries_in_a_row() {
-    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 250_000);
+fn after_two_recoveries_in_a_row_the_release_needs_yeses_and_names_its_device() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 150_000);
     compacting(&mut world);
     pass_days(&mut world, 50, &ROSTER);
     world.only(&[]);
@@ -61,6 +66,8 @@ fn it_outlasts_two_recoveries_in_a_row() {
     [0, 0, 31, 8, 50]
         .into_iter()
         .for_each(|days| pass_days(&mut world, days, &[SPARE[1], 2, 3, 4]));
+    let asked = world.call(2, Node::questions).unwrap().remove(0);
+    assert!(asked.devices.iter().any(|it| it.is_removed && it.name == "phone-1"));
     assert!(world.get(SPARE[1], "photo", Scope::History).unwrap().contains(&bytes(1, 100_000)));
 }
 

@@ -64,12 +64,14 @@ fn known_issue_a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along
     let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
     world.propose(OWNER, Operation::AddDevice(phone));
     world.run();
+    crate::consent::deal(&mut world, OWNER);
     world.put(SECOND, "secret", b"y");
     world.call(SECOND, |node| node.delete(&"secret".into())).unwrap();
     for _ in 0..28 + 90 {
         world.only(&[]);
         world.pass(24 * 3600);
         world.only(&ROSTER);
+        crate::consent::use_apps(&mut world, &ROSTER);
     }
     assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
     let stale = world.call(SECOND, |node| node.list_stale(None, 9)).unwrap();

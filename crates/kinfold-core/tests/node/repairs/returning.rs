@@ -288,6 +288,7 @@ fn a_compaction_takes_another_devices_parked_runs_along() {
         world.only(&[]);
         world.pass(24 * 3600);
         world.only(&ROSTER);
+        crate::consent::use_apps(&mut world, &ROSTER);
     }
     assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
     assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 1);

@@ -2,6 +2,7 @@
 //! that a phone tells its user.
 
 mod bounded;
+mod consent;
 pub(super) mod copies_first;
 mod durable;
 mod forward;
@@ -20,6 +21,7 @@ mod words;
 use kinfold_core::View;
 
 pub(super) use self::bounded::Bounded;
+pub(super) use self::consent::Consent;
 pub(super) use self::durable::Durable;
 pub(super) use self::forward::Forward;
 pub(super) use self::health::Presence;

@@ -19,8 +19,14 @@ impl Stage {
         Ok((stage, photo))
     }
 
+    /// Each device reads, unless it has been removed.
+    pub(super) fn use_apps(&mut self) {
+        [OWNER, TABLET].into_iter().for_each(|device| _ = self.node(device).contexts());
+    }
+
     fn pass_weeks(&mut self, weeks: u64) -> Result<()> {
         (0..weeks).try_for_each(|_| {
+            self.use_apps();
             self.sleep(7 * 24 * 3600);
             self.rounds(3)
         })

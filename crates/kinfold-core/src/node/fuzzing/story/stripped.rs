@@ -30,6 +30,7 @@ impl Stage {
         let awake = [&[OWNER, TABLET, RELAY][..], &GUARDIANS[..4]].concat();
         for _ in 0..20 {
             (0..3).try_for_each(|_| stage.wake(&awake))?;
+            stage.use_apps();
             stage.sleep(7 * 24 * 3600);
         }
         let chain = stage.node(OWNER).with(id, |_, journal| Ok(journal.root.chain))?;

@@ -216,6 +216,9 @@ impl Owner<'_> {
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
         }
+        if self.joins_deletion(journal, id, may_sign)? {
+            return Ok(());
+        }
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.home.rows)?;
         if may_sign && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {

@@ -1,4 +1,4 @@
-//! How a device says no: its objections, its doubts and the owner's cancel (R12, R17, R18).
+//! How a device says no: its objections and the owner's cancel (R12, R17, R18).
 //!
 //! A proposal dies with its epoch, and a device may sleep before it can make another. So whatever
 //! must stop a release or the end is also said in the device's standing objections.
@@ -8,10 +8,10 @@ use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::{Home, Owner};
 use crate::proposal::Proposal;
-use crate::statement::{Body, Kind, Section, Slot};
+use crate::statement::{Body, Kind, Slot};
 use crate::{Hash, OperationId, OperationState, Result};
 
-/// A device's statement also has a doubt and a cancel.
+/// A device's statement also has a failed check and a cancel.
 const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
 
 impl Owner<'_> {
@@ -28,6 +28,7 @@ impl Owner<'_> {
             self.home.set_state(open.id, OperationState::Refused(why.into()));
         }
         self.object_to_destruction(journal)?;
+        self.home.keeper.record_mut(journal.id)?.device.consenting.in_advance = None;
         self.home.due.insert(journal.id);
         Ok(self.queue(Intent::CancelCompactions))
     }
@@ -39,7 +40,8 @@ impl Owner<'_> {
         journal: &Journal,
         proposal: &Proposal,
     ) -> Result<()> {
-        if proposal.destroys() && self.home.device(journal).is_some() {
+        let ends_waits = proposal.change().is_some_and(|it| journal.ended_by(it).next().is_some());
+        if (proposal.destroys() || ends_waits) && self.home.device(journal).is_some() {
             self.queue_cancel(journal)?;
         }
         Ok(())
@@ -102,11 +104,10 @@ impl Owner<'_> {
         journal: &Journal,
     ) -> Result<Vec<(String, Vec<Hash>)>> {
         let mut objectors = Vec::new();
-        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Objections)? {
-            let Body::Objections(to) = said.body else { continue };
-            if let Some(device) = journal.epoch.device(said.author) {
+        for (author, to) in journal.objections(&mut self.home.rows)? {
+            if let Some(device) = journal.epoch.device(author) {
                 objectors.push((self.home.card_of(journal, &device.seat)?.name, to));
-            } else if let Some(former) = journal.former_device(&mut self.home.rows, said.author)? {
+            } else if let Some(former) = journal.former_device(&mut self.home.rows, author)? {
                 let mut phones = journal.epoch.devices.iter().map(|device| device.seat.phone());
                 let is_seated = phones.any(|phone| phone == former.seat.phone());
                 let name = self.home.first_card(journal.id, &former.seat).name;
@@ -121,23 +122,17 @@ impl Owner<'_> {
         Ok(objectors)
     }
 
-    /// Whether this device objects to anything that waits.
+    /// Whether this device cancels, or objects to anything that waits.
     pub(in crate::node::owner) fn objects_to_waits(&mut self, journal: &Journal) -> Result<bool> {
-        let objections = &self.home.keeper.record(journal.id)?.device.objections;
-        Ok(!objections.is_empty()
-            && journal
-                .names_of_waits(&mut self.home.rows)?
-                .iter()
-                .any(|name| objections.contains(name)))
+        let named = self.own_objections(journal)?;
+        journal.opposes_waits(&mut self.home.rows, &named)
     }
 
-    /// The same, or to a compaction or deletion that is proposed, or whether one has failed its check.
+    /// The same, or to a compaction or deletion that is proposed.
     fn opposes_destruction(&mut self, journal: &Journal) -> Result<bool> {
-        let has_failed =
-            journal.root.compactions.waiting.iter().any(|it| it.check == Check::Failed);
-        let objections = self.home.keeper.record(journal.id)?.device.objections.clone();
-        if has_failed || objections.is_empty() {
-            return Ok(has_failed);
+        let objections = self.own_objections(journal)?;
+        if objections.is_empty() {
+            return Ok(false);
         }
         let poll = journal.poll(&mut self.home.rows)?;
         let asked =
@@ -146,33 +141,31 @@ impl Owner<'_> {
         Ok(open.any(|name| objections.contains(&name)) || self.objects_to_waits(journal)?)
     }
 
-    /// Says what this device objects to and doubts, if that has changed. It vouches for no fact, so
-    /// a device that is catching up does it too.
+    /// Says what this device objects to, if that has changed. It vouches for no fact, so a device
+    /// that is catching up does it too.
     pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
         self.home.is_objecting =
             self.home.device(journal).is_some() && self.opposes_destruction(journal)?;
         let Some(device) = self.home.device(journal) else { return Ok(()) };
-        let (record, waiting) =
-            (self.home.keeper.record(journal.id)?, &journal.root.compactions.waiting);
-        let name = |it: &OpenOperation| Opposition::name_of_cancel(it.first_epoch(), it.nonce);
-        let mut named = Vec::from_iter(self.home.open_cancel().map(name));
-        if record.device.ready {
-            named.extend(waiting.iter().find(|it| self.doubts(journal, it)).map(Waiting::doubt));
-        }
-        named.extend(&record.device.objections);
-        named.truncate(REQUESTS_MAX);
-        // Until a new key has spoken, guardians go by what the old one said, or may have said.
-        let any_said = journal.root.recent.iter().any(|item| item.slot.kind == Kind::Objections);
-        let is_due = !named.is_empty()
-            || waiting.iter().any(|it| it.epoch < device.joined)
-            || (device.joined > 0 && (any_said || journal.heard_since(&mut self.home.rows)? > 0));
-        let (body, seat) = (Body::Objections(named), device.seat.key);
+        let (named, seat) = (self.own_objections(journal)?, device.seat.key);
         let said =
             journal.statement(&mut self.home.rows, Slot::new(0, Kind::Objections, seat, 0))?;
-        if said.map_or(is_due, |said| said.body != body) {
+        let body = Body::Objections(named);
+        if said.map_or(Body::Objections(Vec::new()), |said| said.body) != body {
             self.home.say(journal, seat, 0, body)?;
         }
         Ok(())
+    }
+
+    /// Its cancel, a compaction that has failed its check, and what its owner has objected to.
+    fn own_objections(&self, journal: &Journal) -> Result<Vec<Hash>> {
+        let name = |it: &OpenOperation| Opposition::name_of_cancel(it.first_epoch(), it.nonce);
+        let mut named = Vec::from_iter(self.home.open_cancel().map(name));
+        let failed = journal.root.compactions.waiting.iter().find(|it| it.check == Check::Failed);
+        named.extend(failed.map(Waiting::id));
+        named.extend(&self.home.keeper.record(journal.id)?.device.objections);
+        named.truncate(REQUESTS_MAX);
+        Ok(named)
     }
 }
 

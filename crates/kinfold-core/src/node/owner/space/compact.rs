@@ -1,6 +1,6 @@
-//! How a device makes space come back: it proposes compactions, checks those of other devices,
-//! and asks for their release (R17).
+//! How a device makes space come back: it proposes compactions, and checks those of other devices (R17).
 
+use super::release::Due;
 use super::survey::Survey;
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
@@ -14,12 +14,14 @@ use crate::{Event, Result};
 const LOOK_EVERY_S: u64 = 7 * DAY_S;
 /// It proposes a compaction at once if they take this part of the quota,
 const QUOTA_PARTS: u64 = 64;
-/// and otherwise once it has known of them for this long.
+/// and otherwise once it has known of them for this long,
 const GATHER_S: u64 = 21 * DAY_S;
+/// unless this many compactions wait. The other places then last beyond three fifths of the quota.
+const SMALL_COMPACTIONS_MAX: usize = COMPACTIONS_MAX / 8;
 /// A commit voids the yeses to an open change, so compactions and releases wait this long for one.
 const GIVE_WAY_S: u64 = 14 * DAY_S;
-/// A doubt that outlasts a wait by this much is of a device that sleeps or cannot check.
-const DOUBT_S: u64 = 14 * DAY_S;
+/// A device gives up on a compaction that it still cannot check this long after its wait.
+const CHECK_PATIENCE_S: u64 = 14 * DAY_S;
 
 impl Owner<'_> {
     /// A compaction for which the guardians' people will be asked.
@@ -32,13 +34,16 @@ impl Owner<'_> {
     }
 
     pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
-        journal.root.bytes >= self.home.config.limits.journal_bytes_max / 5 * 4
+        journal.used_bytes(&self.home.config.limits)
+            >= self.home.config.limits.journal_bytes_max / 5 * 4
     }
 
     /// Warns once a day while the journal is four fifths full.
     pub(in crate::node::owner) fn warn_of_space(&mut self, journal: &mut Journal) {
-        let (used_bytes, quota_bytes) =
-            (journal.root.bytes, self.home.config.limits.journal_bytes_max);
+        let (used_bytes, quota_bytes) = (
+            journal.used_bytes(&self.home.config.limits),
+            self.home.config.limits.journal_bytes_max,
+        );
         let is_low = self.is_space_low(journal);
         let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.home.steady_s());
         if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
@@ -55,24 +60,22 @@ impl Owner<'_> {
     ) -> Result<()> {
         self.net.time_compactions(self.home, journal)?;
         let survey = &mut None;
-        self.check_compactions(journal, survey)?;
+        let is_blind = self.check_compactions(journal, survey)?;
         let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
         if is_indexed {
             self.look_for_space(journal, survey)?;
         }
         let opposition = journal.opposition(&mut self.home.rows)?;
-        let cancels = self.must_cancel(journal, &opposition)?
+        let cancels = self.must_cancel(journal, &opposition, is_blind)?
             && self.home.has_room_for(journal, &Change::CancelCompactions);
+        // Its own consent may be the last that a release needs.
+        self.publish_consent(journal)?;
+        let due = if opposition.objects { None } else { self.due_release(journal)? };
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
-        let due = compactions.waiting.iter().filter(|it| {
-            it.is_agreed && !it.deletes && !self.doubts(journal, it) && !opposition.holds_back(it)
-        });
-        let (due_s, due) =
-            (due.clone().map(|it| it.until_s).min(), Vec::from_iter(due.map(|it| it.epoch)));
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
         if self.home.open_cancel().is_some()
-            || !(cancels || (is_indexed && due_s.or(wanted_s).is_some()))
+            || !(cancels || (is_indexed && (due.is_some() || wanted_s.is_some())))
         {
             return Ok(());
         }
@@ -85,11 +88,15 @@ impl Owner<'_> {
             None
         } else if cancels {
             Some(Change::CancelCompactions)
-        } else if due_s.is_some_and(|due_s| !self.gives_way(&poll, device, due_s))
+        } else if let Some(due) = due
+            && !self.gives_way(journal, &poll, device, due.since_s)?
             && !is_open(|change| !change.released().is_empty())
+            // That commit would void the code.
+            && !(due.needs_yeses && is_compacting(&poll))
         {
             self.release(journal, survey, due)?
-        } else if wanted_s.is_some_and(|wanted_s| !self.gives_way(&poll, device, wanted_s))
+        } else if let Some(wanted_s) = wanted_s
+            && !self.gives_way(journal, &poll, device, wanted_s)?
             && !is_compacting(&poll)
         {
             self.unasked_compaction(journal, survey)?.map(Change::Compact)
@@ -105,16 +112,16 @@ impl Owner<'_> {
         self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })
     }
 
-    /// Whether this device holds the release of `waiting` back. After a theft, the owner gets the whole
-    /// wait again to undo what the thief wrote, unless the journal would run out of room meanwhile.
-    pub(in crate::node::owner) fn doubts(&self, journal: &Journal, waiting: &Waiting) -> bool {
-        let has_room = journal.root.bytes < self.home.config.limits.journal_bytes_max / 3;
-        !waiting.deletes
-            && (waiting.check != Check::Passed || (waiting.since > waiting.epoch && has_room))
+    /// After a theft, the owner gets the whole wait again to undo what the thief wrote, unless the
+    /// journal would run out of room meanwhile.
+    pub(super) fn must_start_again(&self, journal: &Journal, waiting: &Waiting) -> bool {
+        let has_room = journal.used_bytes(&self.home.config.limits)
+            < self.home.config.limits.journal_bytes_max / 3;
+        !waiting.deletes && waiting.since > waiting.epoch && has_room
     }
 
     /// What a device does about the waits while it is catching up.
-    pub(in crate::node) fn doubt_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn object_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
         self.net.time_compactions(self.home, journal)?;
         if self.home.is_late_to_check(journal) {
             self.net.fetch_closed(self.home, journal)?;
@@ -122,29 +129,37 @@ impl Owner<'_> {
         self.publish_objections(journal)
     }
 
-    fn must_cancel(&mut self, journal: &Journal, opposition: &Opposition) -> Result<bool> {
+    fn must_cancel(
+        &mut self,
+        journal: &Journal,
+        opposition: &Opposition,
+        is_blind: bool,
+    ) -> Result<bool> {
         if opposition.objects || self.objects_to_waits(journal)? {
             return Ok(true);
         }
-        let now_s = self.home.steady_s();
-        let is_stuck = |it: &Waiting| {
-            opposition.has_unseated(it)
-                || (opposition.holds_back(it) && now_s >= it.until_s.saturating_add(DOUBT_S))
+        // A cancellation would end the deletion too.
+        let Some(first) = journal.first_wait().filter(|_| journal.deletion().is_none()) else {
+            return Ok(false);
         };
-        // A cancellation would end the deletion too, and a doubt is enough to stop a release.
-        if let Some(deletion) = journal.deletion() {
-            return Ok(is_stuck(deletion));
-        }
-        let is_unwanted = |it: &Waiting| it.check != Check::Pending && self.doubts(journal, it);
-        Ok(journal.root.compactions.waiting.iter().any(|it| is_unwanted(it) || is_stuck(it)))
+        // What it lacks for the check is nowhere to be had, and it can check no later one either.
+        let is_stuck =
+            is_blind && self.net.has_drained(journal.id) && journal.root.local.waiting.is_empty();
+        let is_unwanted = |it: &Waiting| match it.check {
+            Check::Passed => self.must_start_again(journal, it),
+            _ => is_stuck && self.home.steady_s() >= it.until_s.saturating_add(CHECK_PATIENCE_S),
+        };
+        Ok(journal.root.compactions.waiting.iter().any(is_unwanted)
+            || journal.removal_of_objector(&mut self.home.rows, first)?.is_some())
     }
 
     /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
+    /// Returns whether it lacks what one check needs.
     fn check_compactions(
         &mut self,
         journal: &mut Journal,
         survey: &mut Option<Survey>,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let (mut is_blind, mut is_surveying) = (false, false);
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
@@ -179,7 +194,7 @@ impl Owner<'_> {
         if is_blind && self.home.is_late_to_check(journal) {
             self.net.fetch_closed(self.home, journal)?;
         }
-        Ok(())
+        Ok(is_blind)
     }
 
     /// Checks the compaction that began `epoch`, or returns `None` while the survey is under way.
@@ -204,16 +219,16 @@ impl Owner<'_> {
         Ok(Some(if is_sound { Check::Passed } else { Check::Failed }))
     }
 
-    /// The release of the compactions that began `epochs`, if each passes its check once more.
+    /// The release that is `due`, if each compaction passes its check once more.
     fn release(
         &mut self,
         journal: &mut Journal,
         survey: &mut Option<Survey>,
-        epochs: Vec<u64>,
+        due: Due,
     ) -> Result<Option<Change>> {
         for index in 0..journal.root.compactions.waiting.len() {
             let epoch = journal.root.compactions.waiting[index].epoch;
-            if !epochs.contains(&epoch) {
+            if !due.epochs.contains(&epoch) {
                 continue;
             }
             let Some(check) = self.check(journal, survey, epoch)? else { return Ok(None) };
@@ -223,7 +238,8 @@ impl Owner<'_> {
                 return Ok(None);
             }
         }
-        Ok(Some(Change::ReleaseAll(epochs)))
+        self.note_asking(journal, &due)?;
+        Ok(Some(Change::ReleaseAll(due.epochs)))
     }
 
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
@@ -241,7 +257,8 @@ impl Owner<'_> {
             let found = survey.finds.unnamed_bytes;
             plan.found_s = found.and(plan.found_s);
             if let Some(bytes) = found
-                && (now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
+                && ((now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
+                    && journal.root.compactions.waiting.len() < SMALL_COMPACTIONS_MAX)
                     || bytes >= self.home.config.limits.journal_bytes_max / QUOTA_PARTS)
             {
                 plan.wanted_s = Some(now_s);
@@ -282,24 +299,31 @@ impl Owner<'_> {
 
     /// Whether a proposal that has been due since `due_s` should wait: for a removal, and for a
     /// while for a change that needs yeses. Another device's may have been cancelled.
-    fn gives_way(&self, poll: &Poll, device: &Device, due_s: u64) -> bool {
+    fn gives_way(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        device: &Device,
+        due_s: u64,
+    ) -> Result<bool> {
         let is_overdue = self.home.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
         let mut own = self.home.keeper.own().open.iter();
         let asks = own
             .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
-        (asks && !is_overdue)
+        let asks = asks || !self.home.second_questions(journal, poll)?.is_empty();
+        Ok((asks && !is_overdue)
             || poll.proposals.values().any(|proposal| match proposal.motion {
                 Motion::Change { change: Change::RemoveDevice(_), .. } => true,
                 Motion::Change { proposer, .. } => {
                     proposer != device.seat.key && proposal.question().is_some() && !is_overdue
                 }
                 Motion::Recover(_) => false,
-            })
+            }))
     }
 }
 
 impl Home {
-    /// Whether this phone is a device whose doubt will soon be all that holds a release back. It then
+    /// Whether this phone is a device whose check will soon be all that holds a release back. It then
     /// fetches large values even on a metered link, or no space would ever come back.
     pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
         let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);

@@ -1,0 +1,101 @@
+//! When a device proposes a release, and when it has its owner ask the guardians for one (R17).
+
+use crate::journal::{Journal, Waiting};
+use crate::limits::COMPACTIONS_MAX;
+use crate::node::{DAY_S, Owner};
+use crate::{Event, Hash, Result, text};
+
+/// Other devices have this long after a wait to consent, before people are asked in their place.
+const CONSENT_PATIENCE_S: u64 = 7 * DAY_S;
+/// After a release that took yeses, a device asks for no other for this long, unless space is low.
+const REST_S: u64 = 90 * DAY_S;
+
+/// The compactions whose release a device wants to propose.
+pub(super) struct Due {
+    pub epochs: Vec<u64>,
+    /// The steady time at which the first of their waits was over.
+    pub since_s: u64,
+    pub needs_yeses: bool,
+}
+
+impl Owner<'_> {
+    pub(super) fn due_release(&mut self, journal: &Journal) -> Result<Option<Due>> {
+        let mut over = self.waits_to_end(journal)?;
+        over.retain(|it| !it.deletes);
+        if over.is_empty() {
+            return Ok(None);
+        }
+        let (consents, now_s) = (journal.consents(&mut self.home.rows)?, self.home.steady_s());
+        let has_consent = |it: &&Waiting| consents.case(it).has_consent();
+        let lacks_it = |it: &&Waiting| {
+            !consents.case(it).may_get_consent()
+                || now_s >= it.until_s.saturating_add(CONSENT_PATIENCE_S)
+        };
+        let needs_yeses = !over.iter().any(has_consent);
+        if !needs_yeses {
+            over.retain(has_consent);
+        } else if !(self.needs_space(journal) && over.iter().any(lacks_it)) {
+            // The owner has asked for these, so they need not wait for a full journal.
+            over.retain(|it| !it.unasked && lacks_it(it));
+        }
+        let epochs = over.iter().map(|it| it.epoch).collect();
+        Ok(over.iter().map(|it| it.until_s).min().map(|since_s| Due {
+            epochs,
+            since_s,
+            needs_yeses,
+        }))
+    }
+
+    /// Call it as a release is proposed.
+    pub(super) fn note_asking(&mut self, journal: &Journal, due: &Due) -> Result<()> {
+        let first = due.epochs.first().filter(|_| due.needs_yeses);
+        let asked = first.map(|first| (*first, self.home.steady_s()));
+        self.home.change_consenting(journal.id, |it| it.asked = asked.or(it.asked))
+    }
+
+    /// The open question that would end waits to which this device has consented.
+    pub(in crate::node) fn question_to_read_out(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Option<Hash>> {
+        if self.home.device(journal).is_none() {
+            return Ok(None);
+        }
+        let over = self.waits_to_end(journal)?;
+        let is_proposed = journal.root.recent.iter().any(|it| it.slot.kind.is_passing());
+        if over.is_empty() || !(is_proposed || journal.deletion().is_some()) {
+            return Ok(None);
+        }
+        let poll = journal.poll(&mut self.home.rows)?;
+        let is_wanted = |it: &Waiting| over.iter().any(|own| own.epoch == it.epoch);
+        let mut asked = self.home.second_questions(journal, &poll)?.into_iter();
+        let found =
+            asked.find(|it| it.change().is_some_and(|it| journal.ended_by(it).all(is_wanted)));
+        Ok(found.map(|it| it.question_id()))
+    }
+
+    /// Gives the app the code of that question: at once, and then once a day.
+    pub(in crate::node::owner) fn tell_of_question(&mut self, journal: &Journal) -> Result<()> {
+        let Some(id) = self.question_to_read_out(journal)? else { return Ok(()) };
+        let (told, now_s) = (self.home.consenting(journal.id).told, self.home.steady_s());
+        if told.is_none_or(|(told, at_s)| told != id || now_s.abs_diff(at_s) >= DAY_S) {
+            self.home.change_consenting(journal.id, |it| it.told = Some((id, now_s)))?;
+            self.home.emit(Event::YesesNeeded { code: text::short_code(&id) });
+        }
+        Ok(())
+    }
+
+    /// Whether the journal is full enough to trouble people, or no further compaction could wait.
+    fn needs_space(&self, journal: &Journal) -> bool {
+        // The journal may be as full again within days, since later waits go on ending.
+        let rests = self.home.consenting(journal.id).asked.is_some_and(|(epoch, at_s)| {
+            journal.waiting_compaction(epoch).is_none()
+                && self.home.steady_s().abs_diff(at_s) < REST_S
+        });
+        let is_filling = journal.used_bytes(&self.home.config.limits)
+            >= self.home.config.limits.journal_bytes_max / 5 * 3;
+        (is_filling && !rests)
+            || self.is_space_low(journal)
+            || journal.root.compactions.waiting.len() >= COMPACTIONS_MAX / 2
+    }
+}

@@ -1,0 +1,164 @@
+//! A value is overwritten, and during its wait each device sleeps, lies in a drawer, cancels in
+//! vain or is removed. The first may be a thief's, who also seats one of his own (R17).
+
+use anyhow::{Context, Result, ensure};
+use kinfold_core::{Answer, Key, Node, Operation, Role, Scope, Subject};
+
+use super::calm::{self, Calm, WAKE_US};
+use super::check::Consent;
+use super::life::pass_days;
+use super::months::PHOTOS;
+use super::people::{achieve, free_device, must};
+use super::storm::{new_device, phones};
+use super::trial::Trial;
+use super::truth;
+use crate::script::Call;
+use crate::sim::HostId;
+
+/// The steps in which the longest wait, and the patience that follows it, are over.
+const STEPS: usize = 11;
+const STEP_DAYS: u64 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Habit {
+    Reads,
+    /// It wakes, and nobody opens its app.
+    Drawer,
+    Sleeps,
+    /// It cancels, and is never online again.
+    CancelsUnheard,
+    Removed,
+}
+
+pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+    let Some(lead) = free_device(trial, calm)? else { return Ok(()) };
+    // A look reads, which would count as a use.
+    trial.plan.look_percent = 0;
+    deal(trial, calm, lead)?;
+    let mut consent = Consent {
+        established: calm::sound_devices(trial).into_iter().collect(),
+        ..Consent::default()
+    };
+    if trial.dice.percent(35) {
+        let device = new_device(trial).context("no phone is left")?;
+        achieve(trial, calm, lead, Call::AddDevice { device: trial.name(device) })?;
+        calm.until(trial, calm::finished)?;
+    }
+    consent.had_yeses = trial.dice.percent(30);
+    begin_wait(trial, calm, lead, consent.had_yeses)?;
+
+    let members = trial.status(lead).context("the device has no status")?.members;
+    let devices = members.into_iter().filter(|it| it.role == Role::Device);
+    consent.seated = devices.map(|it| (it.name, false)).collect();
+    let (sound, mut is_cancelled) = (calm::sound_devices(trial), false);
+    let mut asleep = Vec::from_iter(trial.devices.iter().copied().filter(|it| !sound.contains(it)));
+    for device in sound {
+        use Habit::*;
+        let others = [Reads, Reads, Reads, Drawer, Drawer, Sleeps, CancelsUnheard, Removed];
+        let habit = if device == lead { Reads } else { trial.dice.pick(&others) };
+        trial.record("habit", device, format_args!("{habit:?}"));
+        consent.seated.insert(trial.name(device), matches!(habit, Reads | Drawer));
+        consent.used.extend((habit == Reads).then_some(device));
+        if !matches!(habit, Reads | Drawer) {
+            asleep.push(device);
+            trial.world.set_online(device, false);
+        }
+        if habit == CancelsUnheard {
+            is_cancelled = true;
+            must(trial, device, |node| node.propose(Operation::CancelCompactions))?;
+        } else if habit == Removed {
+            let phone = must(trial, device, |node| node.card())?.contact.key;
+            must(trial, lead, |node| node.propose(Operation::RemoveDevice(phone)))?;
+            consent.seated.remove(&trial.name(device));
+            consent.removed_us = Some(trial.world.now_us());
+        }
+    }
+    trial.record(if is_cancelled { "cancel_unheard" } else { "no_cancel" }, lead, format_args!(""));
+    for _ in 0..STEPS {
+        live(trial, &consent, lead, &asleep)?;
+        pass_days(trial, STEP_DAYS)?;
+    }
+    if consent.had_yeses && consent.removed_us.is_none() && !consent.is_given() {
+        consent.has_second_yeses = true;
+        live(trial, &consent, lead, &asleep)?;
+        say_second_yeses(trial)?;
+    }
+    let is_gone = live(trial, &consent, lead, &asleep)?;
+    let is_due = consent.is_given() || consent.has_second_yeses;
+    ensure!(is_gone || !is_due, "stuck: a replaced value stays: {consent:?}");
+    let end = match (is_gone, consent.has_second_yeses) {
+        (true, true) => "released_on_second_yes",
+        (true, false) => "released_on_consent",
+        (false, _) => "kept_without_consent",
+    };
+    trial.record(end, lead, format_args!(""));
+    calm.until(trial, calm::finished)
+}
+
+/// Deals to the same guardians, whose yeses let all present devices count.
+fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
+    let guardians = trial.plan.names_of(&calm::guardians(trial));
+    achieve(trial, calm, lead, Call::SetGuardians { guardians })?;
+    calm.until(trial, calm::finished)
+}
+
+/// Each guardian says yes to the end of a wait, if it is asked. They never do so by themselves.
+pub(super) fn say_second_yeses(trial: &mut Trial<'_>) -> Result<()> {
+    for guardian in calm::guardians(trial) {
+        let say_yes = |node: &mut Node| {
+            let mut asked = node.questions()?;
+            asked.retain(|it| it.answer == Answer::Open);
+            asked.retain(|it| matches!(it.subject, Subject::Release { .. } | Subject::End));
+            asked.iter().try_for_each(|it| node.answer(it.journal, it.id, true))?;
+            Ok(asked.len())
+        };
+        if let Some(Ok(1..)) = trial.world.call(guardian, say_yes) {
+            trial.record("second_yes", guardian, format_args!(""));
+        }
+    }
+    trial.check().map(drop)
+}
+
+/// Overwrites a value, and returns once a compaction names it. No device has read since it heard of that.
+fn begin_wait(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId, asks: bool) -> Result<()> {
+    for value in [vec![1; 3_000], Vec::new()] {
+        must(trial, lead, |node| node.put(&key(), &value))?;
+    }
+    calm.until(trial, calm::finished)?;
+    if asks {
+        trial.has_asked_to_compact = true;
+        must(trial, lead, |node| node.propose(Operation::Compact))?;
+    }
+    for _ in 0..12 {
+        (0..8).try_for_each(|_| calm.round(trial))?;
+        let space = must(trial, lead, Node::space)?;
+        if space.waiting_bytes == space.reclaimable_bytes {
+            return Ok(());
+        }
+        pass_days(trial, if asks { 0 } else { 8 })?;
+    }
+    anyhow::bail!("stuck: no compaction names a replaced value")
+}
+
+/// All but those `asleep` wake a few times. Returns whether the value is gone.
+fn live(trial: &mut Trial<'_>, consent: &Consent, lead: HostId, asleep: &[HostId]) -> Result<bool> {
+    for _ in 0..2 {
+        for phone in phones(trial) {
+            trial.world.set_online(phone, !asleep.contains(&phone));
+        }
+        trial.run_for(WAKE_US, 0)?;
+        for device in &consent.used {
+            trial.world.call(*device, |node| node.get(&key(), Scope::Latest));
+        }
+    }
+    let history = truth::read(trial.world.disk(lead), |node| node.get(&key(), Scope::History));
+    let is_gone = history.context("the device cannot read")?.iter().all(|it| it.bytes == 0);
+    if is_gone {
+        consent.destroyed(trial.world.now_us())?;
+    }
+    Ok(is_gone)
+}
+
+fn key() -> Key {
+    Key::new(PHOTOS, "overwritten")
+}
