@@ -731,6 +731,7 @@ On `10b5d9b` the update in place from 0.5.0 passed too, and `tools.faults` with 
   15 wipes of one device. It passed then, and would now fail.
 - Seeds 407 and 408 were started from a shell that then exited, and their paused nodes died of SIGHUP. A paused
   `sleep` did the same.
+- Cuts leaked through other phones' wires, and a repair's copy passed for a value that nobody saved: [both trials](promise-check-false-alarms.md).
 - The proxy's guess that a phone was told to wait is dropped if the relay was paused meanwhile. So it saw none in a storm
   of seed 414 in which 121 of 375 samples had phones at the gate. In ten later runs it saw 881 where the relays logged
   2,486, and 13 to 75% in a storm. The log now counts, if the relay's program has that line. That is easier to satisfy, but

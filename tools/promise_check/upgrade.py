@@ -193,7 +193,7 @@ class Upgrade:
         return all(values_of(device, "--settled") == values for device in self._owner.devices)
 
     def _save(self, device: Phone, key: str, size: int, *wait: str) -> None:
-        saved = device.call("put", key, *wait, value=self._draw.randbytes(size), timeout="60s")
+        saved = device.call("put", key, *wait, value=self._draw.randbytes(size))
         self._expect(saved, f"a save of {key}")
 
     def _expect(self, is_met: object, what: str) -> None:
