@@ -94,9 +94,8 @@ pub(crate) enum Table {
     Astray = 43,
     /// Number 0: the journal that this phone has founded, until it first gives the genesis away.
     Ungiven = 44,
-    /// Among parked rows: the tip of each branch that they were numbered by.
-    /// And by seat: that this phone still had it once they were parked.
-    Legend = 45,
+    /// Among parked rows, by seat: that this phone still had it once they were parked.
+    StillSeated = 45,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.
@@ -200,6 +199,12 @@ impl Growth {
 impl From<&[u8]> for RowKey {
     fn from(key: &[u8]) -> Self {
         Self(key.to_vec())
+    }
+}
+
+impl From<RowKey> for Vec<u8> {
+    fn from(key: RowKey) -> Self {
+        key.0
     }
 }
 

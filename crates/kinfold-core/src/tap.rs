@@ -131,6 +131,13 @@ pub fn run_in_row(key: &[u8], row: &[u8]) -> Option<StoredRun> {
     Some(StoredRun { log: run.log, facts: index.ids, is_base: run.base.is_some() })
 }
 
+/// The key under which a device keeps the second copy of the run in a row, while that is pending.
+pub fn second_copy_key(journal: JournalId, key: &[u8], row: &[u8]) -> Option<Vec<u8>> {
+    let run = run_in_row(key, row)?;
+    let last = u64::from_be_bytes(*key.last_chunk()?);
+    Some(RowKey::of_second_copy(journal, run.log, last).into())
+}
+
 /// The votes, receipts and closings of `journal` in a phone's store, whether or not they have left it.
 pub fn stored_words(store: Box<dyn Store>, journal: JournalId) -> Result<Vec<Said>> {
     let (rows, mut words) = (&mut Rows::new(store), Vec::new());

@@ -249,8 +249,8 @@ pub fn wait(globals: &Globals) -> Result<Report> {
     })?;
     if orphans > 0 {
         return Err(Kind::Failed.because(format!(
-            "{} orphaned: a removed device left them, and a recovery would not restore them; \
-             see `kinfold orphans`",
+            "{} orphaned: a removed device or a damaged disk left them, and a recovery would not \
+             restore them; see `kinfold orphans`",
             super::orphans::count(orphans),
         )));
     }

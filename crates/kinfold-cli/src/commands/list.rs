@@ -4,6 +4,7 @@ use std::io::{self, BufWriter, Seek, Write};
 
 use kinfold::{Entry, Key, SaveState, Scope, Version};
 use serde_json::json;
+use tempfile::SpooledTempFile;
 
 use super::data::{Reading, VERSION_DIGITS, hint_if_outdated, saved_when, version_json};
 use super::values::PAGE_ENTRIES;
@@ -54,8 +55,7 @@ struct Listing<W> {
 impl List {
     pub fn run(self, globals: &Globals) -> Result<()> {
         let mut phone = globals.phone()?;
-        let out =
-            BufWriter::new(tempfile::spooled_tempfile_in(SPOOL_MEMORY_BYTES, globals.home()?));
+        let out = spool(globals)?;
         let (is_json, is_long) = (globals.output.json, self.long);
         let mut listing =
             Listing { out, is_json, is_long, keys: 0, rows: Vec::new(), has_header: false };
@@ -63,12 +63,7 @@ impl List {
         if !is_json {
             hint_if_outdated(&mut phone, globals)?;
         }
-        // Whoever reads the listing may run commands that need the phone.
-        drop(phone);
-        let mut spool = listing.finish()?.into_inner().map_err(io::IntoInnerError::into_error)?;
-        spool.rewind()?;
-        let mut out = io::stdout().lock();
-        Ok(io::copy(&mut spool, &mut out).and_then(|_| out.flush())?)
+        print_spool(phone, listing.finish()?)
     }
 
     fn list(&self, phone: &mut Client, listing: &mut Listing<impl Write>) -> Result<()> {
@@ -94,6 +89,20 @@ impl List {
             }
         }
     }
+}
+
+/// Where a listing waits until it is whole.
+pub(super) fn spool(globals: &Globals) -> Result<BufWriter<SpooledTempFile>> {
+    Ok(BufWriter::new(tempfile::spooled_tempfile_in(SPOOL_MEMORY_BYTES, globals.home()?)))
+}
+
+/// Lets go of the phone first, since whoever reads the listing may run commands that need it.
+pub(super) fn print_spool(phone: Client, spool: BufWriter<SpooledTempFile>) -> Result<()> {
+    drop(phone);
+    let mut spool = spool.into_inner().map_err(io::IntoInnerError::into_error)?;
+    spool.rewind()?;
+    let mut out = io::stdout().lock();
+    Ok(io::copy(&mut spool, &mut out).and_then(|_| out.flush())?)
 }
 
 impl Keys {

@@ -1,17 +1,23 @@
-//! `orphans`: the saves that a removed device left, and that no guardian will acknowledge.
+//! `orphans`: the saves that no guardian will acknowledge. It holds one page of them at a time.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
+use std::io::Write;
 
 use kinfold::limits::ORPHANS_COUNTED_MAX;
-use kinfold::{Orphan, SaveState};
+use kinfold::{Key, Orphan, SaveState};
 use serde_json::json;
 
 use super::SYNC_HINT;
 use super::data::saved_when;
-use super::values::{self, Saves};
+use super::list::{print_spool, spool};
+use super::values::{PAGE_ENTRIES, Saves};
 use crate::arguments::Globals;
+use crate::control::Client;
 use crate::failure::{About, Kind, Result};
-use crate::output::{Report, counted, table, word};
+use crate::output::{Report, counted, json_line, table, word};
+
+/// A message names at most this many keys.
+const NAMED_KEYS_MAX: usize = 20;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("choice").args(["keep", "discard"]))]
@@ -33,56 +39,114 @@ pub struct Orphans {
 }
 
 impl Orphans {
-    pub fn run(self, globals: &Globals) -> Result<Report> {
+    pub fn run(self, globals: &Globals) -> Result<()> {
         let mut phone = globals.phone()?;
-        let mut orphans = values::all_pages(Vec::new(), |last: Option<&Orphan>, count| {
-            phone.orphans(last.map(|last| last.save), count)
+        self.check_keys(&mut phone)?;
+        if self.keep || self.discard {
+            let report = self.decide(&mut phone, globals)?;
+            drop(phone);
+            return globals.output.show(report);
+        }
+        let (mut out, mut is_first, is_json) = (spool(globals)?, true, globals.output.json);
+        out.write_all(if is_json { b"{\"orphans\":[" } else { b"" })?;
+        self.for_each_page(&mut phone, |_, page| {
+            let text = match is_json {
+                true => [if is_first { "" } else { "," }, &json_items(page)].concat(),
+                false => lines(page).skip(usize::from(!is_first)).map(|line| line + "\n").collect(),
+            };
+            is_first = false;
+            Ok(out.write_all(text.as_bytes())?)
         })?;
-        orphans.retain(|Orphan { key, .. }| {
-            (self.keys.is_empty() || self.keys.contains(&key.name))
-                && self.context.as_ref().is_none_or(|context| *context == key.context)
+        out.write_all(if is_json { b"]}\n" } else { b"" })?;
+        print_spool(phone, out)?;
+        globals.output.hint(match is_first {
+            true => "There are no orphans.",
+            false => "Pass --keep if they are yours, or --discard if they may be a thief's.",
         });
-        if let Some(key) =
-            self.keys.iter().find(|key| orphans.iter().all(|it| it.key.name != **key))
-        {
-            return Err(Kind::NotFound.because(format!("\"{key}\" has no orphan")));
+        Ok(())
+    }
+
+    /// Fails unless each key that was named has orphans, and for a save in just one context.
+    fn check_keys(&self, phone: &mut Client) -> Result<()> {
+        let mut found = BTreeSet::new();
+        if !self.keys.is_empty() {
+            self.for_each_page(phone, |_, page| {
+                found.extend(page.iter().map(|orphan| orphan.key.clone()));
+                Ok(())
+            })?;
         }
-        orphans.sort_by(|a, b| (&a.key, a.saved_s, a.save).cmp(&(&b.key, b.saved_s, b.save)));
-        if !self.keep && !self.discard {
-            return Ok(listing(&orphans));
-        }
-        // One save ends all the orphans of its key. It keeps the one that the listing shows last.
-        let last: BTreeMap<_, _> = orphans.into_iter().map(|it| (it.key.clone(), it)).collect();
-        if let Some(name) =
-            self.keys.iter().find(|name| last.keys().filter(|key| key.name == **name).count() > 1)
-        {
-            let why = format!("\"{name}\" has orphans in several contexts, so pass --context");
-            return Err(Kind::Invalid.because(why));
-        }
-        let (keys, mut saves) = (last.len(), Saves::default());
-        let mut left = Vec::new();
-        for (key, orphan) in last {
-            let save =
-                if self.keep { phone.keep_orphan(orphan) } else { phone.discard_orphan(orphan) };
-            match save {
-                Err(failure) if failure.kind == Kind::Conflict => {
-                    left.push(format!("\"{}\"", key.name))
+        for name in &self.keys {
+            match found.iter().filter(|key| key.name == *name).count() {
+                0 => return Err(Kind::NotFound.because(format!("\"{name}\" has no orphan"))),
+                2.. if self.keep || self.discard => {
+                    let why =
+                        format!("\"{name}\" has orphans in several contexts, so pass --context");
+                    return Err(Kind::Invalid.because(why));
                 }
-                save => saves.add(save.about(&key.name)?),
+                _ => {}
             }
         }
-        let state = saves.state(&mut phone, self.wait, globals.output)?;
+        Ok(())
+    }
+
+    /// Keeps or discards the orphans, a page in each sync of the disk.
+    fn decide(&self, phone: &mut Client, globals: &Globals) -> Result<Report> {
+        let (mut keys, mut saves, mut left) = (0usize, Saves::default(), BTreeSet::new());
+        self.for_each_page(phone, |phone, page| {
+            let mut names = Vec::from_iter(page.iter().map(|orphan| orphan.key.clone()));
+            names.dedup();
+            for (Key { name, .. }, save) in
+                names.iter().zip(phone.end_orphans(names.clone(), self.keep)?)
+            {
+                match save {
+                    Err(failure) if failure.kind == Kind::Conflict => {
+                        left.extend((left.len() <= NAMED_KEYS_MAX).then(|| format!("\"{name}\"")));
+                    }
+                    save => save.about(name)?.into_iter().for_each(|save| {
+                        saves.add(save);
+                        keys += 1;
+                    }),
+                }
+            }
+            Ok(())
+        })?;
+        let state = saves.state(phone, self.wait, globals.output)?;
         if !left.is_empty() {
+            let more = if left.len() > NAMED_KEYS_MAX { " and others" } else { "" };
             return Err(Kind::Conflict.because(format!(
-                "all is done but for {}: a key that has several values or has just changed needs a \
-                 `put` or a `delete`",
-                left.join(", ")
+                "all is done but for {}{more}: a key that has several values or has just changed \
+                 needs a `put` or a `delete`",
+                Vec::from_iter(left.into_iter().take(NAMED_KEYS_MAX)).join(", ")
             )));
         }
         let done = if self.keep { "Kept" } else { "Discarded" };
         Ok(Report::new(json!({ "keys": keys, "state": state }))
             .line(format!("{done} the orphans of {}: {}.", counted(keys, "key"), word(state)))
             .hint_if(state == SaveState::Pending && phone.is_alone(), SYNC_HINT))
+    }
+
+    /// Visits each page that has any of the chosen orphans, sorted by key and time.
+    fn for_each_page(
+        &self,
+        phone: &mut Client,
+        mut visit: impl FnMut(&mut Client, &[Orphan]) -> Result<()>,
+    ) -> Result<()> {
+        let mut after = None;
+        loop {
+            let mut page = phone.orphans(after, PAGE_ENTRIES)?;
+            after = page.get(PAGE_ENTRIES - 1).map(|last| last.save);
+            page.retain(|Orphan { key, .. }| {
+                (self.keys.is_empty() || self.keys.contains(&key.name))
+                    && self.context.as_ref().is_none_or(|context| *context == key.context)
+            });
+            page.sort_by(|a, b| (&a.key, a.saved_s, a.save).cmp(&(&b.key, b.saved_s, b.save)));
+            if !page.is_empty() {
+                visit(phone, &page)?;
+            }
+            if after.is_none() {
+                return Ok(());
+            }
+        }
     }
 }
 
@@ -92,21 +156,21 @@ pub fn count(orphaned_saves: u64) -> String {
     counted(orphaned_saves, "save") + more
 }
 
-fn listing(orphans: &[Orphan]) -> Report {
-    let json = orphans.iter().map(|Orphan { key, save, bytes, device, device_name, saved_s }| {
-        json!({
+fn json_items(orphans: &[Orphan]) -> String {
+    let items = orphans.iter().map(|Orphan { key, save, bytes, device, device_name, saved_s }| {
+        json_line(&json!({
             "context": key.context, "key": key.name, "fact": save.fact, "bytes": bytes,
             "device": device, "device_name": device_name, "saved_s": saved_s,
-        })
+        }))
     });
+    Vec::from_iter(items).join(",")
+}
+
+/// A header, and a line for each.
+fn lines(orphans: &[Orphan]) -> impl Iterator<Item = String> {
     let rows = orphans.iter().map(|Orphan { key, bytes, device_name, saved_s, .. }| {
         let bytes = bytes.map_or("deleted".into(), |bytes| bytes.to_string());
         [bytes, device_name.clone(), saved_when(*saved_s), key.context.clone(), key.name.clone()]
     });
-    Report::new(json!({ "orphans": json.collect::<Vec<_>>() }))
-        .lines(table(["BYTES", "DEVICE", "SAVED", "CONTEXT", "KEY"], rows))
-        .hint(match orphans {
-            [] => "There are no orphans.",
-            _ => "Pass --keep if they are yours, or --discard if they may be a thief's.",
-        })
+    table(["BYTES", "DEVICE", "SAVED", "CONTEXT", "KEY"], rows).into_iter()
 }

@@ -156,8 +156,8 @@ impl Saves {
         match self.least(phone)? {
             SaveState::Lost => Err(Kind::Failed.because("the save went with a lost data folder")),
             SaveState::Orphaned => Err(Kind::Failed.because(
-                "this device was removed before the save was acknowledged; \
-                 it may or may not have been kept, so look on a current device",
+                "this device was removed, or its disk damaged, before the save was acknowledged; \
+                 see `kinfold orphans`, or look on a current device if this one has no seat",
             )),
             state => Ok(state),
         }

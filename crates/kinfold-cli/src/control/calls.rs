@@ -131,8 +131,8 @@ calls! { session, phone;
     history(key: Key, after: Option<Head>, count: usize) -> Vec<Version> =
         phone.history(&key, after, count);
     orphans(after: Option<Head>, count: usize) -> Vec<Orphan> = phone.orphans(after, count);
-    keep_orphan(orphan: Orphan) -> Head = phone.keep_orphan(&orphan);
-    discard_orphan(orphan: Orphan) -> Head = phone.discard_orphan(&orphan);
+    end_orphans(keys: Vec<Key>, keep: bool) -> Vec<Result<Option<Head>>> =
+        session.end_orphans(keys, keep);
     read_many(versions: Vec<Version>) -> Vec<ByteBuf> = session.read_many(versions);
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
@@ -233,6 +233,23 @@ impl Session {
         let items = items.into_iter().map(|(key, value)| (key, value.into_vec())).collect();
         let saves = self.phone.put_many(items).await?;
         Ok(saves.into_iter().map(|save| Ok(save?)).collect())
+    }
+
+    /// Keeps the latest orphan of each key that still has any, or discards them.
+    async fn end_orphans(&self, keys: Vec<Key>, keep: bool) -> Result<Vec<Result<Option<Head>>>> {
+        let end = move |node: &mut Node, key: &Key| {
+            let latest = node.orphans_of(key)?.into_iter().max_by_key(|it| (it.saved_s, it.save));
+            let save = |it| if keep { node.keep_orphan(&it) } else { node.discard_orphan(&it) };
+            latest.map(save).transpose()
+        };
+        let end_all = move |node: &mut Node| {
+            let saves = keys.iter().map(|key| match end(node, key) {
+                Err(error @ Error::Disk(_)) => Err(error),
+                save => Ok(save.map_err(Into::into)),
+            });
+            saves.collect()
+        };
+        Ok(self.phone.call(end_all).await?)
     }
 
     async fn put(

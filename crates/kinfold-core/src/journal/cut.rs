@@ -120,13 +120,4 @@ impl Folded {
         }
         Some(Cut::trimmed(seqs))
     }
-
-    /// The part of the cut that is known without the steps.
-    pub(super) fn listed(&self, branches: usize) -> Option<Cut> {
-        let mut list = self.0.clone();
-        if let [count, .., 0] = &mut list.0[..] {
-            *count = 0;
-        }
-        Self(list).unfold(&[], &Cut::default(), branches)
-    }
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use super::{Cut, Folded, Journal, Place};
 use crate::fact::{FactBody, Run};
 use crate::rows::{RowKey, Rows, Table, missing};
-use crate::{FactId, Head, LogId, Result};
+use crate::{FactId, Head, JournalId, LogId, Result};
 
 /// An unforked stretch of one log. Its tip is all the replay state that its facts need.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,17 @@ impl Branch {
     /// Leaves its ancestors to be read from its segments.
     pub(super) fn forget_lineage(&mut self) {
         (self.lineage.ancestors, self.lineage_from) = (Cut::default(), u64::MAX);
+    }
+}
+
+impl Segment {
+    /// The row of a run that is to be parked. Its lineage is found when it is taken in.
+    pub fn unplaced(journal: JournalId, run: Run) -> Self {
+        let (ancestors, based) = (Folded(Cut::default()), 0);
+        Self {
+            index: SegmentIndex { first: run.first, ids: run.ids(journal), ancestors, based },
+            run,
+        }
     }
 }
 

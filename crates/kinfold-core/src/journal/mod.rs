@@ -9,7 +9,6 @@ mod compaction;
 mod cut;
 mod deletion;
 mod layout_2;
-mod legend;
 mod letters;
 mod liars;
 mod logs;
@@ -33,7 +32,6 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
-pub(crate) use self::legend::Ancestry;
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::mailbox::SILENT_S_CRAMPED;
 pub(crate) use self::poll::Poll;

@@ -6,7 +6,7 @@ use super::{Admission, Journal, Segment, Verdict};
 use crate::chain::Beginning;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Statement};
-use crate::{Head, JournalId, Result};
+use crate::{Head, JournalId, LogId, Result};
 
 /// What it costs to check and store a row, in units of about 50 µs.
 const COMMIT_UNITS: u64 = 100;
@@ -181,6 +181,16 @@ impl Journal {
             }
         }
         Ok(())
+    }
+
+    /// The log of each branch that has runs under prefix `number`, and the start of its keys.
+    pub fn logs_under(rows: &mut Rows, number: u64) -> Result<Vec<(LogId, RowKey)>> {
+        let mut logs = Vec::new();
+        for (start, end) in Self::branches_under(rows, number)? {
+            let first = rows.scan::<Segment>(&start, &end, 1)?.pop();
+            logs.extend(first.map(|(_, segment)| (segment.run.log, start)));
+        }
+        Ok(logs)
     }
 
     /// The range of keys of each branch that has runs under prefix `number`.

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Branch, Cut, Folded, Journal, Place, Root};
 use crate::Result;
 use crate::roster::Epoch;
-use crate::rows::{RowKey, Rows, Table, unreadable};
+use crate::rows::{Rows, Table, unreadable};
 
 /// What the bases held have retired. It has a row of its own, which only a base changes, or a late
 /// fact of a retired log.
@@ -131,13 +131,6 @@ impl Journal {
 }
 
 impl Retired {
-    /// What was retired under the parked prefix `old`, unless that row is lost.
-    pub(super) fn under(rows: &mut Rows, old: u64) -> Result<Self> {
-        let row = rows.get::<(Self, Vec<Option<Branch>>)>(&RowKey::new(old, Table::Retired))?;
-        let (retired, slots) = row.unwrap_or_default();
-        Ok(Self { cut: Cut::of(&retired.steps, slots.len()).ok_or_else(unreadable)?, ..retired })
-    }
-
     pub(super) fn unfold(&self, folded: &Folded, branches: usize) -> Result<Cut> {
         folded.unfold(&self.steps, &self.cut, branches).ok_or_else(unreadable)
     }

@@ -19,7 +19,7 @@ impl Node {
                 node.owner().survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
             Ok(Space {
-                used_bytes: journal.root.bytes,
+                used_bytes: journal.used_bytes(&node.home.config.limits),
                 quota_bytes: node.home.config.limits.journal_bytes_max,
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),

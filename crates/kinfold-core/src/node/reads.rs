@@ -92,7 +92,12 @@ impl Node {
             }
             let Some(place) = journal.find(&mut node.home.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
-                return Ok(if unsure { SaveState::Pending } else { SaveState::Lost });
+                let parked = node.owner().state_if_parked(journal, save)?;
+                return Ok(parked.unwrap_or(if unsure {
+                    SaveState::Pending
+                } else {
+                    SaveState::Lost
+                }));
             };
             Ok(match node.owner().state_at(journal, place)? {
                 SaveState::Acknowledged if !shown => {
@@ -146,18 +151,13 @@ impl Node {
                     )?);
                 }
             }
-            node.owner().add_stranded(journal, entries, after, count)
+            node.owner().add_parked(journal, entries, after, count)
         })
     }
 
     /// Piece `index` of a value from [`Self::list_stale`], or `None` past its end.
     pub fn read_stale(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
-        self.reading_stale(|node, journal| {
-            match journal.find(&mut node.home.rows, &version.save)? {
-                Some(_) => node.owner().chunk(journal, &version.save, index),
-                None => node.owner().stranded_chunk(journal, &version.save, index),
-            }
-        })
+        self.reading_stale(|node, journal| node.owner().chunk(journal, &version.save, index))
     }
 
     fn reading_stale<T>(

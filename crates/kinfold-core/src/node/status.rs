@@ -2,6 +2,7 @@
 
 use super::home::record::{Intent, Recall};
 use super::net::Net;
+use super::owner::values::lacked::Lacked;
 use super::{Home, Node};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
@@ -41,22 +42,8 @@ impl Node {
             let keys_wait = shows_values && node.owner().lacks_keys(journal)?;
             let unreadable_facts = node.owner().count_unreadable(journal)?;
             let unsettled = node.owner().count_pending(journal)?;
+            let Lacked { pending, missing, lost_tips } = node.owner().count_lacked(journal)?;
             let (record, epoch) = (node.home.keeper.record(journal.id)?, &journal.epoch);
-            let mut missing = 0;
-            let mut lost_tips = Vec::new();
-            for head in record.device.saves() {
-                let known = journal.branches().map(|(_, b)| &b.tip).chain(&record.shown);
-                let last = known.filter(|known| known.log == head.log).map(|known| known.seq).max();
-                // A rescue has lowered such a tip by the facts that it saved. Those may come back
-                // without the lost one, and then pass it.
-                let landmarks = node.home.keeper.landmarks(journal.id);
-                let rescued = landmarks.and_then(|it| it.rescued_logs.get(&head.log));
-                let is_short = head.fact == FactId::default()
-                    && rescued.is_some_and(|it| it.last_lost > last.unwrap_or(0));
-                let lacked = head.seq.saturating_sub(last.unwrap_or(0)).max(is_short.into());
-                missing += lacked;
-                lost_tips.extend((lacked > 0).then_some(*head));
-            }
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };
             Ok(Status {
@@ -72,14 +59,14 @@ impl Node {
                 threshold: if is_shown { epoch.quorum() } else { 0 },
                 wait_s: if is_shown { epoch.circle.wait_s } else { 0 },
                 facts: journal.fact_count(),
-                pending_facts: unsettled + carried + missing - lost_facts,
+                pending_facts: unsettled + carried + pending + missing - lost_facts,
                 lost_facts,
                 lost_tips: if lost_facts > 0 { lost_tips } else { Vec::new() },
                 large_values_wait: !journal.root.local.waiting.is_empty(),
                 keys_wait,
                 orphaned_saves,
                 unreadable_facts,
-                bytes: journal.root.bytes,
+                bytes: journal.used_bytes(&node.home.config.limits),
                 members,
                 space_low: node.home.device(journal).is_some()
                     && node.owner().is_space_low(journal),

@@ -1,9 +1,10 @@
 //! A repair deletes no sound row, and works in small steps (R14).
 
-mod copies;
+mod counts;
 mod model;
 mod remainders;
 mod returning;
+mod second_copies;
 mod seeded;
 mod twice;
 
@@ -17,24 +18,64 @@ use crate::world::*;
 /// Tables, as the sixth byte of a row's key.
 const BEGINNINGS: u8 = 5;
 const RUNS: u8 = 12;
+const SECOND_COPIES: u8 = 93;
 
-/// Damages the `nth` row of `table`, and has the phone find that.
+/// Damages a row by its number. If that is a run with a second copy, it damages that too.
+fn rot_both(world: &World, phone: usize, row: u64) {
+    let (disk, rows) = (&world.peers[phone].disk, world.peers[phone].disk.snapshot().without_rot());
+    let (key, value) = rows.rows().nth(row as usize).unwrap();
+    let copy = tap::second_copy_key(world.journal, key, value);
+    disk.rot(row).unwrap();
+    if let Some(copy) = rows.rows().position(|(key, _)| Some(key) == copy.as_deref()) {
+        disk.rot(copy as u64).unwrap();
+    }
+}
+
+/// Keeps the latest orphan of each key, as `kinfold orphans --keep` does. Returns their keys' names.
+fn keep_orphans(world: &mut World, phone: usize) -> Vec<String> {
+    let mut orphans = world.call(phone, |node| node.orphans(None, usize::MAX)).unwrap();
+    orphans.sort_by_key(|it| (it.key.clone(), std::cmp::Reverse((it.saved_s, it.save))));
+    orphans.dedup_by_key(|it| it.key.clone());
+    for orphan in &orphans {
+        world.call(phone, |node| node.keep_orphan(orphan)).unwrap();
+    }
+    orphans.into_iter().map(|orphan| orphan.key.name).collect()
+}
+
+/// These phones meet, the owner keeps its orphans, and they meet again. Returns their keys' names.
+fn meet_and_keep(world: &mut World, phones: &[usize]) -> Vec<String> {
+    world.only(phones);
+    world.run_for(60_000);
+    let kept = keep_orphans(world, OWNER);
+    world.run_for(60_000);
+    kept
+}
+
+/// Its pending facts, orphans and lost facts.
+fn counts(world: &mut World, phone: usize) -> (u64, u64, u64) {
+    let status = world.status(phone);
+    (status.pending_facts, status.orphaned_saves, status.lost_facts)
+}
+
+/// Damages the `nth` row of `table` with any second copy, and has the phone find that.
 fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
     let rows = world.peers[phone].disk.snapshot();
     let found = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == table).nth(nth);
-    world.peers[phone].disk.rot(found.unwrap().0 as u64).unwrap();
+    rot_both(world, phone, found.unwrap().0 as u64);
     world.scrub(phone);
 }
 
 /// Saves a value that is to be hit, and returns its place among the rows of runs.
 fn put_one_to_hit(world: &mut World) -> usize {
-    let runs = |world: &World| {
-        let rows = world.peers[OWNER].disk.snapshot();
-        Vec::from_iter(rows.rows().filter(|it| it.0[5] == RUNS).map(|it| it.0.to_vec()))
-    };
-    let before = runs(world);
+    let before = run_keys(world);
     world.put(OWNER, "hit", b"lost");
-    runs(world).iter().position(|row| !before.contains(row)).unwrap()
+    run_keys(world).iter().position(|row| !before.contains(row)).unwrap()
+}
+
+/// The keys of the owner's rows of runs.
+fn run_keys(world: &World) -> Vec<Vec<u8>> {
+    let rows = world.peers[OWNER].disk.snapshot();
+    rows.rows().filter(|it| it.0[5] == RUNS).map(|it| it.0.to_vec()).collect()
 }
 
 fn runs(world: &World, phone: usize) -> usize {
@@ -127,6 +168,7 @@ fn damage_to_a_draft_costs_only_the_save_that_it_hit() {
     world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
     hit(&mut world, OWNER, RUNS, 1);
     assert_eq!(world.status(OWNER).lost_facts, 1);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["deleted", "grown", "photo", "shrunk"]);
 
     let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
     world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
@@ -134,22 +176,73 @@ fn damage_to_a_draft_costs_only_the_save_that_it_hit() {
     let shown = ["deleted", "hit", "photo", "shrunk", "grown"].map(|it| world.settled(OWNER, it));
     let (photo, grown) = (bytes(1, 1_500_000), bytes(3, 200_000));
     assert!(shown == [vec![], vec![], vec![photo], vec![b"small".into()], vec![grown]]);
-    assert_eq!(prefixes(&world.peers[OWNER].disk.snapshot()), 1);
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 1));
 }
 
 #[test]
-fn a_save_behind_a_lost_one_is_made_again_and_replaces_nothing_that_it_never_saw() {
+fn a_save_behind_a_lost_one_is_an_orphan_that_replaces_nothing_until_it_is_kept() {
     let mut world = World::new(1);
     world.only(&[]);
-    world.put(OWNER, "hit", b"lost");
-    world.put(OWNER, "note", b"mine");
+    let lost = world.put(OWNER, "hit", b"lost");
+    let note = world.put(OWNER, "note", b"mine");
     world.put(SECOND, "note", b"concurrent");
     world.only(&ROSTER[1..]);
     hit(&mut world, OWNER, RUNS, 0);
+    let states = |world: &mut World| {
+        [lost, note].map(|it| world.call(OWNER, |node| node.save_state(&it)).unwrap())
+    };
+    world.only(&[OWNER]);
+    assert_eq!(states(&mut world), [SaveState::Lost, SaveState::Pending]);
+    assert_eq!(counts(&mut world, OWNER), (2, 0, 1), "the note and the marker are pending");
     world.only(&ROSTER);
-    let both = BTreeSet::from_iter(world.settled(SECOND, "note"));
-    assert_eq!(both, [b"mine".to_vec(), b"concurrent".to_vec()].into());
-    assert_eq!(world.status(OWNER).lost_facts, 1);
+    assert_eq!(states(&mut world), [SaveState::Lost, SaveState::Orphaned]);
+    assert_eq!(counts(&mut world, OWNER), (0, 1, 1));
+    assert_eq!(latest(&mut world, OWNER, "note"), [&b"concurrent"[..], b"mine"]);
+    assert_eq!(world.settled(SECOND, "note"), [b"concurrent"]);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["note"]);
+    assert_eq!(latest(&mut world, OWNER, "note"), [b"mine"]);
+    assert_eq!(world.settled(SECOND, "note"), [b"mine"]);
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 1));
+}
+
+#[test]
+fn orphans_are_listed_among_the_keys_and_in_pages_and_end_when_discarded() {
+    let mut world = World::new(1);
+    ["a", "c", "e"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"old"));
+    world.run();
+    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
+    ["b", "c", "f"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"new"));
+    world.call(OWNER, |node| node.delete(&"e".into())).unwrap();
+    world.call(OWNER, |node| node.put(&Key::new("other", "z"), b"new")).unwrap();
+    hit(&mut world, OWNER, RUNS, row);
+    world.only(&ROSTER);
+    let listed = |world: &mut World| {
+        let mut keys = Vec::<(String, usize)>::new();
+        while let after = keys.last().map(|it| it.0.clone())
+            && let page =
+                world.call(OWNER, |node| node.list("", "", after.as_deref(), 1, Scope::Latest))
+            && let Some(entry) = page.unwrap().pop()
+        {
+            keys.push((entry.key.name, entry.versions.len()));
+        }
+        let contexts = world.call(OWNER, Node::contexts).unwrap().len();
+        (String::from_iter(keys.iter().map(|(name, count)| name.repeat(*count))), contexts)
+    };
+    assert_eq!(listed(&mut world), ("abccef".into(), 2));
+    let (mut after, mut names) = (None, String::new());
+    while let Some(orphan) =
+        world.call(OWNER, |node| node.orphans(after.as_ref(), 1)).unwrap().pop()
+    {
+        world.call(OWNER, |node| node.discard_orphan(&orphan)).unwrap();
+        assert_eq!(world.call(OWNER, |node| node.keep_orphan(&orphan)), Err(Error::Conflict));
+        (after, names) = (Some(orphan.save), names + &orphan.key.name);
+    }
+    assert_eq!(names, "bcefz");
+    world.run();
+    assert_eq!(listed(&mut world), ("ace".into(), 1));
+    assert_eq!(world.settled(SECOND, "c"), [b"old"]);
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 1));
 }
 
 #[test]
@@ -187,13 +280,20 @@ fn parked_rows_go_with_a_deleted_identity() {
     world.run();
     assert!(!matches!(world.operation(OWNER, deletion), OperationState::Refused(_)));
     world.only(&[]);
+    world.put(SECOND, "note", b"pending");
     hit(&mut world, SECOND, RUNS, 0);
     assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 2);
     world.pass(31 * 24 * 3600);
     world.only(&GUARDIANS);
     world.only(&ROSTER);
     assert_eq!(world.status(SECOND).phase, Phase::Deleted);
-    assert!(world.peers[SECOND].disk.snapshot().rows().all(|(key, _)| key[5] != RUNS));
+    assert!(
+        world.peers[SECOND]
+            .disk
+            .snapshot()
+            .rows()
+            .all(|(key, _)| ![RUNS, SECOND_COPIES].contains(&key[5]))
+    );
 }
 
 #[test]
@@ -265,7 +365,7 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
                 assert_eq!(world.status(victim).phase, Phase::Active, "{hit:?}");
             }
             if victim == OWNER {
-                // A save is made again only once a quorum is known to lack it.
+                // A save is an orphan only once a quorum is known to lack it.
                 world.only(&[victim, 3, 4, 5]);
                 let keys = ["first", "large", "last"].into_iter();
                 let lost = keys.filter(|key| latest(&mut world, OWNER, key).is_empty()).count();
@@ -279,7 +379,7 @@ fn whichever_rows_are_hit_no_sound_one_vanishes() {
 }
 
 #[test]
-fn an_acknowledged_save_is_not_made_again_though_the_relay_has_lost_what_it_follows() {
+fn an_acknowledged_save_is_no_orphan_though_the_relay_has_lost_what_it_follows() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"old");
@@ -292,13 +392,14 @@ fn an_acknowledged_save_is_not_made_again_though_the_relay_has_lost_what_it_foll
     wipe_relay(&mut world);
     hit(&mut world, OWNER, RUNS, 0);
     world.wake(&[OWNER]);
+    assert_eq!(world.status(OWNER).orphaned_saves, 0);
     world.only(&ROSTER);
     assert_eq!(world.settled(OWNER, "hit"), [b"old"]);
     assert!(latest(&mut world, OWNER, "secret").is_empty());
 }
 
 #[test]
-fn a_save_is_made_again_only_once_and_never_over_a_later_one() {
+fn a_backup_brings_back_no_orphan_that_was_kept_or_replaced() {
     let mut world = World::new(1);
     world.only(&[]);
     for key in ["hit", "edited", "deleted"] {
@@ -308,7 +409,7 @@ fn a_save_is_made_again_only_once_and_never_over_a_later_one() {
     let backup = world.peers[OWNER].disk.snapshot();
     world.wake(&[OWNER]);
     world.put(OWNER, "edited", b"new");
-    world.only(&ROSTER);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["deleted"]);
     assert_eq!(world.settled(OWNER, "deleted"), [b"old"]);
     world.call(OWNER, |node| node.delete(&"deleted".into())).unwrap();
     world.run();
@@ -317,6 +418,7 @@ fn a_save_is_made_again_only_once_and_never_over_a_later_one() {
     world.only(&ROSTER);
     assert_eq!(latest(&mut world, OWNER, "edited"), [b"new"]);
     assert!(latest(&mut world, OWNER, "deleted").is_empty());
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 1));
 }
 
 #[test]
@@ -336,7 +438,7 @@ fn a_repair_that_is_killed_at_any_sync_and_meets_damage_again_reports_the_lost_s
             .filter(|it| it.1.0[5] == RUNS)
             .map(|it| it.0)
             .collect::<Vec<_>>();
-        disk.rot(runs[runs.len() - 2] as u64);
+        rot_both(&world, OWNER, runs[runs.len() - 2] as u64);
         let error = DiskError::Failed("power".into());
         disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands: true }));
         let (config, now) = (Config::default(), world.time(OWNER));
@@ -344,14 +446,14 @@ fn a_repair_that_is_killed_at_any_sync_and_meets_damage_again_reports_the_lost_s
         // The layout's version, which belongs to no journal.
         disk.rot(0);
         world.restart(OWNER);
-        world.only(&ROSTER);
+        assert_eq!(meet_and_keep(&mut world, &ROSTER), ["note"]);
         assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
         assert_eq!(world.settled(OWNER, "note"), [b"kept"]);
     }
 }
 
 #[test]
-fn an_original_that_comes_back_is_replaced_by_its_copy_and_undoes_no_delete() {
+fn an_original_that_comes_back_is_replaced_by_the_save_that_kept_it_and_undoes_no_delete() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"old");
@@ -363,7 +465,7 @@ fn an_original_that_comes_back_is_replaced_by_its_copy_and_undoes_no_delete() {
     world.only(&[]);
     wipe_relay(&mut world);
     hit(&mut world, OWNER, RUNS, 0);
-    world.only(&ROSTER[..6]);
+    meet_and_keep(&mut world, &ROSTER[..6]);
     for key in ["shrunk", "deleted"] {
         assert_eq!(world.settled(SECOND, key), [b"old"]);
         world.call(SECOND, |node| node.delete(&key.into())).unwrap();

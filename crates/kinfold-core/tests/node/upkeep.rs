@@ -116,8 +116,8 @@ fn a_long_repair_goes_on_after_each_kill_and_keeps_the_pending_saves() {
     assert!(!held.is_empty(), "the first opening did all of it");
     world.only(&ROSTER);
     let status = world.status(OWNER);
-    // One save is gone, and a marker tells the other device so.
-    assert_eq!((status.facts, status.pending_facts, status.lost_facts), (facts - 1 + 1, 0, 1));
+    // The damaged run has come back from its second copy.
+    assert_eq!((status.facts, status.pending_facts, status.lost_facts), (facts, 0, 0));
     assert_eq!(world.settled(OWNER, "note 15998"), [b"mine"]);
 }
 

@@ -59,7 +59,11 @@ struct Wish {
 impl Edits {
     pub(super) fn draw(kind: Kind, seed: u64) -> Self {
         let mut dice = Dice::new("edits", seed);
-        let percent = if kind == Kind::Edits { 50 } else { dice.pick(&[0, 0, 0, 25]) };
+        let percent = if matches!(kind, Kind::Edits | Kind::Repairs) {
+            50
+        } else {
+            dice.pick(&[0, 0, 0, 25])
+        };
         let large = (dice.pick(&[0, 3, 15]), 150_000);
         let (seen, read, seats) = Default::default();
         Self { dice, percent, large, puts: 0, seen, read, seats }
@@ -200,10 +204,9 @@ fn with_viewer<T>(
     then: impl FnOnce(&mut Seen, &Viewer) -> T,
 ) -> T {
     let Trial { edits, rotted, forward, failed, plan, ledger, .. } = trial;
-    // A repair repeats saves, a new seat those of the old one, and a full journal its deletes.
+    // A new seat repeats the saves of the old one, and a full journal its deletes. No repair does.
     let may_repeat = |act: &Act| {
-        rotted.contains(&act.phone)
-            || ledger.seatings(act.phone, plan) > 1
+        ledger.seatings(act.phone, plan) > 1
             || edits.seats.get(&act.phone) != Some(&act.save.log.seat)
             || (plan.small_quota && act.value.is_none())
     };

@@ -17,6 +17,7 @@ mod months;
 mod moving;
 mod people;
 mod plan;
+mod repairs;
 mod storm;
 mod trial;
 mod truth;
@@ -51,6 +52,8 @@ pub enum Kind {
     Moves,
     /// Every fault, while users edit the same keys and devices lose their seats
     Edits,
+    /// Every fault, while damage hits the pending saves of users who edit the same keys
+    Repairs,
     /// A few faults, and then months of short wakes and large values
     Months,
     /// A few faults, and then people who say no or whose phones change roles

@@ -143,6 +143,11 @@ impl Plan {
                     self.names.push(format!("spare-{index}"));
                 }
             }
+            Kind::Repairs => {
+                self.add_devices(dice.pick(&[1, 2, 2]));
+                self.moves.extend(vec![Move::Damage; self.moves.len().div_ceil(12)]);
+                (self.move_count, self.spins) = (self.move_count.div_ceil(2), false);
+            }
             Kind::Edits => {
                 self.add_devices(dice.pick(&[2, 3, 3]));
                 self.moves.extend(vec![Move::Unseat; self.moves.len().div_ceil(12)]);

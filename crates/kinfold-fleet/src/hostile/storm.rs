@@ -46,6 +46,7 @@ pub(super) enum Move {
     NewPhone,
     Haunt,
     Unseat,
+    Damage,
 }
 
 impl Move {
@@ -108,6 +109,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             }
             Move::Haunt => super::moving::haunt(trial)?,
             Move::Unseat => super::edits::unseat(trial)?,
+            Move::Damage => super::repairs::damage(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -344,7 +346,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone | Move::Haunt | Move::Unseat => {}
+        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage => {}
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);
@@ -440,13 +442,14 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     }
 }
 
-/// Damages the row of `host` that `pick` chooses. That may cost the saves in this row, and no other.
+/// Damages the row of `host` that `pick` chooses. That may cost the saves of which it was the last sound
+/// copy, and no other.
 pub(super) fn rot(trial: &mut Trial<'_>, host: HostId, pick: u64) {
     trial.put_back.insert(host);
     trial.rotted.insert(host);
     let key = trial.world.disk(host).rot(pick).unwrap_or_default();
     trial.record("rot", host, format_args!("{}", hex::encode(&key)));
-    let facts = truth::facts_in_row(trial.world.disk(host), &key);
+    let facts = truth::facts_lost_with(trial.world.disk(host), trial.journal, &key);
     // A large value has other rows too.
     trial
         .edits

@@ -51,11 +51,16 @@ pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Versio
     read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
 }
 
-/// The facts that were written in the row `key` of `disk`.
-pub(super) fn facts_in_row(disk: &MemoryDisk, key: &[u8]) -> Vec<FactId> {
-    let rows = disk.snapshot().without_rot();
-    let run = rows.rows().find(|row| row.0 == key).and_then(|(key, row)| tap::run_in_row(key, row));
-    run.map(|run| run.facts).unwrap_or_default()
+/// The facts whose last sound copy on `disk` was the row `key`, which has rotted.
+pub(super) fn facts_lost_with(disk: &MemoryDisk, journal: JournalId, key: &[u8]) -> Vec<FactId> {
+    let (sound, all) = (disk.snapshot(), disk.snapshot().without_rot());
+    let runs = all.rows().filter_map(|(first, row)| {
+        let copies = [first.to_vec(), tap::second_copy_key(journal, first, row)?];
+        let is_among = |key: &[u8]| copies.iter().any(|copy| copy == key);
+        let is_lost = is_among(key) && !sound.rows().any(|(key, _)| is_among(key));
+        tap::run_in_row(first, row).filter(|_| is_lost)
+    });
+    runs.flat_map(|run| run.facts).collect()
 }
 
 /// The run on a phone's `disk` that holds `fact`.

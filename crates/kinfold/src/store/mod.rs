@@ -3,6 +3,7 @@
 //! | File | Holds |
 //! | --- | --- |
 //! | `store-tree` | the rows as of the last checkpoint |
+//! | `store-tree-border` | a few of its pages once more |
 //! | `store-log`, `store-log-copy` | the commits since, twice |
 //! | `store-damage` | where damage was met, until it is repaired |
 //! | `unreadable` | where a read failed, until it works or is taken for damage |
@@ -16,6 +17,7 @@
 //! only if every write worked, and its files still have their names.
 
 mod blocks;
+mod border;
 mod changes;
 mod depot;
 mod header;
@@ -162,7 +164,7 @@ impl FileStore {
     fn remove(dir: &Path) -> Result<(), DiskError> {
         let folder = Folder::open(dir)?;
         folder.remove(TREE).and_then(|()| folder.sync())?;
-        log::FILES.iter().try_for_each(|name| folder.remove(name))?;
+        log::FILES.iter().chain([&border::FILE]).try_for_each(|name| folder.remove(name))?;
         salvage::forget(&folder)
     }
 
@@ -241,6 +243,7 @@ impl FileStore {
         self.merge(None)?;
         self.tree.checkpoint()?;
         self.tree.blocks.check_name()?;
+        self.tree.copy_border(&self.folder)?;
         self.log.restart(self.tree.header.edition);
         self.is_merged = false;
         if std::mem::take(&mut self.is_salvaged) {
@@ -357,6 +360,7 @@ impl Store for FileStore {
         (self.state, self.is_merged, self.is_salvaged) = (Ok(()), true, true);
         self.run(|store| {
             store.begin_writing()?;
+            store.tree.mend_border(&store.folder)?;
             let mut lost = store.tree.salvage(noted.as_deref().unwrap_or_default())?;
             if std::mem::take(&mut store.tree.header.is_suspect) || has_header.is_err() {
                 lost = vec![Vec::new()..=vec![u8::MAX; KEY_BYTES_MAX]];
@@ -370,6 +374,9 @@ impl Store for FileStore {
             store.tree.forget_pages();
             store.check_file()?;
             store.log.check(&store.sectors)?;
+            if !store.is_merged {
+                store.tree.copy_border(&store.folder)?;
+            }
             store.settle()
         })
     }

@@ -1,9 +1,11 @@
 //! Sets of positions in one log.
 
+use serde::{Deserialize, Serialize};
+
 use crate::proposal::Span;
 
 /// Spans that are sorted, and neither empty nor touching.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Spans(Vec<Span>);
 
 impl Spans {
@@ -13,6 +15,13 @@ impl Spans {
 
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    /// How many of its positions are in `span`.
+    pub fn count_within(&self, span: Span) -> u64 {
+        self.iter()
+            .map(|it| it.end().min(span.end()).saturating_sub(it.first.max(span.first)))
+            .sum()
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Span> {

@@ -3,6 +3,7 @@
 pub(super) mod binding;
 pub(super) mod record;
 pub(super) mod seal_keys;
+mod second_copy;
 pub(super) mod shares;
 pub(super) mod timers;
 

@@ -8,7 +8,7 @@ use crate::journal::{Journal, Work};
 use crate::node::home::record::Record;
 use crate::node::{Home, Node, owner};
 use crate::rows::{Dirty, RowKey, Table};
-use crate::{JournalId, Result, Role};
+use crate::{Error, JournalId, Result, Role};
 
 /// One step, after which a phone commits. A repair needs little more free room than its bytes.
 pub(in crate::node) const STEP: Work = Work { units: 2_000, bytes: 1 << 20 };
@@ -32,18 +32,33 @@ impl Node {
         }
         self.with(id, |node, journal| {
             node.do_duties(journal)?;
-            node.owner().mark_loss(journal)?;
             node.forget_spread_genesis(journal)?;
             node.erase_parked(journal)
         })?;
-        self.rescue_saves(id)
+        self.tend_own_saves(id)
     }
 
-    /// Takes in what has become placeable, and saves again what never will be.
+    /// Takes in what has become placeable.
     pub(in crate::node) fn mend(&mut self, id: JournalId) -> Result<()> {
         self.with(id, |node, journal| node.owner().note_still_seated(journal))?;
         self.offer_all_parked(id)?;
-        self.rescue_saves(id)
+        self.tend_own_saves(id)
+    }
+
+    /// Looks after the saves that only this device may have.
+    fn tend_own_saves(&mut self, id: JournalId) -> Result<()> {
+        if self.home.own_journal() != Some(id) || self.home.is_repairing(id) {
+            return Ok(());
+        }
+        self.with(id, |node, journal| {
+            node.owner().tend_parked_writes(journal)?;
+            node.home.tend_second_copies(journal)?;
+            match node.owner().save_astray(journal) {
+                Err(error @ Error::Disk(_)) => Err(error),
+                // If it cannot save just now, a later wake does it.
+                _ => node.owner().seal(journal),
+            }
+        })
     }
 
     fn offer_all_parked(&mut self, id: JournalId) -> Result<()> {
@@ -133,6 +148,8 @@ impl Node {
         if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
             return Ok(());
         }
+        self.home.rows.has_dropped |= self.home.drop_second_copies(journal.id, None)?;
+        self.home.forget_parked_writes(journal.id)?;
         let astray = owner::astray_key(journal.id);
         if self.home.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
             self.home.rows.delete(&astray)?;
@@ -190,7 +207,7 @@ impl Node {
 
 impl Home {
     pub(in crate::node) fn park(&mut self, id: JournalId, number: u64) -> Result<()> {
-        Journal::infer_legend(&mut self.rows, number)?;
+        self.forget_parked_writes(id)?;
         self.rows.put(&list_key(id).number(number), &Offered::None)
     }
 
@@ -210,6 +227,7 @@ impl Home {
             }
         }
         self.rows.drop_journal(old)?;
+        self.forget_parked_writes(id)?;
         self.rows.delete(&list_key(id).number(old))
     }
 

@@ -39,7 +39,6 @@ impl Home {
     /// Has a journal made again though none of its rows was damaged.
     pub(in crate::node) fn make_again(&mut self, journal: &mut Journal) -> Result<()> {
         if journal.root.number != 0 {
-            journal.note_legend(&mut self.rows)?;
             self.park(journal.id, journal.root.number)?;
             journal.set_aside(&mut self.rows)?;
         }
@@ -47,7 +46,7 @@ impl Home {
             self.park(journal.id, number)?;
         }
         self.list_repair(journal.id);
-        Ok(())
+        self.renew_second_copies(journal.id)
     }
 
     fn list_repair(&mut self, journal: JournalId) {
@@ -90,7 +89,7 @@ impl Node {
         }
         let numbers = sound.keys().chain(parked.keys());
         self.home.totals.numbers = numbers.copied().fold(self.home.totals.numbers, u64::max);
-        let mut known: BTreeSet<_> = sound.into_values().collect();
+        let mut known: BTreeSet<_> = sound.values().copied().collect();
         // One that was being mended has a sound summary, and may have no other rows left.
         known.retain(|id| !self.home.keeper.record(*id).is_ok_and(|record| record.behind));
         let emptied = self.home.journals().into_iter().filter(|id| !known.contains(id));
@@ -105,6 +104,11 @@ impl Node {
             // What it was offered to may be gone.
             self.home.park(id, number)?;
             hit.extend((!known.contains(&id)).then_some(id));
+        }
+        if let Some(own) = self.home.own_journal() {
+            let mut prefixes = self.home.parked(own)?;
+            prefixes.extend(sound.iter().filter(|(_, id)| **id == own).map(|(number, _)| *number));
+            self.home.mend_from_second_copies(own, &prefixes, lost.unwrap_or_default())?;
         }
         self.home.totals.repairs.clear();
         hit.into_iter().chain(emptied).for_each(|id| self.home.list_repair(id));
@@ -230,7 +234,6 @@ impl Node {
                     sound.insert(journal.root.number, journal.id);
                     continue;
                 }
-                journal.note_legend(&mut self.home.rows)?;
             }
             self.home.rows.delete_range(&key, &from)?;
         }

@@ -68,7 +68,8 @@ impl Net {
         journal: &Journal,
         theirs: &Cut,
     ) -> Result<Cut> {
-        let is_full = journal.root.bytes > home.config.limits.journal_bytes_max;
+        let is_full =
+            journal.used_bytes(&home.config.limits) > home.config.limits.journal_bytes_max;
         let (mut orphans, mut others): (Vec<_>, Vec<_>) =
             journal.named_branches().partition(|(_, branch)| {
                 let log = branch.tip.log;

@@ -7,9 +7,9 @@ pub(super) mod space;
 pub(super) mod values;
 
 pub(super) use self::completeness::Marks;
+pub(super) use self::values::astray::{astray_key, is_drafted};
 pub(super) use self::values::indexing::Indexing;
 pub(super) use self::values::reader::Reader;
-pub(super) use self::values::rescue::{astray_key, is_drafted};
 pub(super) use self::values::upload::Spools;
 pub use self::values::upload::Upload;
 pub(super) use self::values::write::Unsigned;
@@ -165,7 +165,7 @@ impl Owner<'_> {
             let log = journal.root.branches[place.branch].tip.log;
             record.device.written.iter().any(|head| head.log == log) && !shown(log, place.seq)
         });
-        // A tip that a rescue has lowered has no hash, and may stand for a lost save beyond it.
+        // A tip that 0.7.0 has lowered has no hash, and may stand for a lost save beyond it.
         let done = |head: &crate::Head| {
             head.log.seat != device.number
                 && head.fact != crate::FactId::default()

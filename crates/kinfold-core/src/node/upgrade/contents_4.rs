@@ -79,7 +79,7 @@ struct Parts {
 #[derive(Deserialize)]
 struct Landmarks {
     closings: [[u8; 4]; 16],
-    rescued_below: (u32, u32),
+    _rescued_below: (u32, u32),
     rescued_logs: BTreeMap<LogId, RescuedLog>,
 }
 
@@ -192,12 +192,7 @@ impl From<Unbound> for binding::Unbound {
 
 impl From<Landmarks> for landmarks::Landmarks {
     fn from(old: Landmarks) -> Self {
-        Self {
-            closings: old.closings,
-            rescued_below: old.rescued_below,
-            rescued_logs: old.rescued_logs,
-            ..Self::default()
-        }
+        Self { closings: old.closings, rescued_logs: old.rescued_logs, ..Self::default() }
     }
 }
 

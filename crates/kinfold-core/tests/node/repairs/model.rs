@@ -1,11 +1,11 @@
-//! R14 on real nodes, for every three pending writes of two keys, and damage to each of them.
-//! Each key ends as the writes that were not hit leave it, or as all do if a peer had them.
+//! R14 on real nodes, for every three pending writes of two keys, and damage to both copies of each.
+//! Once the orphans are kept, each key ends as the writes that were not hit leave it, or as all do if a peer had them.
 
 use std::collections::BTreeMap;
 
 use itertools::iproduct;
 
-use super::{RUNS, hit};
+use super::{RUNS, hit, meet_and_keep};
 use crate::world::*;
 
 /// A key, and whether it is put or deleted.
@@ -32,8 +32,8 @@ fn check(writes: [(&str, bool); 3], damaged: usize, has_left: bool) {
         world.only(&[]);
     }
     hit(&mut world, OWNER, RUNS, 1 + damaged);
-    world.only(&ROSTER);
-    world.run_for(60_000);
+    let kept = meet_and_keep(&mut world, &ROSTER);
+    assert!(!has_left || kept.is_empty());
     for (phone, (key, expected)) in iproduct!([OWNER, SECOND], &values) {
         assert_eq!(world.settled(phone, key), *expected, "{writes:?} {damaged} {has_left}");
     }

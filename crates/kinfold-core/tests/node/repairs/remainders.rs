@@ -1,4 +1,4 @@
-//! What repairs and restores still get wrong.
+//! Repairs amid the loss of many rows, new keys and removals.
 
 use super::*;
 
@@ -22,19 +22,18 @@ fn edit_of_a_lost_log(new_keys: usize, tables: &[u8]) -> Vec<Vec<u8>> {
     world.put(OWNER, "pin", b"new");
     for (number, (key, _)) in (0..).zip(world.peers[OWNER].disk.snapshot().rows()) {
         if (key[5] == RUNS && before.rows().any(|it| it.0 == key)) || tables.contains(&key[5]) {
-            world.peers[OWNER].disk.rot(number).unwrap();
+            rot_both(&world, OWNER, number);
         }
     }
     world.scrub(OWNER);
-    world.only(&ROSTER);
-    world.run_for(60_000);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["pin"]);
     assert_eq!(world.status(OWNER).lost_facts, 1);
     world.settled(SECOND, "pin")
 }
 
 #[test]
-fn a_copy_replaces_a_value_whose_log_was_lost_with_the_summary() {
-    for tables in [&[][..], &[NEWEST], &[SUMMARIES]] {
+fn a_kept_edit_replaces_a_value_whose_log_was_lost_with_the_summary_and_the_index() {
+    for tables in [&[][..], &[NEWEST], &[SUMMARIES], &[SUMMARIES, NEWEST]] {
         assert_eq!(edit_of_a_lost_log(0, tables), [b"new"], "{tables:?}");
     }
 }
@@ -45,14 +44,7 @@ fn or_with_the_list_of_retired_logs() {
 }
 
 #[test]
-#[should_panic = "the old value is back"]
-fn known_issue_a_copy_replaces_a_value_whose_log_was_lost_with_the_summary_and_the_index() {
-    assert_eq!(edit_of_a_lost_log(0, &[SUMMARIES, NEWEST]), [b"new"], "the old value is back");
-}
-
-#[test]
-#[should_panic = "the deleted value is still stored"]
-fn known_issue_a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along() {
+fn a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along() {
     let mut world = World::new(1);
     world.set_online(SECOND, false);
     world.put(SECOND, "hit", b"lost");
@@ -65,6 +57,7 @@ fn known_issue_a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along
     world.propose(OWNER, Operation::AddDevice(phone));
     world.run();
     crate::consent::deal(&mut world, OWNER);
+    assert_eq!(latest(&mut world, SECOND, "secret"), [b"x"]);
     world.put(SECOND, "secret", b"y");
     world.call(SECOND, |node| node.delete(&"secret".into())).unwrap();
     for _ in 0..28 + 90 {
@@ -76,6 +69,8 @@ fn known_issue_a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along
     assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
     let stale = world.call(SECOND, |node| node.list_stale(None, 9)).unwrap();
     assert!(stale.is_empty(), "the deleted value is still stored");
+    assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 1);
+    assert_eq!(counts(&mut world, SECOND), (0, 0, 1));
 }
 
 #[test]
@@ -142,19 +137,18 @@ fn damage_to_the_last_save_that_a_new_key_has_adopted_orphans_none_before_it() {
 }
 
 #[test]
-fn a_new_key_forgets_no_loss_behind_a_rescued_save_whose_original_came_back() {
+fn a_new_key_forgets_no_loss_behind_a_kept_save_whose_original_came_back() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "first", b"comes back");
-    world.put(OWNER, "second", b"rescued");
+    world.put(OWNER, "second", b"kept");
     world.wake(&[OWNER, 6]);
     world.only(&[]);
     world.put(OWNER, "third", b"lost");
     wipe_relay(&mut world);
     hit(&mut world, OWNER, RUNS, 2);
     hit(&mut world, OWNER, RUNS, 0);
-    world.only(&ROSTER[..6]);
-    world.run_for(60_000);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER[..6]), ["second"]);
     assert_eq!(world.status(OWNER).lost_facts, 2);
     world.only(&ROSTER);
     world.run_for(60_000);

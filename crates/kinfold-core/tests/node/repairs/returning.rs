@@ -31,8 +31,8 @@ fn a_conditional_save_leaves_a_parked_value_beside_it_and_a_plain_one_replaces_i
     world.call(OWNER, |node| node.put_if(&"pin".into(), b"default", &[])).unwrap();
     world.put(OWNER, "list", b"new");
     world.only(&ROSTER);
-    let pins = BTreeSet::from_iter(world.settled(SECOND, "pin"));
-    assert_eq!(pins, [b"parked".to_vec(), b"default".to_vec()].into());
+    assert_eq!(latest(&mut world, OWNER, "pin"), [&b"default"[..], b"parked"]);
+    assert_eq!(latest(&mut world, OWNER, "list"), [b"new"]);
     assert_eq!(world.settled(SECOND, "list"), [b"new"]);
     assert_eq!(world.status(OWNER).lost_facts, 1);
 }
@@ -49,16 +49,19 @@ fn small_parked_saves_come_back_on_a_metered_link_though_large_values_wait() {
     world.put(OWNER, "photo", &bytes(2, 100_000));
     hit(&mut world, OWNER, RUNS, 0);
     world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
-    world.only(&ROSTER);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["note"]);
     assert_eq!(world.settled(SECOND, "note"), [b"parked"]);
+    assert!(world.status(OWNER).pending_facts > 0);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    world.run_for(60_000);
     assert!(latest(&mut world, OWNER, "photo") == [bytes(2, 100_000)]);
 }
 
 #[test]
-fn parked_saves_of_an_old_key_are_made_again_under_the_new_one() {
+fn parked_saves_of_an_old_key_are_kept_under_the_new_one() {
     let mut world = with_new_key_unheard();
     parked(&mut world);
-    world.only(&ROSTER);
+    meet_and_keep(&mut world, &ROSTER);
     assert_eq!(["list", "pin"].map(|key| world.settled(SECOND, key)), [[b"parked"]; 2]);
     let status = world.status(OWNER);
     assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 0));
@@ -99,9 +102,9 @@ fn what_a_backup_has_of_a_removed_seat_is_an_orphan_and_is_not_pending() {
     assert_eq!((status.lost_facts, status.pending_facts, status.orphaned_saves), (1, 0, 1));
 }
 
-/// Damages the first of the owner's `saves`, and kills the wake that saves the rest again at each of
+/// Damages the first of the owner's `saves`, and kills the wake that makes orphans of the rest at each of
 /// its commits in turn. Exactly one fact must count as lost.
-fn kill_amid_the_copies(saves: impl Fn(&mut World), check: impl Fn(&mut World)) {
+fn kill_at_each_sync(saves: impl Fn(&mut World), check: impl Fn(&mut World)) {
     for after in 0.. {
         let mut world = World::new(1);
         for key in ["theirs", "later"] {
@@ -114,17 +117,17 @@ fn kill_amid_the_copies(saves: impl Fn(&mut World), check: impl Fn(&mut World)) 
         hit(&mut world, OWNER, RUNS, held);
         world.wake(&[OWNER, 2, 3, 4]);
         let was_killed = wake_and_kill(&mut world, after);
-        world.only(&ROSTER);
+        meet_and_keep(&mut world, &ROSTER);
         assert_eq!(world.status(OWNER).lost_facts, 1, "after {after}");
         check(&mut world);
         if !was_killed {
-            return assert!(after > 2);
+            return assert!(after > 1);
         }
     }
 }
 
 #[test]
-fn a_kill_amid_the_copies_hides_no_lost_fact() {
+fn a_kill_hides_no_lost_fact() {
     let saves = |world: &mut World| {
         world.put(OWNER, "hit", b"lost");
         world.put(OWNER, "edited", b"old");
@@ -133,11 +136,11 @@ fn a_kill_amid_the_copies_hides_no_lost_fact() {
         world.put(OWNER, "edited", b"new");
         world.put(OWNER, "replaced", b"new");
     };
-    kill_amid_the_copies(saves, |world| assert_eq!(world.settled(SECOND, "edited"), [b"new"]));
+    kill_at_each_sync(saves, |world| assert_eq!(world.settled(SECOND, "edited"), [b"new"]));
 }
 
 #[test]
-fn a_kill_between_two_large_copies_counts_neither_as_lost_and_undoes_no_delete() {
+fn a_kill_counts_no_large_orphan_as_lost_and_undoes_no_delete() {
     let saves = |world: &mut World| {
         world.put(OWNER, "hit", b"lost");
         // Only this run names the other device's log.
@@ -147,7 +150,7 @@ fn a_kill_between_two_large_copies_counts_neither_as_lost_and_undoes_no_delete()
         world.put(OWNER, "second", &bytes(2, 1_200_000));
         world.call(OWNER, |node| node.delete(&"theirs".into())).unwrap();
     };
-    kill_amid_the_copies(saves, |world| {
+    kill_at_each_sync(saves, |world| {
         assert_eq!(
             ["first", "second", "theirs"].map(|it| world.settled(SECOND, it).len()),
             [1, 1, 0]
@@ -172,7 +175,7 @@ fn a_folder_that_was_abandoned_without_its_vault_catches_up_with_it() {
 }
 
 #[test]
-fn a_delete_of_a_pending_original_deletes_its_copy() {
+fn another_devices_delete_of_a_parked_save_stands() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"old");
@@ -185,7 +188,8 @@ fn a_delete_of_a_pending_original_deletes_its_copy() {
     hit(&mut world, OWNER, RUNS, 0);
     world.only(&[OWNER, 2, 3, 4]);
     world.only(&ROSTER);
-    assert!(world.settled(SECOND, "deleted").is_empty(), "the copy has outlived the delete");
+    assert!(world.settled(SECOND, "deleted").is_empty(), "the value has outlived the delete");
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 0));
 }
 
 /// Damages the last run but `after`.
@@ -193,7 +197,7 @@ fn hit_from_the_end(world: &mut World, after: usize) {
     hit(world, OWNER, RUNS, runs(world, OWNER) - 1 - after);
 }
 
-/// An acknowledged `pin` by `author`, and then a copy of the owner's edit, whose log has lost its start.
+/// An acknowledged `pin` by `author`, and then the owner's kept edit, whose log has lost its start.
 fn edit_behind_a_lost_start(author: usize) -> Vec<Vec<u8>> {
     let mut world = World::new(1);
     world.put(author, "pin", b"old");
@@ -211,24 +215,23 @@ fn edit_behind_a_lost_start(author: usize) -> Vec<Vec<u8>> {
     world.put(OWNER, "hit", b"lost");
     world.put(OWNER, "pin", b"new");
     hit_from_the_end(&mut world, 1);
-    world.only(&ROSTER);
-    world.run_for(60_000);
+    meet_and_keep(&mut world, &ROSTER);
     assert_eq!(world.status(OWNER).lost_facts, 1);
     world.settled(SECOND, "pin")
 }
 
 #[test]
-fn a_copy_replaces_the_phones_own_value_from_before_a_new_key() {
+fn a_kept_edit_replaces_the_phones_own_value_from_before_a_new_key() {
     assert_eq!(edit_behind_a_lost_start(OWNER), [b"new"]);
 }
 
 #[test]
-fn a_copy_replaces_another_devices_value_that_only_the_lost_save_named() {
+fn a_kept_edit_replaces_another_devices_value_that_only_the_lost_save_named() {
     assert_eq!(edit_behind_a_lost_start(SECOND), [b"new"], "the old value is back");
 }
 
 #[test]
-fn a_delete_after_a_rescue_dismisses_a_lost_save_beyond_the_copied_ones() {
+fn a_delete_dismisses_a_lost_save_beyond_the_kept_ones() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"lost");
@@ -241,7 +244,7 @@ fn a_delete_after_a_rescue_dismisses_a_lost_save_beyond_the_copied_ones() {
     world.peers[OWNER].disk.restore_data(&backup);
     world.restart(OWNER);
     hit(&mut world, OWNER, RUNS, 0);
-    world.only(&ROSTER[..6]);
+    meet_and_keep(&mut world, &ROSTER[..6]);
     assert_eq!(world.settled(SECOND, "note"), [b"sound"]);
     world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
     world.run();
@@ -250,28 +253,32 @@ fn a_delete_after_a_rescue_dismisses_a_lost_save_beyond_the_copied_ones() {
     assert_eq!(["hit", "secret"].map(|key| world.settled(SECOND, key).len()), [1, 0]);
 }
 
-/// The backup has the only rows of `pin` once the copy is lost.
+/// The backup has the only rows of `pin` once the save that kept it is lost.
 #[test]
-fn parked_saves_that_a_backup_brings_back_are_made_again_if_their_copies_are_gone() {
+fn parked_saves_that_a_backup_brings_back_are_orphans_again_if_the_saves_that_kept_them_are_gone() {
     let mut world = World::new(1);
     parked(&mut world);
     let backup = world.peers[OWNER].disk.snapshot();
     world.wake(&[OWNER, 2, 3, 4, OWNER]);
     world.only(&[]);
-    assert_eq!(latest(&mut world, OWNER, "pin"), [b"parked"]);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["list", "pin"]);
     wipe_relay(&mut world);
     for _ in 0..2 {
         world.peers[OWNER].disk.restore_data(&backup);
         world.restart(OWNER);
-        world.only(&ROSTER);
+        meet_and_keep(&mut world, &ROSTER);
         assert_eq!(world.get(SECOND, "pin", Scope::History).unwrap(), [b"parked"]);
-        assert_eq!(prefixes(&world.peers[OWNER].disk.snapshot()), 1, "rows stay parked");
+        assert_eq!(world.status(OWNER).orphaned_saves, 0);
     }
-    assert_eq!(world.status(OWNER).lost_facts, 3, "the save that was hit, and the first copies");
+    assert_eq!(
+        world.status(OWNER).lost_facts,
+        3,
+        "the save that was hit, and the first two that kept one"
+    );
 }
 
 #[test]
-fn a_compaction_takes_another_devices_parked_runs_along() {
+fn a_compaction_takes_the_parked_runs_on_both_devices_along() {
     let mut world = World::new(1);
     world.only(&[]);
     world.put(OWNER, "hit", b"lost");
@@ -281,7 +288,7 @@ fn a_compaction_takes_another_devices_parked_runs_along() {
     world.only(&[]);
     wipe_relay(&mut world);
     [OWNER, SECOND].into_iter().for_each(|phone| hit(&mut world, phone, RUNS, 0));
-    world.only(&ROSTER);
+    meet_and_keep(&mut world, &ROSTER);
     world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
     assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 2);
     for _ in 0..28 + 90 {
@@ -291,11 +298,12 @@ fn a_compaction_takes_another_devices_parked_runs_along() {
         crate::consent::use_apps(&mut world, &ROSTER);
     }
     assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
-    assert_eq!(prefixes(&world.peers[SECOND].disk.snapshot()), 1);
+    assert_eq!([OWNER, SECOND].map(|it| prefixes(&world.peers[it].disk.snapshot())), [1, 1]);
+    assert_eq!(counts(&mut world, OWNER), (0, 0, 1));
 }
 
 #[test]
-fn a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_rescue() {
+fn a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_it_was_kept() {
     let mut world = World::new(1);
     world.only(&[]);
     let held = runs(&world, OWNER);
@@ -305,7 +313,7 @@ fn a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_its_re
     let backup = world.peers[OWNER].disk.snapshot();
     world.wake(&[OWNER, 2, 3, 4, OWNER]);
     world.only(&[]);
-    assert_eq!(latest(&mut world, OWNER, "photo").len(), 1);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["photo"]);
     wipe_relay(&mut world);
     world.peers[OWNER].disk.restore_data(&backup);
     world.restart(OWNER);

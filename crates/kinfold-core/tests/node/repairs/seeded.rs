@@ -2,6 +2,7 @@
 //!
 //! Two devices put and delete a few keys, amid short wakes, wiped relays, old backups and damage.
 //! The model knows only what each write's device showed before it, and which saves were hit.
+//! Each sound save must end acknowledged or listed as an orphan, and no replaced value may return unasked.
 
 use kinfold_core::crypto::Rng;
 
@@ -35,6 +36,8 @@ struct Story {
     backups: [Option<(Snapshot, usize)>; 2],
     told: Vec<String>,
     hits_both: bool,
+    /// How often damage has struck. Each third time it spares the second copy.
+    damages: u64,
 }
 
 impl Story {
@@ -56,6 +59,9 @@ impl Story {
     fn write(&mut self, device: usize) {
         let (key, kind) = (self.pick(&KEYS), self.pick(&["put", "put", "large", "if", "delete"]));
         let Ok(shown) = self.shown(device, key, Scope::Latest) else { return };
+        let versions =
+            self.world.call(device, |node| node.get(&key.into(), Scope::Latest)).unwrap();
+        let live = shown.iter().zip(&versions).filter(|it| it.1.state != SaveState::Orphaned);
         let value = vec![self.deeds.len() as u8; if kind == "large" { 70_000 } else { 1 }];
         let before = self.runs(device);
         let saved = self.world.call(device, |node| match kind {
@@ -68,7 +74,8 @@ impl Story {
         });
         let Ok(save) = saved else { return };
         let mut replaces = BTreeSet::from_iter(shown.iter().copied());
-        replaces.extend(shown.iter().flat_map(|put| &self.deeds[*put].replaces));
+        // An orphan has replaced nothing.
+        replaces.extend(live.flat_map(|(put, _)| &self.deeds[*put].replaces));
         let mut may_replace = BTreeSet::new();
         for (number, deed) in self.deeds.iter().enumerate().filter(|(_, it)| it.key == key) {
             let is_own = deed.device == device && kind != "if";
@@ -86,7 +93,7 @@ impl Story {
         self.deeds.push(deed);
     }
 
-    /// It mostly hits a recent save. A row that is no deed's may be a copy of any.
+    /// It mostly hits a recent save.
     fn damage(&mut self, device: usize) {
         let mut runs = self.runs(device);
         if self.rng.below(3) > 0 {
@@ -96,6 +103,7 @@ impl Story {
         let Some((row, end)) = runs.get(self.rng.below(runs.len().max(1) as u64) as usize) else {
             return;
         };
+        self.damages += 1;
         self.hit(device, *row, end);
         if self.hits_both
             && let Some((row, _)) = self.runs(1 - device).into_iter().find(|it| it.1 == *end)
@@ -113,21 +121,23 @@ impl Story {
     }
 
     fn hit(&mut self, device: usize, row: u64, end: &[u8]) {
-        let deed = self.deeds.iter().position(|deed| deed.rows.contains(end));
-        for (number, it) in self.deeds.iter_mut().enumerate() {
-            it.may_be_lost |= it.device == device && deed.is_none_or(|hit| hit == number);
+        let rows = self.world.peers[device].disk.snapshot();
+        let (key, value) = rows.rows().nth(row as usize).unwrap();
+        let copy = tap::second_copy_key(self.world.journal, key, value);
+        let is_spared =
+            self.damages.is_multiple_of(3) && rows.rows().any(|it| Some(it.0) == copy.as_deref());
+        // A run that a peer has given back may hold several saves, or chunks that end in another run.
+        let run = tap::run_in_row(key, value).unwrap();
+        for it in self.deeds.iter_mut().filter(|it| it.device == device && !is_spared) {
+            let has_chunks = run.log == it.save.log && run.log.lane == Lane::Bulk;
+            it.may_be_lost |=
+                it.rows.contains(end) || run.facts.contains(&it.save.fact) || has_chunks;
         }
-        // A run that a peer has given back may hold several saves.
-        if self.hits_both {
-            let rows = self.world.peers[device].disk.snapshot();
-            let (key, row) = rows.rows().nth(row as usize).unwrap();
-            let facts = tap::run_in_row(key, row).map_or(Vec::new(), |run| run.facts);
-            for it in &mut self.deeds {
-                it.may_be_lost |= it.device == device && facts.contains(&it.save.fact);
-            }
+        self.told.push(format!("{device} has damage in {:?}, one copy: {is_spared}", run.facts));
+        match is_spared {
+            true => _ = self.world.peers[device].disk.rot(row).unwrap(),
+            false => rot_both(&self.world, device, row),
         }
-        self.told.push(format!("{device} has damage in {deed:?}"));
-        self.world.peers[device].disk.rot(row).unwrap();
         self.world.scrub(device);
     }
 
@@ -187,28 +197,57 @@ impl Story {
                 return Some(format!("differs: {key} shows {shown:?}"));
             }
             let has_lost = DEVICES.map(|device| self.world.status(device).lost_facts > 0);
-            // A lost save that turns up after its seat has left is an orphan, for its user to keep.
             let orphans =
                 DEVICES.map(|device| self.world.call(device, |it| it.orphans(None, 99)).unwrap());
-            let is_reported = |put: &Deed| {
-                has_lost[put.device] || orphans[put.device].iter().any(|it| it.save == put.save)
-            };
-            let puts = self.deeds.iter().enumerate().filter(|(_, it)| it.key == key && it.is_put);
-            for (number, put) in puts {
-                let mut sound = self
-                    .deeds
-                    .iter()
-                    .enumerate()
-                    .filter(|it| !it.1.may_be_lost || first.contains(&it.0));
+            let is_listed = |put: &Deed| orphans[put.device].iter().any(|it| it.save == put.save);
+            let state = |it: &Deed| self.world.call(it.device, |node| node.save_state(&it.save));
+            let states = Vec::from_iter(self.deeds.iter().map(state).map(Result::unwrap));
+            let is_orphan = |number: usize| states[number] == SaveState::Orphaned;
+            let versions = self.world.call(OWNER, |node| node.get(&key.into(), Scope::Settled));
+            if versions.unwrap().iter().any(|it| self.deeds.iter().all(|deed| deed.save != it.save))
+            {
+                return Some(format!("unasked: {key} shows a save that no user made"));
+            }
+            let deeds = || self.deeds.iter().enumerate();
+            for (number, deed) in deeds().filter(|(_, it)| it.key == key) {
                 if first.contains(&number) {
-                    if let Some((by, _)) = sound.find(|(_, it)| it.replaces.contains(&number)) {
+                    let mut settled = deeds().filter(|it| states[it.0] == SaveState::Acknowledged);
+                    if let Some((by, _)) = settled.find(|(_, it)| it.replaces.contains(&number)) {
                         return Some(format!("back: #{number} shows, though #{by} replaced it"));
                     }
-                } else if !(put.may_be_lost && is_reported(put))
-                    && self.deeds.iter().all(|it| !it.may_replace.contains(&number))
-                {
+                    continue;
+                }
+                let is_replaced = deeds().any(|(by, it)| {
+                    it.may_replace.contains(&number) && (!is_orphan(by) || is_orphan(number))
+                });
+                let is_settled_delete = !deed.is_put && states[number] == SaveState::Acknowledged;
+                let is_reported = is_listed(deed) || (deed.may_be_lost && has_lost[deed.device]);
+                if !(is_replaced || is_settled_delete || is_reported) {
                     return Some(format!("lost: #{number} is gone, and {key} shows {first:?}"));
                 }
+            }
+        }
+        None
+    }
+
+    /// What is wrong once each device has kept its orphans.
+    fn verdict_on_keeping(&mut self) -> Option<String> {
+        for device in DEVICES {
+            let lost = self.world.status(device).lost_facts;
+            while let Some(orphan) =
+                self.world.call(device, |it| it.orphans(None, 1)).unwrap().pop()
+            {
+                let deed = self.deeds.iter().position(|it| it.save == orphan.save && it.is_put);
+                self.world.call(device, |node| node.keep_orphan(&orphan)).unwrap();
+                self.world.run_for(60_000);
+                let shown = self.shown(1 - device, &orphan.key.name, Scope::Settled).unwrap();
+                if shown != Vec::from_iter(deed) {
+                    return Some(format!("kept: {} shows {shown:?} for {deed:?}", orphan.key.name));
+                }
+            }
+            let after = counts(&mut self.world, device);
+            if after != (0, 0, lost) {
+                return Some(format!("kept: {device} counts {after:?}, and had lost {lost}"));
             }
         }
         None
@@ -219,7 +258,8 @@ fn play(seed: u64) -> Story {
     let (mut world, rng) = (World::new(1), Rng::new(Hash::of("story", &seed).0));
     world.only(&[]);
     let (deeds, backups, told) = Default::default();
-    let mut story = Story { world, rng, deeds, backups, told, hits_both: seed >= HITS_BOTH };
+    let mut story =
+        Story { world, rng, deeds, backups, told, hits_both: seed >= HITS_BOTH, damages: seed };
     for _ in 0..6 + seed % 4 * 6 {
         if seed % 5 == 1 && story.rng.below(8) == 0 {
             let device = story.pick(&DEVICES);
@@ -233,10 +273,13 @@ fn play(seed: u64) -> Story {
 
 fn tell(seed: u64) -> Option<String> {
     let mut story = play(seed);
-    story.verdict().map(|why| format!("seed {seed}: {why}\n  {}", story.told.join("\n  ")))
+    story
+        .verdict()
+        .or_else(|| story.verdict_on_keeping())
+        .map(|why| format!("seed {seed}: {why}\n  {}", story.told.join("\n  ")))
 }
 
-/// Stories in which a copy once brought a replaced value back, one in which it hid a loss, and
+/// Stories in which saving again by guessing brought a replaced value back, one in which it hid a loss, and
 /// three in which a lost save returns as an orphan.
 const TELLING: [u64; 16] =
     [123, 202, 342, 475, 562, 587, 759, 802, 878, 1034, 1107, 1343, 2958, 726, 2361, 2991];
@@ -255,7 +298,7 @@ fn each_device_shows_what_its_users_did() {
 }
 
 #[test]
-fn saves_behind_a_fact_that_both_devices_lost_return_without_another_save() {
+fn saves_behind_a_fact_that_both_devices_lost_are_listed_without_another_save() {
     for seed in [3139, 5742, 7629] {
         let mut story = play(seed);
         assert_eq!(story.verdict(), None, "seed {seed}");

@@ -1,5 +1,5 @@
 //! R14 and R5 on real nodes, for every write of a key that follows a parked one. Damage may park
-//! that write too. The key ends as it would if neither had been parked.
+//! that write too. With its orphans, the key shows what it would if neither had been parked.
 
 use itertools::iproduct;
 
@@ -56,9 +56,12 @@ fn check(later: Later, is_parked_too: bool, between: [usize; 2], bytes_each: usi
     }
     world.only(&ROSTER);
     world.run_for(60_000);
+    let shown = BTreeSet::from_iter(latest(&mut world, OWNER, "note"));
+    assert!(shown == expected, "{later:?} {is_parked_too} {between:?}: {}", shown.len());
+    meet_and_keep(&mut world, &ROSTER);
     for phone in [OWNER, SECOND] {
-        let shown = BTreeSet::from_iter(world.settled(phone, "note"));
-        assert!(shown == expected, "{later:?} {is_parked_too} {between:?}: {}", shown.len());
+        let kept = world.settled(phone, "note");
+        assert!(kept.len() == expected.len().min(1) && kept.iter().all(|it| expected.contains(it)));
         let others = ["early", "late"].map(|key| world.settled(phone, key).len());
         assert_eq!(others, between.map(|count| count.min(1)));
     }
@@ -96,8 +99,7 @@ fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
     hit(&mut world, OWNER, RUNS, later);
     // The rows that the first repair has parked come before those of the journal.
     hit(&mut world, OWNER, RUNS, 3 + earlier);
-    world.only(&ROSTER);
-    world.run_for(60_000);
+    meet_and_keep(&mut world, &ROSTER);
     assert_eq!(world.status(OWNER).lost_facts, 2);
     assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
     assert!(world.settled(OWNER, "secret").is_empty());
@@ -124,16 +126,21 @@ fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) 
     world.wake(&[OWNER]);
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
+    let key = run_keys(&world).remove(row);
     let expected = later.write(&mut world, "pin", second, third);
     if is_parked_too {
+        let row = run_keys(&world).iter().position(|it| *it == key).unwrap();
         hit(&mut world, OWNER, RUNS, row);
     }
     for awake in [&ROSTER[..6], &ROSTER] {
         world.only(awake);
         world.run_for(60_000);
-        for phone in [OWNER, SECOND] {
-            let shown = BTreeSet::from_iter(world.settled(phone, "pin"));
-            assert!(shown == expected, "{later:?} {is_parked_too} {is_hit}: {}", shown.len());
+        let shown = BTreeSet::from_iter(latest(&mut world, OWNER, "pin"));
+        assert!(shown == expected, "{later:?} {is_parked_too} {is_hit}: {}", shown.len());
+        // Keeping one of two concurrent values would end the other.
+        if later != Later::PutIfNew {
+            meet_and_keep(&mut world, awake);
+            assert!(BTreeSet::from_iter(world.settled(SECOND, "pin")) == expected);
         }
     }
 }
@@ -163,22 +170,22 @@ fn edit_of_what_both_lost(awake: &[usize], next: impl Fn(&mut World)) -> BTreeSe
     next(&mut world);
     world.only(&ROSTER[..6]);
     world.run_for(60_000);
-    assert!(world.settled(SECOND, "pin").contains(&b"new".to_vec()), "it was not saved again");
+    assert!(latest(&mut world, OWNER, "pin").contains(&b"new".to_vec()), "it is no orphan");
     world.only(&ROSTER);
     world.run_for(60_000);
     world.settled(SECOND, "pin").into_iter().collect()
 }
 
 #[test]
-fn a_copy_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
+fn an_orphan_is_taken_in_and_replaces_a_value_that_both_devices_lost_and_a_guardian_brings_back() {
     for awake in [&[SECOND][..], &ROSTER[..6]] {
         let pins = edit_of_what_both_lost(awake, |world| _ = world.put(SECOND, "other", b"any"));
         assert_eq!(pins, [b"new".to_vec()].into());
     }
     let put_if_new =
         |world: &mut World| world.call(SECOND, |node| node.put_if(&"pin".into(), b"default", &[]));
-    // By then the copy is there.
     let pins = edit_of_what_both_lost(&ROSTER[..6], |world| {
+        meet_and_keep(world, &ROSTER[..6]);
         assert!(matches!(put_if_new(world), Err(Error::Conflict)));
     });
     assert_eq!(pins, [b"new".to_vec()].into());

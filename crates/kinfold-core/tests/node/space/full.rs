@@ -97,6 +97,8 @@ fn a_phone_with_a_full_journal_still_saves_the_revocation_of_a_new_seat() {
 fn with_orphan(film_bytes: usize, other_bytes: usize) -> World {
     let mut world = World::with_limits(2, |limits| limits.journal_bytes_max = QUOTA_BYTES);
     world.only(&[OWNER, 2, 3, 4, 5, 6]);
+    world.peers[SECOND].config.limits.journal_bytes_max = QUOTA_BYTES.max(2 * film_bytes as u64);
+    world.restart(SECOND);
     world.put(SECOND, "film", &bytes(1, film_bytes));
     world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
     world.run();
@@ -108,9 +110,41 @@ fn with_orphan(film_bytes: usize, other_bytes: usize) -> World {
     world
 }
 
+/// So long that it does not fit beside 700,000 bytes, though a quota of it counts against the reserve.
+const LONG_FILM_BYTES: usize = 1_700_000;
+
+#[test]
+fn orphans_leave_the_quota_on_every_replica_once_a_base_has_settled() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    world.only(&[]);
+    world.put(SECOND, "film", &bytes(1, 700_000));
+    world.wake(&[SECOND, OWNER]);
+    world.only(&[]);
+    // The guardians hear of the film only after the removal.
+    let relay = world.peers[PHONES].disk.snapshot();
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    pass_days(&mut world, 0, &[OWNER, 2, 3, 4, 5, 6]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run_for(60_000);
+    world.peers[PHONES].disk.restore_blocks(&relay);
+    world.restart(PHONES);
+    pass_days(&mut world, 1, &[OWNER, 2, 3, 4, 5, 6]);
+    assert_eq!(world.status(OWNER).orphaned_saves, 1);
+    for phone in [OWNER, 2] {
+        world.restart(phone);
+        assert!(world.status(phone).bytes < 10_000, "{phone}");
+    }
+    let album = world.put(OWNER, "album", &bytes(2, 900_000));
+    world.run_for(60_000);
+    assert!(world.acked(OWNER, album));
+}
+
 #[test]
 fn an_orphan_that_does_not_fit_again_leaves_no_chunk() {
-    let mut world = with_orphan(500_000, 10);
+    let mut world = with_orphan(500_000, 10_000);
     let used_bytes = space(&mut world, SECOND).used_bytes;
     world.peers[SECOND].config.limits.journal_bytes_max = used_bytes + 500_100;
     world.restart(SECOND);
@@ -126,7 +160,7 @@ fn a_large_orphan_stays_on_its_phone_and_fills_no_other() {
     assert_eq!(world.get(SECOND, "film", Scope::Latest).unwrap(), [bytes(1, 700_000)]);
     let note = world.put(OWNER, "note", &bytes(3, 100_000));
     [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
-    assert!(world.acked(OWNER, note) && world.status(2).bytes < 850_000);
+    assert!(world.acked(OWNER, note) && world.status(2).facts < world.status(SECOND).facts - 10);
     for phone in ROSTER {
         let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
         assert!(shortfalls.is_empty(), "{phone}: {shortfalls:?}");
@@ -281,14 +315,14 @@ fn a_device_takes_no_second_helping_of_a_recoverys_room() {
 
 #[test]
 fn an_orphan_for_which_others_have_no_room_fails_no_wake() {
-    let mut world = with_orphan(700_000, 700_000);
+    let mut world = with_orphan(LONG_FILM_BYTES, 700_000);
     // One guardian has room for the film, and fetches it from its phone.
     world.peers[6].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
     world.restart(6);
     for has_relays in [false, true] {
         (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, has_relays));
         [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
-        assert!(world.status(6).bytes > 1_400_000);
+        assert!(world.status(2).bytes > QUOTA_BYTES / 8 * 9);
         world.assert_equal(&ROSTER);
         for phone in ROSTER {
             let shortfalls = world.call(phone, |node| Ok(node.outcome().shortfalls)).unwrap();
@@ -333,9 +367,10 @@ fn a_full_phone_takes_a_guardians_orphans_or_says_that_it_has_no_room() {
 
 #[test]
 fn an_orphan_that_only_its_device_offers_takes_no_reserve_and_fails_no_wake() {
-    let mut world = with_orphan(700_000, 700_000);
+    let mut world = with_orphan(LONG_FILM_BYTES, 700_000);
     (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, false));
     [0, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
-    assert!(world.status(2).bytes < 1_400_000);
+    assert!(world.status(2).bytes <= QUOTA_BYTES / 8 * 9);
+    assert!(world.status(2).facts < world.status(SECOND).facts);
     ROSTER.into_iter().for_each(|phone| assert_eq!(causes(&mut world, phone), [], "{phone}"));
 }

@@ -15,7 +15,7 @@ pub(in crate::hostile) struct Screen {
     /// Each key's latest versions, with their bytes.
     pub(in crate::hostile) values: BTreeMap<String, Vec<(Version, Vec<u8>)>>,
     pub(in crate::hostile) orphans: Vec<Orphan>,
-    /// The state of each save that was asked about and that it holds.
+    /// The state of each save that was asked about and that it holds or has as an orphan.
     pub(in crate::hostile) states: BTreeMap<FactId, SaveState>,
 }
 
@@ -40,9 +40,14 @@ impl Screen {
             values.insert(entry.key.name, versions);
         }
         let held = BTreeSet::from_iter(node.fact_ids(journal)?);
-        let held = saves.iter().filter(|save| held.contains(&save.fact));
-        let states = held.map(|save| Ok((save.fact, node.save_state(save)?)));
-        let states = states.collect::<Result<_>>()?;
+        let mut states = BTreeMap::new();
+        for save in saves {
+            let state = node.save_state(save)?;
+            // A repair's orphans are parked, and so not among the facts that it holds.
+            if held.contains(&save.fact) || state == SaveState::Orphaned {
+                states.insert(save.fact, state);
+            }
+        }
         let mut orphans = node.orphans(None, usize::MAX)?;
         orphans.retain(|orphan| orphan.key.context == CONTEXT);
         Ok(Some(Self { status: node.status(journal)?, values, orphans, states }))

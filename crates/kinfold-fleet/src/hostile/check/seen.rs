@@ -122,6 +122,9 @@ impl Seen {
             for (Version { save, .. }, bytes) in versions {
                 let is_its = |(_, it): (_, &Write)| it.act.value.as_deref() == Some(bytes);
                 ensure!(self.of(key).any(is_its), "{key:?} shows {save:?}, which nobody saved");
+                let made = |(_, it): (_, &Write)| it.act.save == *save || (who.may_repeat)(&it.act);
+                let is_made = self.of(key).filter(|it| is_its(*it)).any(made);
+                ensure!(is_made, "{key:?} shows {save:?}, a copy that no user asked for");
             }
         }
         orphans_agree(screen)?;

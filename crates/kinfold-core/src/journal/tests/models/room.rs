@@ -11,7 +11,7 @@ use std::fmt;
 use itertools::Itertools;
 
 use super::stage::Operation::{self, *};
-use super::stage::Stage;
+use super::stage::{QUORUM, Stage};
 use super::{Broken, Model, require, search};
 use crate::ids::encode;
 use crate::journal::Starter;
@@ -39,6 +39,8 @@ enum Junk {
     Saves,
     Bases,
     Logs,
+    /// A base that settles and names nothing, so that the removed seats' saves leave the quota.
+    Orphans,
 }
 
 #[derive(Clone, Copy)]
@@ -94,6 +96,18 @@ fn a_reserve_that_is_two_quotas_short_stops_a_take_over() {
         ..terms
     };
     assert_eq!(check(Theft { trap, ..theft(&[Rotate, Recover], BYTES) }), Err(TAKES_OVER));
+}
+
+#[test]
+fn orphans_that_have_left_the_quota_stop_no_take_over_if_the_reserve_grows_with_them() {
+    let theft = theft(&[Remove, Recover], &[Junk::Orphans, Junk::Saves]);
+    assert_eq!(check(theft), Ok(()));
+    // This thief sends no bases, so their quota in each source goes too.
+    let trap = |terms: Admission| Admission {
+        reserve_bytes: terms.reserve_bytes.saturating_sub(SOURCES_MAX as u64 * 2 * QUOTA_BYTES),
+        ..terms
+    };
+    assert_eq!(check(Theft { trap, ..theft }), Err(TAKES_OVER));
 }
 
 #[test]
@@ -236,6 +250,7 @@ impl Sources {
         let based = epoch.min(self.stage.last() - 1);
         let logs = self.logs(epoch);
         let pieces = match junk {
+            Junk::Orphans => return self.settle_base(replica, based),
             Junk::Logs => logs.into_iter().map(|log| (log, 4)).collect(),
             Junk::Bases if based == 0 => Vec::new(),
             Junk::Bases => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
@@ -252,7 +267,7 @@ impl Sources {
                 let (run, _) = match junk {
                     Junk::Saves => self.stage.fact(log, tip, Vec::new(), body),
                     Junk::Bases => self.stage.base(replica, based, &[], body),
-                    Junk::Logs => self.stage.fact(log, None, Vec::new(), body),
+                    Junk::Logs | Junk::Orphans => self.stage.fact(log, None, Vec::new(), body),
                 };
                 if !self.offer(replica, &run, self.theft.by) {
                     break;
@@ -261,6 +276,19 @@ impl Sources {
             }
         }
         taken
+    }
+
+    fn settle_base(&mut self, replica: &mut Replica, epoch: usize) -> Vec<Run> {
+        if epoch == 0 || replica.journal.latest_base() > 0 {
+            return Vec::new();
+        }
+        self.serial += 1;
+        let (base, head) = self.stage.base(replica, epoch, &[], encode(&self.serial));
+        if !self.offer(replica, &base, Sender::Device) {
+            return Vec::new();
+        }
+        (0..QUORUM).for_each(|it| _ = replica.hear(&self.stage.closing(it, epoch, vec![head])));
+        vec![base]
     }
 
     /// What source number `place` may have taken by `epoch`, having heard from no other.
@@ -302,7 +330,7 @@ impl State {
     fn after(&self, step: String, passed: usize, mut replica: Replica) -> Self {
         let (snapshot, root) = (replica.snapshot(), &replica.journal.root);
         let seats = root.branches.iter().map(|branch| branch.tip.log.seat).sorted().collect_vec();
-        let counts = encode(&(root.chain, root.bytes, root.room, seats));
+        let counts = encode(&(root.chain, root.bytes, root.room, &root.settled, seats));
         let steps = [&self.steps[..], &[step]].concat();
         Self { steps, replica: Some(snapshot), key: (passed, counts) }
     }

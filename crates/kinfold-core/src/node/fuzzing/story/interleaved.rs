@@ -7,7 +7,7 @@ use crate::rows::Table;
 use crate::{Lane, Scope};
 
 #[test]
-fn parked_values_whose_chunks_alternate_are_all_saved_again() -> Result<()> {
+fn parked_values_whose_chunks_alternate_are_all_orphans() -> Result<()> {
     let mut stage = Stage::new();
     let id = stage.node(OWNER).create_identity()?;
     let write = |stage: &mut Stage, chunk, plain: &[u8]| {
@@ -37,6 +37,7 @@ fn parked_values_whose_chunks_alternate_are_all_saved_again() -> Result<()> {
     for (value, name) in [(0, "0"), (1, "1")] {
         let versions = node.get(&name.into(), Scope::Latest)?;
         assert_eq!(versions.len(), 1, "value {name}");
+        assert_eq!(versions[0].state, crate::SaveState::Orphaned);
         assert!(node.read(&versions[0])? == vec![value; 2 * CHUNK_BYTES]);
     }
     Ok(())

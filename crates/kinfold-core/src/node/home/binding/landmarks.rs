@@ -6,24 +6,27 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Keeper;
-use crate::limits::SEAT_BRANCHES_MAX;
+use crate::journal::Spans;
+use crate::proposal::Span;
 use crate::statement::Statement;
 use crate::{Hash, JournalId, LogId};
 
 const CLOSINGS_MAX: usize = 16;
+/// In a log with more gaps than this, the facts after them count as lost too.
+const REPLACED_SPANS_MAX: usize = 16;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::node) struct Landmarks {
     /// Digests of a guardian's last closings, newest first. They take the same room at any age.
     pub closings: [[u8; 4]; CLOSINGS_MAX],
-    /// A device's seat and a stream. Its parked saves of all before those have been counted as
-    /// made again, so a backup that brings them back hides no loss.
-    pub rescued_below: (u32, u32),
-    /// The logs whose tips a rescue has lowered, and the latest of those whose tips it has dropped.
+    /// By log: a device's parked facts whose writes have all been replaced. They are not lost, though
+    /// their rows may be gone.
+    pub replaced: BTreeMap<LogId, Spans>,
+    /// The logs whose tips a repair of 0.7.0 has lowered, and the latest of those whose tips it has dropped.
     pub rescued_logs: BTreeMap<LogId, RescuedLog>,
 }
 
-/// Positions in a log that has had saves made again.
+/// Positions in a log in which 0.7.0 has made saves again.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(in crate::node) struct RescuedLog {
     pub real_tip: u64,
@@ -43,31 +46,14 @@ impl Keeper {
         self.unbound.landmarks.get(&id)
     }
 
-    /// Commit the copies first, since this reaches the vault ahead of the store's next commit.
-    pub fn note_rescued(
-        &mut self,
-        id: JournalId,
-        below: (u32, u32),
-        facts: &BTreeSet<(LogId, u64)>,
-    ) {
-        let landmarks = self.unbound.landmarks.entry(id).or_default();
-        landmarks.rescued_below = below;
-        for (log, RescuedLog { last_lost, .. }) in &mut landmarks.rescued_logs {
-            while *last_lost > 0 && facts.contains(&(*log, *last_lost)) {
-                *last_lost -= 1;
-            }
-        }
-        self.unbound_changed = true;
-    }
-
-    pub fn note_real_tip(&mut self, id: JournalId, log: LogId, seq: u64) {
-        let written = self.bound.records.get(&id).map_or(&[][..], |it| &it.device.written);
-        let logs = &mut self.unbound.landmarks.entry(id).or_default().rescued_logs;
-        logs.entry(log).or_insert(RescuedLog { real_tip: seq, last_lost: seq });
-        let dropped = logs.keys().filter(|log| written.iter().all(|head| head.log != **log));
-        for log in Vec::from_iter(dropped.rev().skip(SEAT_BRANCHES_MAX / 2).copied()) {
-            logs.remove(&log);
-        }
+    /// Notes that settled writes have replaced those in these `spans` of a parked log.
+    pub fn note_replaced(&mut self, id: JournalId, log: LogId, spans: impl Iterator<Item = Span>) {
+        let saves = self.bound.records.get(&id).into_iter().flat_map(|it| it.device.saves());
+        let known = BTreeSet::from_iter(saves.map(|head| head.log));
+        let logs = &mut self.unbound.landmarks.entry(id).or_default().replaced;
+        let all = Spans::from_iter(logs.remove(&log).unwrap_or_default().iter().chain(spans));
+        logs.insert(log, all.iter().take(REPLACED_SPANS_MAX).collect());
+        logs.retain(|log, _| known.contains(log));
         self.unbound_changed = true;
     }
 

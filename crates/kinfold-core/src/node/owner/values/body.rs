@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::index::check_key;
 use crate::crypto::DataKey;
+use crate::fact::FactBody;
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
@@ -32,7 +34,7 @@ pub(in crate::node::owner) struct Mutation<'a> {
     /// It follows the clock, and facts of 0.6.0 end before it.
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
-    /// It follows that list, in a repair's copy: the write that it stands for (R14).
+    /// It follows that list, in a copy that a repair of 0.7.0 made: the write that it stands for.
     #[serde(skip)]
     pub original: Option<Head>,
 }
@@ -85,6 +87,15 @@ impl Envelope {
 }
 
 impl Value<'_> {
+    /// Its length, or `None` for a delete.
+    pub fn bytes(&self) -> Option<u64> {
+        match self {
+            Self::Deleted => None,
+            Self::Whole(bytes) => Some(bytes.len() as u64),
+            Self::Chunks { bytes, .. } => Some(*bytes),
+        }
+    }
+
     /// Whether it is within the limit and names just enough chunks. A stolen device could otherwise
     /// name the same chunks without end, and reading the value would use up memory or disk.
     pub fn is_well_formed(&self) -> bool {
@@ -109,6 +120,12 @@ impl<'a> Mutation<'a> {
         encode_into(&mut plain, &saved_s);
         dismissed.inspect(|dismissed| encode_into(&mut plain, dismissed));
         plain
+    }
+
+    /// Decodes a write whose key and value are within their limits.
+    pub fn checked(plain: &'a [u8]) -> Option<Self> {
+        Self::decode(plain)
+            .filter(|it| check_key(it.context, it.name).is_ok() && it.value.is_well_formed())
     }
 
     pub fn decode(plain: &'a [u8]) -> Option<Self> {
@@ -146,19 +163,27 @@ impl Owner<'_> {
     ) -> Result<Option<Vec<u8>>> {
         let run = self.take_run_at(journal, place)?;
         let body = run.bodies.get(place.seq.wrapping_sub(run.first.seq) as usize);
-        let mut plain = None;
-        if let Some((envelope, cipher)) = body.and_then(|body| Envelope::split(body.bytes()))
-            && let Some(key) = self.data_key(journal, envelope.key_number)?
-        {
-            let log = journal.root.branches[place.branch].tip.log;
-            let open = |key: DataKey| envelope.open(&key, journal.id, log, place.seq, cipher);
-            plain = match open(key) {
-                None if envelope.key_number == 0 => self.stray_key(journal)?.and_then(open),
-                None => self.key_of_other_genesis(journal, log)?.and_then(open),
-                plain => plain,
-            };
-        }
+        let log = journal.root.branches[place.branch].tip.log;
+        let plain = body.map(|body| self.open_body(journal, log, place.seq, body)).transpose()?;
         self.reader(journal).keep(run);
-        Ok(plain)
+        Ok(plain.flatten())
+    }
+
+    /// The plaintext of the `body` at a position of `log`, if a key opens it.
+    pub(super) fn open_body(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+        seq: u64,
+        body: &FactBody,
+    ) -> Result<Option<Vec<u8>>> {
+        let Some((envelope, cipher)) = Envelope::split(body.bytes()) else { return Ok(None) };
+        let Some(key) = self.data_key(journal, envelope.key_number)? else { return Ok(None) };
+        let open = |key: DataKey| envelope.open(&key, journal.id, log, seq, cipher);
+        Ok(match open(key) {
+            None if envelope.key_number == 0 => self.stray_key(journal)?.and_then(open),
+            None => self.key_of_other_genesis(journal, log)?.and_then(open),
+            plain => plain,
+        })
     }
 }

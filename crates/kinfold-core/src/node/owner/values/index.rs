@@ -1,7 +1,7 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
 //! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses, and
-//! a repair's copies of those. The index does not change when facts settle: a read picks, in each
+//! the copies that a repair of 0.7.0 made of those. The index does not change when facts settle: a read picks, in each
 //! branch, the last write that its scope includes.
 
 use super::writes::{Keys, Write};
@@ -51,16 +51,20 @@ impl Owner<'_> {
         scope: Scope,
         history_max: usize,
     ) -> Result<Vec<Version>> {
-        let shown = match scope {
-            Scope::History => self.earlier_puts(journal, key, newest, None, history_max)?,
-            Scope::Latest | Scope::Settled => {
-                let (current, orphans) = self.current(journal, key, newest, scope)?;
-                let mut current = distinct_puts(journal, &current);
-                current.extend(orphans);
-                current
+        if scope == Scope::History {
+            let puts = self.earlier_puts(journal, key, newest, None, history_max)?;
+            return self.versions(journal, puts);
+        }
+        let (current, orphans) = self.current(journal, key, newest, scope)?;
+        let mut shown = distinct_puts(journal, &current);
+        shown.extend(orphans);
+        let mut versions = self.versions(journal, shown)?;
+        if scope == Scope::Latest {
+            for orphan in self.parked_orphans(journal, key, &current)? {
+                versions.extend(self.parked_version(journal, &orphan, SaveState::Orphaned)?);
             }
-        };
-        self.versions(journal, shown)
+        }
+        Ok(versions)
     }
 
     /// The puts among `writes`, as an app sees them.

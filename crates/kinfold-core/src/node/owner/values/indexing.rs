@@ -4,7 +4,7 @@
 //! together: when no more are on their way, or as soon as a read or a save needs them.
 
 use super::body::{Envelope, Mutation, Value};
-use super::index::{RESERVED, check_key};
+use super::index::RESERVED;
 use super::unreadable::{self, Unreadable};
 use super::writes::{NewWrites, Write};
 use crate::crypto::DataKey;
@@ -85,7 +85,9 @@ impl Owner<'_> {
 
     /// Has every fact opened again, because the keys have changed.
     pub(in crate::node::owner) fn forget_index(&mut self, journal: &mut Journal) -> Result<()> {
-        for table in [Table::Newest, Table::Older, Table::Spill, Table::Unreadable] {
+        for table in
+            [Table::Newest, Table::Older, Table::Spill, Table::Unreadable, Table::WithoutOrphans]
+        {
             self.home.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
         }
         self.reader(journal).keys.clear();
@@ -154,9 +156,7 @@ impl Owner<'_> {
                 }
                 if let Some(plain) = plain
                     && let Some(mutation @ Mutation { context, name, .. }) =
-                        Mutation::decode(&plain)
-                    && check_key(context, name).is_ok()
-                    && mutation.value.is_well_formed()
+                        Mutation::checked(&plain)
                 {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
@@ -207,11 +207,8 @@ impl Indexing {
 impl Write {
     fn new(place: Place, fact: FactId, key_number: u64, mutation: Mutation<'_>) -> Self {
         let Mutation { value, saved_s, dismissed, original, .. } = mutation;
-        let (bytes, chunks) = match value {
-            Value::Deleted => (None, Vec::new()),
-            Value::Whole(bytes) => (Some(bytes.len() as u64), Vec::new()),
-            Value::Chunks { bytes, spans } => (Some(bytes), spans),
-        };
+        let bytes = value.bytes();
+        let chunks = if let Value::Chunks { spans, .. } = value { spans } else { Vec::new() };
         Self { place, fact, key_number, bytes, chunks, saved_s, dismissed, original }
     }
 }

@@ -1,14 +1,16 @@
 //! A device's writes, index and reads.
 
+pub(in crate::node) mod astray;
 pub(in crate::node) mod body;
 mod conditional;
 mod history;
 pub(in crate::node) mod index;
 pub(in crate::node) mod indexing;
+pub(in crate::node) mod lacked;
 mod orphans;
+pub(in crate::node) mod parked;
 mod read;
 pub(in crate::node) mod reader;
-pub(in crate::node) mod rescue;
 mod stale;
 mod unreadable;
 mod unsettled;

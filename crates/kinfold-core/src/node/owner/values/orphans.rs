@@ -164,15 +164,27 @@ impl Owner<'_> {
         place: Place,
         lost: Lost,
     ) -> Result<Head> {
-        let plain = self.plaintext(journal, place)?.unwrap_or_default();
+        let save = journal.head_at(&mut self.home.rows, place)?;
+        self.repeat_save(journal, key, &save, lost)
+    }
+
+    /// The same for a `save` that is held or parked.
+    pub(in crate::node) fn repeat_save(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        save: &Head,
+        lost: Lost,
+    ) -> Result<Head> {
+        let (_, plain) = self.open_save(journal, save)?;
         let value = Mutation::decode(&plain).ok_or_else(gone)?.value;
         let Value::Chunks { bytes, .. } = value else {
             return self.write_mutation(journal, key, Lane::Main, value, lost);
         };
         self.check_value_fits(journal, bytes)?;
-        let (save, mut spans) = (journal.head_at(&mut self.home.rows, place)?, Vec::new());
+        let mut spans = Vec::new();
         for index in 0.. {
-            let Some(chunk) = self.chunk(journal, &save, index)? else { break };
+            let Some(chunk) = self.chunk(journal, save, index)? else { break };
             self.write_chunk(journal, key, &mut spans, &chunk)?;
             self.announce(journal, None)?;
         }

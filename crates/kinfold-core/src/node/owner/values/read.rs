@@ -2,13 +2,40 @@
 
 use super::body::{Mutation, Value};
 use super::index::RESERVED;
-use super::writes::Keys;
-use crate::journal::Journal;
+use super::writes::{Keys, Write};
+use crate::journal::{Journal, Place};
 use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Owner;
 use crate::node::owner::keys::stray::KeyCheck;
-use crate::rows::Table;
+use crate::rows::{Rows, Table};
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, Scope, Version};
+
+/// A way through the keys that have held writes or may have parked orphans.
+struct ShownKeys<'a> {
+    held: Keys<'a>,
+    parked: Option<Keys<'a>>,
+    /// Whether each of the two is at the key that it returned last.
+    is_at: [bool; 2],
+}
+
+impl ShownKeys<'_> {
+    fn key(&mut self, rows: &mut Rows) -> Result<Option<Key>> {
+        let parked = self.parked.as_mut().map(|keys| keys.key(rows)).transpose()?.flatten();
+        let keys = [self.held.key(rows)?, parked];
+        let first = keys.iter().flatten().min();
+        self.is_at = keys.each_ref().map(|key| key.as_ref() == first);
+        Ok(keys.into_iter().flatten().min())
+    }
+
+    fn newest(&mut self, rows: &mut Rows) -> Result<Vec<Write>> {
+        if self.is_at[0] { self.held.newest(rows) } else { Ok(Vec::new()) }
+    }
+
+    fn skip(&mut self) {
+        let both = [Some(&mut self.held), self.parked.as_mut()].into_iter().zip(self.is_at);
+        both.filter_map(|(keys, is_at)| keys.filter(|_| is_at)).for_each(Keys::skip);
+    }
+}
 
 impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
@@ -91,7 +118,7 @@ impl Owner<'_> {
     ) -> Result<Vec<String>> {
         let (mut from, mut contexts) = (String::new(), Vec::new());
         while let Some(Key { context, .. }) =
-            Keys::at(journal, &from, "").key(&mut self.home.rows)?
+            self.shown_keys(journal, &from, "", scope)?.key(&mut self.home.rows)?
         {
             from = format!("{context}\0");
             if !context.starts_with(RESERVED)
@@ -113,16 +140,17 @@ impl Owner<'_> {
         scope: Scope,
     ) -> Result<Vec<Entry>> {
         let after = after.filter(|after| *after >= prefix);
-        let mut keys = Keys::at(journal, context, after.unwrap_or(prefix));
-        if after.is_some() {
-            keys.skip();
-        }
+        let mut keys = self.shown_keys(journal, context, after.unwrap_or(prefix), scope)?;
         let mut entries = Vec::new();
         while entries.len() < count
             && let Some(key) = keys.key(&mut self.home.rows)?
             && key.context == context
             && key.name.starts_with(prefix)
         {
+            if after == Some(&key.name) {
+                keys.skip();
+                continue;
+            }
             let newest = keys.newest(&mut self.home.rows)?;
             let mut versions =
                 self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
@@ -132,6 +160,19 @@ impl Owner<'_> {
             keys.skip();
         }
         Ok(entries)
+    }
+
+    fn shown_keys<'a>(
+        &mut self,
+        journal: &'a Journal,
+        context: &str,
+        name: &str,
+        scope: Scope,
+    ) -> Result<ShownKeys<'a>> {
+        let is_latest = scope == Scope::Latest;
+        let parked = is_latest.then(|| self.keys_with_parked_orphans(journal, context, name));
+        let (held, parked) = (Keys::at(journal, context, name), parked.transpose()?.flatten());
+        Ok(ShownKeys { held, parked, is_at: [true; 2] })
     }
 
     pub(in crate::node) fn value(
@@ -157,18 +198,36 @@ impl Owner<'_> {
         save: &Head,
         index: u64,
     ) -> Result<Option<Vec<u8>>> {
-        let place = self.find_save(journal, save)?.ok_or_else(gone)?;
-        let plain = self.plaintext(journal, place)?.ok_or_else(gone)?;
+        let (place, plain) = self.open_save(journal, save)?;
         match Mutation::decode(&plain).ok_or_else(gone)?.value {
             Value::Deleted => Err(gone()),
             Value::Whole(bytes) => Ok((index == 0 && !bytes.is_empty()).then(|| bytes.to_vec())),
             Value::Chunks { spans, .. } => {
                 let mut seqs = spans.iter().flat_map(|span| span.first..span.end());
                 let Some(seq) = seqs.nth(index as usize) else { return Ok(None) };
-                let place = journal.below(place, seq).ok_or_else(gone)?;
-                self.plaintext(journal, place)?.map(Some).ok_or_else(gone)
+                let chunk = match place {
+                    Some(place) => {
+                        self.plaintext(journal, journal.below(place, seq).ok_or_else(gone)?)?
+                    }
+                    None => self.parked_chunk(journal, save.log, seq)?,
+                };
+                chunk.map(Some).ok_or_else(gone)
             }
         }
+    }
+
+    /// The place of `save`, unless it is parked, and its plaintext.
+    pub(super) fn open_save(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+    ) -> Result<(Option<Place>, Vec<u8>)> {
+        let place = self.find_save(journal, save)?;
+        let plain = match place {
+            Some(place) => self.plaintext(journal, place)?,
+            None => self.parked_plaintext(journal, save)?,
+        };
+        Ok((place, plain.ok_or_else(gone)?))
     }
 }
 

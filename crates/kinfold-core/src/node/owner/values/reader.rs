@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::parked::ParkedCache;
 use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
@@ -20,6 +21,7 @@ pub(in crate::node) struct Reader {
     number: u64,
     /// The runs that were read last.
     runs: Vec<Opened>,
+    pub(in crate::node::owner) parked: ParkedCache,
     /// The data keys that were used last, by their numbers.
     pub(in crate::node::owner) keys: Vec<(u64, DataKey)>,
     pub(in crate::node::owner) key_check: KeyCheck,

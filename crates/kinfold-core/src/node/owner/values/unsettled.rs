@@ -10,12 +10,14 @@ use std::ops::RangeInclusive;
 
 use super::body::Mutation;
 use super::index::{RESERVED, check_key};
+use super::parked::ParkedWrite;
 use super::writes::Write;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Owner;
 use crate::node::home::record::{DeviceRecord, advance};
-use crate::{Error, Event, Key, Orphan, PeerKey, Result, Scope};
+use crate::rows::Table;
+use crate::{Event, Head, Key, Orphan, PeerKey, Result, Scope};
 
 impl Owner<'_> {
     /// Tells the app of the keys whose writes have become orphans or have stopped being so.
@@ -111,14 +113,15 @@ impl Owner<'_> {
         if tips != self.home.keeper.record(journal.id)?.device.orphaned {
             self.home.keeper.record_mut(journal.id)?.device.orphaned = tips;
         }
-        Ok(())
+        self.store_without_orphans(journal)
     }
 
     /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
     /// yet may be one, so it counts, unless the phone has been removed and will get no more keys.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
         if self.home.own_journal() != Some(journal.id)
-            || unsettled_of_the_departed(journal).is_empty()
+            || (unsettled_of_the_departed(journal).is_empty()
+                && self.keys_with_parked_orphans(journal, "", "")?.is_none())
         {
             return Ok(0);
         }
@@ -146,36 +149,102 @@ impl Owner<'_> {
         Ok(facts)
     }
 
-    /// The current writes of the orphan's key, and the orphan's own. It must still be one.
-    pub(in crate::node) fn split_orphan(
+    /// The current writes of `key`, and its orphans.
+    pub(in crate::node) fn split_orphans(
         &mut self,
         journal: &Journal,
-        orphan: &Orphan,
-    ) -> Result<(Vec<Write>, Write)> {
-        check_key(&orphan.key.context, &orphan.key.name)?;
+        key: &Key,
+    ) -> Result<(Vec<Write>, Vec<Orphan>)> {
+        check_key(&key.context, &key.name)?;
         self.check_all_opened(journal)?;
-        let newest = self.newest(journal, &orphan.key)?;
-        let (current, orphans) = self.current(journal, &orphan.key, newest, Scope::Latest)?;
-        let write = orphans.into_iter().find(|write| write.fact == orphan.save.fact);
-        Ok((current, write.ok_or(Error::Conflict)?))
+        let newest = self.newest(journal, key)?;
+        let (current, held) = self.current(journal, key, newest, Scope::Latest)?;
+        let mut orphans = Vec::new();
+        for write in held {
+            orphans.push(self.orphan(
+                journal,
+                key.clone(),
+                write.head(journal),
+                write.bytes,
+                write.saved_s,
+            )?);
+        }
+        for ParkedWrite { save, bytes, saved_s, .. } in
+            self.parked_orphans(journal, key, &current)?
+        {
+            orphans.push(self.orphan(journal, key.clone(), save, bytes, saved_s)?);
+        }
+        Ok((current, orphans))
     }
 
+    /// Up to `count` orphans that come `after` one: the held ones, and then the parked ones.
     pub(in crate::node) fn find_orphans(
         &mut self,
         journal: &Journal,
-        after: Option<Place>,
+        after: Option<&Head>,
         count: usize,
-    ) -> Result<Vec<(Key, Write)>> {
-        let mut found = Vec::new();
-        for (branch, seqs) in self.orphaned_facts(journal)? {
-            let first = match after {
+    ) -> Result<Vec<Orphan>> {
+        let place =
+            after.map(|save| journal.find(&mut self.home.rows, save)).transpose()?.flatten();
+        let (mut found, after_parked) = (Vec::new(), after.filter(|_| place.is_none()));
+        for (branch, seqs) in
+            self.orphaned_facts(journal)?.into_iter().filter(|_| after_parked.is_none())
+        {
+            let first = match place {
                 Some(after) if after.branch > branch => continue,
                 Some(after) if after.branch == branch => after.seq + 1,
                 _ => 0,
             };
-            found.extend(self.orphans_in(journal, (branch, seqs), first, count - found.len())?);
+            for (key, write) in
+                self.orphans_in(journal, (branch, seqs), first, count - found.len())?
+            {
+                found.push(self.orphan(
+                    journal,
+                    key,
+                    write.head(journal),
+                    write.bytes,
+                    write.saved_s,
+                )?);
+            }
+        }
+        for (key, write) in self.find_parked_orphans(journal, after_parked, count - found.len())? {
+            found.push(self.orphan(journal, key, write.save, write.bytes, write.saved_s)?);
         }
         Ok(found)
+    }
+
+    fn orphan(
+        &mut self,
+        journal: &Journal,
+        key: Key,
+        save: Head,
+        bytes: Option<u64>,
+        saved_s: Option<u64>,
+    ) -> Result<Orphan> {
+        let (device, device_name) = self.author(journal, save.log.seat)?;
+        Ok(Orphan { key, save, bytes, device, device_name, saved_s })
+    }
+
+    /// How far the row says that each branch has no orphan.
+    fn stored_without_orphans(&mut self, journal: &Journal) -> Result<Cut> {
+        let row = self.home.rows.get::<(u64, Cut)>(&journal.key(Table::WithoutOrphans))?;
+        Ok(row.filter(|(epoch, _)| *epoch == journal.epoch.number).unwrap_or_default().1)
+    }
+
+    /// Stores how far each branch has no orphan, so that no later wake opens those facts again.
+    fn store_without_orphans(&mut self, journal: &Journal) -> Result<()> {
+        let facts = self.orphaned_facts(journal)?;
+        if facts.is_empty() {
+            return Ok(());
+        }
+        for facts in facts {
+            self.orphans_in(journal, facts, 0, 1)?;
+        }
+        let passed = self.without_orphans(journal).clone();
+        if self.stored_without_orphans(journal)?.covers(&passed) {
+            return Ok(());
+        }
+        self.home.rows.put(&journal.key(Table::WithoutOrphans), &(journal.epoch.number, passed))
     }
 
     /// Up to `count` orphans among the orphaned facts of one branch, from position `first` on.
@@ -186,6 +255,10 @@ impl Owner<'_> {
         first: u64,
         count: usize,
     ) -> Result<Vec<(Key, Write)>> {
+        if self.without_orphans(journal).get(branch) == 0 {
+            let stored = self.stored_without_orphans(journal)?;
+            self.without_orphans(journal).join(&stored);
+        }
         let passed = self.without_orphans(journal).get(branch);
         let (mut found, mut is_clear) = (Vec::new(), first == 0);
         for seq in first.max(passed + 1).max(*seqs.start())..=*seqs.end() {

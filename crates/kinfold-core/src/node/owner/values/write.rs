@@ -97,7 +97,7 @@ impl Owner<'_> {
     }
 
     /// Adds a chunk to the `spans` of a value of `key`. The first names the value's parents. So a
-    /// repair parks a value whole, and leaves no chunks behind that would count beside its copy (R14).
+    /// repair parks a value whole, and leaves no chunks behind that would count beside it once it is kept (R14).
     pub(in crate::node) fn write_chunk(
         &mut self,
         journal: &mut Journal,
@@ -131,7 +131,7 @@ impl Owner<'_> {
             && journal.epoch.removal == 0
             && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = self.dismissed(journal, &writes, lost)?;
+        let dismissed = self.dismissed(journal, key, &writes, lost)?;
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         Ok((parents, dismissed))
     }
@@ -151,6 +151,7 @@ impl Owner<'_> {
         };
         let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
         run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
+        self.home.write_second_copy(journal.id, &run)?;
         journal.append(&mut self.home.rows, run, ids, after, lineage)?;
         advance(&mut self.home.keeper.record_mut(journal.id)?.device.written, &[head]);
         Ok(())
@@ -229,7 +230,7 @@ impl Owner<'_> {
     }
 
     fn used_bytes(&self, journal: &Journal) -> u64 {
-        journal.root.bytes
+        journal.used_bytes(&self.home.config.limits)
             + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
     }
 
@@ -312,12 +313,14 @@ impl Owner<'_> {
     fn dismissed(
         &mut self,
         journal: &Journal,
+        key: &Key,
         writes: &[Write],
         own: Lost,
     ) -> Result<Option<Dismissed>> {
         let lost = if own == Lost::Dismiss { self.lost_logs(journal)? } else { Vec::new() };
         let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
         let held = held.filter(|(log, _)| !journal.epoch.has_device(log.seat));
+        let held = self.parked_to_dismiss(journal, key)?.into_iter().chain(held);
         let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
         let is_settled = |log, seq| {
             let mut tips = journal.branches().filter(|(_, it)| it.tip.log == log).peekable();
@@ -341,7 +344,7 @@ impl Owner<'_> {
     /// Those that matter most come last.
     fn lost_logs(&mut self, journal: &Journal) -> Result<Dismissed> {
         let written = &self.home.keeper.record(journal.id)?.device.written;
-        // A backup may bring back the parked saves for which a rescue has lowered or dropped the tip.
+        // A backup may bring back the parked saves whose tip a repair of 0.7.0 has lowered or dropped.
         let rescued =
             self.home.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
         let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
@@ -352,7 +355,7 @@ impl Owner<'_> {
         let mut lost = Vec::new();
         for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
             if journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
-                // A rescue has lowered such a tip, so a lost save may be at any later position.
+                // 0.7.0 has lowered such a tip, so a lost save may be at any later position.
                 let is_lowered =
                     written.iter().any(|it| it.log == log && it.fact == FactId::default());
                 lost.push((log, if is_lowered { u32::MAX.into() } else { end }));

@@ -10,7 +10,6 @@ use super::body::{DISMISSED_MAX, Dismissed, decode_end, lists};
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
-use crate::node::mending::repair::unless_damaged;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
 use crate::rows::{RowKey, Rows, Table, unreadable};
@@ -33,7 +32,7 @@ pub(in crate::node) struct Write {
     /// It follows the other fields, if the fact has it.
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
-    /// It follows that list, in a repair's copy.
+    /// It follows that list, in a copy that a repair of 0.7.0 made.
     #[serde(skip)]
     pub original: Option<Head>,
 }
@@ -125,9 +124,14 @@ impl Write {
 impl<'a> Keys<'a> {
     /// Starts at `name` in `context`, whether or not that has writes.
     pub fn at(journal: &'a Journal, context: &str, name: &str) -> Self {
+        Self::in_map(journal, journal.key(Table::Newest), context, name)
+    }
+
+    /// The same in another map that is by key and branch.
+    pub fn in_map(journal: &'a Journal, map: RowKey, context: &str, name: &str) -> Self {
         let mut from = Vec::new();
         push_key(&mut from, context, name);
-        Self { journal, cursor: Cursor::new(journal.key(Table::Newest)), from }
+        Self { journal, cursor: Cursor::new(map), from }
     }
 
     /// Moves to the nearest key that has writes, and returns it.
@@ -143,6 +147,16 @@ impl<'a> Keys<'a> {
     pub fn skip(&mut self) {
         self.from.pop();
         self.from.push(1);
+    }
+
+    /// This key's entries, as they are stored.
+    pub fn values(&mut self, rows: &mut Rows) -> Result<Vec<Vec<u8>>> {
+        let (mut values, mut entry) = (Vec::new(), self.cursor.seek(rows, &self.from)?);
+        while let Some((_, value)) = entry.filter(|(key, _)| key.starts_with(&self.from)) {
+            values.push(value.to_vec());
+            entry = self.cursor.next(rows)?;
+        }
+        Ok(values)
     }
 
     /// The last write of this key in each branch.
@@ -247,19 +261,12 @@ pub(in crate::node::owner) fn visit_older(
     visit_from(journal, rows, older, &from, prefix_bytes, visit)
 }
 
-/// The last write of `key` in `branch` by the index under the parked prefix `old`, unless that is
-/// damaged too. Its place is by the numbers of that prefix.
-pub(in crate::node::owner) fn parked_write(
-    rows: &mut Rows,
-    old: u64,
-    key: &Key,
-    branch: usize,
-) -> Result<Option<Write>> {
-    let (mut wanted, mut cursor) = (Vec::new(), Cursor::new(RowKey::new(old, Table::Newest)));
-    push_key(&mut wanted, &key.context, &key.name);
-    push_branch(&mut wanted, branch);
-    let entry = unless_damaged(cursor.seek(rows, &wanted))?.flatten().filter(|it| it.0 == wanted);
-    Ok(entry.and_then(|(_, value)| postcard::take_from_bytes(value).ok()).map(|(write, _)| write))
+/// The key of a write's entry in a map that [`Keys`] can walk.
+pub(in crate::node::owner) fn entry_key(context: &str, name: &str, branch: usize) -> Vec<u8> {
+    let mut entry = Vec::new();
+    push_key(&mut entry, context, name);
+    push_branch(&mut entry, branch);
+    entry
 }
 
 /// Visits the entries from `from` on that share its first `prefix_bytes`, until `visit` returns false.

@@ -51,7 +51,8 @@ impl Owner<'_> {
         journal: &Journal,
         parents: &[Head],
     ) -> Result<Option<LogId>> {
-        if journal.root.bytes < self.home.config.limits.journal_bytes_max / 2
+        if journal.used_bytes(&self.home.config.limits)
+            < self.home.config.limits.journal_bytes_max / 2
             || self.state.unsigned.is_some()
         {
             return Ok(None);

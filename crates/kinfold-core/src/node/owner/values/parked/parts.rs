@@ -2,7 +2,7 @@
 //!
 //! A new key adopts only what the vault knows to be the phone's own, and the vault remembers just the
 //! part of such a log that is held. So it must learn of the runs that a repair takes in later. They
-//! are its own if they were parked while it had their seat, or led up to a tip that the vault knows.
+//! are its own if they were parked while it had their seat, or have a second copy.
 //! Any others may be a thief's, and stay orphans.
 
 use crate::journal::Journal;
@@ -42,8 +42,7 @@ impl Owner<'_> {
                 continue;
             }
             if self.home.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
-                || Journal::parked_tip(&mut self.home.rows, old, head.log)?
-                    .is_some_and(|tip| later.contains(&tip))
+                || self.home.has_second_copy(journal.id, head)?
             {
                 let written = &mut self.home.keeper.record_mut(journal.id)?.device.written;
                 written.retain(|it| it.log != head.log || it.seq > head.seq);
@@ -55,5 +54,5 @@ impl Owner<'_> {
 }
 
 fn seated_key(old: u64, seat: u32) -> RowKey {
-    RowKey::new(old, Table::Legend).number(seat.into())
+    RowKey::new(old, Table::StillSeated).number(seat.into())
 }

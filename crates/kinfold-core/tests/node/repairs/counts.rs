@@ -1,5 +1,4 @@
-//! A save that a repair makes again counts as one with its original: in the quota, in reads, and in
-//! the count of lost facts.
+//! A parked save that is kept counts once: in the quota, in reads, and in the count of lost facts.
 
 use super::*;
 
@@ -14,8 +13,7 @@ fn park_behind_a_lost_save(world: &mut World, save: impl Fn(&mut World)) {
 }
 
 fn assert_film_counts_once(world: &mut World) {
-    world.only(&ROSTER);
-    world.run_for(60_000);
+    meet_and_keep(world, &ROSTER);
     assert!(world.settled(SECOND, "film") == [bytes(1, FILM_BYTES)]);
     for phone in ROSTER {
         let used_bytes = world.status(phone).bytes as usize;
@@ -24,7 +22,7 @@ fn assert_film_counts_once(world: &mut World) {
 }
 
 #[test]
-fn a_large_value_that_is_saved_again_counts_once_and_fits_where_it_did() {
+fn a_large_value_that_is_kept_counts_once_and_fits_where_it_did() {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 2_000_000);
     park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "film", &bytes(1, FILM_BYTES)));
     assert_film_counts_once(&mut world);
@@ -35,7 +33,7 @@ fn a_large_value_that_is_saved_again_counts_once_and_fits_where_it_did() {
 }
 
 #[test]
-fn a_streamed_value_that_is_saved_again_counts_once() {
+fn a_streamed_value_that_is_kept_counts_once() {
     let mut world = World::new(1);
     park_behind_a_lost_save(&mut world, |world| {
         let stream = |node: &mut Node| {
@@ -48,15 +46,25 @@ fn a_streamed_value_that_is_saved_again_counts_once() {
     assert_film_counts_once(&mut world);
 }
 
-/// The first copy follows `note`, which the second damage takes.
+/// How many runs are under the first prefix, which is a parked one.
+fn first_parked_runs(world: &World) -> usize {
+    let rows = world.peers[OWNER].disk.snapshot();
+    let prefixes = Vec::from_iter(rows.rows().filter(|it| it.0[5] == RUNS).map(|it| it.0[4]));
+    prefixes.iter().take_while(|it| **it == prefixes[0]).count()
+}
+
+/// The save that keeps it follows `note`, which the second damage takes.
 #[test]
-fn a_large_copy_that_is_saved_again_counts_once() {
+fn a_large_value_that_is_kept_twice_counts_once() {
     let mut world = World::unfounded(1, |_| {});
     world.journal = world.call(OWNER, Node::create_identity).unwrap();
     let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
     world.put(OWNER, "note", b"early");
     park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "film", &bytes(1, FILM_BYTES)));
-    hit(&mut world, OWNER, RUNS, 0);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["film"]);
+    let note = first_parked_runs(&world);
+    hit(&mut world, OWNER, RUNS, note);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["film"]);
     let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
     world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
     world.only(&ROSTER);
@@ -83,7 +91,7 @@ fn lost_facts_once_the_hit_save_is_back(loses_last: bool) -> u64 {
         world.restart(OWNER);
     }
     hit(&mut world, OWNER, RUNS, row);
-    world.only(&ROSTER[..6]);
+    meet_and_keep(&mut world, &ROSTER[..6]);
     assert_eq!(world.status(OWNER).lost_facts, 1 + u64::from(loses_last));
     world.only(&ROSTER);
     world.run_for(60_000);
@@ -96,37 +104,33 @@ fn a_damaged_save_that_comes_back_is_no_longer_lost() {
     assert_eq!([false, true].map(lost_facts_once_the_hit_save_is_back), [0, 1]);
 }
 
-/// A sleeping guardian has the first copy, and a backup then brings the parked rows back.
+/// A sleeping guardian has the save that kept it, and a backup then brings the parked rows back.
 #[test]
-fn a_save_that_is_made_again_twice_shows_once_and_one_write_replaces_it() {
+fn a_large_value_that_is_kept_twice_around_a_restore_hides_no_copy() {
     let mut world = World::new(1);
-    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "note", b"text"));
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "film", &bytes(1, FILM_BYTES)));
     let backup = world.peers[OWNER].disk.snapshot();
-    world.wake(&[OWNER, 2, 3, 4, OWNER, 6]);
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    world.only(&[]);
+    assert_eq!(keep_orphans(&mut world, OWNER), ["film"]);
+    world.wake(&[OWNER, 6]);
     world.only(&[]);
     wipe_relay(&mut world);
     world.peers[OWNER].disk.restore_data(&backup);
     world.restart(OWNER);
-    world.only(&ROSTER[..6]);
-    let shown = |world: &mut World, phone, scope| {
-        let versions = world.call(phone, |node| node.get(&"note".into(), scope)).unwrap();
-        Vec::from_iter(versions.iter().map(|it| it.save))
-    };
-    let second_copy = shown(&mut world, OWNER, Scope::Settled);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER[..6]), ["film"]);
     world.only(&ROSTER);
     world.run_for(60_000);
-    assert_eq!(shown(&mut world, OWNER, Scope::History).len(), 2);
-    for (phone, scope) in itertools::iproduct!([OWNER, SECOND], [Scope::Latest, Scope::Settled]) {
-        assert_eq!(shown(&mut world, phone, scope), second_copy);
-    }
-    world.call(SECOND, |node| node.put_if(&"note".into(), b"edit", &second_copy)).unwrap();
+    let space = world.call(OWNER, Node::space).unwrap();
+    let shown = world.settled(SECOND, "film").len() * FILM_BYTES;
+    assert!(space.used_bytes - space.reclaimable_bytes < shown as u64 + 50_000);
+    world.put(SECOND, "film", b"edit");
     world.run();
-    assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
+    assert_eq!(latest(&mut world, OWNER, "film"), [b"edit"]);
 }
 
 #[test]
-#[should_panic = "a save that is back counts as lost"]
-fn known_issue_a_damaged_save_that_comes_back_after_a_killed_rescue_is_no_longer_lost() {
+fn a_damaged_save_that_comes_back_after_a_killed_wake_is_no_longer_lost() {
     for after in 0..8 {
         let mut world = World::new(1);
         park_behind_a_lost_save(&mut world, |world| {
@@ -140,7 +144,7 @@ fn known_issue_a_damaged_save_that_comes_back_after_a_killed_rescue_is_no_longer
         });
         world.wake(&[OWNER, 2, 3, 4]);
         wake_and_kill(&mut world, after);
-        world.only(&ROSTER[..6]);
+        meet_and_keep(&mut world, &ROSTER[..6]);
         world.only(&ROSTER);
         assert_eq!(["hit", "title 2", "film 2"].map(|it| world.settled(OWNER, it).len()), [1; 3]);
         assert_eq!(world.status(OWNER).lost_facts, 0, "a save that is back counts as lost");
@@ -165,9 +169,8 @@ fn a_parked_run_that_is_taken_in_amid_a_fetch_is_acknowledged_in_that_wake() {
     }
 }
 
-/// The kill leaves the last run of a value that has been saved again, which names no parents.
 #[test]
-fn a_killed_rescue_of_large_values_goes_on_over_a_metered_link() {
+fn small_saves_among_large_ones_become_orphans_over_a_metered_link_whatever_is_killed() {
     for after in 0..8 {
         let mut world = World::new(1);
         park_behind_a_lost_save(&mut world, |world| {
@@ -180,20 +183,22 @@ fn a_killed_rescue_of_large_values_goes_on_over_a_metered_link() {
         world.restart(OWNER);
         world.wake(&[OWNER, 2, 3, 4]);
         wake_and_kill(&mut world, after);
-        world.only(&ROSTER);
+        meet_and_keep(&mut world, &ROSTER);
         assert_eq!(world.settled(SECOND, "title 2"), [b"small"], "killed after {after} syncs");
     }
 }
 
 /// Only the first chunk of the film names the draft.
 #[test]
-fn a_large_value_is_saved_again_after_the_small_one_that_it_replaced() {
+fn a_small_value_that_a_large_one_replaced_is_no_orphan() {
     let mut world = World::new(1);
     park_behind_a_lost_save(&mut world, |world| {
         world.put(OWNER, "note", b"small");
         world.put(OWNER, "film", b"draft");
         world.put(OWNER, "film", &bytes(1, FILM_BYTES));
     });
+    world.only(&ROSTER);
+    assert_eq!(world.status(OWNER).orphaned_saves, 2);
     assert_film_counts_once(&mut world);
     assert_eq!(world.get(SECOND, "film", Scope::History).unwrap().len(), 1);
 }

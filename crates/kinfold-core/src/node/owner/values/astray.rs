@@ -3,11 +3,11 @@
 //! Guardians have acknowledged them, but no other device could ever open them. The phone keeps that
 //! key and reads with it, and saves them again under the right one as far as the quota has room.
 
-use super::well_formed;
 use crate::crypto::DataKey;
+use crate::fact::Run;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::node::owner::values::body::{Envelope, Value};
+use crate::node::owner::values::body::{Envelope, Mutation};
 use crate::node::owner::values::write::Lost;
 use crate::rows::{RowKey, Table};
 use crate::{Error, JournalId, Key, LogId, Result};
@@ -69,15 +69,17 @@ impl Owner<'_> {
         );
         let parts = Envelope::split(body.bytes()).filter(|(envelope, _)| !envelope.chunk);
         let plain = parts.and_then(|(it, cipher)| it.open(key, journal.id, log, place.seq, cipher));
-        Ok(plain.as_deref().and_then(well_formed).map(|write| {
-            let bytes = match write.value {
-                Value::Deleted => 0,
-                Value::Whole(bytes) => bytes.len() as u64,
-                Value::Chunks { bytes, .. } => bytes,
-            };
-            (bytes, Key::new(write.context, write.name))
-        }))
+        Ok(plain
+            .as_deref()
+            .and_then(Mutation::checked)
+            .map(|write| (write.value.bytes().unwrap_or(0), Key::new(write.context, write.name))))
     }
+}
+
+/// Whether all of `run` is under the founder's own key.
+pub(in crate::node) fn is_drafted(run: &Run) -> bool {
+    let mut envelopes = run.bodies.iter().filter_map(|body| Envelope::split(body.bytes()));
+    envelopes.all(|(envelope, _)| envelope.key_number == 0)
 }
 
 /// The row that keeps that key.

@@ -1,0 +1,44 @@
+//! What has become of the saves that the vault remembers and the journal lacks (R14).
+
+use crate::journal::{Journal, Spans};
+use crate::node::Owner;
+use crate::proposal::Span;
+use crate::{FactId, Head, Result};
+
+/// Counts of those facts. Orphans are in neither, nor are parked writes that have been replaced.
+#[derive(Default)]
+pub(in crate::node) struct Lacked {
+    /// They are parked, and not orphans yet.
+    pub pending: u64,
+    /// They are nowhere on this phone.
+    pub missing: u64,
+    /// The tips of the logs in which any is missing.
+    pub lost_tips: Vec<Head>,
+}
+
+impl Owner<'_> {
+    pub(in crate::node) fn count_lacked(&mut self, journal: &Journal) -> Result<Lacked> {
+        let mut counts = Lacked::default();
+        for tip in Vec::from_iter(self.home.keeper.record(journal.id)?.device.saves().copied()) {
+            let (parked, is_pending) = self.parked_facts(journal, tip.log)?;
+            let (record, landmarks) =
+                (self.home.keeper.record(journal.id)?, self.home.keeper.landmarks(journal.id));
+            let known = journal.branches().map(|(_, branch)| &branch.tip).chain(&record.shown);
+            let last = known.filter(|it| it.log == tip.log).map(|it| it.seq).max().unwrap_or(0);
+            let lacked = Span::between(last + 1, tip.seq + 1);
+            let replaced = landmarks.and_then(|it| it.replaced.get(&tip.log));
+            let sound =
+                Spans::from_iter(parked.iter().chain(replaced.into_iter().flat_map(Spans::iter)));
+            // 0.7.0 lowered such a tip by the facts that it saved again. Those may come back without
+            // the lost one, and then pass it.
+            let rescued = landmarks.and_then(|it| it.rescued_logs.get(&tip.log));
+            let is_short =
+                tip.fact == FactId::default() && rescued.is_some_and(|it| it.last_lost > last);
+            let missing = (lacked.count - sound.count_within(lacked)).max(is_short.into());
+            counts.pending += if is_pending { parked.count_within(lacked) } else { 0 };
+            counts.missing += missing;
+            counts.lost_tips.extend((missing > 0).then_some(tip));
+        }
+        Ok(counts)
+    }
+}

@@ -1,0 +1,238 @@
+//! The catalog of a journal's parked writes.
+//!
+//! One row lists the parked branches. The rest is a map like the index, with the last write of each
+//! key in each of those branches. So neither making nor reading it takes memory for each write.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::is_whole;
+use crate::ids::{decode, encode};
+use crate::journal::{Journal, Segment, Spans};
+use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, lists};
+use crate::node::owner::values::index::RESERVED;
+use crate::node::owner::values::writes::{Keys, entry_key};
+use crate::node::{Home, Owner};
+use crate::packed::Loader;
+use crate::proposal::Span;
+use crate::rows::{RowKey, Table, unreadable};
+use crate::{Head, JournalId, Key, LogId, Result};
+
+/// The first row.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Catalog {
+    pub branches: Vec<ParkedBranch>,
+    /// Set if a write was left out: how far the keys and those logs had come. It is made again if that changes.
+    retry: Option<(u64, Option<u64>, u64)>,
+    /// Whether a write was left out because its key was lacking.
+    pub lacks_keys: bool,
+    /// The first key that may still have an orphan, unless settled writes have replaced them all.
+    pub rest: Option<Key>,
+    /// How many of the branches the app has been told to have orphans.
+    pub orphaned: usize,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ParkedBranch {
+    pub log: LogId,
+    /// The start of its rows' keys.
+    pub start: Vec<u8>,
+    pub facts: Spans,
+}
+
+/// A parked put or delete.
+#[derive(Clone, Serialize, Deserialize)]
+pub(in crate::node) struct ParkedWrite {
+    pub save: Head,
+    /// The value's length, or `None` for a delete.
+    pub bytes: Option<u64>,
+    /// Its author's wall clock.
+    pub saved_s: Option<u64>,
+    /// The facts of other logs that sound runs show it to descend from, or that it dismisses.
+    follows: Dismissed,
+}
+
+impl Catalog {
+    pub fn is_cleared(&self) -> bool {
+        self.rest.is_none()
+    }
+
+    /// The positions of `log` that were parked when this was made.
+    pub fn positions(&self, log: LogId) -> Spans {
+        self.branches.iter().filter(|it| it.log == log).flat_map(|it| it.facts.iter()).collect()
+    }
+
+    fn progress(&self, journal: &Journal) -> (u64, Option<u64>, u64) {
+        let held = self.branches.iter().map(|it| journal.highest(it.log));
+        let local = &journal.root.local;
+        (local.keys, local.newest_key, held.fold(0, u64::wrapping_add))
+    }
+}
+
+impl ParkedWrite {
+    /// Whether it is known to replace `other`, a write of its key.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let Head { log, seq, .. } = other.save;
+        if log == self.save.log {
+            seq < self.save.seq
+        } else {
+            lists(Some(&self.follows), log, seq)
+        }
+    }
+}
+
+impl Home {
+    /// Has the catalog made again, since other runs are parked now.
+    pub(in crate::node) fn forget_parked_writes(&mut self, id: JournalId) -> Result<()> {
+        let (from, to) = (catalog_key(id), catalog_key(id).end());
+        match self.rows.first_bytes(&from, &to)? {
+            Some(_) => self.rows.delete_range(&from, &to),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Owner<'_> {
+    /// The catalog, unless nothing is parked. It is made when it is first needed.
+    pub(super) fn catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
+        if self.reader(journal).parked.is_empty || self.home.parked(journal.id)?.is_empty() {
+            self.reader(journal).parked.is_empty = true;
+            return Ok(None);
+        }
+        let row = catalog_key(journal.id);
+        let stored = self.home.rows.first_sealed(&row, &row.clone().next(), true)?;
+        match stored.map(|(_, it)| decode::<Catalog>(&it).ok_or_else(unreadable)).transpose()? {
+            Some(it) if it.retry.is_none_or(|then| then == it.progress(journal)) => Ok(Some(it)),
+            _ => self.make_catalog(journal).map(Some),
+        }
+    }
+
+    pub(super) fn store_catalog(&mut self, id: JournalId, catalog: &Catalog) -> Result<()> {
+        self.home.rows.put_sealed(&catalog_key(id), &encode(catalog))
+    }
+
+    /// A way through the keys that have parked writes, from `name` in `context` on.
+    pub(super) fn parked_keys<'a>(journal: &'a Journal, context: &str, name: &str) -> Keys<'a> {
+        Keys::in_map(journal, map_key(journal.id), context, name)
+    }
+
+    /// The last write of `key` in each parked branch, unless the journal has taken that in since.
+    pub(super) fn parked_writes(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<Vec<ParkedWrite>> {
+        let mut writes = Vec::new();
+        for value in
+            Self::parked_keys(journal, &key.context, &key.name).values(&mut self.home.rows)?
+        {
+            let write: ParkedWrite = decode(&value).ok_or_else(unreadable)?;
+            if journal.find(&mut self.home.rows, &write.save)?.is_none()
+                && writes.iter().all(|it: &ParkedWrite| it.save != write.save)
+            {
+                writes.push(write);
+            }
+        }
+        Ok(writes)
+    }
+
+    fn make_catalog(&mut self, journal: &Journal) -> Result<Catalog> {
+        self.home.forget_parked_writes(journal.id)?;
+        let mut branches = Vec::new();
+        for number in self.home.parked(journal.id)? {
+            for (log, start) in Journal::logs_under(&mut self.home.rows, number)? {
+                let (mut from, mut facts) = (start.clone(), Vec::<Span>::new());
+                while let Some(Segment { run, .. }) = self.next_run(&start, &mut from)? {
+                    (run.first..=run.last()).for_each(|seq| Span::extend(&mut facts, seq));
+                }
+                let start = start.into();
+                branches.push(ParkedBranch { log, start, facts: facts.into_iter().collect() });
+            }
+        }
+        let rest = Some(Key::new("", ""));
+        let mut catalog = Catalog { branches, retry: None, lacks_keys: false, rest, orphaned: 0 };
+        let mut map = Loader::new(map_key(journal.id), catalog_key(journal.id).bytes(&[1]));
+        for branch in 0..catalog.branches.len() {
+            self.list_branch(journal, &mut catalog, branch, &mut map)?;
+        }
+        map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
+        self.store_catalog(journal.id, &catalog).map(|()| catalog)
+    }
+
+    fn list_branch(
+        &mut self,
+        journal: &Journal,
+        catalog: &mut Catalog,
+        branch: usize,
+        map: &mut Loader,
+    ) -> Result<()> {
+        let start = RowKey::from(&catalog.branches[branch].start[..]);
+        let (mut from, mut named) = (start.clone(), BTreeMap::new());
+        while let Some(Segment { run, index }) = self.next_run(&start, &mut from)? {
+            for parent in &run.parents {
+                // Another phone's write may be lost too, so it stands in for none of this one's.
+                if catalog.branches.iter().any(|it| it.log == parent.log)
+                    && self.is_own_log(journal, parent.log)? == self.is_own_log(journal, run.log)?
+                {
+                    named
+                        .entry(parent.log)
+                        .and_modify(|it| *it = parent.seq.max(*it))
+                        .or_insert(parent.seq);
+                }
+            }
+            for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
+                let Some((envelope, _)) = Envelope::split(body.bytes()).filter(|it| !it.0.chunk)
+                else {
+                    continue;
+                };
+                let Some(plain) = self.open_body(journal, run.log, seq, body)? else {
+                    catalog.lacks_keys |= self.data_key(journal, envelope.key_number)?.is_none();
+                    catalog.retry = Some(catalog.progress(journal));
+                    continue;
+                };
+                let write =
+                    Mutation::checked(&plain).filter(|it| !it.context.starts_with(RESERVED));
+                let Some(write) = write else { continue };
+                if !is_whole(journal, catalog, run.log, &write) {
+                    catalog.retry = Some(catalog.progress(journal));
+                    continue;
+                }
+                let follows = named.iter().map(|(log, seq)| (*log, *seq)).rev().take(DISMISSED_MAX);
+                let parked = ParkedWrite {
+                    save: Head { log: run.log, seq, fact },
+                    bytes: write.value.bytes(),
+                    saved_s: write.saved_s,
+                    follows: follows.chain(write.dismissed.into_iter().flatten()).collect(),
+                };
+                let entry = entry_key(write.context, write.name, branch);
+                map.add(&mut self.home.rows, &entry, &encode(&parked))?;
+            }
+            if map.is_full() {
+                map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The next run of the branch whose rows have that `start`. It moves `from` past it.
+    fn next_run(&mut self, start: &RowKey, from: &mut RowKey) -> Result<Option<Segment>> {
+        while let Some((row, segment)) =
+            self.home.rows.scan::<Segment>(from, &start.clone().end(), 1)?.pop()
+        {
+            *from = row.next();
+            if segment.run.is_well_formed() {
+                return Ok(Some(segment));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn catalog_key(id: JournalId) -> RowKey {
+    RowKey::new(0, Table::ParkedWrites).bytes(&id.0)
+}
+
+fn map_key(id: JournalId) -> RowKey {
+    catalog_key(id).bytes(&[2])
+}
