@@ -117,6 +117,8 @@ pub enum Output {
     Event(Event),
     /// Connect, then call `link_up` or `dial_failed`.
     Dial(Contact),
+    /// Connect, send these frames and hang up, then call `errand_ended`. The connection is no link.
+    Errand(Contact, Vec<Vec<u8>>),
     /// Send one frame.
     Send(LinkId, Vec<u8>),
     /// Close the link after its frames. The node has forgotten it.

@@ -314,6 +314,19 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         {
             self.weather.deliver(from, id, frame);
         }
+        if let Arrival::Errand(link, peer, frames) = arrival {
+            if let Some(link) = link {
+                frames
+                    .into_iter()
+                    .for_each(|it| self.network.send(id, link, it, &mut self.weather));
+                self.network.close(id, link, &mut self.weather);
+            }
+            let end = |host: &mut Host, _: &mut A| {
+                host.node.iter_mut().for_each(|node| node.errand_ended(&peer, link.is_some()));
+                Ok(())
+            };
+            return self.with_host(id, end).is_some();
+        }
         let hand = |host: &mut Host, _: &mut A| {
             match (arrival, host.end()) {
                 (Arrival::LinkUp(link, peer), Some(end)) => end.link_up(link, peer),
@@ -371,7 +384,13 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         for output in outputs {
             match output {
                 Output::Event(event) => self.peers[id].events.push(event),
-                Output::Dial(contact) => self.dial(id, &contact),
+                Output::Dial(peer) => self.dial(id, &peer, |link| match link {
+                    Some(link) => Arrival::LinkUp(link, peer.key),
+                    None => Arrival::DialFailed(peer.key),
+                }),
+                Output::Errand(peer, frames) => {
+                    self.dial(id, &peer, |link| Arrival::Errand(link, peer.clone(), frames))
+                }
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
                 Output::Close(link) => self.network.close(id, link, &mut self.weather),
                 // Frames here have left as soon as they are sent.
@@ -387,15 +406,25 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     }
 
     /// An address that [`address`] made leads to its host alone. Any other leads to whoever has the key.
-    fn dial(&mut self, from: HostId, Contact { key, address }: &Contact) {
+    /// `outcome` makes what the dialler learns.
+    fn dial(
+        &mut self,
+        from: HostId,
+        Contact { key, address }: &Contact,
+        outcome: impl FnOnce(Option<LinkId>) -> Arrival,
+    ) {
         let answers = |to: &HostId| self.peers.get(*to).is_some_and(|it| it.answers_for(*key));
         let to = match address.as_deref().and_then(network::host_at) {
             Some(to) => Some(to).filter(answers),
             None => (0..self.peers.len()).find(answers),
         };
         let arrivals = match to.filter(|to| *to != from && self.weather.connects(from, *to)) {
-            Some(to) => self.network.connect([from, to], [self.peers[from].key, *key]).into(),
-            None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, Arrival::DialFailed(*key))],
+            Some(to) => {
+                let (link, [from_us, to_us]) = self.network.connect([from, to]);
+                let called = Arrival::LinkUp(link, self.peers[from].key);
+                vec![(from, from_us, outcome(Some(link))), (to, to_us, called)]
+            }
+            None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, outcome(None))],
         };
         for (id, at_us, arrival) in arrivals {
             match self.mode {

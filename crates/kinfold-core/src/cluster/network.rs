@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::agenda::{Agenda, MILLISECOND_US};
 use super::{HostId, Weather};
-use crate::{LinkId, PeerKey};
+use crate::{Contact, LinkId, PeerKey};
 
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
@@ -18,6 +18,8 @@ pub enum Arrival {
     LinkDown(LinkId),
     /// Nothing answered for this key.
     DialFailed(PeerKey),
+    /// The connection for an errand is there, or nothing answered.
+    Errand(Option<LinkId>, Contact, Vec<Vec<u8>>),
     /// A frame has come.
     Frame(LinkId, Vec<u8>),
     /// A timer of its own.
@@ -140,23 +142,16 @@ impl Network {
         }
     }
 
-    /// Starts TCP and TLS 1.3, and returns when each end learns of the link. The first is the
+    /// Starts TCP and TLS 1.3, and returns the link and when each end learns of it. The first is the
     /// dialler, which can send after two round trips.
-    pub(super) fn connect(
-        &mut self,
-        ends @ [from, to]: [HostId; 2],
-        keys: [PeerKey; 2],
-    ) -> [(HostId, u64, Arrival); 2] {
+    pub(super) fn connect(&mut self, ends @ [from, to]: [HostId; 2]) -> (LinkId, [u64; 2]) {
         let (id, one_way_us) = (self.spare_link(), self.one_way_us(from, to));
         let made_us = self.now_us() + 5 * one_way_us;
         let link = Link { ends, made_us, open: [true; 2], reaches_us: [0; 2], severed: false };
         self.links.insert(id, link);
         self.ports[from].links.insert(id);
         self.ports[to].links.insert(id);
-        [
-            (from, made_us - one_way_us, Arrival::LinkUp(id, keys[1])),
-            (to, made_us, Arrival::LinkUp(id, keys[0])),
-        ]
+        (id, [made_us - one_way_us, made_us])
     }
 
     pub(super) fn send(
@@ -293,8 +288,9 @@ mod tests {
         for (mbit, rtt_ms) in [(8.0, 60.0), (10_000.0, 0.0)] {
             network.add_port(mbit, rtt_ms);
         }
-        for (host, at_us, arrival) in network.connect([0, 1], [0, 1].map(|it| PeerKey([it; 32]))) {
-            network.tell(host, at_us, arrival);
+        let (id, times_us) = network.connect([0, 1]);
+        for (host, at_us) in times_us.into_iter().enumerate() {
+            network.tell(host, at_us, Arrival::LinkUp(id, PeerKey([0; 32])));
         }
         let Some((0, Arrival::LinkUp(id, _))) = network.next_before(u64::MAX) else { panic!() };
         (network, id)

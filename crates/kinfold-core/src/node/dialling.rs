@@ -78,6 +78,11 @@ impl Node {
         self.net.leave_alone(&mut self.home, relay, CROWD_MS.into());
     }
 
+    /// Reports that an [errand](crate::Output::Errand) is over, and whether its peer was there.
+    pub fn errand_ended(&mut self, peer: &Contact, is_reached: bool) {
+        self.net.end_errand(&mut self.home, peer, is_reached);
+    }
+
     /// The rank for the dials of the last flush. `luck` is random, and lasts while the phone is online.
     pub fn dial_rank(&self, luck: u8) -> DialRank {
         DialRank::new(self.net.has_pending || !self.home.keeper.own().open.is_empty(), luck)

@@ -3,14 +3,12 @@
 //! The phone may be in a thief's hands, so this cannot wait for it. It has left each seat's
 //! revocation in its owner's journal, and the owner's other devices deliver those.
 
-mod rationed;
-
-pub(super) use self::rationed::Rationed;
 use super::home::record::Revoking;
 use super::home::timers::Timer;
+use super::net::errands::Load;
 use super::{DAY_S, Home, Node, Owner};
 use crate::journal::Journal;
-use crate::limits::{REVOKING_DAYS, WARD_NOTES_MAX};
+use crate::limits::REVOKING_DAYS;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
 use crate::{JournalId, Result, Role};
@@ -46,6 +44,7 @@ impl Owner<'_> {
             let days_left = revoking.days_left.saturating_sub((revoking.day != day).into());
             revoking = Revoking { days_left, day, ..revoking };
         }
+        self.net.retry_errands(self.home, journal.id);
         if revoking != before {
             self.home.keeper.keep_clock();
             self.home.keeper.record_mut(journal.id)?.device.revoking = revoking;
@@ -53,28 +52,31 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Returns whether there are any.
+    /// Sends those of the notes whose turn it is, so that no number of a thief's notes keeps another
+    /// out. Returns whether there are any notes.
     fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<bool> {
-        let (mut revocations, mut count) = (Rationed::new(WARD_NOTES_MAX), 0u64);
-        self.visit_removed_notes(journal, |device, note| {
-            for (seat, signature) in note.revocations {
-                let revocation =
-                    Statement { signature, ..Statement::new(seat, 0, 0, Body::Revoked) };
-                // A later note of the same seat has newer addresses.
-                let earlier = revocations.find(device, |(known, _)| *known == revocation);
-                count += 1;
-                revocations.insert(
-                    device,
-                    earlier.unwrap_or(count),
-                    (revocation, note.invitation.clone()),
-                );
+        let first = self.home.keeper.record(journal.id)?.device.next_note;
+        let ((saves, count), mut load) = (self.removed_notes(journal, first)?, Load::default());
+        let mut next = first;
+        for save in &saves {
+            if load.is_full() {
+                break;
             }
-        })?;
-        self.net.begin_errands(
-            self.home,
-            round,
-            revocations.into_values().map(|(_, errand)| errand),
-        );
+            next += 1;
+            if let Some(note) = self.note(journal, save)? {
+                let signed = |(seat, signature)| Statement {
+                    signature,
+                    ..Statement::new(seat, 0, 0, Body::Revoked)
+                };
+                let revocations = note.revocations.into_iter().map(signed).collect();
+                self.net.add_errand(self.home, &mut load, (revocations, note.invitation));
+            }
+        }
+        let next = if next < count { next } else { 0 };
+        if next != first {
+            self.home.keeper.record_mut(journal.id)?.device.next_note = next;
+        }
+        self.net.begin_errands(self.home, round, load);
         Ok(count > 0)
     }
 }

@@ -219,6 +219,18 @@ fn wake_until(
                     node.link_up(link, relay.key);
                     links.push((link, index));
                 }
+                Output::Errand(relay, _) if old.contains(&relay) => {
+                    node.errand_ended(&relay, false)
+                }
+                Output::Errand(relay, frames) => {
+                    let end = relays.iter_mut().find(|it| it.key == relay.key).unwrap();
+                    let (end, link) = (end.relay.as_mut().unwrap(), LinkId(u64::MAX / 2));
+                    end.link_up(link, key);
+                    frames.iter().for_each(|frame| end.handle_frame(link, frame).unwrap());
+                    end.flush().unwrap();
+                    end.link_down(link);
+                    node.errand_ended(&relay, true);
+                }
                 Output::Send(link, frame) => {
                     let index = links.iter().find(|it| it.0 == link).unwrap().1;
                     let relay = relays[index].relay.as_mut().unwrap();
@@ -317,13 +329,6 @@ fn a_phone_leaves_its_link_to_a_relay_to_which_a_new_list_gives_another_address(
 }
 
 #[test]
-fn one_that_is_cut_short_before_that_has_not_caught_up() {
-    let (is_revoked, is_caught_up) = revoke_past_old_addresses(Node::dial_hung_up, 8_000);
-    assert!(is_revoked || !is_caught_up);
-}
-
-#[test]
-#[should_panic(expected = "it never arrives")]
-fn known_issue_wakes_of_under_ten_seconds_take_a_revocation_past_an_address_that_hangs_up() {
-    assert!(revoke_past_old_addresses(Node::dial_hung_up, 8_000).0, "it never arrives");
+fn wakes_of_under_ten_seconds_take_a_revocation_past_an_address_that_hangs_up() {
+    assert_eq!(revoke_past_old_addresses(Node::dial_hung_up, 8_000), (true, true));
 }

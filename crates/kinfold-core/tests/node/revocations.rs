@@ -498,3 +498,55 @@ fn a_removed_phone_gives_up_its_seats_though_it_has_accepted_another_as_a_device
         assert_eq!(is_revoked(&mut world, OWNER), !accepts_afresh);
     }
 }
+
+#[test]
+fn notes_take_turns_so_that_a_thousand_of_a_thiefs_keep_no_other_out() {
+    let mut world = World::unfounded(2, |limits| limits.journals_max = 2000);
+    world.found(STOLEN, &[BOBS_OTHER], &BOBS_GUARDIANS, 0);
+    world.journal = world.call(OWNER, Node::create_identity).unwrap();
+    let mut junk = world.call(OWNER, |node| node.invite(Role::Friend)).unwrap();
+    let flood = |node: &mut Node| {
+        (0..limits::WARD_NOTES_MAX as u64).try_for_each(|number| {
+            junk.journal = JournalId([0; 32]);
+            junk.journal.0[24..].copy_from_slice(&number.to_be_bytes());
+            node.accept(&junk).map(drop)
+        })
+    };
+    world.call(STOLEN, flood).unwrap();
+    let bobs_phones = [&[STOLEN, BOBS_OTHER][..], &BOBS_GUARDIANS].concat();
+    world.only(&bobs_phones);
+    world.found(OWNER, &[], &GUARDIANS, 0);
+    world.only(&[&[OWNER][..], &bobs_phones].concat());
+    remove(&mut world);
+    world.wake(&[OWNER]);
+    assert!(!is_revoked(&mut world, OWNER), "one wake took all the notes");
+    world.wake(&[BOBS_OTHER, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}
+
+#[test]
+fn a_revocation_goes_to_all_of_a_relays_addresses_at_once_and_none_is_remembered() {
+    let (mut world, _) = world_with_bob(1, &[BOBS_OTHER]);
+    // The relay's old machine runs on with its key, and only the tablet's app still names it.
+    let key = world.peers[PHONES].key;
+    let old = world.add(cluster::Host::relay(key, limits::Limits::relay(), Vec::new()));
+    remove(&mut world);
+    world.only(&[]);
+    world.set_online(old, true);
+    let config = &mut world.peers[BOBS_OTHER].config;
+    config.relays = vec![Contact { key, address: Some(cluster::address(old)) }];
+    world.restart(BOBS_OTHER);
+    let ward = world.journal;
+    for _ in 0..2 {
+        world.frames.clear();
+        world.only(&[BOBS_OTHER, BOBS_GUARDIANS[0]]);
+        let sent_to = |relay| {
+            let sent = world.frames.iter().filter(move |it| (it.0, it.1) == (BOBS_OTHER, relay));
+            Vec::from_iter(sent.map(|it| tap::describe(&it.2)))
+        };
+        let revokes = |frame: &String| frame.contains(&format!("{ward:.4}:; Disown"));
+        assert!(sent_to(old).iter().any(revokes));
+        assert!(matches!(&sent_to(PHONES)[..], [only] if revokes(only)), "{:?}", sent_to(PHONES));
+        world.only(&[]);
+    }
+}

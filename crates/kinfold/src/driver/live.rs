@@ -47,6 +47,9 @@ impl Live {
                 (Output::Dial(peer), Some(network)) => {
                     network.dial(peer, self.node.dial_rank(network.luck))
                 }
+                (Output::Errand(peer, frames), Some(network)) => {
+                    network.run_errand(peer, frames, self.node.dial_rank(network.luck))
+                }
                 (Output::Send(link, frame), Some(network)) => {
                     more |= !network.send(&mut self.node, link, frame);
                 }

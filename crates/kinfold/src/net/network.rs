@@ -38,6 +38,8 @@ pub enum Arrival {
     /// A dial succeeded, or a peer dialled.
     Up(LinkId, PeerKey, Arc<Connection>),
     DialFailed(PeerKey, io::Error),
+    /// With whether its peer was there.
+    ErrandEnded(Contact, bool),
     Frame(LinkId, Body),
     /// A frame is slow to arrive, and has this many bytes so far.
     Arriving(LinkId, usize),
@@ -114,6 +116,7 @@ impl Network {
                     }
                 }
             }
+            Arrival::ErrandEnded(peer, is_reached) => node.errand_ended(&peer, is_reached),
             Arrival::Frame(link, frame) if self.links.contains_key(&link) => {
                 node.note_wait(delivery.since.elapsed().as_millis() as u64);
                 node.handle_frame(link, &frame)?;
@@ -139,6 +142,28 @@ impl Network {
     /// Has the links that exist now show that they still work.
     pub fn begin_wake(&self) {
         self.host.wakes.notify_waiters();
+    }
+
+    /// Sends `frames` over a connection of their own, which lasts until the peer has read them all
+    /// and hung up too. Ends in [`Arrival::ErrandEnded`].
+    pub fn run_errand(&self, peer: Contact, frames: Vec<Vec<u8>>, rank: DialRank) {
+        let (host, post) = (self.host.clone(), self.post.clone());
+        self.host.spawn(async move {
+            let mut is_reached = false;
+            if let Ok(mut reader) = host.dial(&peer, rank).await {
+                let connection = reader.connection.clone();
+                is_reached = frames.into_iter().all(|frame| connection.send(frame));
+                connection.close();
+                let drain = async {
+                    loop {
+                        reader.next().await?;
+                    }
+                };
+                let ended = connection.run(drain).await;
+                tracing::debug!(?peer, ?ended, "errand ended");
+            }
+            post.tell(Arrival::ErrandEnded(peer, is_reached));
+        });
     }
 
     /// Queues a frame. Returns false if that took the link down.

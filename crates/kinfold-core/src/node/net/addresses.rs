@@ -41,7 +41,7 @@ pub(in crate::node) struct Tries {
     pub is_found: bool,
     /// The address of the last dial.
     pub dialled: Option<String>,
-    /// Where errands expect it.
+    /// Where a search for seats or for a newer list expects it.
     pub asked: BTreeSet<String>,
     failed: BTreeSet<String>,
 }
@@ -51,7 +51,7 @@ impl Tries {
         *self = Self { is_found, dialled: self.dialled.take(), ..Self::default() };
     }
 
-    pub fn owes_errand(&self) -> bool {
+    pub fn is_sought(&self) -> bool {
         self.asked.iter().any(|address| self.is_open(address))
     }
 
@@ -122,7 +122,7 @@ impl Net {
         next.is_some()
     }
 
-    fn addresses_of<'a>(&'a self, home: &'a Home, peer: PeerKey) -> Vec<&'a str> {
+    pub(super) fn addresses_of<'a>(&'a self, home: &'a Home, peer: PeerKey) -> Vec<&'a str> {
         let state = self.peers.get(&peer);
         let wanted = state.and_then(|state| state.address.as_deref());
         let asked = state.into_iter().flat_map(|state| &state.tries.asked).map(String::as_str);

@@ -20,7 +20,7 @@ const REDIAL_PHONE_MS_MAX: u64 = 60_000;
 
 #[derive(Default)]
 pub(in crate::node) struct Peer {
-    /// Where the journal or errand that wants it expects it.
+    /// Where the journal or search that wants it expects it.
     pub address: Option<String>,
     pub round: Round,
     pub tries: Tries,
@@ -33,7 +33,7 @@ pub(in crate::node) struct Peer {
 
 impl Peer {
     pub fn is_idle(&self) -> bool {
-        !self.tries.owes_errand() && (!self.dialling || self.failures > 0 || !self.links.is_empty())
+        !self.tries.is_sought() && (!self.dialling || self.failures > 0 || !self.links.is_empty())
     }
 }
 
@@ -63,7 +63,6 @@ impl Net {
         }
         let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
         home.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
-        self.reroute_errands(home, peer);
     }
 
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
@@ -167,11 +166,10 @@ impl Net {
     }
 
     pub(in crate::node) fn redial(&mut self, home: &mut Home, peer: PeerKey) {
-        let owes_errand = self.peers.get(&peer).is_some_and(|it| it.tries.owes_errand());
-        if owes_errand || !self.wanting(peer).is_empty() {
+        let is_sought = self.peers.get(&peer).is_some_and(|it| it.tries.is_sought());
+        if is_sought || !self.wanting(peer).is_empty() {
             self.dial(home, peer);
         }
-        self.run_errands(home);
     }
 
     pub(in crate::node) fn connected(&mut self, home: &mut Home, link: LinkId, peer: PeerKey) {
@@ -188,7 +186,6 @@ impl Net {
             state.session.await_confirmation(Awaits::Now, home.now.monotonic_ms);
         }
         self.seek(home, link, JournalId::default());
-        self.run_errands(home);
         self.stirred.extend(wanting);
     }
 

@@ -1,89 +1,193 @@
-//! Handing a statement to a journal that this phone may not read.
+//! Handing statements to a journal that this phone may not read.
 //!
-//! It goes to the journal's mailboxes, or to its phones if one of those cannot be reached. Its
-//! signature is the check, so it needs no channel.
+//! They go to every address of the journal's mailboxes at once, and to its phones if a mailbox is at
+//! none of them. Their signatures are the check, so they need no channel, and they are no secret.
+//! An errand's connection carries nothing else, so a false address gains nothing by answering.
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Net;
+use super::relays::MAILBOXES_MAX;
+use crate::limits::{DEVICES_MAX, ERRAND_CONTACTS_FULL, ERRAND_STATEMENTS_FULL, HOLDERS_MAX};
 use crate::node::Home;
+use crate::node::home::timers::Timer;
 use crate::statement::Statement;
-use crate::wire::Message;
-use crate::{Contact, Direct, Invitation, JournalId, PeerKey, mailboxes};
+use crate::sync::Session;
+use crate::wire::{Awaits, Message};
+use crate::{Contact, Direct, Hash, Invitation, JournalId, Output, PeerKey, mailboxes};
 
-/// What is still to be handed over in this wake.
+/// The first wait before failed errands are tried again. It doubles each time.
+const RETRY_MS: u64 = 1_000;
+
+/// The errands of this wake.
 #[derive(Default)]
 pub(in crate::node) struct Errands {
-    /// What the caller knows these errands by.
+    /// What the caller knows them by.
     pub round: Option<(u64, u64)>,
-    open: Vec<Errand>,
+    begun: Vec<Errand>,
+    /// The connections that the runtime has yet to report on.
+    running: Vec<Contact>,
+    reached: BTreeSet<PeerKey>,
+    /// Those that failed, and when to try them again. The wake does not last for that.
+    failed: BTreeSet<Contact>,
+    retry_ms: Option<u64>,
+    retries: u32,
+}
+
+/// As many errands as one wake takes.
+#[derive(Default)]
+pub(in crate::node) struct Load {
+    errands: Vec<Errand>,
+    contacts: BTreeSet<Contact>,
+    statements: usize,
 }
 
 struct Errand {
     journal: JournalId,
-    statement: Statement,
-    /// Who is still to get it.
+    statements: Vec<Statement>,
     peers: Vec<Contact>,
-    /// Who gets it too if one of those cannot be reached.
+    /// Who gets them too if one of those cannot be reached.
     fallback: Vec<Contact>,
 }
 
+/// For each contact, what it is to get, with no statement twice.
+type Parcels = BTreeMap<Contact, BTreeMap<(JournalId, Hash), Statement>>;
+
+impl Errands {
+    pub fn is_idle(&self) -> bool {
+        self.running.iter().all(|peer| self.failed.contains(peer))
+    }
+}
+
+impl Load {
+    pub fn is_full(&self) -> bool {
+        self.contacts.len() >= ERRAND_CONTACTS_FULL || self.statements >= ERRAND_STATEMENTS_FULL
+    }
+}
+
 impl Net {
-    /// Replaces the errands. Each is a statement, and the invitation that leads to its journal.
+    /// Adds the errand of taking `statements` to the journal that `invitation` leads to.
+    pub(in crate::node) fn add_errand(
+        &self,
+        home: &Home,
+        load: &mut Load,
+        (statements, invitation): (Vec<Statement>, Invitation),
+    ) {
+        let Invitation { journal, contacts: mut fallback, mailboxes: mut noted, .. } = invitation;
+        noted.truncate(MAILBOXES_MAX);
+        // A phone that came with other relays may know of the present ones only through its own journal.
+        let record = home.own_journal().and_then(|id| home.keeper.records().get(&id));
+        let named = record.map_or(&[][..], |record| &record.mailboxes);
+        let (config, own) = (&home.config, home.keeper.phone().public());
+        let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
+        let mut peers = BTreeSet::new();
+        for relay in listed.into_iter().chain(named).chain(&noted) {
+            let at = |address: &str| Contact { key: relay.key, address: Some(address.into()) };
+            peers.extend(self.addresses_of(home, relay.key).into_iter().map(at));
+            peers.insert(relay.clone());
+        }
+        fallback.retain(|phone| config.direct != Direct::Never && phone.key.0 != own);
+        fallback.truncate(DEVICES_MAX + HOLDERS_MAX);
+        if peers.is_empty() || config.direct == Direct::Always {
+            peers.extend(fallback.drain(..));
+        }
+        load.statements += statements.len() * (peers.len() + fallback.len());
+        load.contacts.extend(peers.iter().chain(&fallback).cloned());
+        load.errands.push(Errand { journal, statements, peers: Vec::from_iter(peers), fallback });
+    }
+
+    /// Replaces the errands.
     pub(in crate::node) fn begin_errands(
         &mut self,
         home: &mut Home,
         round: (u64, u64),
-        errands: impl Iterator<Item = (Statement, Invitation)>,
+        load: Load,
     ) {
-        let (config, own) = (&home.config, home.keeper.phone().public());
-        // A phone that came with other relays may know of the present ones only through its own journal.
-        let record = home.own_journal().and_then(|id| home.keeper.records().get(&id));
-        let named = record.map_or(&[][..], |record| &record.mailboxes);
-        let open = errands.map(|(statement, invitation)| {
-            let Invitation { journal, contacts: mut fallback, mailboxes: mut peers, .. } =
-                invitation;
-            let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
-            for relay in listed.into_iter().chain(named) {
-                let is_new = peers.iter().all(|noted| noted.key != relay.key);
-                peers.extend(is_new.then(|| relay.clone()));
-            }
-            fallback.retain(|phone| config.direct != Direct::Never && phone.key.0 != own);
-            if peers.is_empty() || config.direct == Direct::Always {
-                peers.append(&mut fallback);
-            }
-            Errand { journal, statement, peers, fallback }
-        });
-        self.errands = Errands { round: Some(round), open: open.collect() };
-        self.run_errands(home);
+        let mut parcels = Parcels::new();
+        load.errands.iter().for_each(|errand| errand.pack(errand.peers.iter(), &mut parcels));
+        let running = std::mem::take(&mut self.errands.running);
+        self.errands =
+            Errands { round: Some(round), begun: load.errands, running, ..Errands::default() };
+        self.send_parcels(home, parcels);
     }
 
-    /// Sends what can be sent, and dials for the rest.
-    pub(super) fn run_errands(&mut self, home: &mut Home) {
-        for mut errand in std::mem::take(&mut self.errands.open) {
-            errand.peers.retain(|peer| {
-                let link = self.links.iter().find(|(_, link)| link.session.peer == peer.key);
-                let link = link.map(|(id, _)| *id);
-                match link {
-                    Some(link) => self.send_confirmed(
-                        home,
-                        link,
-                        Some(errand.journal),
-                        &Message::Disown(errand.statement.clone()),
-                    ),
-                    None => self.dial_once(home, peer.clone()),
+    /// Turns to the phones of the journals for which `peer` was at none of its addresses.
+    pub(in crate::node) fn end_errand(
+        &mut self,
+        home: &mut Home,
+        peer: &Contact,
+        is_reached: bool,
+    ) {
+        let Errands { begun, running, reached, failed, retry_ms, retries, .. } = &mut self.errands;
+        let Some(index) = running.iter().position(|it| it == peer) else { return };
+        running.swap_remove(index);
+        reached.extend(is_reached.then_some(peer.key));
+        failed.extend((!is_reached).then(|| peer.clone()));
+        if reached.contains(&peer.key) || running.iter().any(|it| it.key == peer.key) {
+            return;
+        }
+        if let (None, Some(own)) = (&retry_ms, home.own_journal()) {
+            *retry_ms = Some(home.now.monotonic_ms + (RETRY_MS << (*retries).min(16)));
+            home.due.insert(own);
+        }
+        let mut parcels = Parcels::new();
+        for errand in begun.iter_mut().filter(|it| it.peers.iter().any(|it| it.key == peer.key)) {
+            errand.pack(errand.fallback.iter(), &mut parcels);
+            errand.peers.append(&mut errand.fallback);
+        }
+        self.send_parcels(home, parcels);
+    }
+
+    /// Tries again the peers that were at none of their addresses, now or when journal `own` is next due.
+    pub(in crate::node) fn retry_errands(&mut self, home: &mut Home, own: JournalId) {
+        let Errands { begun, running, reached, failed, retry_ms, retries, .. } = &mut self.errands;
+        let Some(at_ms) = *retry_ms else { return };
+        if at_ms > home.now.monotonic_ms {
+            return home.arm(Timer::Due(own), at_ms - home.now.monotonic_ms);
+        }
+        (*retry_ms, *retries) = (None, *retries + 1);
+        let is_open = |peer: &&Contact| {
+            failed.contains(peer) && !reached.contains(&peer.key) && !running.contains(peer)
+        };
+        let mut parcels = Parcels::new();
+        begun.iter().for_each(|it| it.pack(it.peers.iter().filter(is_open), &mut parcels));
+        self.send_parcels(home, parcels);
+    }
+
+    fn send_parcels(&mut self, home: &mut Home, parcels: Parcels) {
+        let now_ms = home.now.monotonic_ms;
+        for (peer, statements) in parcels {
+            // A relay takes a second link for a sign that the first has died.
+            let is_there =
+                self.address_of(home, peer.key).is_none_or(|it| Some(it) == peer.address);
+            let mut links = self.links.values_mut().map(|link| &mut link.session);
+            let link = links.find(|session| is_there && session.peer == peer.key);
+            let write = |session: &mut Session| {
+                for ((journal, _), statement) in statements {
+                    session.send(journal, &Message::Disown(statement));
                 }
-                link.is_none()
-            });
-            self.errands.open.extend((!errand.peers.is_empty()).then_some(errand));
-        }
-    }
-
-    /// Turns to the phones of the journals for which `peer` could not be reached.
-    pub(super) fn reroute_errands(&mut self, home: &mut Home, peer: PeerKey) {
-        for errand in &mut self.errands.open {
-            if errand.peers.iter().any(|untold| untold.key == peer) {
-                errand.peers.append(&mut errand.fallback);
+                session.await_confirmation(Awaits::Now, now_ms);
+            };
+            if let Some(session) = link {
+                write(session);
+                self.errands.reached.insert(peer.key);
+            } else {
+                let mut session = Session::new(peer.key, &self.gate, &home.config.limits, now_ms);
+                write(&mut session);
+                self.errands.running.push(peer.clone());
+                let frames = session.take_frames(now_ms, &mut home.counters);
+                home.outputs.push(Output::Errand(peer, frames));
             }
         }
-        self.run_errands(home);
+    }
+}
+
+impl Errand {
+    fn pack<'a>(&self, peers: impl Iterator<Item = &'a Contact>, parcels: &mut Parcels) {
+        for peer in peers.filter(|_| !self.statements.is_empty()) {
+            let named =
+                |it: &Statement| ((self.journal, Hash::of("kinfold 1 errand", it)), it.clone());
+            parcels.entry(peer.clone()).or_default().extend(self.statements.iter().map(named));
+        }
     }
 }

@@ -252,11 +252,6 @@ impl Net {
                 }
             }
             lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
-            // A revocation waits to try the address in its note.
-            let owed = self.peers.iter();
-            let owed =
-                owed.filter(|(_, it)| it.round.put_off_ms.is_some() && it.tries.owes_errand());
-            lacks.extend(owed.map(|(peer, _)| (Some(*peer), Cause::Unreachable)));
         }
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = home.due.contains(&id) || self.stirred.contains(&id);

@@ -10,7 +10,7 @@ mod ask;
 pub(super) mod channel;
 mod chunks;
 mod dial;
-mod errands;
+pub(super) mod errands;
 pub(super) mod evidence;
 mod give;
 pub(super) mod link;
@@ -126,6 +126,7 @@ impl Net {
         home.due.is_empty()
             && !home.awaits_upkeep()
             && self.stirred.is_empty()
+            && self.errands.is_idle()
             && self.peers.values().all(Peer::is_idle)
             && self.links.values().all(Link::is_idle)
             && channels.all(|channel| channel.due.is_none())

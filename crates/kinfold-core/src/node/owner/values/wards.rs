@@ -15,7 +15,6 @@ use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Owner;
 use crate::node::home::record::Record;
-use crate::node::revocations::Rationed;
 use crate::statement::{Body, Statement};
 use crate::token::{Inviter, Offer, Terms, earlier};
 use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey};
@@ -80,23 +79,24 @@ impl Owner<'_> {
         Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.home.keeper.secret(seat)?))
     }
 
-    /// Visits the notes that removed devices wrote, each with its device's number. A thief may have
-    /// overwritten or deleted them, or added many more, so replaced ones count and each device's
-    /// oldest come first.
-    pub(in crate::node) fn visit_removed_notes(
+    /// The saves of as many removed devices' notes as one wake takes, from the one numbered `first`,
+    /// and how many there are in all. A thief may have overwritten or deleted some, so replaced ones count.
+    pub(in crate::node) fn removed_notes(
         &mut self,
         journal: &Journal,
-        mut visit: impl FnMut(u32, Note),
-    ) -> Result<()> {
-        let (mut keys, mut saves) = (Keys::at(journal, CONTEXT, ""), Rationed::new(WARD_NOTES_MAX));
+        first: u64,
+    ) -> Result<(Vec<Head>, u64)> {
+        let (mut keys, mut saves, mut count) = (Keys::at(journal, CONTEXT, ""), Vec::new(), 0);
         while let Some(key) = keys.key(&mut self.home.rows)?.filter(|key| key.context == CONTEXT) {
             for newest in keys.newest(&mut self.home.rows)? {
                 let (place, log) =
                     (newest.place, journal.root.branches[newest.place.branch].tip.log);
                 let mut keep = |write: Write| {
                     if write.bytes.is_some_and(|bytes| bytes <= WARD_NOTE_BYTES_MAX) {
-                        let save = Head { log, seq: write.place.seq, fact: write.fact };
-                        saves.insert(log.seat, (log.stream, save.seq, save.fact), save);
+                        if count >= first && saves.len() < WARD_NOTES_MAX {
+                            saves.push(Head { log, seq: write.place.seq, fact: write.fact });
+                        }
+                        count += 1;
                     }
                     true
                 };
@@ -107,17 +107,16 @@ impl Owner<'_> {
             }
             keys.skip();
         }
-        for (device, save) in saves.into_values() {
-            match self.chunk(journal, &save, 0) {
-                Ok(bytes) => bytes
-                    .and_then(|bytes| Note::read(&bytes))
-                    .into_iter()
-                    .for_each(|note| visit(device, note)),
-                Err(Error::NotFound(_)) => {}
-                Err(error) => return Err(error),
-            }
+        Ok((saves, count))
+    }
+
+    /// The note that `save` wrote, unless it is malformed or a compaction has dropped it.
+    pub(in crate::node) fn note(&mut self, journal: &Journal, save: &Head) -> Result<Option<Note>> {
+        match self.chunk(journal, save, 0) {
+            Ok(bytes) => Ok(bytes.and_then(|bytes| Note::read(&bytes))),
+            Err(Error::NotFound(_)) => Ok(None),
+            Err(error) => Err(error),
         }
-        Ok(())
     }
 }
 
