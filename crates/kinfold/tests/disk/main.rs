@@ -4,6 +4,7 @@
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod android;
+mod copies;
 mod crash;
 mod damage;
 mod depot;

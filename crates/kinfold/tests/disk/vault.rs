@@ -190,6 +190,23 @@ fn an_earlier_format_is_bound_to_its_folder_at_its_first_opening() {
     }
 }
 
+/// Never change the fixture: a phone may have such a file.
+#[test]
+fn a_file_of_format_4_is_read_and_is_still_written_the_same_way() {
+    let (dir, fixture) = (tempdir().unwrap(), include_bytes!("fixtures/vault-4/vault.1"));
+    fs::write(dir.path().join("vault.1"), fixture).unwrap();
+    assert_eq!(load(dir.path()), Found::Copied(SECRET.into()));
+
+    let dir = tempdir().unwrap();
+    store(dir.path(), SECRET);
+    // All but the two marks and the checksum.
+    let lasting = |file: &[u8]| {
+        let (half, end) = (&file[..file.len() / 2], 48 + SECRET.len());
+        [&half[..24], &half[48..end], &half[end + 32..]].concat()
+    };
+    assert!(lasting(&fs::read(dir.path().join("vault.1")).unwrap()) == lasting(fixture));
+}
+
 #[test]
 fn a_file_that_is_replaced_while_it_is_open_takes_no_blob() {
     let dir = tempdir().unwrap();
