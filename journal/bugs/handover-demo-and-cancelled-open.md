@@ -9,5 +9,5 @@ Found by the tester of installs and bindings (a model).
 
 **Cost.** An app that has an old plain file beside its own vault must delete that folder before the handover. The error says so.
 
-**Open** (cancelled-open-leaves-home-in-use). A cancelled opening runs to its end on its own thread, and has the home until then. The next one fails with `InUse`, and nothing is lost. Waiting for it would need a list of
-the abandoned openings of the whole process, which was not tried. The test is `known_issue_an_opening_waits_for_one_that_was_cancelled`.
+A cancelled opening runs to its end on its own thread, and has the home until then (cancelled-open-leaves-home-in-use). The next one failed with `InUse`.
+It now waits up to 3 s for the lock. The test is `an_opening_waits_for_one_that_was_cancelled`.

@@ -18,8 +18,9 @@ It was first converted after the store. A kill between the two let 0.5.0 begin a
 That cure skipped any vault that the app passed, and so the `SealedVault` behind a `vault_key` (sealed-upgrade-splits-saves, by the same tester). Every vault is now loaded before the rename, and the same test covers it.
 The cost is that a vault which is locked at that moment makes the copy start again.
 
-An app's own vault is not fenced, since loading it changes nothing, and only the node can convert its blob
-(`known_issue_a_store_of_an_earlier_release_counts_until_an_apps_own_vault_is_converted`). A cure would keep the old files until the node's first write to the vault. It has not been tried.
+Loading an app's own vault changes nothing, so its blob gets a prefix that 0.5.0 takes for a later format, and that the library strips. The test is
+`a_store_of_an_earlier_release_counts_until_an_apps_own_vault_is_converted`. The other plan was to keep the old files until the node's first write to the vault.
+It was not built: the node commits before that write, so a kill just after it would start the copy again and drop a commit that the vault names.
 
 Killing the real program at each sync, and going on with 0.5.0, found a hole in the first version of this. The renamed database was
 deleted before the header said that the copy was over, so a store that 0.5.0 made in between replaced the copy.

@@ -25,12 +25,10 @@ of 0.5.0 passed as the original, and a settled value went back.
 `a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock` and `a_file_that_is_replaced_while_it_is_open_takes_no_blob`.
 The set-up of the older test of format 1 now lets 60 ms pass between a file's birth and its write.
 
-**Cost.** Opening a hard-linked snapshot of a live home costs the live phone its seats too, since they are one file. A vault of 0.5.0
-is taken for a copy if the system began to tell birth times after its last write, and that very write had made the file.
+**Cost.** A vault of 0.5.0 is taken for a copy if the system began to tell birth times after its last write, and that very write had made the file.
 
-The first of those has an expected failure, `known_issue_opening_a_snapshot_of_hard_links_costs_the_live_phone_its_seats`. It holds before a home is converted too,
-and there even if 0.6.0 has since replaced the live file, because the two share their lock. No safe fix exists. Until one of them is written, nothing tells
-the snapshot from the live folder, so the one that is opened first keeps the seats, and the other must not sign. Refusing a file with two links would stop the live phone too.
+Opening a hard-linked snapshot also cost the live phone its seats, and this page said that no safe fix exists. It had overlooked the folder: see
+[vault-folder.md](../vault-folder.md). That remains only for a snapshot that is upgraded before its original.
 
 **Given up.** Wiping the replaced file leaves it whole if the phone is killed just after the rename.
 
@@ -40,4 +38,4 @@ file was not written twice after the link was made. Nothing on the disk then dif
 would have if 0.6.0 had stopped there. Only its change time differs, as after a `chmod`, which must cost no seat. A newer data folder or a peer still gives it away.
 
 Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12), and the case inode-alone-misses-copy shows a copy that passes. No file
-can hold more evidence than that, since a copy has all its bytes, and change times were tried ([stale-vaults.md](../stale-vaults.md)).
+can hold more evidence than that, since a copy has all its bytes, and change times were tried ([stale-vaults.md](../stale-vaults.md)). So a phone takes no new seat there.

@@ -403,6 +403,14 @@ fn no_byte_of_an_earlier_blob_stays_in_the_file() {
 }
 
 #[test]
+fn growing_leaves_no_byte_of_the_second_half_behind() {
+    let dir = tempdir().unwrap();
+    store(dir.path(), &SECRET.repeat(1000));
+    store(dir.path(), &pattern(0, 17_000));
+    assert!(!shows_the_secret(dir.path()));
+}
+
+#[test]
 fn a_sealed_vault_hides_its_blob_needs_its_key_and_notices_a_copy() {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
