@@ -318,6 +318,10 @@ impl<'a> Trial<'a> {
                 Deed::Synced(snapshot) => {
                     self.synced(host, snapshot.to_disk()).with_context(|| self.name(host))?
                 }
+                Deed::Claimed(journal, _) if journal != self.journal => {}
+                Deed::Claimed(_, claim) => {
+                    self.claimed(host, claim).with_context(|| self.name(host))?
+                }
                 Deed::Harmed => self.durable.harmed(host),
                 Deed::Sent(to, frame) => {
                     self.sent(host, to, &frame).with_context(|| self.name(host))?
@@ -407,6 +411,25 @@ impl<'a> Trial<'a> {
         let (now_us, recovery_wait_s) = (self.world.now_us(), self.life.recovery_wait_s);
         let has_asked_to_compact = self.has_asked_to_compact;
         Waits { now_us, recovery_wait_s, has_asked_to_compact, plan, ledger, durable, resigned }
+    }
+
+    fn claimed(&mut self, phone: HostId, claim: kinfold_core::Completeness) -> Result<()> {
+        self.record("complete", phone, format_args!("{claim:?}"));
+        // It cannot know for how long it was switched off.
+        if self.life.rebooted.contains(&phone) && self.life.clock_set.contains(&phone) {
+            return Ok(());
+        }
+        let held = self.durable.held(phone);
+        let facts = match self.rotted.contains(&phone) {
+            // Nor does it know of rot that it has not read yet.
+            true => held.facts.clone(),
+            false => truth::facts(&held.disk, self.journal),
+        };
+        let claim = (claim, self.world.now_us());
+        if super::check::holds_all_acknowledged(claim, &self.ledger, &facts)? > 0 {
+            self.record("complete_checked", phone, format_args!(""));
+        }
+        Ok(())
     }
 
     fn woke(&mut self, phone: HostId, is_caught_up: bool) -> Result<()> {

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use kinfold_core::Node;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
+use kinfold_core::{Completeness, JournalId, Node};
 
 use super::dice::Dice;
 use crate::sim::{HostId, MILLISECOND_US, Weather};
@@ -34,6 +34,8 @@ pub(super) struct Foul {
     pub(super) syncing: BTreeSet<HostId>,
     /// What hosts did since the checkers last looked, in order.
     pub(super) deeds: Vec<(HostId, Deed)>,
+    /// What each phone last said about when it is complete, but for the age.
+    claims: BTreeMap<HostId, Option<Completeness>>,
 }
 
 /// What a host did.
@@ -48,6 +50,8 @@ pub(super) enum Deed {
     Took(HostId, Vec<u8>),
     /// Its `sync` is over, and says whether it has caught up.
     Woke { is_caught_up: bool },
+    /// It says something new about when it is complete.
+    Claimed(JournalId, Completeness),
 }
 
 impl Foul {
@@ -65,6 +69,7 @@ impl Foul {
             has_tampered: false,
             syncing: BTreeSet::new(),
             deeds: Vec::new(),
+            claims: BTreeMap::new(),
         }
     }
 
@@ -126,6 +131,12 @@ impl Weather for Foul {
     }
 
     fn flushed(&mut self, host: HostId, node: &Node) {
+        let claim = node.complete_as_of();
+        let ageless = claim.map(|claim| Completeness { age_s: 0, ..claim });
+        if self.claims.insert(host, ageless) != Some(ageless) {
+            let claim = node.own_journal().zip(claim);
+            self.deeds.extend(claim.map(|(journal, claim)| (host, Deed::Claimed(journal, claim))));
+        }
         if self.syncing.contains(&host) && node.outcome().is_over {
             self.syncing.remove(&host);
             self.deeds.push((host, Deed::Woke { is_caught_up: node.is_caught_up() }));

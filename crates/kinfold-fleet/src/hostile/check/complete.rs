@@ -1,20 +1,20 @@
 //! A device that is complete as of a time holds each save that was acknowledged before that time.
 
-use anyhow::{Result, ensure};
-use kinfold_core::Completeness;
-use kinfold_core::limits::CHUNK_BYTES;
+use std::collections::BTreeSet;
 
-use crate::hostile::check::Durable;
+use anyhow::{Result, ensure};
+use kinfold_core::limits::CHUNK_BYTES;
+use kinfold_core::{Completeness, FactId};
+
 use crate::hostile::ledger::{Entry, Ledger, Outcome};
 use crate::script::Call;
-use crate::sim::{HostId, SECOND_US};
+use crate::sim::SECOND_US;
 
-/// Checks what `phone` claimed at `now_us`, and returns how many saves that covered.
+/// Checks what a device claimed at `now_us`, and returns how many saves that covered.
 pub(in crate::hostile) fn holds_all_acknowledged(
-    phone: HostId,
     (claim, now_us): (Completeness, u64),
     ledger: &Ledger,
-    durable: &Durable,
+    held: &BTreeSet<FactId>,
 ) -> Result<usize> {
     // Its clocks count whole seconds.
     let as_of_us = now_us.saturating_sub(claim.age_s.saturating_add(1).saturating_mul(SECOND_US));
@@ -28,7 +28,7 @@ pub(in crate::hostile) fn holds_all_acknowledged(
     let owed = Vec::from_iter(owed.filter_map(|(line, entry)| Some((line, entry.fact?))));
     for (line, fact) in &owed {
         ensure!(
-            durable.holds(phone, *fact),
+            held.contains(fact),
             "complete as of {} s ago, but without the save of line {line}, acknowledged before that",
             claim.age_s
         );

@@ -2,6 +2,7 @@
 //! that a phone tells its user.
 
 mod bounded;
+mod complete;
 mod consent;
 pub(super) mod copies_first;
 mod durable;
@@ -21,6 +22,7 @@ mod words;
 use kinfold_core::View;
 
 pub(super) use self::bounded::Bounded;
+pub(super) use self::complete::holds_all_acknowledged;
 pub(super) use self::consent::Consent;
 pub(super) use self::durable::Durable;
 pub(super) use self::forward::Forward;
