@@ -20,6 +20,7 @@ mod margin;
 mod mending;
 mod migrate;
 mod net;
+mod news;
 mod operations;
 mod orphans;
 mod owner;
@@ -184,7 +185,7 @@ impl Node {
         if let Err(Error::Disk(_)) = result {
             return result;
         }
-        self.owner().announce(&mut journal, None)?;
+        self.net.announce(&mut self.home, &mut journal, None)?;
         journal.tally(&mut self.home.rows);
         self.home.totals.bytes = self
             .home

@@ -1,100 +1,45 @@
-//! Telling the app and the other peers what a journal has newly stored.
+//! Telling the other peers what a journal has newly stored.
 
 use super::Net;
+use super::link::Notice;
 use crate::journal::{Journal, News};
-use crate::node::health::{challenged_at_s, voids_proofs};
-use crate::node::{Home, Owner};
-use crate::statement::{Body, Statement};
+use crate::node::Home;
 use crate::sync::{Access, Push, UNHURRIED_MS};
 use crate::wire::Awaits;
-use crate::{Cause, Event, JournalId, LinkId, Result, Role};
+use crate::{Cause, JournalId, LinkId, Result};
 
-impl Owner<'_> {
+impl Net {
     /// Passes on the journal's news, which came from `source` or else from this phone.
     pub(in crate::node) fn announce(
         &mut self,
+        home: &mut Home,
         journal: &mut Journal,
         source: Option<LinkId>,
-    ) -> Result<()> {
+    ) -> Result<Vec<Notice>> {
         if journal.news.is_empty() {
-            return Ok(());
+            return Ok(Vec::new());
         }
         let (id, news) = (journal.id, std::mem::take(&mut journal.news));
-        news.iter().try_for_each(|news| self.report(journal, news, source.is_some()))?;
-        self.home.due.insert(id);
-        let Some(topic) = self.net.topics.get_mut(&id) else { return Ok(()) };
-        topic.evidence.parted = None;
-        if news.iter().any(News::may_change_access) {
-            self.net.review_access(self.home, journal)?;
+        let reports = news.iter().map(|news| home.report(journal, news, source.is_some()));
+        let are_unopened = reports.collect::<Result<Vec<_>>>()?;
+        home.due.insert(id);
+        if let Some(topic) = self.topics.get_mut(&id) {
+            topic.evidence.parted = None;
+            if news.iter().any(News::may_change_access) {
+                self.review_access(home, journal)?;
+            }
         }
-        match source {
-            Some(source) => self.net.expect_others(self.home, id, source, &news),
-            None => self.net.push(self.home, journal, news)?,
-        }
-        Ok(())
+        let Some(source) = source else {
+            return self.push(home, journal, news).map(|()| Vec::new());
+        };
+        self.expect_others(home, id, source, &news);
+        let arrivals = news.into_iter().zip(are_unopened).filter_map(|it| match it {
+            (News::Facts(run, ids), true) => Some(Notice::Arrived(Box::new(run), ids)),
+            _ => None,
+        });
+        Ok(arrivals.collect())
     }
 
-    fn report(&mut self, journal: &mut Journal, news: &News, foreign: bool) -> Result<()> {
-        let id = journal.id;
-        self.home.counters.count(news);
-        match news {
-            News::Epoch { number: 0, .. } | News::Settled => self.home.emit(Event::Settled(id)),
-            News::Halted => self.home.emit(Event::Halted(id)),
-            News::Epoch { number, prior, state } => {
-                if self.home.own_journal() == Some(id) {
-                    self.home.forget_overtaken(journal, *number)?;
-                }
-                self.home.emit(Event::Committed { journal: id, prior: *prior, state: *state });
-            }
-            News::Statement(statement) => {
-                self.net.check_own_statement(self.home, id, statement)?;
-                // The time of a fetch says nothing of when the device last worked.
-                if let Body::Challenge { nonce, .. } = &statement.body {
-                    let at_s = challenged_at_s(nonce).map(|at_s| at_s.min(self.home.now.wall_s));
-                    journal.root.owner_active_s = journal.root.owner_active_s.max(at_s);
-                }
-                if self.home.own_journal() == Some(id) && voids_proofs(&statement.body) {
-                    // The vault moves on, so that a data folder without this report is known to be old.
-                    self.home.keeper.record_mut(id)?;
-                }
-                if statement.body == Body::Revoked {
-                    self.home.emit(Event::Revoked(id));
-                }
-                if let Body::Proposal(proposal) = &statement.body
-                    && let Some(phone) = proposal.removed_phone(&journal.epoch)
-                    && foreign
-                    && self.home.own_journal() == Some(id)
-                {
-                    self.home.emit(Event::Leaving(phone));
-                }
-                let asks = match &statement.body {
-                    Body::Proposal(proposal) => proposal.question().is_some(),
-                    Body::Stance(stance) => stance.asks_since(journal.epoch.generation),
-                    body => matches!(body, Body::Objections(_)),
-                };
-                if asks && foreign {
-                    self.home.emit(Event::Asked(id));
-                }
-            }
-            News::Facts(run, ids) => {
-                let Some(record) = self.home.keeper.records().get(&id) else { return Ok(()) };
-                let mut devices = journal.epoch.devices.iter();
-                let own =
-                    devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
-                if foreign && own && run.log.device_stream() >= record.device.stream {
-                    self.home.lose_seats(id)?;
-                } else if self.home.config.report_held && record.role != Role::Device {
-                    self.home.held.push(Event::Held(id, ids.clone()));
-                } else if foreign && self.home.own_journal() == Some(id) {
-                    self.open_arrived(journal, run, ids)?;
-                }
-            }
-        }
-        Ok(())
-    }
-}
-
-impl Net {
     /// Works out each peer's access again. One whose access rose is told, and asked.
     pub(in crate::node) fn review_access(
         &mut self,
@@ -155,19 +100,6 @@ impl Net {
                 (access == Access::Full).then(|| channel.doubt());
                 self.stirred.insert(id);
             }
-        }
-        Ok(())
-    }
-
-    /// A statement of its own that a phone does not remember proves that its vault is stale.
-    fn check_own_statement(
-        &mut self,
-        home: &mut Home,
-        id: JournalId,
-        statement: &Statement,
-    ) -> Result<()> {
-        if home.keeper.records().get(&id).is_some_and(|record| record.forgot(statement)) {
-            home.lose_seats(id)?;
         }
         Ok(())
     }

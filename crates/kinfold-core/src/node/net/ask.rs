@@ -2,13 +2,14 @@
 
 use super::Net;
 use super::channel::{Channel, Question, State};
+use super::link::Notice;
 use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Digest, Done, Message};
-use crate::{Cause, Hash, LinkId, Result};
+use crate::{Cause, Hash, Head, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.
 const TURN_STALL_MS: u64 = 3_000;
@@ -121,6 +122,79 @@ impl Net {
         self.mark_fetched(home, journal.id, link);
         if let Some(question) = self.channel(journal.id, link).and_then(Channel::question) {
             question.has = Some(has);
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_done(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        done: &Done,
+        notices: &mut Vec<Notice>,
+    ) -> Result<()> {
+        let id = journal.id;
+        // A `busy` that was meant for a push ends a question whose answer may still be on its way.
+        let Some(open) = self.channel(id, link).and_then(Channel::question) else {
+            return Ok(());
+        };
+        if open.salt != done.salt {
+            open.has = None;
+            return Ok(());
+        }
+        let Some(State::Fetching(question)) = self.end_question(home, id, link) else {
+            return Ok(());
+        };
+        let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
+        let mut lacking = journal.not_held(&mut home.rows, has)?;
+        // This phone's own want of room is reported once, and not for each peer. An orphan that did
+        // not fit counts only if it has kept other facts out.
+        let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
+        // A fork may still fit, and only an exact question brings that.
+        let is_full =
+            question.is_full || (question.has_no_room && question.is_exact && !question.has_stored);
+        let lacks_room = is_full && lacking.iter().any(is_needed);
+        self.topics.entry(id).or_default().evidence.is_full |= lacks_room;
+        lacking.retain(|head| !is_full || question.leaves_out(head));
+        let lacks_wanted = lacking.iter().any(|head| !question.leaves_out(head));
+        self.note_lacking(id, link, lacking);
+        if let Some(channel) = self.channel(id, link).filter(|_| lacks_room) {
+            channel.offer_fit = Some(false);
+            home.due.insert(id);
+        }
+        let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
+        self.blame_lacking(id, link, |head| match question.chunks {
+            // A small fact may follow from chunks.
+            Chunks::None => Cause::Metered,
+            _ if question.leaves_out(head) => Cause::Metered,
+            _ if is_peer_metered && head.log.lane == Lane::Bulk => Cause::Metered,
+            _ => Cause::Missing,
+        });
+        self.mark_fetched(home, id, link);
+        notices.push(Notice::Pending(done.pending.clone()));
+        let Some(channel) = self.channel(id, link) else { return Ok(()) };
+        (channel.theirs, channel.trouble) = (Some(done.holds), None);
+        channel.effort.refusals = 0;
+        if done.holds == journal.digest() {
+            return Ok(());
+        }
+        let wants = lacks_wanted || question.has_missed || done.chain > journal.root.chain;
+        if wants && !question.is_full && (question.has_stored || !question.is_exact) {
+            channel.effort.is_exact = !question.has_stored;
+            channel.effort.wants_closed = question.chunks == Chunks::Closed;
+            channel.effort.shelves = question.shelves;
+            channel.expect(0, false);
+            return Ok(());
+        }
+        if !self.give(home, journal, link, &question, done, notices)? || question.shelves.is_some()
+        {
+            self.turn_to_shelves(home, journal, link, &question, done)?;
+        }
+        // A question about shelves leaves out the recent statements, and may have taken the place of
+        // one that was due for those.
+        if let Some(channel) = self.channel(id, link).filter(|_| question.shelves.is_some()) {
+            channel.expect(0, false);
         }
         Ok(())
     }

@@ -1,13 +1,14 @@
 //! Giving a peer what its answer showed that it lacks.
 
 use super::Net;
-use super::channel::State;
+use super::channel::{Channel, Question, State};
+use super::link::Notice;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::statement::{Body, Kind, Slot};
-use crate::sync::{Access, Transfer};
-use crate::wire::{Awaits, Digest};
-use crate::{JournalId, Lane, LinkId, Result};
+use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering};
+use crate::wire::{Awaits, Digest, Done};
+use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
 impl Net {
     /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
@@ -37,6 +38,108 @@ impl Net {
             pending.write_page(journal, &mut home.rows, state.session.writer(journal.id))?;
         }
         Ok(())
+    }
+
+    /// Gives what the peer lacked of what this phone held when it asked, now or after a wait.
+    /// Returns whether there is any such thing that is worth sending.
+    pub(super) fn give(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        asked: &Question,
+        done: &Done,
+        notices: &mut Vec<Notice>,
+    ) -> Result<bool> {
+        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
+        let own = PeerKey(home.keeper.phone().public());
+        let Some(channel) = self.channel(id, link) else { return Ok(false) };
+        if done.shelved.is_none() || channel.reader.access < Access::Full {
+            // The commits are all that a phone with no seat, or a revoked one, can expect.
+            let mut seats = journal.epoch.seats();
+            if seats.any(|(_, seat)| seat.phone() == own && !journal.is_revoked(seat.key)) {
+                channel.trouble = Some(Cause::Denied);
+            }
+            return self.give_commits(home, journal, link, done.chain).map(|()| false);
+        }
+        let mut slots = Vec::new();
+        for item in done.lacks.iter().filter_map(|index| asked.items.get(usize::from(*index))) {
+            slots.extend(
+                (journal.item(&mut home.rows, item.slot)? == Some(*item)).then_some(item.slot),
+            );
+        }
+        let both = (journal.digest(), done.holds);
+        let Some(Channel { effort, .. }) = self.channel(id, link) else { return Ok(false) };
+        if effort.gave == Some(both)
+            && !effort.suspects_fork
+            && slots.iter().any(|slot| slot.kind == Kind::Receipt)
+        {
+            (effort.gave, effort.suspects_fork) = (None, true);
+        }
+        effort.lacks_settled &= asked.has.is_some();
+        let suspects_fork = effort.suspects_fork;
+        let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
+            (None, None, Vec::new(), false);
+        let mut shown = None;
+        if let Some(has) = &asked.has {
+            let mut held = journal.held_by(&mut home.rows, has, suspects_fork)?;
+            shown = Some(held.clone());
+            self.warn_if_outdated(home, journal, link, &held)?;
+            held.join(&self.unshared_orphans(home, journal, &held)?);
+            chunks = chunks_to_send(journal, &mut home.rows, &held, done.chunks, self.metered)?;
+            for last in asked.facts.places().filter(|last| !held.has(*last)) {
+                let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
+                    continue;
+                };
+                let next = Place { seq: held.get(last.branch) + 1, ..last };
+                if log.lane == Lane::Main || chunks.as_ref().is_none_or(|cut| cut.has(next)) {
+                    lacking.push(log);
+                } else {
+                    // A quorum holds what is settled.
+                    is_withheld |= !journal.root.settled.has(last);
+                }
+            }
+            theirs = Some(held).filter(|_| !lacking.is_empty());
+        }
+        let (has_facts, is_own) =
+            (theirs.is_some(), lacking.iter().any(|log| self.has_written(home, id, *log)));
+        let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
+        // During a recovery the author is most likely lost, and the wait may outlast every wake.
+        let stands_in = has_facts
+            && (self.awaits_any_holder(id, link)
+                || home.own_journal() != Some(id) && is_recovering(journal, &mut home.rows)?);
+
+        let Some((channel, state)) = self.ends(id, link) else { return Ok(false) };
+        let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
+        if !has_any || channel.effort.gave == Some(both) {
+            let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };
+            let mut is_short = has_facts || (has_any && channel.is_unfit && !is_withheld);
+            if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
+                notices.push(Notice::NoRoom(shown.clone()));
+                is_short = done.chain < journal.root.chain
+                    || lacking.iter().any(|log| !journal.has_base_for(log.seat))
+                    || !self.wait_for_orphans(home, journal, &shown, &slots)?;
+            }
+            if let Some(channel) = self.channel(id, link) {
+                channel.trouble =
+                    is_short.then_some(cause).or(is_withheld.then_some(Cause::Metered));
+            }
+            return Ok(false);
+        }
+        let transfer = Transfer::new(done.chain, slots, theirs, chunks);
+        // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
+        // author. So the others give only once they have seen that nothing moves.
+        let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
+        let has_waited = channel.effort.waited.replace(facts) == Some(facts);
+        if !is_prompt && (!has_waited || state.session.is_sending(id)) {
+            let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };
+            channel.rests_until_ms = now_ms + wait_ms + home.rng.below(wait_ms / 2);
+            channel.effort.shelves = asked.shelves;
+            channel.expect(0, false);
+            return Ok(true);
+        }
+        channel.effort.gave = Some(both);
+        self.start_giving(home, journal, link, transfer).map(|()| true)
     }
 
     /// Whether each of `slots` is a receipt for an orphan that a peer holding `theirs` lacks. A peer

@@ -1,11 +1,14 @@
 //! A phone's links: frames in, frames out, and noticing a peer that has stopped.
 
+mod receive;
+
+pub(in crate::node) use self::receive::Notice;
 use super::Net;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
 use crate::sync::{BUSY_MS, SPARE_AFTER_MS, Session};
 use crate::wire::Message;
-use crate::{JournalId, LinkId, Output};
+use crate::{JournalId, LinkId, Output, PeerKey};
 
 pub(in crate::node) struct Link {
     pub session: Session,
@@ -34,6 +37,32 @@ impl Link {
 }
 
 impl Net {
+    pub fn link_up(&mut self, home: &mut Home, link: LinkId, peer: PeerKey) {
+        if !self.online {
+            return home.outputs.push(Output::Close(link));
+        }
+        let is_over = self.links.len() >= home.config.limits.links_max && !self.make_room(home);
+        let now_ms = home.now.monotonic_ms;
+        let state = Link {
+            session: Session::new(peer, &self.gate, &home.config.limits, now_ms),
+            journals: Vec::new(),
+            asked: 0,
+            frame_ms: None,
+            used_ms: now_ms,
+            useful_ms: now_ms,
+            given_ms: now_ms,
+            retry_ms: 0,
+            bytes_per_s: None,
+        };
+        self.links.insert(link, state);
+        if is_over {
+            self.turn_away(home, link);
+            self.dial_next(home, peer, false);
+        } else {
+            self.connected(home, link, peer);
+        }
+    }
+
     pub fn link_down(&mut self, home: &mut Home, link: LinkId) {
         self.note_parting(home, link);
         let Some(state) = self.links.remove(&link) else { return };
@@ -92,9 +121,7 @@ impl Net {
         }
         self.close_link(home, link);
     }
-}
 
-impl Net {
     pub(in crate::node) fn close_link(&mut self, home: &mut Home, link: LinkId) {
         self.link_down(home, link);
         home.outputs.push(Output::Close(link));

@@ -1,0 +1,98 @@
+//! Taking the messages of a frame, and what the roles must then be told.
+
+use crate::fact::Run;
+use crate::journal::{Cut, Journal};
+use crate::node::Home;
+use crate::node::net::Net;
+use crate::node::net::channel::Channel;
+use crate::wire::Message;
+use crate::{FactId, LinkId, LogId, Result};
+
+/// Something that a peer has shown, and that matters to a role. `Node` hands it on.
+pub(in crate::node) enum Notice {
+    /// Where the pending saves begin in each main log.
+    Pending(Vec<(LogId, u64)>),
+    /// A peer that holds these facts has no room for the rest.
+    NoRoom(Cut),
+    /// Another device's run of this phone's own journal has been stored.
+    Arrived(Box<Run>, Vec<FactId>),
+}
+
+impl Net {
+    /// Takes the messages of one frame about a journal that this phone holds.
+    pub(in crate::node) fn receive(
+        &mut self,
+        home: &mut Home,
+        journal: &mut Journal,
+        link: LinkId,
+        messages: Vec<Message>,
+    ) -> Result<Vec<Notice>> {
+        let (id, mut notices) = (journal.id, Vec::new());
+        if !self.join(home, journal, link)? {
+            if let Some(state) = self.links.get_mut(&link) {
+                let refuses =
+                    messages.iter().any(|it| matches!(it, Message::Ask(_)) || it.is_goods());
+                refuses.then(|| state.session.send_busy(id, &mut home.counters));
+            }
+            return Ok(notices);
+        }
+        let mut messages = messages.into_iter().peekable();
+        while let Some(message) = messages.next() {
+            self.dispatch(home, journal, link, message, &mut messages, &mut notices)?;
+        }
+        let digest = journal.digest();
+        let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        channels.for_each(|channel| channel.note_own(digest));
+        self.stirred.insert(id);
+        Ok(notices)
+    }
+
+    fn dispatch(
+        &mut self,
+        home: &mut Home,
+        journal: &mut Journal,
+        link: LinkId,
+        message: Message,
+        rest: &mut std::iter::Peekable<impl Iterator<Item = Message>>,
+        notices: &mut Vec<Notice>,
+    ) -> Result<()> {
+        // Or phones whose channels all wait for each other's would keep them for good.
+        if !matches!(message, Message::Busy { .. })
+            && let Some(state) = self.links.get_mut(&link)
+        {
+            state.used_ms = home.now.monotonic_ms;
+        }
+        self.note_word(home, journal, link, &message);
+        match message {
+            Message::Ask(ask) => self.on_ask(home, journal, link, &ask)?,
+            Message::Holds(digest) => self.on_holds(home, journal, link, digest),
+            Message::Has(has) => self.on_has(home, journal, link, has)?,
+            Message::Done(done) => self.on_done(home, journal, link, &done, notices)?,
+            Message::Denied { chain } => self.on_denied(home, journal, link, chain)?,
+            Message::Unadmitted { is_banned } => {
+                self.on_unadmitted(home, journal, link, is_banned)?
+            }
+            Message::Former(relays) => self.on_former(home, journal.id, link, relays),
+            Message::Pass(pass) => self.on_pass(home, journal.id, link, pass)?,
+            Message::Forgotten(heads) => self.on_forgotten(home, journal, link, &heads)?,
+            Message::Refilling(stage) => self.on_refilling(journal, link, stage),
+            Message::Changed(digest) => self.on_changed(home, journal, link, digest),
+            Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
+            Message::DiskFull => {
+                self.channel(journal.id, link).into_iter().for_each(|it| it.is_disk_full = true)
+            }
+            Message::Full { is_final } => self.on_full(journal, link, is_final),
+            Message::Busy { retry_ms } => {
+                home.counters.busy_received += 1;
+                self.on_busy(home, journal, link, retry_ms);
+            }
+            Message::NeedsUpgrade(older) => self.on_needs_upgrade(home, journal.id, link, older),
+            first => {
+                let rest = std::iter::from_fn(|| rest.next_if(Message::is_goods));
+                self.take_goods(home, journal, link, [first].into_iter().chain(rest))?;
+                notices.extend(self.announce(home, journal, Some(link))?);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! What a journal has newly stored means for the app and the vault.
+
+use super::health::{challenged_at_s, voids_proofs};
+use super::{Home, Owner};
+use crate::journal::{Journal, News};
+use crate::statement::Body;
+use crate::{Event, Result, Role};
+
+impl Home {
+    /// Returns whether the news is another device's facts, which this one has yet to open.
+    pub(super) fn report(
+        &mut self,
+        journal: &mut Journal,
+        news: &News,
+        foreign: bool,
+    ) -> Result<bool> {
+        let id = journal.id;
+        self.counters.count(news);
+        match news {
+            News::Epoch { number: 0, .. } | News::Settled => self.emit(Event::Settled(id)),
+            News::Halted => self.emit(Event::Halted(id)),
+            News::Epoch { number, prior, state } => {
+                if self.own_journal() == Some(id) {
+                    self.forget_overtaken(journal, *number)?;
+                }
+                self.emit(Event::Committed { journal: id, prior: *prior, state: *state });
+            }
+            News::Statement(statement) => {
+                // A statement of its own that a phone does not remember proves that its vault is stale.
+                if self.keeper.records().get(&id).is_some_and(|record| record.forgot(statement)) {
+                    self.lose_seats(id)?;
+                }
+                // The time of a fetch says nothing of when the device last worked.
+                if let Body::Challenge { nonce, .. } = &statement.body {
+                    let at_s = challenged_at_s(nonce).map(|at_s| at_s.min(self.now.wall_s));
+                    journal.root.owner_active_s = journal.root.owner_active_s.max(at_s);
+                }
+                if self.own_journal() == Some(id) && voids_proofs(&statement.body) {
+                    // The vault moves on, so that a data folder without this report is known to be old.
+                    self.keeper.record_mut(id)?;
+                }
+                if statement.body == Body::Revoked {
+                    self.emit(Event::Revoked(id));
+                }
+                if let Body::Proposal(proposal) = &statement.body
+                    && let Some(phone) = proposal.removed_phone(&journal.epoch)
+                    && foreign
+                    && self.own_journal() == Some(id)
+                {
+                    self.emit(Event::Leaving(phone));
+                }
+                let asks = match &statement.body {
+                    Body::Proposal(proposal) => proposal.question().is_some(),
+                    Body::Stance(stance) => stance.asks_since(journal.epoch.generation),
+                    body => matches!(body, Body::Objections(_)),
+                };
+                if asks && foreign {
+                    self.emit(Event::Asked(id));
+                }
+            }
+            News::Facts(run, ids) => {
+                let Some(record) = self.keeper.records().get(&id) else { return Ok(false) };
+                let mut devices = journal.epoch.devices.iter();
+                let own =
+                    devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));
+                if foreign && own && run.log.device_stream() >= record.device.stream {
+                    self.lose_seats(id)?;
+                } else if self.config.report_held && record.role != Role::Device {
+                    self.held.push(Event::Held(id, ids.clone()));
+                } else if foreign && self.own_journal() == Some(id) {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+impl Owner<'_> {
+    /// Passes on what this phone has stored so far, so that a long job need not keep it in memory.
+    pub(super) fn announce(
+        &mut self,
+        journal: &mut Journal,
+        source: Option<crate::LinkId>,
+    ) -> Result<()> {
+        self.net.announce(self.home, journal, source).map(drop)
+    }
+}
