@@ -177,8 +177,8 @@ BUGS: dict[str, list[Edit]] = {
     "leave-without-notice": [
         Edit(
             "node/guardian/leave.rs",
-            "resigned_until_s = Some(self.home.end_of_wait(GRACE_S));",
-            "resigned_until_s = Some(self.home.end_of_wait(1));",
+            "(None, false) => Notice::Keeps,",
+            "(None, false) => Notice::Drops,",
         )
     ],
     # R3: the newest receipt replaces one that counts for more.

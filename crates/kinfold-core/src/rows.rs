@@ -108,9 +108,9 @@ pub(crate) enum Table {
     Yeses = 60,
     /// On a device: how far its survey of the index has come, and then what each step found.
     Survey = 61,
-    /// On a guardian: when it first missed a mailbox's answer after a wait was over.
+    /// Written by 0.7.0, and dropped at the upgrade.
     Missed = 62,
-    /// On a guardian, while anything waits: the journal's mailboxes, and the former ones that it still has to read.
+    /// The same.
     Mailboxes = 63,
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,

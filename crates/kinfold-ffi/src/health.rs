@@ -50,7 +50,7 @@ pub struct GuardianHealth {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
-    /// If it has resigned, until when it keeps the data.
+    /// If it has resigned: the largest number while it keeps the data, and a past time once it has dropped it.
     pub resigned_until_s: Option<u64>,
 }
 
@@ -91,9 +91,15 @@ impl Phone {
     }
 
     /// Tells a journal's owner that this phone is leaving. A guardian keeps its duties and the
-    /// data until it is replaced, or for 30 days from the wake that passes this on.
+    /// data until it is replaced.
     pub async fn resign(&self, journal: JournalId) -> Result<()> {
         Ok(self.0.resign(journal).await?)
+    }
+
+    /// The same, but it drops the data in the wake that passes this on, though the owner may then be
+    /// left with too few guardians. A second call drops it at once.
+    pub async fn resign_and_drop(&self, journal: JournalId) -> Result<()> {
+        Ok(self.0.resign_and_drop(journal).await?)
     }
 
     /// After a recovery: the people whom this person's lost phones held journals for. Accept each

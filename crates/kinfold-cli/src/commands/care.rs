@@ -1,6 +1,6 @@
 //! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Margin, Phase, Role, Status, Trouble};
+use kinfold::{GuardianHealth, Health, Invitation, Margin, Phase, Status, Trouble};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, status};
@@ -49,8 +49,8 @@ impl ShowHealth {
         let row = |guardian: &GuardianHealth| {
             let note = match guardian.trouble {
                 None => String::new(),
-                Some(Trouble::Resigned) => {
-                    format!("resigned; its notice ends {}", when(guardian.resigned_until_s))
+                Some(Trouble::Resigned) if guardian.resigned_until_s <= Some(wall_s()) => {
+                    "resigned, and has dropped the data: replace them".into()
                 }
                 Some(trouble) => status::trouble(trouble).into(),
             };
@@ -154,20 +154,32 @@ pub fn scrub(globals: &Globals) -> Result<Report> {
 pub struct Resign {
     /// Their name or identity
     owner: String,
+    /// Drop the data without waiting to be replaced. The owner may then be unable to recover
+    #[arg(long)]
+    drop: bool,
 }
 
 impl Resign {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let mut phone = globals.phone()?;
         let status = journal_of(&mut phone, Some(&self.owner))?;
-        phone.resign(status.journal)?;
+        if self.drop {
+            phone.resign_and_drop(status.journal)?
+        } else {
+            phone.resign(status.journal)?
+        }
         let report = Report::new(json!({ "owner": status.owner, "journal": status.journal }))
             .line(format!("Resigned as {}'s {}.", status.owner, word(status.role)));
-        if status.role == Role::Friend && phone.status(status.journal)?.phase == Phase::Removed {
-            return Ok(report.hint("The data is dropped. Tell them yourself: this phone does not."));
+        if phone.status(status.journal)?.phase == Phase::Removed {
+            return Ok(
+                report.hint("The data is dropped. Tell them yourself: they may not hear of it.")
+            );
         }
         Ok(report
-            .hint("It keeps the data until it is replaced, or for 30 days from its next wake.")
+            .hint(match self.drop {
+ true => "It drops the data in the wake that tells them. To drop it without telling, run this again.",
+ false => "It keeps the data until it is replaced. `--drop` drops it sooner.",
+ })
             .hint_if(phone.is_alone(), SYNC_HINT))
     }
 }

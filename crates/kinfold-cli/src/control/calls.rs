@@ -117,6 +117,7 @@ calls! { session, phone;
     scrub(bytes: u64) -> Scrubbed = session.scrub(bytes);
     statuses_or_damage() -> Result<Vec<Status>, String> = session.statuses_or_damage();
     resign(journal: JournalId) -> () = phone.resign(journal);
+    resign_and_drop(journal: JournalId) -> () = phone.resign_and_drop(journal);
     wards() -> Vec<Invitation> = phone.wards();
 
     put(key: Key, value: ByteBuf, replaces: Option<Vec<Head>>) -> Head =

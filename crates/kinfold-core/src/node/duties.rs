@@ -1,14 +1,14 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
-use super::home::record::{Recall, Record};
+use super::home::record::{Notice, Recall, Record};
 use super::home::timers::Timer;
 use super::owner::values::wards::{CONTEXT, Note};
-use super::questions::UNTIMED;
+
 use super::{Home, Node};
 use crate::journal::Journal;
 use crate::rows::Dirty;
 use crate::statement::{Body, Statement};
-use crate::{Error, Event, Invitation, JournalId, Result, Role, Scope, SeatKey};
+use crate::{Event, Invitation, JournalId, Result, Role, Scope, SeatKey};
 
 impl Node {
     /// Does every step that what the phone holds allows.
@@ -39,7 +39,7 @@ impl Node {
         }
         self.catch_up(journal)?;
         self.heed_removal(journal)?;
-        self.guardian().start_notice(journal)?;
+
         if self.home.keeper.record(journal.id)?.behind {
             self.guard_while_behind(journal)?;
         }
@@ -93,7 +93,8 @@ impl Node {
         let record = self.home.keeper.record(journal.id)?;
         if journal.root.chain < record.chain.max(1) || record.retired {
             // Nobody gives the commits back to a phone that never got its seat, but it may resign.
-            return if self.net.is_turned_away(&self.home, journal.id) {
+            let drops = record.guardian.notice == Some(Notice::DropsNow);
+            return if drops || self.net.is_turned_away(&self.home, journal.id) {
                 self.guardian().retire_if_free(journal)
             } else {
                 Ok(())
@@ -203,23 +204,17 @@ impl Node {
         self.net.fetch_vouched(&mut self.home, journal)
     }
 
-    /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it is
-    /// replaced, or for 30 days from the wake that passes this on. Once replaced, it keeps them
-    /// until the new guardians have taken over. A phone that is only a friend promises nothing, so
-    /// it leaves at once and tells nobody.
+    /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it has
+    /// been replaced, and the new guardians have taken over. A phone that is only a friend promises
+    /// nothing, so it leaves at once and tells nobody.
     pub fn resign(&mut self, journal: JournalId) -> Result<()> {
-        let record = self.home.keeper.record(journal)?;
-        if record.role == Role::Device {
-            let why = "a device cannot resign; another device can remove it";
-            return Err(Error::Refused(why.into()));
-        }
-        if record.retired {
-            return self.home.keeper.record_mut(journal).map(Record::retire);
-        }
-        self.home.keeper.record_mut(journal)?.guardian.resigned_until_s.get_or_insert(UNTIMED);
-        self.guardian().speak_up(journal)?;
-        self.home.due.insert(journal);
-        Ok(())
+        self.guardian().resign(journal, false)
+    }
+
+    /// The same, but it drops the data and its keys in the wake that passes this on, though the
+    /// owner may then be left with too few guardians. A second call drops them at once.
+    pub fn resign_and_drop(&mut self, journal: JournalId) -> Result<()> {
+        self.guardian().resign(journal, true)
     }
 
     /// The journal of the identity of which this phone is, or is becoming, a device.

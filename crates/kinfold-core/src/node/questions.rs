@@ -321,8 +321,7 @@ impl Home {
     }
 }
 
-/// Marks a period that has not started: the wait of a yes until the guardian holds the roster, or a
-/// notice until it is passed on.
+/// Marks a period that has not started: the wait of a yes until the guardian holds the roster.
 pub(super) const UNTIMED: u64 = u64::MAX;
 
 fn unknown(question: Hash) -> Error {

@@ -101,7 +101,7 @@ impl Node {
         let record = self.home.keeper.record(journal.id)?;
         let stays = journal.root.chain < record.chain.max(1)
             || record.unseated.is_some()
-            || record.guardian.resigned_until_s.is_some();
+            || record.guardian.notice.is_some();
         if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
             self.resign(journal.id)?;
         }

@@ -141,7 +141,7 @@ impl Node {
                 DeviceRecord { needs_base, written, orphaned, unsure, ..DeviceRecord::default() };
         }
         (record.unseated, record.invited) = (Some(seat), None);
-        record.guardian.resigned_until_s = None;
+        record.guardian.notice = None;
         if role == Role::Device {
             self.become_own(id)?;
             self.forget_invitations()?;

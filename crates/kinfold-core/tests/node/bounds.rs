@@ -224,7 +224,7 @@ fn a_new_replica_takes_no_body_as_dropped_that_a_recovery_saved() {
 }
 
 #[test]
-fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
+fn a_guardian_that_resigns_keeps_the_data_until_it_is_replaced() {
     let mut world = World::new(2);
     let journal = world.journal;
     world.call(2, |node| node.resign(journal)).unwrap();
@@ -233,7 +233,13 @@ fn a_guardian_that_resigns_keeps_the_data_through_its_notice() {
     world.run();
     assert!(world.acked(OWNER, save));
     assert!(world.call(OWNER, Node::health).unwrap().guardians[0].resigned_until_s.is_some());
-    pass_days(&mut world, GRACE_S + 10, &ROSTER);
+    (0..3).for_each(|_| pass_days(&mut world, 12 * GRACE_S, &ROSTER));
+    assert_eq!((world.status(2).phase, world.status(2).facts), (Phase::Active, 1));
+    world.only(&Vec::from_iter(0..PHONES));
+    crate::agreement::change_guardians(&mut world, &[3, 4, 5, 6], &[SPARE[0]]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run_for(60_000);
     assert_eq!((world.status(2).phase, world.status(2).facts), (Phase::Removed, 0));
 }
 
@@ -256,19 +262,25 @@ fn a_notice_does_not_start_on_a_phone_that_has_lost_its_links() {
 }
 
 #[test]
-fn a_notice_starts_only_when_it_is_passed_on() {
-    let mut world = World::new(2);
-    let journal = world.journal;
-    world.put(OWNER, "note", b"hello");
-    world.run();
-    world.only(&[]);
-    world.call(2, |node| node.resign(journal)).unwrap();
-    for (phase, facts) in [(Phase::Active, 1), (Phase::Removed, 0)] {
-        pass_days(&mut world, GRACE_S + 10, &ROSTER);
-        assert_eq!((world.status(2).phase, world.status(2).facts), (phase, facts));
-        // Once it has left it meets no challenge, but the owner knows why.
-        let health = world.call(OWNER, Node::health).unwrap();
-        assert_eq!(health.guardians[0].trouble, Some(Trouble::Resigned));
+fn a_guardian_drops_its_copy_in_the_wake_that_tells_the_owner_or_at_a_second_call() {
+    for (relays, is_told) in [(1, true), (2, true), (2, false)] {
+        let mut world = World::new(relays);
+        let journal = world.journal;
+        world.put(OWNER, "note", b"hello");
+        world.run();
+        world.only(&[]);
+        world.call(2, |node| node.resign_and_drop(journal)).unwrap();
+        pass_days(&mut world, GRACE_S + 10, &[]);
+        assert_eq!(world.status(2).facts, 1);
+        match is_told {
+            true => world.wake(&[2]),
+            false => world.call(2, |node| node.resign_and_drop(journal)).unwrap(),
+        }
+        assert_eq!((world.status(2).phase, world.status(2).facts), (Phase::Removed, 0));
+        world.wake(&[OWNER]);
+        let guardian = world.call(OWNER, Node::health).unwrap().guardians.remove(0);
+        assert_eq!(guardian.resigned_until_s, is_told.then_some(0));
+        assert_eq!(guardian.trouble == Some(Trouble::Resigned), is_told);
     }
 }
 

@@ -374,7 +374,7 @@ fn a_recoverys_wait_begins_only_when_a_peer_has_heard_the_request() {
 }
 
 #[test]
-fn a_notice_neither_begins_nor_ends_unheard() {
+fn a_notice_ends_neither_heard_nor_unheard() {
     for (is_heard, days) in [(false, 61), (true, 31)] {
         let mut world = World::new(1);
         world.put(OWNER, "note", b"kept");

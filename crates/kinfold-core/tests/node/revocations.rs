@@ -112,9 +112,9 @@ fn known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_ma
 #[test]
 fn a_thief_who_has_the_note_deleted_hides_nothing() {
     let (mut world, bob) = world_with_bob(2, &[]);
-    // The notice runs out, which deletes the note. The thief could have kept the seat's key.
+    // It drops its copy, which deletes the note. The thief could have kept the seat's key.
     let ward = world.journal;
-    world.call(STOLEN, |node| node.resign(ward)).unwrap();
+    world.call(STOLEN, |node| node.resign_and_drop(ward)).unwrap();
     world.run();
     world.only(&[]);
     world.pass(31 * 24 * 3600);

@@ -81,11 +81,7 @@ fn a_reboot_loses_only_the_time_since_the_last_wake() {
 }
 
 #[test]
-fn setting_the_clocks_ends_no_notice_no_leavers_wait_and_no_compaction() {
-    let resign = |world: &mut World| {
-        let journal = world.journal;
-        world.call(2, |node| node.resign(journal)).unwrap();
-    };
+fn setting_the_clocks_ends_no_leavers_wait_and_no_compaction() {
     let leave = |world: &mut World| {
         // Guardian 6 never takes over.
         world.only(&[OWNER, 2, 3, 4, 5, NEW]);
@@ -98,7 +94,7 @@ fn setting_the_clocks_ends_no_notice_no_leavers_wait_and_no_compaction() {
         world.run();
         world.approve_all(&YES);
     };
-    let starts: [&dyn Fn(&mut World); 3] = [&resign, &leave, &compact];
+    let starts: [&dyn Fn(&mut World); 2] = [&leave, &compact];
     for (start, clock_s) in starts.into_iter().flat_map(|it| [(it, YEAR_S), (it, -YEAR_S)]) {
         let mut world = World::new(1);
         world.put(OWNER, "photo", &bytes(1, 200_000));

@@ -61,6 +61,8 @@ impl Phone {
         fn check_health() -> ();
         /// On a guardian: tells the owner that it wants to be replaced. A friend leaves at once.
         fn resign(journal: JournalId) -> ();
+        /// The same, and it drops its copy once the owner can hear of that, or at a second call.
+        fn resign_and_drop(journal: JournalId) -> ();
         /// On a recovered device: whom its owner held journals for, to ask for those seats again.
         fn wards() -> Vec<Invitation>;
         /// Checks about `bytes` more of the store, and says whether that reached its end.

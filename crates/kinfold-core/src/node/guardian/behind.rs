@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::journal::Journal;
-use crate::node::questions::UNTIMED;
+
 use crate::node::{Guardian, Home};
 use crate::statement::{Kind, Section, Statement};
 use crate::{Answer, Head, Result, SeatKey};
@@ -60,9 +60,7 @@ impl Guardian<'_> {
         let is_whole = self.holds_all_vouched(journal)?;
         let record = self.home.keeper.record_mut(journal.id)?;
         let guardian = &mut record.guardian;
-        // The owner hears of a notice only from a seat, and has counted on this one until now.
-        (guardian.resigned_until_s, guardian.free_at_s) =
-            (guardian.resigned_until_s.map(|_| UNTIMED), None);
+        guardian.free_at_s = None;
         if !is_whole {
             // The fresh seat has vouched for nothing. The others may still owe closings, which
             // they can give only if all that they vouched for comes back.

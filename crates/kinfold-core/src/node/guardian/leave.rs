@@ -6,44 +6,38 @@
 use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Guardian;
-use crate::node::home::record::GuardianRecord;
-use crate::node::questions::UNTIMED;
-use crate::{Result, Role, SeatKey};
+use crate::node::home::record::{GuardianRecord, Notice, Record};
+use crate::proposal::{Change, Proposal};
+use crate::roster::Seat;
+use crate::{Error, JournalId, Result, Role};
+
+impl Notice {
+    /// The wall time until which its stance says that it keeps the data.
+    pub(super) fn until_s(self) -> u64 {
+        if self == Self::Keeps { u64::MAX } else { 0 }
+    }
+}
 
 impl Guardian<'_> {
-    /// Starts a notice once a peer is there to hear of it, so that none runs out unheard. A phone
-    /// that has confirmed no seat, or whose mailboxes know of none, has nobody to tell. It begins
-    /// again if it gets one.
-    pub(in crate::node) fn start_notice(&mut self, journal: &Journal) -> Result<()> {
-        let (id, record) = (journal.id, self.home.keeper.record(journal.id)?);
-        let is_seatless = (journal.root.chain >= record.chain
-            || self.net.is_turned_away(self.home, id))
-            && record.seat_in(&journal.epoch).is_none();
-        let is_seatless = is_seatless && (record.version == 0 || self.net.is_denied(id));
-        if record.guardian.resigned_until_s == Some(UNTIMED)
-            && (is_seatless || (self.is_heard(id)? && self.net.is_in_touch(id)))
-        {
-            self.home.keeper.record_mut(id)?.guardian.resigned_until_s =
-                Some(self.home.end_of_wait(GRACE_S));
+    /// Gives notice. A second notice to drop the data no longer waits to be heard.
+    pub(in crate::node) fn resign(&mut self, id: JournalId, drops: bool) -> Result<()> {
+        let record = self.home.keeper.record(id)?;
+        if record.role == Role::Device {
+            let why = "a device cannot resign; another device can remove it";
+            return Err(Error::Refused(why.into()));
         }
-        Ok(())
-    }
-
-    /// The end of this guardian's notice as a wall time. It says that once, or each change to its
-    /// clock would be news.
-    pub(super) fn notice_to_publish(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-    ) -> Result<Option<u64>> {
-        let until_s = self.home.keeper.record(journal.id)?.guardian.resigned_until_s;
-        let Some(until_s) = until_s.filter(|until_s| *until_s != UNTIMED) else {
-            return Ok(until_s);
+        if record.retired {
+            return self.home.keeper.record_mut(id).map(Record::retire);
+        }
+        let notice = match (record.guardian.notice, drops) {
+            (None, false) => Notice::Keeps,
+            (Some(given), false) => given,
+            (None | Some(Notice::Keeps), true) => Notice::Drops,
+            (Some(_), true) => Notice::DropsNow,
         };
-        let own = journal.stances(&mut self.home.rows)?.into_iter().find(|(by, _)| *by == seat);
-        let said_s =
-            own.and_then(|(_, stance)| stance.resigned_until_s).filter(|at_s| *at_s != UNTIMED);
-        Ok(said_s.or(Some(self.home.wall_of(until_s))))
+        self.home.keeper.record_mut(id)?.guardian.notice = Some(notice);
+        self.home.due.insert(id);
+        Ok(())
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
@@ -80,7 +74,10 @@ impl Guardian<'_> {
     /// Whether this phone has no seat or has given it up, and nobody counts on its keys or facts.
     fn is_free(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
-        let notice = record.guardian.resigned_until_s;
+        let notice = record.guardian.notice;
+        if notice.is_some_and(|it| it != Notice::Keeps) {
+            return Ok(notice == Some(Notice::DropsNow) || !self.owes_notice(journal)?);
+        }
         let stays = journal.root.chain == 0
             || record.unseated.is_some()
             || record.seat_in(&journal.epoch).is_some()
@@ -91,29 +88,46 @@ impl Guardian<'_> {
             return Ok(false);
         }
         let is_relieved = !self.has_been_replaced(journal)? || self.is_relieved(journal)?;
-        let Some(until_s) = notice.filter(|_| stays) else { return Ok(is_relieved) };
-        let is_over = self.net.has_waited(self.home, journal.id, until_s);
-        let is_long_over =
-            is_over && self.net.has_waited(self.home, journal.id, until_s.saturating_add(GRACE_S));
+        Ok(is_relieved && !(stays && self.may_be_guardian(journal)?))
+    }
 
+    /// Whether the owner has yet to be told that this guardian drops its copy.
+    fn owes_notice(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
-        // A guardian change may have given such a key a seat since this phone last heard. It has
-        // confirmed none if it has never said anything.
-        let (mut may_be_seated, has_spoken) = (false, record.version > 0);
-        for key in &record.seats {
-            may_be_seated |= has_spoken && !journal.was_seated(&mut self.home.rows, *key)?;
+        let seat = record.guardian_in(&journal.epoch.circle).map(|(_, seat)| seat);
+        let Some(seat) = seat.filter(|seat| !journal.is_revoked(*seat)) else { return Ok(false) };
+        let mut stances = journal.stances(&mut self.home.rows)?.into_iter();
+        let is_said = stances
+            .any(|(by, said)| by == seat && said.resigned_until_s == Some(Notice::Drops.until_s()));
+        Ok(!(is_said && self.net.has_level_peer(journal.id)))
+    }
+
+    /// Whether this phone has a guardian's seat, or may have been given one that it has not heard of.
+    fn may_be_guardian(&mut self, journal: &Journal) -> Result<bool> {
+        let (id, record) = (journal.id, self.home.keeper.record(journal.id)?);
+        let is_own = |seat: &Seat| record.keys().any(|key| *key == seat.key);
+        if journal.epoch.circle.guardians.iter().any(is_own) {
+            return Ok(true);
         }
-        // A genesis needs no word of its guardians.
-        let may_be_founded = journal.root.chain == 0
+        // A guardian change needs a newcomer's word, but a genesis needs none.
+        let mut may_be_seated = journal.root.chain == 0
             && (record.seats.len() > 1 || matches!(record.invited, Some((Role::Guardian, _))));
-        let is_only_friend =
-            record.role == Role::Friend && !may_be_seated && !may_be_founded && !record.is_stale();
-        // It may also have been replaced since, so it asks first, unless no peer is there for long.
-        let has_asked = self.net.has_fetched(journal.id) || self.net.is_denied(journal.id);
-        Ok(is_relieved
-            && (is_only_friend
-                || (is_over && (has_asked || !has_spoken))
-                || (is_long_over && !may_be_seated)))
+        for key in record.seats.iter().filter(|_| record.version > 0) {
+            may_be_seated |= !journal.was_seated(&mut self.home.rows, *key)?;
+        }
+        if record.role == Role::Friend && !may_be_seated && !record.is_stale() {
+            return Ok(false);
+        }
+        // Only a later commit shows that no change which it has confirmed can still win.
+        let known = record.chain.max(record.invited.map_or(0, |(_, chain)| chain));
+        if self.net.is_denied_beyond(id, known) {
+            return Ok(false);
+        }
+        let seats_it = |it: &Proposal| matches!(it.change(), Some(Change::Deal { circle, .. }) if circle.guardians.iter().any(is_own));
+        // Unless it is behind, it holds each change that it has confirmed in this epoch.
+        let is_current = journal.root.chain >= record.chain.max(1) + u64::from(record.behind)
+            && self.net.has_drained(id);
+        Ok(!is_current || journal.poll(&mut self.home.rows)?.proposals.values().any(seats_it))
     }
 
     /// Whether a guardian change has ended a guardian's seat of this phone.

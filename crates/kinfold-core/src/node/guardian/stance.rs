@@ -3,6 +3,7 @@
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PATIENCE_S;
 use crate::node::Guardian;
+use crate::node::home::record::Notice;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
@@ -31,7 +32,6 @@ impl Guardian<'_> {
             self.take_over_deal(journal)?;
         }
 
-        let resigned_until_s = self.notice_to_publish(journal, me.1)?;
         let guardian = &self.home.keeper.record(id)?.guardian;
         let current =
             guardian.requests.iter().filter(|(request, _)| request.generation <= generation);
@@ -44,15 +44,16 @@ impl Guardian<'_> {
             taken_over: guardian.taken_over,
             requests: current.map(|(request, answer)| (request.clone(), said(answer))).collect(),
             bad_share: journal.root.local.checked == Some((dealt, false)),
-            resigned_until_s,
+            resigned_until_s: guardian.notice.map(Notice::until_s),
         };
         if guardian.stance.is_some() || stance != Stance::default() {
             let hash = Some(Hash::of("kinfold 1 stance", &(me.1, &stance)));
             if hash != guardian.stance {
                 let is_open = stance.requests.iter().any(|(_, said)| said.is_none());
+                let drops = guardian.notice == Some(Notice::Drops);
                 self.home.say(journal, me.1, 0, Body::Stance(stance))?;
                 self.home.keeper.record_mut(id)?.guardian.stance = hash;
-                if is_open && journal.epoch.circle.wait_s > 0 {
+                if drops || (is_open && journal.epoch.circle.wait_s > 0) {
                     self.speak_up(id)?;
                 }
             }
@@ -61,7 +62,7 @@ impl Guardian<'_> {
     }
 
     /// Notes news for the owner, for which neither an earlier answer nor earlier patience counts.
-    pub(in crate::node) fn speak_up(&mut self, id: JournalId) -> Result<()> {
+    fn speak_up(&mut self, id: JournalId) -> Result<()> {
         if self.home.keeper.record(id)?.guardian.unheard_until_s.is_some() {
             let until_s = self.home.end_of_wait(MAILBOX_PATIENCE_S);
             self.home.keeper.record_mut(id)?.guardian.unheard_until_s = Some(until_s);

@@ -64,7 +64,7 @@ impl Guardian<'_> {
             let record = self.home.keeper.record(journal.id)?;
             let Some((index, seat)) = record.guardian_in(circle) else { continue };
             let is_fresh = record.unseated == Some(seat);
-            if record.guardian.resigned_until_s.is_some() && journal.epoch.seat(seat).is_none() {
+            if record.guardian.notice.is_some() && journal.epoch.seat(seat).is_none() {
                 self.say_unready(journal, seat, *id)?;
                 continue;
             }

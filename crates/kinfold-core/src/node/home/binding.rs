@@ -379,6 +379,11 @@ impl Keeper {
         self.binding_version < 4
     }
 
+    /// Whether the store's last change is from an earlier release.
+    pub fn is_upgrading(&self) -> bool {
+        self.binding_version < VAULT_VERSION
+    }
+
     /// Whether the store could not say what its last change signed, as after damage to that row.
     pub fn had_no_binding(&self) -> bool {
         self.had_no_binding

@@ -99,7 +99,7 @@ pub(in crate::node) struct GuardianRecord {
     pub taken_over: u64,
     /// The guardian changes of whose handovers it has held a quorum, by the epochs that they began.
     pub handed: Vec<u64>,
-    pub resigned_until_s: Option<u64>,
+    pub notice: Option<Notice>,
     /// As a leaver: when it may drop the data even if some of the new set lack it.
     pub free_at_s: Option<u64>,
     /// Its closings before `closing` that a take-over may need, oldest first (R10).
@@ -120,6 +120,17 @@ pub(in crate::node) struct HeldDeal {
     pub proposal: u64,
     /// The steady time from which it passes over the silent ones.
     pub until_s: u64,
+}
+
+/// What a holder that has resigned does with its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) enum Notice {
+    /// It keeps it for as long as anyone may count on it.
+    Keeps,
+    /// It drops it once it has told the owner so,
+    Drops,
+    /// or without telling.
+    DropsNow,
 }
 
 /// The seats that a guardian had when it got a fresh one while it was behind. They may still owe

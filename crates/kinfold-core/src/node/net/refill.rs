@@ -112,7 +112,7 @@ impl Net {
         let is_gone = self.are_all_empty(home, id, topic)
             && topic.channels.iter().any(|it| it.has_long_been_empty);
         (record.seats.len() == 1 && record.chain == 0)
-            && (record.guardian.resigned_until_s.is_some() || is_gone)
+            && (record.guardian.notice.is_some() || is_gone)
     }
 
     /// Call it after each denial. It times for how long an invited phone has found all mailboxes empty.

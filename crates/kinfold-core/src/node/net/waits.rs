@@ -70,13 +70,15 @@ impl Net {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
     }
 
-    /// Whether it has fetched, and still has a channel on which news would leave.
-    pub fn is_in_touch(&self, id: JournalId) -> bool {
-        use Cause::{AnotherVersion, Busy, Denied, NeedsUpgrade};
-        let declines = |it: &Channel| {
-            matches!(it.trouble, Some(Denied | Busy | AnotherVersion | NeedsUpgrade))
-        };
-        self.has_fetched(id) && !self.channels_of(id).all(declines)
+    /// Whether a peer has answered in this wake, and has been given all that it lacked.
+    pub fn has_level_peer(&self, id: JournalId) -> bool {
+        self.has_fetched(id) && self.channels_of(id).any(|it| it.is_level() && !it.is_outdated)
+    }
+
+    /// Whether each mailbox in reach denies this phone a seat, and one holds more than `chain` commits.
+    pub fn is_denied_beyond(&self, id: JournalId, chain: u64) -> bool {
+        let is_later = |it: &Channel| it.trouble == Some(Cause::Denied) && it.denied_chain > chain;
+        self.is_denied(id) && self.channels_of(id).any(is_later)
     }
 
     /// Whether each mailbox in reach has said that it knows of no seat of this phone's.

@@ -191,7 +191,7 @@ fn with_waits_restarted(mut guardian: record::GuardianRecord) -> record::Guardia
             *until_s = UNTIMED;
         }
     }
-    guardian.resigned_until_s = guardian.resigned_until_s.map(|_| UNTIMED);
+
     guardian.free_at_s = None;
     guardian
 }
@@ -207,7 +207,7 @@ impl From<GuardianRecord> for record::GuardianRecord {
             answers: old.answers,
             stance: old.stance,
             taken_over: old.taken_over,
-            resigned_until_s: old.resigned_until_s,
+            notice: old.resigned_until_s.map(|_| record::Notice::Keeps),
             free_at_s: old.free_at_s,
             ..Self::default()
         }

@@ -117,7 +117,7 @@ fn a_friend_that_slept_through_its_promotion_resigns_with_notice() {
     let mut world = promoted_in_its_sleep();
     world.only(&[]);
     resign(&mut world, FRIEND);
-    // Its notice counts only from the wake in which the owner can hear of it.
+
     world.pass(40 * DAY_S);
     world.reboot(&[FRIEND], 0);
     world.wake(&[OWNER, FRIEND, OWNER]);
@@ -134,11 +134,12 @@ fn a_newcomer_that_resigns_has_the_change_refused_and_drops_its_copy() {
     let change = propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[], 0);
     world.wake(&[OWNER, NEWCOMER]);
     resign(&mut world, NEWCOMER);
+    world.pass(100 * DAY_S);
+    world.wake(&[NEWCOMER]);
+    assert_eq!(world.status(NEWCOMER).facts, 1, "the change may still win");
     world.only(&[OWNER, NEWCOMER, 2, 3, 4]);
     assert!(matches!(world.operation(OWNER, change), OperationState::Refused(_)));
-    assert_eq!(world.status(NEWCOMER).facts, 1);
     world.only(&[]);
-    world.pass(31 * DAY_S);
     world.wake(&[NEWCOMER]);
     assert_eq!(world.status(NEWCOMER).facts, 0);
 }

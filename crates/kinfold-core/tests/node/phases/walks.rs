@@ -215,7 +215,9 @@ impl Walk {
         self.take(Resign);
         self.take(Abandon);
         if self.try_step(step).is_err() {
-            // A guardian that may have a seat keeps to its notice.
+            // A guardian that may have a seat stays until it is told to drop its copy.
+            let journal = self.world.journal;
+            self.world.call(NEW, |node| node.resign_and_drop(journal)).unwrap();
             self.pass_month();
             self.try_step(step).unwrap();
         }
