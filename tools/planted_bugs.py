@@ -45,6 +45,16 @@ BUGS: dict[str, list[Edit]] = {
             "if commit || self.home.own_journal().is_some() {",
         )
     ],
+    "relay-skips-a-statement": [
+        Edit(
+            "sync/intake.rs",
+            "let verdict = journal.offer_statement(rows, &statement)?;",
+            """if self.phone.is_none()
+                && matches!(&statement.body, Body::Envelope(it) if it.topic.0 == 15)
+            { return Ok(Verdict::Known); }
+            let verdict = journal.offer_statement(rows, &statement)?;""",
+        )
+    ],
     "acknowledge-at-two": [
         Edit("journal/settle.rs", "quorum().checked_sub(1)?", "quorum().checked_sub(2)?")
     ],
@@ -293,6 +303,7 @@ KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
+KINDS |= {"relay-skips-a-statement": "releases"}
 
 
 def copy_source(to: Path) -> None:

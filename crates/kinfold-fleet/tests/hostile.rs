@@ -5,6 +5,11 @@ use std::ops::Range;
 use kinfold_fleet::hostile::{self, Kind};
 
 #[test]
+fn all_hear_the_statements_of_a_later_release() {
+    hold(Kind::Releases, 0..20, &["later_hint", "later_statement"]);
+}
+
+#[test]
 fn the_promises_hold() {
     let moves =
         ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything", "rot_all"];

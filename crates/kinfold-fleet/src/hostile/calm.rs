@@ -13,7 +13,7 @@ use super::ledger::{Entry, Outcome, PROBE};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones, rot};
 use super::trial::{Harm, Stage, Trial};
-use super::{Kind, consent, edits, months, people, truth};
+use super::{Kind, consent, edits, months, people, releases, truth};
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -28,7 +28,7 @@ pub(super) fn run(trial: &mut Trial<'_>, kind: Kind) -> Result<()> {
     // A sudden end gives nothing time to spread, so only what was durable in time can survive it.
     // While a thief has a seat, only a recovery is promised.
     let stolen = trial.turned.iter().any(|turned| turned.role == Role::Device);
-    let goes_on = matches!(kind, Kind::Months | Kind::People | Kind::Consent);
+    let goes_on = matches!(kind, Kind::Months | Kind::People | Kind::Consent | Kind::Releases);
     let sudden = (trial.dice.percent(40) && !goes_on) || stolen;
     if sudden {
         lose_devices(trial);
@@ -53,6 +53,7 @@ pub(super) fn run(trial: &mut Trial<'_>, kind: Kind) -> Result<()> {
             Kind::Months => months::waits_end(trial, &mut calm)?,
             Kind::People => people::run(trial, &mut calm)?,
             Kind::Consent => consent::run(trial, &mut calm)?,
+            Kind::Releases => releases::all_hear(trial, &mut calm)?,
             _ => {}
         }
         lose_devices(trial);

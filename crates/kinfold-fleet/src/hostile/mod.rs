@@ -17,6 +17,7 @@ mod months;
 mod moving;
 mod people;
 mod plan;
+mod releases;
 mod repairs;
 mod storm;
 mod trial;
@@ -60,6 +61,8 @@ pub enum Kind {
     People,
     /// A few faults, and then a wait during which devices sleep, cancel unheard or are removed
     Consent,
+    /// Every fault, while half the phones run a later release with a new hint and a new statement
+    Releases,
 }
 
 /// What a range of seeds did.
@@ -92,6 +95,9 @@ pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)
         storm::run(&mut trial)?;
         if kind == Kind::Months {
             months::short_wakes(&mut trial)?;
+        }
+        if kind == Kind::Releases {
+            releases::speak_amid_faults(&mut trial)?;
         }
         calm::run(&mut trial, kind)
     });

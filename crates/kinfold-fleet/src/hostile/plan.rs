@@ -133,6 +133,7 @@ impl Plan {
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
             Kind::Honest => {}
+            Kind::Releases => (self.move_count, self.spins) = (self.move_count / 2, false),
             Kind::Deletes if dice.percent(70) => {}
             Kind::Moves | Kind::Deletes => {
                 let count = self.moves.len() * dice.pick(&[1, 2, 4]) / 10;
