@@ -28,7 +28,7 @@ is dirty, and an overwrite dirties neither. The vault's rename had hidden that. 
 | `F2FS_IOC_START_ATOMIC_WRITE` | 1 | Not built. It is a second way of writing, which no test here could run. |
 | **A flush between the halves, and one with the rename** | 2 | One order on every platform, so Linux's tests run what Android does. |
 
-The store flushes only on F2FS, since elsewhere its own sync does. A save there now takes three checkpoints where it took one. Nothing was timed on a phone.
+The store flushes only on F2FS, since elsewhere its own sync does. On that F2FS, five runs of `kinfold put` sent 40 flushes, and those of 0.7.0 sent 20. Nothing was timed on a phone.
 
 ## Blocks of 16 KiB
 

@@ -19,7 +19,7 @@ the slot and gave up its seats. So looking into a backup cost the live phone its
 The second mark lies behind the blob and inside its length. With a longer header, 0.7.0 would miss the checksum and call a sound vault damaged.
 As it is, it says that the vault has format 4.
 
-overlayfs may give a folder another inode number at each mount, by the kernel's documentation. A false alarm costs every seat, so there only the
+overlayfs may give a folder another inode number at each mount: with layers on two file systems and `xino=off`, one had 6 and then 4. A false alarm costs every seat, so there only the
 folder's birth time counts.
 
 ## Where an origin proves nothing

@@ -53,6 +53,7 @@ fn seeds() -> Vec<Vec<u8>> {
         operator,
         listen,
         address: Some("phone.test:1".into()),
+        proxy: Some("http://ann:secret@proxy.test:1".into()),
         limits: Some(Limits::phone()),
     };
     let relay = RelayOptions {
@@ -102,7 +103,7 @@ fn phone(path: &Path, scene: u64) -> bool {
     let Ok(settings) = Settings::load(home) else { return false };
     play_within(settings.limits.clone().unwrap_or_default(), scene);
     RUNTIME.block_on(async {
-        let options = settings.options(home);
+        let options = settings.options(home).expect("settings that load give options");
         assert!(!options.online, "it would dial an address from the input");
         if let Ok(phone) = Phone::open(options).await {
             drop(phone.create_identity().await);

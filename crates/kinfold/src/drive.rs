@@ -19,7 +19,6 @@ pub(crate) struct Drive {
 
 /// The file systems that need some care of their own.
 #[derive(Clone, Copy, PartialEq)]
-#[cfg_attr(not(any(target_os = "linux", target_os = "android")), expect(dead_code))]
 pub(crate) enum FileSystem {
     /// ext2, ext3, ext4 or XFS, which soon use a freed inode again.
     ExtOrXfs,
