@@ -6,7 +6,7 @@ use std::path::Path;
 
 use kinfold::crypto::Rng;
 use kinfold::vault::FileVault;
-use kinfold::{DiskError, Store};
+use kinfold::{DiskError, Store, Vault};
 use kinfold_core::{Config, Error, Key, Node, Phase, Result, Scope, Time};
 use tempfile::tempdir;
 
@@ -128,5 +128,47 @@ fn damage_to_any_page_costs_only_the_saves_in_it() {
             assert!(gone <= hit.iter().filter(|key| key[5] == RUNS).count(), "block {block}");
         }
         assert_eq!(tables, rows.keys().map(|key| key[5]).collect(), "a kind of row was never hit");
+    }
+}
+
+/// The smallest store has both copies of a run in one leaf, and the largest has three levels.
+#[test]
+fn a_flip_in_any_block_costs_no_small_pending_save() {
+    for (count, bytes, blocks_max) in [(1, 10, 100), (40, 2_000, 100), (700, 2_000, 12)] {
+        let (home, mut saved) = (tempdir().unwrap(), BTreeMap::new());
+        let (data, mut phone) = (home.path().join("data"), with_draft(home.path()));
+        for number in 0..count {
+            saved.insert(number, pattern(number, bytes));
+            save(&mut phone, number, &saved[&number]).unwrap();
+        }
+        drop(phone);
+        let mut store = open(&data);
+        while !store.tidy().unwrap() {}
+        drop(store);
+        let tree = fs::read(data.join("store-tree")).unwrap();
+        let border = fs::read(data.join("store-tree-border")).unwrap();
+        let is_shared = |block: &[u8]| border.windows(64).any(|it| *it == block[..64]);
+        let blocks = (0..).zip(tree.chunks(4096)).skip(2);
+        let step = (tree.len() as u64 / 4096).div_ceil(blocks_max);
+        let blocks = Vec::from_iter(blocks.filter(|(at, it)| at % step == 0 || is_shared(it)));
+        let files = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
+        let files = Vec::from_iter(files.map(|it| (fs::read(&it).unwrap(), it)));
+        let vault = FileVault::open(&home.path().join("vault")).unwrap().load().unwrap();
+        let kinfold::VaultContents::Current(vault) = vault else { panic!("the vault is a copy") };
+        for (block, _) in blocks {
+            files.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+            FileVault::open(&home.path().join("vault"))
+                .and_then(|mut it| it.load().and_then(|_| it.store(&vault)))
+                .unwrap();
+            flip_bit(&data.join("store-tree"), block * 4096 * 8 + 100);
+            let sound =
+                open_phone(home.path(), false).and_then(|mut it| it.scrub(u64::MAX).map(|_| it));
+            let mut phone = sound.or_else(|_| open_phone(home.path(), true)).unwrap();
+            while phone.next_timer().is_some_and(|at| at <= Time::at(1_800_000_000).monotonic_ms) {
+                phone.flush().unwrap();
+            }
+            assert_eq!(count_gone(&mut phone, &saved), 0, "block {block} of {count} saves");
+            assert_eq!(phone.status(phone.own_journal().unwrap()).unwrap().orphaned_saves, 0);
+        }
     }
 }

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod compactions;
 #[cfg(test)]
+mod copies;
+#[cfg(test)]
 mod dealers;
 #[cfg(test)]
 mod discards;

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An orphan that reached a relay before the removal must give its space back once it is discarded (P51, P52).
-H=$(dirname "$(realpath "$0")"); source "$H/../../faults/json.bash"
-source "$H/../../faults/days.bash"
+H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash"
+source "$H/../../../known-issues/faults/days.bash"
 DAY=0; k() { local h=$1; shift; on_day $DAY "$K" --home "$D/$h" --json --quiet "$@"; }
 brief() { for h; do k $h sync --at-most 1s >/dev/null 2>&1; done; }
 G="g1 g2 g3 g4 g5"; phone ann tablet $G; found ann $G; add_device ann tablet; rounds 3 ann tablet $G
