@@ -35,7 +35,7 @@ pub enum SaveState {
     Pending,
     /// Durable on a quorum of guardians.
     Acknowledged,
-    /// Readable, but its author was removed before it was acknowledged. It may still settle.
+    /// Readable, but its author was removed first, or damage took an earlier save. It may still settle.
     Orphaned,
     /// It was pending in a data folder that was lost, and no peer has supplied it.
     Lost,
@@ -58,7 +58,7 @@ pub struct Version {
     pub may_be_outdated: bool,
 }
 
-/// A save whose device was removed before it was acknowledged. A recovery would not restore it.
+/// A save that a removed device left, or that lies behind a damaged one. A recovery would not restore it.
 #[uniffi::remote(Record)]
 pub struct Orphan {
     pub key: Key,

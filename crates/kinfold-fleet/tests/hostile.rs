@@ -44,6 +44,11 @@ fn users_see_what_the_model_does() {
 }
 
 #[test]
+fn a_repair_loses_no_sound_save_and_makes_none() {
+    hold(Kind::Repairs, 0..20, &["hit_first", "hit_second", "hit_both", "keep_orphan"]);
+}
+
+#[test]
 fn waits_end_after_months_of_short_wakes() {
     hold(Kind::Months, 0..2, &["compacted"]);
     // Its only relay has no room for the journal.

@@ -53,7 +53,8 @@ pub enum SaveState {
     Acknowledged,
     /// Readable, but its author was removed before it was acknowledged. It may still settle, as
     /// an ancestor of another device's fact (R11), and its author is not told. If its phone had
-    /// accepted a new seat before the save, it saves the value again, as a new fact.
+    /// accepted a new seat before the save, it saves the value again, as a new fact. A save behind one
+    /// that damage has taken is an orphan too (R14).
     Orphaned,
     /// It was pending in a data folder that was lost, and no peer has supplied it.
     Lost,
@@ -80,8 +81,8 @@ pub struct Version {
     pub may_be_outdated: bool,
 }
 
-/// A put or delete whose device was removed before it was acknowledged, and whose key no device has
-/// written since. A recovery would not restore it.
+/// A put or delete that no guardian will acknowledge, and whose key no device has written since. Its
+/// device was removed, or damage took an earlier save. A recovery would not restore it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Orphan {
     /// The key.

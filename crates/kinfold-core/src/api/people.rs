@@ -277,7 +277,7 @@ pub struct Status {
     /// On a device: settled facts wait for their data key. Until a sync brings it, reads may be
     /// outdated and saves are busy. A removed device gets it only with a new seat.
     pub keys_wait: bool,
-    /// Bytes of facts held.
+    /// What the facts held cost against the quota.
     pub bytes: u64,
     /// The roster.
     pub members: Vec<Member>,
