@@ -313,7 +313,7 @@ impl Journal {
         for span in spans.iter() {
             seq = seq.max(span.first);
             while let Some(place) = self.below(top, seq).filter(|_| seq < span.end()) {
-                if self.root.mailbox.pruned.has(place) {
+                if self.root.pruned.has(place) {
                     seq += 1;
                     continue;
                 }

@@ -36,7 +36,7 @@ impl Journal {
             from = self.key(table).end();
         }
         rows.delete_range(&from, &RowKey::journal(number + 1))?;
-        self.root.mailbox.tail.map(|tail| rows.drop_journal(tail)).transpose()?;
+        self.root.annex.tail.map(|tail| rows.drop_journal(tail)).transpose()?;
         rows.take_growth(number);
         rows.has_dropped = true;
 

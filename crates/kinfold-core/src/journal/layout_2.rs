@@ -5,8 +5,7 @@
 use serde::Deserialize;
 
 use super::compaction::{Compactions, Waiting};
-use super::mailbox::{Mailbox, Member};
-use super::{Branch, Cut, Journal, Lineage, Local, Place, Room, Root};
+use super::{Annex, Branch, Cut, Journal, Lineage, Local, Member, Place, Room, Root};
 use crate::rows::{Rows, Table};
 use crate::statement::Item;
 use crate::{Head, JournalId, PeerKey, Result};
@@ -142,7 +141,8 @@ impl From<Root2> for Root {
             compactions: old.compactions.into(),
             owner_active_s: old.owner_active_s,
             local: old.local.into(),
-            mailbox: old.mailbox.into(),
+            pruned: old.mailbox.pruned.clone(),
+            annex: old.mailbox.into(),
             fact_bytes: old.fact_bytes,
             room: old.room.into(),
         }
@@ -176,15 +176,10 @@ impl From<Local2> for Local {
     }
 }
 
-impl From<Mailbox2> for Mailbox {
-    fn from(Mailbox2 { pruned, members, .. }: Mailbox2) -> Self {
+impl From<Mailbox2> for Annex {
+    fn from(Mailbox2 { members, .. }: Mailbox2) -> Self {
         let member = |(phone, holds, seen_s)| Member { phone, holds, seen_s };
-        Self {
-            pruned,
-            members: members.into_iter().map(member).collect(),
-            asked_s: None,
-            tail: None,
-        }
+        Self { members: members.into_iter().map(member).collect(), asked_s: None, tail: None }
     }
 }
 

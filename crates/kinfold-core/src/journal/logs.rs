@@ -165,7 +165,7 @@ impl Journal {
         let mut lineage = if place.seq >= branch.lineage_from {
             branch.lineage.clone()
         } else {
-            let seq = place.seq.max(self.root.mailbox.pruned.get(place.branch));
+            let seq = place.seq.max(self.root.pruned.get(place.branch));
             let SegmentIndex { ancestors, based, .. } =
                 self.segment_index(rows, Place { seq, ..place })?;
             Lineage { ancestors: self.unfold(&ancestors)?, based }
@@ -183,7 +183,7 @@ impl Journal {
     pub fn fact_ids(&self, rows: &mut Rows) -> Result<Vec<FactId>> {
         let mut ids = Vec::new();
         for (tip, branch) in self.branches() {
-            let mut seq = branch.start.max(self.root.mailbox.pruned.get(tip.branch)) + 1;
+            let mut seq = branch.start.max(self.root.pruned.get(tip.branch)) + 1;
             while seq <= tip.seq {
                 let index = self.segment_index(rows, Place { seq, ..tip })?;
                 seq = index.first + index.ids.len() as u64;

@@ -3,6 +3,7 @@
 //! Phones and relays share all of this. Nothing here signs or decrypts. A journal in memory is
 //! one roster and one summary, which grows only by a tip for each log that a device has started.
 
+mod annex;
 mod bases;
 mod commits;
 mod compaction;
@@ -12,9 +13,9 @@ mod layout_2;
 mod letters;
 mod liars;
 mod logs;
-mod mailbox;
 mod orphaned;
 mod poll;
+mod pruned;
 mod rebuild;
 mod retired;
 mod room;
@@ -23,6 +24,7 @@ mod serving;
 mod settle;
 mod size;
 mod statements;
+mod steps;
 #[cfg(test)]
 mod tests;
 mod tips;
@@ -30,13 +32,15 @@ mod vouching;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::annex::{Annex, Member};
 pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
-pub(crate) use self::mailbox::SILENT_S_CRAMPED;
 pub(crate) use self::poll::Poll;
 pub(crate) use self::rebuild::{Kept, Work};
+pub(crate) use self::retired::Gone;
 pub(crate) use self::room::{Admission, Room, Starter};
+pub(crate) use self::steps::STEP_BYTES;
 pub(crate) use self::tips::Holding;
 use crate::fact::Run;
 use crate::roster::Epoch;
@@ -90,7 +94,9 @@ pub(crate) struct Root {
     /// When something new last arrived from one of the owner's devices.
     pub owner_active_s: Option<u64>,
     pub local: Local,
-    pub mailbox: mailbox::Mailbox,
+    /// The facts up to here are forgotten.
+    pub pruned: Cut,
+    pub annex: Annex,
     /// What the rows of the facts take.
     pub fact_bytes: u64,
     pub room: Room,
@@ -159,8 +165,8 @@ impl Root {
     /// Every cut in it. Its row holds them [folded](Folded).
     fn cuts_mut(&mut self) -> impl Iterator<Item = &mut Cut> {
         let lineages = self.branches.iter_mut().map(|branch| &mut branch.lineage.ancestors);
-        let holds = self.mailbox.members.iter_mut().map(|member| &mut member.holds);
-        let single = [&mut self.settled, &mut self.local.indexed, &mut self.mailbox.pruned];
+        let holds = self.annex.members.iter_mut().map(|member| &mut member.holds);
+        let single = [&mut self.settled, &mut self.local.indexed, &mut self.pruned];
         lineages.chain(holds).chain(&mut self.covers).chain(single)
     }
 }

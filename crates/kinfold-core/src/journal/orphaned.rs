@@ -80,7 +80,7 @@ impl Journal {
     fn unsettled_below_base(&self) -> impl Iterator<Item = (u64, Place)> {
         let below = self.branches().filter(|(_, it)| self.has_base_for(it.tip.log.seat));
         let stretches = below.map(|(tip, branch)| {
-            let cuts = [&self.root.settled, &self.root.mailbox.pruned];
+            let cuts = [&self.root.settled, &self.root.pruned];
             (cuts.map(|cut| cut.get(tip.branch)).into_iter().fold(branch.start, u64::max), tip)
         });
         stretches.filter(|(after, tip)| *after < tip.seq)

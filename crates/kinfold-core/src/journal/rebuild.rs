@@ -78,7 +78,7 @@ impl Journal {
     }
 
     /// Takes in what it can of the rows under prefix `old`, and drops the rest.
-    pub(super) fn replay(
+    pub fn replay(
         &mut self,
         rows: &mut Rows,
         old: u64,

@@ -26,7 +26,7 @@ pub(super) struct Retired {
 
 /// The device seats that had ended by some epoch.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Gone {
+pub(crate) struct Gone {
     /// The epoch that began with the last of those removals, or 0.
     removal: u64,
     seated: u32,

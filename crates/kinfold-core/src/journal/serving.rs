@@ -56,7 +56,7 @@ impl Journal {
                 // What a removed device left unsettled goes last: a peer that is full stops at it.
                 let is_orphan = !self.epoch.has_device(seat) && !self.root.settled.has(next);
                 let is_wanted = lane == Lane::Main || chunks.is_none_or(|cut| cut.has(next));
-                if is_wanted && !self.root.mailbox.pruned.has(next) {
+                if is_wanted && !self.root.pruned.has(next) {
                     lacking.push((is_orphan, !branch.tip.log.is_spare(), lane, next));
                 }
             }

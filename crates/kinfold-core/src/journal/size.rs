@@ -30,7 +30,7 @@ impl Journal {
     /// About the memory that grows with its logs: each branch, and its position in each cut.
     pub fn branch_memory_bytes(&self) -> usize {
         let lineages = self.branches().filter(|(_, branch)| branch.lineage_from < u64::MAX);
-        let cuts = lineages.count() + self.root.covers.len() + self.root.mailbox.members.len() + 3;
+        let cuts = lineages.count() + self.root.covers.len() + self.root.annex.members.len() + 3;
         let branch_bytes = size_of::<Branch>() + size_of::<Place>() + cuts * size_of::<u64>();
         self.root.branches.len() * branch_bytes
     }

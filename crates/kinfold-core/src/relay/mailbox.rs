@@ -7,6 +7,7 @@ use super::inbox::Prompt;
 use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
 use super::{Bin, Inbox, Mailboxes, Waking};
+use super::{forgetting, members};
 use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::{Dirty, Rows};
@@ -190,7 +191,8 @@ impl Mailbox {
     pub fn ask_listeners(&mut self, journal: &Journal) {
         let members = self.listeners.iter_mut().filter(|it| it.reader.access == Access::Full);
         for listener in members.filter(|it| !it.is_asked) {
-            let counts = (journal.facts_held_by(listener.reader.peer), journal.fact_count());
+            let counts =
+                (members::facts_held_by(journal, listener.reader.peer), journal.fact_count());
             if std::mem::replace(&mut listener.asked_at, counts) != counts {
                 listener.questions = 0;
             }
@@ -291,7 +293,7 @@ impl Mailbox {
         self.call_refused(relay);
         // Or a member that lacks them would take itself for level with a mailbox that is empty.
         if access == Access::Full
-            && let heads = journal.still_forgotten(rows)?
+            && let heads = forgetting::still_forgotten(journal, rows)?
             && !heads.is_empty()
         {
             caller.session.send(self.id, &Message::Forgotten(heads));
@@ -332,7 +334,7 @@ impl Mailbox {
             gaps.begin(rows, Gap::Missed, caller.now)?;
             self.tell_of(&gaps);
             if is_source(journal, caller.session.peer) {
-                Journal::note_settled(rows, heads)?;
+                forgetting::note_settled(rows, heads)?;
             }
             self.await_sync(caller.relay);
         }
@@ -429,7 +431,8 @@ impl Mailbox {
             self.ask_listeners(journal);
             may_have_room = relay.depot.held_bytes() < held_bytes;
             // The facts that wait for a refill must not be what keeps it out.
-            may_have_room |= taken.is_short_of_room && !may_have_room && journal.drop_tail(rows)?;
+            may_have_room |=
+                taken.is_short_of_room && !may_have_room && forgetting::drop_tail(journal, rows)?;
         }
         if taken.is_short_of_room && may_have_room || taken.is_full && relay.may_find_room(now) {
             caller.session.send_busy(self.id, caller.counters);
@@ -445,11 +448,11 @@ impl Mailbox {
         self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
         journal.compact(rows)?;
         if journal.epoch.has_ended() && !had_ended {
-            journal.drop_tail(rows)?;
+            forgetting::drop_tail(journal, rows)?;
             journal.commit_step(rows)?;
             relay.depot.purge()?;
         }
-        if taken.has_stored_facts && journal.take_back_tail(rows)? {
+        if taken.has_stored_facts && forgetting::take_back_tail(journal, rows)? {
             self.tell_all(journal, now);
         }
         Ok(())

@@ -85,7 +85,7 @@ impl Mailboxes {
         // It kept the hashes of what it pruned, and copies of the runs that it took back.
         let refills = journal.key(Table::Refill);
         rows.delete_range(&refills, &refills.clone().end())?;
-        for last in journal.root.mailbox.pruned.places() {
+        for last in journal.root.pruned.places() {
             let first = journal.key(Table::Segment).index(last.branch);
             rows.delete_range(&first, &first.clone().number(last.seq))?;
         }

@@ -7,10 +7,12 @@
 mod absence;
 mod cache;
 mod depot;
+mod forgetting;
 mod idle;
 mod inbox;
 mod line;
 mod mailbox;
+mod members;
 mod migrate;
 mod node;
 mod offers;

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::members;
 use crate::journal::Journal;
 use crate::rows::Rows;
 use crate::wire::{Detail, Mark, Tips};
@@ -35,8 +36,8 @@ impl Offers {
     pub fn apply(&self, journal: &mut Journal, rows: &mut Rows, member: PeerKey) -> Result<()> {
         let Some(detail) = self.0.get(&member) else { return Ok(()) };
         let held = detail.held(journal, rows)?.0;
-        let spare = detail.spare(journal, rows, &held)?;
-        journal.add_to_member(member, &spare);
+        let spare = members::spare(detail, journal, rows, &held)?;
+        members::add_to_member(journal, member, &spare);
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::absence::{Listing, Placing};
+use super::forgetting;
 use super::{Mailboxes, Stint};
 use crate::clock::Clock;
 use crate::journal::Journal;
@@ -145,7 +146,8 @@ impl Gaps {
 /// Whether the mailbox lacks any of these acknowledged `heads`, and does not know. One that has let
 /// facts go names exactly those.
 pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> Result<bool> {
-    Ok(journal.still_forgotten(rows)?.is_empty() && !journal.not_held(rows, heads)?.is_empty())
+    Ok(forgetting::still_forgotten(journal, rows)?.is_empty()
+        && !journal.not_held(rows, heads)?.is_empty())
 }
 
 fn row() -> RowKey {

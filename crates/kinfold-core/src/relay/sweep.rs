@@ -8,11 +8,13 @@
 
 use super::idle::Idle;
 use super::mailbox::Replica;
+use super::members::SILENT_S_CRAMPED;
 use super::{Mailbox, Mailboxes, lock};
-use crate::journal::{Cut, Journal, SILENT_S_CRAMPED};
+use super::{forgetting, members};
+use crate::journal::{Cut, Journal};
 use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
-use crate::sync::{Access, Reader, chunks_to_send, unwanted};
+use crate::sync::{Access, Reader, chunks_to_send, note_needed, unwanted};
 use crate::wire::{Ask, Chunks};
 use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
 
@@ -51,7 +53,7 @@ impl Mailboxes {
         ask: &Ask,
         now: Time,
     ) -> Result<bool> {
-        journal.note_asked(now.wall_s);
+        members::note_asked(journal, now.wall_s);
         Idle::note_asked(rows, now)?;
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
         if ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
@@ -61,7 +63,7 @@ impl Mailboxes {
             self.depot.purge()?;
             return Err(missing());
         }
-        journal.note_member(member, None, now.wall_s);
+        members::note_member(journal, member, None, now.wall_s);
         if !self.is_half_full() && !journal.has_forgotten_any() {
             return Ok(false);
         }
@@ -70,7 +72,7 @@ impl Mailboxes {
             None => return Ok(false),
             Some(detail) => {
                 let held = detail.held(journal, rows)?.0;
-                let mut spare = detail.spare(journal, rows, &held)?;
+                let mut spare = members::spare(detail, journal, rows, &held)?;
                 let mut unneeded = spare.clone();
                 let chunks = chunks_to_send(journal, rows, &held, detail.chunks, false)?;
                 if let Some(chunks) = &chunks {
@@ -80,9 +82,9 @@ impl Mailboxes {
                     unneeded = journal.whole_cut();
                 }
                 if journal.has_forgotten_beyond(&unneeded) {
-                    chunks.map_or(Ok(()), |chunks| journal.note_needed(rows, &chunks))?;
-                    journal.start_again(rows, now.wall_s)?;
-                    journal.note_member(member, Some(Cut::default()), now.wall_s);
+                    chunks.map_or(Ok(()), |chunks| note_needed(journal, rows, &chunks))?;
+                    forgetting::start_again(journal, rows, now.wall_s)?;
+                    members::note_member(journal, member, Some(Cut::default()), now.wall_s);
                     // Each head of a closing now waits in a row. With no room for those, the
                     // mailbox goes as a damaged one does.
                     let fits = self.depot.held_bytes() <= self.limits.reserved_bytes_max();
@@ -90,13 +92,13 @@ impl Mailboxes {
                 }
                 if self.is_cramped() {
                     // Only what a quorum holds without it, since it is noted as holding that too.
-                    unneeded.meet(&journal.held_by_a_quorum(rows)?);
+                    unneeded.meet(&forgetting::held_by_a_quorum(journal, rows)?);
                     spare.join(&unneeded);
                 }
                 spare
             }
         };
-        journal.note_member(member, Some(holds), now.wall_s);
+        members::note_member(journal, member, Some(holds), now.wall_s);
         self.trim(journal, rows, now).map(|()| false)
     }
 
@@ -181,13 +183,17 @@ impl Mailboxes {
     }
 
     pub(super) fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {
-        for phone in journal.unseated_members() {
+        for phone in members::unseated_members(journal) {
             if Reader::new(journal, rows, phone)?.access < Access::Full {
-                journal.drop_member(phone);
+                members::drop_member(journal, phone);
             }
         }
         let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
-        if self.is_half_full() { journal.forget_held(rows, now.wall_s, silent_s) } else { Ok(()) }
+        if self.is_half_full() {
+            forgetting::forget_held(journal, rows, now.wall_s, silent_s)
+        } else {
+            Ok(())
+        }
     }
 
     pub(super) fn is_half_full(&self) -> bool {

@@ -6,11 +6,14 @@
 //! (R10), which a device needs for its base too (R11). So a metered phone also gives what a recovery
 //! has to restore.
 
-use crate::journal::{Cut, Journal, Place};
+use super::Positions;
+use crate::journal::{Cut, Gone, Journal, Place};
 use crate::rows::Rows;
 use crate::statement::{Kind, Section, Statement};
 use crate::wire::Chunks;
-use crate::{Head, Lane, Result};
+use crate::{Head, Lane, LogId, Result};
+
+const NEEDED: Positions = Positions(b"needed");
 
 /// The chunks for a peer that holds `theirs` and has `asked` for these, or `None` for all.
 /// `is_metered` is about the sender's own link.
@@ -36,11 +39,12 @@ pub(crate) fn chunks_to_send(
         heads.extend(closings.iter().filter_map(Statement::closing).flat_map(|c| &c.heads));
     }
     let mut needed = journal.find_held(rows, &heads)?.ancestors;
-    if journal.is_mailbox() {
+    // A mailbox notes a member's question before it answers.
+    if journal.root.annex.asked_s.is_some() {
         // It may have room for only a part of the journal, without the facts that show the need.
         let lacking = journal.not_held(rows, &heads)?;
         needed.join(&journal.up_to(lacking.iter().map(|head| (head.log, head.seq))));
-        needed.join(&journal.soon_needed(rows)?);
+        needed.join(&soon_needed(journal, rows)?);
     }
     is_awaited.then(|| needed.join(&journal.root.settled));
     // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
@@ -78,4 +82,24 @@ pub(crate) fn unwanted(journal: &Journal, theirs: &Cut, chunks: &Cut) -> Cut {
         is_unwanted.then(|| unwanted.raise(tip));
     }
     unwanted
+}
+
+/// Call it before starting again for a metered member that needs `chunks`. The facts that show
+/// that need are out of reach until the refill ends, and by then the chunks would be let go again.
+pub(crate) fn note_needed(journal: &Journal, rows: &mut Rows, chunks: &Cut) -> Result<()> {
+    let positions = chunks.places().map(|it| (journal.root.branches[it.branch].tip.log, it.seq));
+    NEEDED.raise(rows, positions.filter(|(log, _)| log.lane == Lane::Bulk))
+}
+
+/// The chunks that facts which are not here will make a metered member fetch: those that it has
+/// needed before, and those of the devices that left, if their base has yet to come.
+fn soon_needed(journal: &Journal, rows: &mut Rows) -> Result<Cut> {
+    let (mut needed, gone) = (journal.up_to(NEEDED.get(rows)?), Gone::by(&journal.epoch));
+    for (tip, branch) in journal.branches() {
+        let LogId { seat, lane, .. } = branch.tip.log;
+        if lane == Lane::Bulk && gone.has(seat) && !journal.has_base_for(seat) {
+            needed.raise(tip);
+        }
+    }
+    Ok(needed)
 }

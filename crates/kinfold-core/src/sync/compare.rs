@@ -119,16 +119,6 @@ impl Detail {
         Ok((held, is_known))
     }
 
-    /// What a mailbox may forget for the asker, which seems to hold `held`.
-    pub fn spare(&self, journal: &Journal, rows: &mut Rows, held: &Cut) -> Result<Cut> {
-        let mut spare = journal.spare_for(held, &self.positions());
-        let latest_base = match &self.tips {
-            Tips::Marked { latest_base, .. } => *latest_base,
-            Tips::Exact(holding) => holding.latest_base,
-        };
-        journal.add_retired(rows, &mut spare, latest_base).map(|()| spare)
-    }
-
     /// The log and position of each of the asker's tips.
     pub fn positions(&self) -> Vec<(crate::LogId, u64)> {
         match &self.tips {

@@ -9,6 +9,7 @@ mod chunks;
 mod compare;
 mod gate;
 mod intake;
+mod positions;
 mod push;
 mod quota;
 mod seatings;
@@ -18,10 +19,11 @@ mod transfer;
 mod versions;
 
 pub(crate) use self::access::{Access, Reader};
-pub(crate) use self::chunks::{chunks_to_send, is_recovering, unwanted};
+pub(crate) use self::chunks::{chunks_to_send, is_recovering, note_needed, unwanted};
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 pub(crate) use self::intake::{Intake, PhoneTerms, is_source};
+pub(crate) use self::positions::Positions;
 pub(crate) use self::push::Push;
 pub(crate) use self::quota::Quota;
 pub(crate) use self::seatings::{

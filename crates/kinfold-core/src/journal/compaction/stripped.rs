@@ -107,7 +107,7 @@ impl Journal {
         cut: &Cut,
     ) -> Result<Vec<(Place, FactId)>> {
         for (tip, branch) in self.branches().filter(|(_, branch)| branch.tip.log == log) {
-            let pruned = self.root.mailbox.pruned.get(tip.branch);
+            let pruned = self.root.pruned.get(tip.branch);
             let mut seq = branch.start.max(pruned).max(cut.get(tip.branch)) + 1;
             for span in spans.iter() {
                 seq = seq.max(span.first);
