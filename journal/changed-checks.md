@@ -58,7 +58,7 @@ A model that wrote none of these read them against the promises. [what-the-simul
 | `durable`: a base may be taken back | Sound. A base holds no data. Only a single one may go, from a device, in a small quota, and only if no quorum has ever held it. |
 | `wakes`: a full phone catches up without orphans | **It hides a breach of the letter of P117,** since a peer is known to hold more. No save is at risk, and otherwise each wake would fail for good. The cause is the known issue uploaded-orphans-keep-their-room, whose words in the README now say so. It is also wider than the product's rule: it asks that the seat has ended and that no quorum holds the fact now, not that a base has left it out. |
 | `waits`: a revoked guardian's notice | Sound. 0.6.0 did the same, and a revoked seat counts for nothing (P65). The 30 days of P75 are still required, counted from the call that revokes it. |
-| `people`: guardians share the wake of a cancel if a relay has rot | **It hid a real limit of P81,** now a [known issue](bugs/cancel-lost-with-its-mailboxes.md). It was also too wide, since one sound mailbox must do (P124). It now applies only if both mailboxes, or the only one, can have rot. |
+| `people`: guardians share the wake of a cancel if a relay has rot | **It hid a real limit of P81,** now a [known issue](destroy-only-on-consent.md). It was also too wide, since one sound mailbox must do (P124). It now applies only if both mailboxes, or the only one, can have rot. |
 | 917e63d, `a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum` | Weaker, rightly. An added device now gets the wake that a recovered one had. Nothing promises a deal without it, and the shortcut gave guardians shares that they could not open. A new test shows that. |
 | 917e63d, the deal and a sleeping guardian's old vault | As strict, but now an expected failure, so P66 is broken for that guardian. The README says so. It must fail with that one message, and only after all shares have been checked. |
 | 1848374, `cancelling.kt` (read, not run) | As strict on loss, and it tries one more way to lose an event. The event may now reach a later call, and must come exactly once. An app that is cancelled after it has handled an event gets that twice, which the manual says and no promise forbids. |

@@ -31,7 +31,7 @@ what they replaced on any device, and the orphans of their keys.
 | --- | --- |
 | `people` 9, 13 | A removed device with orphans refused a guardian's seat until its user abandoned them. That is right, and the story now does so. |
 | `people` 3, 23 | A revoked guardian left after 30 days, as if it had resigned. `waits` now counts its notice from the recovery that revokes it. |
-| `people` 15 | The only device cancelled a deletion in one wake with a relay, and slept. That relay had a rotten row, and forgot the mailbox before any guardian woke. The cancel was never shown as done, and no phone could have known of it. If every mailbox can have rot, guardians now share that wake. It is a [known issue](bugs/cancel-lost-with-its-mailboxes.md). |
+| `people` 15 | The only device cancelled a deletion in one wake with a relay, and slept. That relay had a rotten row, and forgot the mailbox before any guardian woke. The cancel was never shown as done, and no phone could have known of it. If every mailbox can have rot, guardians now share that wake. It is a [known issue](destroy-only-on-consent.md). |
 | `edits` 10443 | `wakes` asked that a peer have a large save that had become an orphan in that wake. Such a save stays on its phone, which had sent its copy. |
 | `edits` 10750 | A new device took back a base that fitted nowhere (R16). `durable` lets just that go: one base, in a full journal, that no quorum has held. |
 | `edits` 10954, 11056 | A full guardian had caught up without orphans that did not fit, as [orphans-fill-the-quota.md](bugs/orphans-fill-the-quota.md) has it. `wakes` lets a fact pass only if the phone has answered `full`, its seat has ended and no quorum holds it. |

@@ -1,5 +1,7 @@
 # Guardians with no room dropped a cancel, and approved the end
 
+[Consent](../destroy-only-on-consent.md) has since replaced this fix.
+
 Found by the tester of waits and cancels (a model). 0.6.0 has it too.
 
 **How it showed.** The app of three guardians lowered `total_bytes_max` below what they held. The owner cancelled a deletion, and both mailboxes had that.

@@ -1,5 +1,7 @@
 # A guardian change or a second recovery lost a removed device's cancel
 
+[Consent](../destroy-only-on-consent.md) has since replaced this fix.
+
 Found by reading, by a fixer (a model).
 
 **How it shows.** A device cancels a compaction and is removed. A guardian change wins before another device has carried the cancel out, and nothing holds the compaction back.

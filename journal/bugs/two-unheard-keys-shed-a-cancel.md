@@ -1,5 +1,7 @@
 # A guardian change dropped a cancel that was two keys old
 
+[Consent](../destroy-only-on-consent.md) has since replaced this fix.
+
 Found by the model check of objections (`journal/tests/models/objections.rs`). Not shown on the real programs.
 
 **How it showed.** A device cancelled and then replaced its key twice. A replica got both commits, but no word of either new key. A guardian change won, and a wait

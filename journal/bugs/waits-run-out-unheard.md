@@ -16,7 +16,7 @@ not enough, since a phone that has slept does not know yet that its link is dead
 | A stance names an open request, or a guardian resigns | The wait or the notice begins only once a peer has answered after it |
 
 A release or an end also needs an answer from each of the guardian's mailboxes, or 7 more days. One that holds no such journal has answered. And while a device's cancel
-is open, its wake has caught up only with the mailboxes that the members share. [cancel-lies-in-an-unread-mailbox.md](cancel-lies-in-an-unread-mailbox.md) has what this missed.
+is open, its wake has caught up only with the mailboxes that the members share. [Consent](../destroy-only-on-consent.md) has since replaced the wait for each mailbox.
 
 The first fix took any one relay's answer. The tester of space and cancels (a model) then had identities erased through a spare, a guardian's own relay and a wiped mailbox
 (spare-relay-outruns-cancel, own-relay-outruns-cancel, wiped-relay-outruns-cancel), and by a `sync` that succeeded with the cancel in no mailbox (cancel-reaches-only-spare, cancel-reaches-only-laptop).
@@ -33,7 +33,7 @@ silent. Without the first row it finds the bug.
 While one of a journal's relays is dead, or of a guardian's own app, that guardian approves releases and deletions 7 days late.
 
 **Given up.** Waiting for each mailbox without end: one dead relay would then stop every deletion. So a cancel is missed if a quorum can reach no mailbox that has it, from
-the cancel until 7 days after the wait. That is the [known issue of lost mailboxes](cancel-lost-with-its-mailboxes.md).
+the cancel until 7 days after the wait. [Consent](../destroy-only-on-consent.md) ended that.
 
 **Judged right** (listening-guardians-run-wait-unheard, from the tester of waits and cancels, a model). Guardians that listen begin a recovery's wait on each other's answers while the relays are down.
 The owner's device dials them too, and lists the request if it wakes during the wait. The case woke it only afterwards. Waiting for a mailbox would stop every recovery once the relays are gone.

@@ -9,7 +9,7 @@ use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-use super::operations;
+use super::{operations, space, status};
 use crate::arguments::Globals;
 use crate::control::{Client, Host};
 use crate::failure::{Kind, Result};
@@ -92,7 +92,7 @@ impl Serve {
                             tracing::warn!(used_bytes, quota_bytes, "the journal is nearly full");
                         }
                         Notice::Event(Event::YesesNeeded { code }) => {
-                            tracing::warn!("{}", super::status::yeses_needed(&code))
+                            tracing::warn!("{}", status::yeses_needed(&code))
                         }
                         _ => {}
                     }
@@ -126,6 +126,10 @@ impl Sync {
         let full = wake.shortfalls.iter().any(|shortfall| shortfall.cause == Cause::Full);
         let mut json = json!(wake);
         json["full"] = full.into();
+        // A failure to read this is no failure of the wake.
+        let code = space::release_code(&mut phone).unwrap_or_default();
+        code.iter().for_each(|code| globals.output.hint(&status::yeses_needed(code)));
+        json["release_code"] = json!(code);
         if wake.caught_up && wake.traffic.received_bytes == 0 {
             let line = "Nothing to sync: this phone has no seat in a founded identity.";
             return Ok(Report::new(json).line(line));
@@ -193,7 +197,7 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
             return Ok(Report::new(json).line(line));
         }
         Some(Event::YesesNeeded { code }) => {
-            let line = super::status::yeses_needed(&code);
+            let line = status::yeses_needed(&code);
             return Ok(Report::new(json!({ "event": "yeses_needed", "code": code })).line(line));
         }
         Some(Event::DeletionWaits) => {

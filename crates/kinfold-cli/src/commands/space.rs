@@ -5,6 +5,7 @@ use kinfold::Operation;
 
 use super::operations::Waiting;
 use crate::arguments::Globals;
+use crate::control::Client;
 use crate::failure::Result;
 use crate::output::{Report, wall_s, when};
 
@@ -53,4 +54,13 @@ pub fn end_of_wait(at_s: u64) -> String {
     "once the devices have consented or the guardians have said yes again (a device's objection \
      holds that back, and so does a yes to a recovery in the last 30 days)"
         .into()
+}
+
+/// The code that this device's owner must read to the guardians. Questions cost less to read than a status.
+pub fn release_code(phone: &mut Client) -> Result<Option<String>> {
+    let Some(own) = phone.own_journal()? else { return Ok(None) };
+    if phone.questions()?.iter().all(|it| it.journal != own) {
+        return Ok(None);
+    }
+    Ok(phone.status(own)?.release_code)
 }

@@ -27,6 +27,10 @@ fn health_shows_proofs_and_resignations() {
     world.ok("bob", &["resign", OWNER]);
     let resigned = |now: &Value| now["guardians"][0]["resigned_until_s"].is_u64();
     world.until(OWNER, &["health"], resigned).unwrap();
+    assert_eq!(world.ok("bob", &["status", OWNER])["phase"], "active");
+    world.ok("bob", &["resign", OWNER, "--drop"]);
+    world.until("bob", &["status", OWNER], |now| now["phase"] == "removed").unwrap();
+    world.until(OWNER, &["health"], |now| now["guardians"][0]["resigned_until_s"] == 0).unwrap();
 }
 
 #[test]

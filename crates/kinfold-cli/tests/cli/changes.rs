@@ -170,3 +170,23 @@ fn objecting_by_its_code_stops_a_deletion_that_has_had_its_yeses() {
     world.ok(OWNER, &["object", &text(&asked["requests"][0]["code"])]);
     world.until("bob", &["status", OWNER], |now| now["deleting_s"].is_null()).unwrap();
 }
+
+#[test]
+fn a_cancel_after_a_final_deletion_warns_and_fails_sync_until_it_is_done() {
+    let mut world = World::founded(2);
+    assert!(!world.plain(OWNER, &["delete-account", "--final", "--cancel"], b"").status.success());
+    let id = world.ok(OWNER, &["delete-account", "--final"])["operation"].to_string();
+    let asked = world.until("bob", &["requests"], |now| now["requests"][0].is_object()).unwrap();
+    assert_eq!(asked["requests"][0]["devices"][0]["name"], OWNER);
+    approve_open(&world, &GUARDIANS[..3]);
+    world.ok(OWNER, &["operations", "wait", &id]);
+
+    world.kill_each(&GUARDIANS);
+    let cancel = world.ok(OWNER, &["delete-account", "--cancel"]);
+    assert_eq!(cancel["cancel_may_be_late"], true);
+    assert!(world.fails(Kind::Busy, OWNER, &["sync"]).contains("too late"));
+    world.start_each(&GUARDIANS);
+    let done = world.ok(OWNER, &["operations", "wait", &cancel["operation"].to_string()]);
+    assert_eq!(done["cancel_may_be_late"], false);
+    world.ok(OWNER, &["sync"]);
+}

@@ -388,3 +388,14 @@ fn nor_is_one_that_turns_busy_after_quiet_years_or_gives_up_compacting() {
     ask_for_ten_years(|year| if year < 8 { 0.01 } else { 7.0 }, 0);
     ask_for_ten_years(|_| 7.0, 3);
 }
+
+#[test]
+#[should_panic(expected = "the cancel came too late")]
+fn known_issue_a_cancel_after_its_devices_own_consent_holds_though_it_is_lost() {
+    let mut world = founded(&[]);
+    agree(&mut world, OWNER, Operation::DeleteFinally);
+    world.only(&[]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    pass_days(&mut world, 31, &GUARDIANS);
+    assert_ne!(world.status(2).phase, Phase::Deleted, "the cancel came too late");
+}

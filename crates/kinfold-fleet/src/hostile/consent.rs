@@ -1,8 +1,8 @@
 //! A value is overwritten, and during its wait each device sleeps, lies in a drawer, cancels in
 //! vain or is removed. The first may be a thief's, who also seats one of his own (R17).
 
-use anyhow::{Context, Result, ensure};
-use kinfold_core::{Answer, Key, Node, Operation, Role, Scope, Subject};
+use anyhow::{Context, Result, bail, ensure};
+use kinfold_core::{Answer, Key, Node, Operation, Role, SaveState, Scope, Subject};
 
 use super::calm::{self, Calm, WAKE_US};
 use super::check::Consent;
@@ -121,10 +121,12 @@ pub(super) fn say_second_yeses(trial: &mut Trial<'_>) -> Result<()> {
 
 /// Overwrites a value, and returns once a compaction names it. No device has read since it heard of that.
 fn begin_wait(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId, asks: bool) -> Result<()> {
-    for value in [vec![1; 3_000], Vec::new()] {
-        must(trial, lead, |node| node.put(&key(), &value))?;
-    }
-    calm.until(trial, calm::finished)?;
+    must(trial, lead, |node| node.put(&key(), &[1; 3_000]))?;
+    let save = must(trial, lead, |node| node.put(&key(), &[]))?;
+    calm.until(trial, |trial| {
+        let state = must(trial, lead, |node| node.save_state(&save))?;
+        Ok((state != SaveState::Acknowledged).then(|| format!("the overwrite is {state:?}")))
+    })?;
     if asks {
         trial.has_asked_to_compact = true;
         must(trial, lead, |node| node.propose(Operation::Compact))?;
@@ -137,7 +139,7 @@ fn begin_wait(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId, asks: bool) 
         }
         pass_days(trial, if asks { 0 } else { 8 })?;
     }
-    anyhow::bail!("stuck: no compaction names a replaced value")
+    bail!("stuck: no compaction names a replaced value: {:?}", must(trial, lead, Node::space)?)
 }
 
 /// All but those `asleep` wake a few times. Returns whether the value is gone.

@@ -407,10 +407,10 @@ impl<'a> Trial<'a> {
     }
 
     fn waits(&self) -> Waits<'_> {
-        let Self { plan, ledger, durable, resigned, .. } = self;
+        let Self { plan, ledger, durable, .. } = self;
         let (now_us, recovery_wait_s) = (self.world.now_us(), self.life.recovery_wait_s);
         let has_asked_to_compact = self.has_asked_to_compact;
-        Waits { now_us, recovery_wait_s, has_asked_to_compact, plan, ledger, durable, resigned }
+        Waits { now_us, recovery_wait_s, has_asked_to_compact, plan, ledger, durable }
     }
 
     fn claimed(&mut self, phone: HostId, claim: kinfold_core::Completeness) -> Result<()> {

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use super::{Need, Note, Turns, Waking};
+use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
 use crate::roster::Seat;
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::{Body, Kind};
+use crate::statement::{Body, Kind, Letter};
 use crate::sync::newcomer_phones;
 use crate::{PeerKey, Result, Role};
 
@@ -107,6 +108,8 @@ fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
             }
             Body::Stance(stance) => (stance.asks_since(epoch.generation), true),
             Body::Revoked | Body::Unready(_) => (false, true),
+            // No proposal follows a consent to the end.
+            _ if Signed::read(statement, epoch).is_some() => (journal.deletion().is_some(), false),
             _ => {
                 let kind = statement.slot().kind;
                 let is_step = matches!(kind, Kind::Vote | Kind::Ready | Kind::Closing);

@@ -2,8 +2,6 @@
 //!
 //! Each is measured in the simulator's own time, from a moment before it can have begun.
 
-use std::collections::BTreeMap;
-
 use anyhow::{Result, ensure};
 use kinfold_core::{Answer, FactId, Question, Role, Status, Subject};
 
@@ -26,8 +24,6 @@ pub(in crate::hostile) struct Waits<'a> {
     pub(in crate::hostile) plan: &'a Plan,
     pub(in crate::hostile) ledger: &'a Ledger,
     pub(in crate::hostile) durable: &'a Durable,
-    /// When each holder first gave notice.
-    pub(in crate::hostile) resigned: &'a BTreeMap<HostId, u64>,
 }
 
 impl Waits<'_> {
@@ -64,7 +60,7 @@ impl Waits<'_> {
         self.now_us - since_us >= days * DAY_US
     }
 
-    /// A guardian drops the facts 30 days after its notice or its replacement, or else once all
+    /// A guardian drops the facts 30 days after its replacement, or else once all
     /// the guardians of a later roster have held what it had vouched for.
     pub(in crate::hostile) fn dropped(&self, phone: HostId, status: &Status) -> Result<()> {
         let name = &self.plan.names[phone];
@@ -73,7 +69,7 @@ impl Waits<'_> {
         let last = rosters.iter().rposition(|roster| roster.guardians.contains(name));
         let Some(last) = last.filter(|_| status.role == Role::Guardian) else { return Ok(()) };
         let left_us = rosters.get(last + 1).map(|roster| roster.since_us);
-        let since_us = left_us.into_iter().chain(self.resigned.get(&phone).copied()).min();
+
         let has = |holder: HostId, fact: FactId| self.durable.has_held(holder, fact);
         let saves = self.ledger.acknowledged().filter(|(_, save)| save.ended_us < left_us);
         let owed: Vec<_> =
@@ -85,7 +81,7 @@ impl Waits<'_> {
         let is_relieved =
             rosters[last + 1..].iter().any(|later| later.guardians.iter().all(has_all));
         ensure!(
-            is_relieved || since_us.is_some_and(|since_us| self.is_grace_over(since_us)),
+            is_relieved || left_us.is_some_and(|since_us| self.is_grace_over(since_us)),
             "it dropped the facts before it was relieved, and before 30 days had passed"
         );
         Ok(())

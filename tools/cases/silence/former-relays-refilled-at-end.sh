@@ -1,6 +1,6 @@
 #!/bin/bash
 # After a deletion's end, relays that left the list a month before hold none of its data.
-H=$(dirname "$(realpath "$0")"); for it in json days lists; do source "$H/../../faults/$it.bash"; done
+H=$(dirname "$(realpath "$0")"); for it in json days lists; do source "$H/../../../known-issues/faults/$it.bash"; done
 new_relay 2 3; follow 0 1 2 3; sign 0 1; for i in 0 1 2 3; do relay_up $i; done; app 0 1
 day_relays() { for i in 0 1 2 3; do relay_down $i; unshare --time --boottime $((DAY*86400)) env AHEAD_S=$((DAY*86400)) LD_PRELOAD=$DAYS_SO "$K" relay --config r$i/relay.toml >/dev/null 2>>r$i/log & RPID[$i]=$!; done; sleep 4; }
 big() { echo "     day $DAY, KB on relays 0 to 3:" $(du -sk r?/data | cut -f1) >&2; du -sk r?/data | awk '$1 > 3000' | wc -l; }

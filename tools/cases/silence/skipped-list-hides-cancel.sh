@@ -1,6 +1,6 @@
 #!/bin/bash
 # A cancel in mailboxes that are neither lost nor out of reach stops the deletion, also if guardians sleep through the list that had them.
-H=$(dirname "$(realpath "$0")"); for it in json days lists; do source "$H/../../faults/$it.bash"; done
+H=$(dirname "$(realpath "$0")"); for it in json days lists; do source "$H/../../../known-issues/faults/$it.bash"; done
 new_relay 2 3; follow 0 1 2 3; sign 0 1; for i in 0 1 2 3; do relay_up $i; done; app 0 1
 G="g1 g2 g3"; phone ann $G g4 g5; found ann $G g4 g5; k ann put note precious >/dev/null; rounds 2 ann $G
 start_deletion ann $G g4 g5

@@ -1,6 +1,6 @@
 #!/bin/bash
-# What a thief deletes on the owner's only device must come back with a recovery, however late that is (K2).
-H=$(dirname "$(realpath "$0")"); source "$H/../../faults/json.bash"; source "$H/../../faults/days.bash"
+# What a thief deletes on the owner's only device must come back with a recovery, however late that is.
+H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash"; source "$H/../../../known-issues/faults/days.bash"
 DAY=0; k() { local h=$1; shift; on_day $DAY "$K" --home "$D/$h" --json --quiet "$@"; }
 G="g1 g2 g3 g4 g5"; phone ann new $G; found ann $G
 head -c 2000000 /dev/urandom > photo; k ann put photo --file photo >/dev/null; rounds 2 ann $G; wake ann
