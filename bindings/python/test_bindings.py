@@ -13,6 +13,7 @@ import time
 import unittest
 import warnings
 from collections.abc import Awaitable, Callable
+from datetime import timedelta
 from pathlib import Path
 from unittest import mock
 
@@ -378,6 +379,16 @@ class WithGuardians(OnePhone):
             return state.is_done()
 
         await take_turns(self.phones, done)
+
+    async def test_a_complete_sync_waits_for_a_quorum_of_guardians(self) -> None:
+        report = await self.owner.sync_complete(timedelta(milliseconds=500))
+        self.assertIn(kinfold.Cause.UNPROVEN, {left.cause for left in report.shortfalls})
+        for guardian in self.guardians[:3]:
+            await guardian.connect()
+        report = await self.owner.sync_complete(WAKE)
+        self.assertTrue(report.caught_up and report.level)
+        assert report.complete_as_of is not None
+        self.assertFalse(report.complete_as_of.lacks_large_values)
 
     async def test_on_a_metered_link_only_the_photo_waits(self) -> None:
         await self.owner.set_metered(True)

@@ -94,7 +94,10 @@ fn messages() {
         Message::Unadmitted { is_banned: true },
         Message::Forgotten(vec![HEAD]),
         Message::Outdated(vec![HEAD]),
-        Message::Refilling(Some(crate::wire::Gap::Lost)),
+        Message::Refilling(crate::wire::OpenGaps {
+            worst: Some(crate::wire::Gap::Lost),
+            recent: Some(crate::wire::Gap::Downtime),
+        }),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
         Message::Former(vec![crate::Contact {

@@ -105,8 +105,8 @@ pub(crate) enum Message {
     /// To a mailbox, before a gift: it seems to lack these acknowledged facts, or the genesis of a
     /// journal that is not new.
     Outdated(Vec<Head>),
-    /// From a mailbox, before an answer and whenever it changes: the worst gap that it has.
-    Refilling(Option<Gap>),
+    /// From a mailbox, before an answer and whenever it changes: the gaps that it has.
+    Refilling(OpenGaps),
     /// To a mailbox that is refilling: the sender has nothing more to give.
     Filled(Witness),
     /// From a relay, before `Full`: no limit is the cause.
@@ -134,6 +134,14 @@ impl Side {
 
 /// The most relays in a [`Message::Former`].
 pub(crate) const FORMER_RELAYS_MAX: usize = 4;
+
+/// The worst gaps of a mailbox.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OpenGaps {
+    pub worst: Option<Gap>,
+    /// The worst of those that began in the last 30 days. Only these fail a holder's wake.
+    pub recent: Option<Gap>,
+}
 
 /// Why a mailbox may lack acknowledged facts or commits, the worst last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

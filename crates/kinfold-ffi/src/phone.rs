@@ -112,6 +112,12 @@ impl Phone {
         Ok(self.0.sync(at_most).await?)
     }
 
+    /// A `sync` that also challenges the guardians, and lasts until a quorum's answers show that this
+    /// device holds every save that was acknowledged before this call, or for `at_most`.
+    pub async fn sync_complete(&self, at_most: Duration) -> Result<SyncReport> {
+        Ok(self.0.sync_complete(at_most).await?)
+    }
+
     /// On a metered link large values wait, while small saves, receipts and votes go on.
     pub async fn set_metered(&self, metered: bool) -> Result<()> {
         Ok(self.0.set_metered(metered).await?)

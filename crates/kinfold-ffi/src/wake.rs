@@ -1,23 +1,38 @@
 //! What a wake came to.
 
-use kinfold::{Cause, Contact, JournalId, Shortfall, SyncReport, Traffic};
+use kinfold::{Cause, Completeness, Contact, JournalId, Shortfall, SyncReport, Traffic};
 
 /// What one time-boxed sync did.
 #[uniffi::remote(Record)]
 pub struct SyncReport {
     /// It ran out of work before it ran out of time.
     pub idle: bool,
-    /// For each journal, a peer showed in this sync that it holds what this phone does, and no peer
-    /// is known to hold more.
+    /// For each journal, a peer showed in this sync that it holds what this phone does, and nothing
+    /// is known to be missing. A mailbox may lack saves without knowing: see `complete_as_of`.
     pub caught_up: bool,
     /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
     pub shortfalls: Vec<Shortfall>,
+    /// The mailboxes that showed that they hold what this phone does, and that know of no gap in that.
+    pub level: Vec<Contact>,
     /// The mailboxes that it is not level with, where another peer made up for that. News that only
-    /// they hold has not arrived.
+    /// they hold has not arrived. It also has a ward's mailboxes that have been out of date for 30 days.
     pub excused: Vec<Shortfall>,
+    /// On a device: the latest time before which it is known to hold every acknowledged save.
+    pub complete_as_of: Option<Completeness>,
     pub facts_stored: u64,
     pub traffic: Traffic,
     pub elapsed_ms: u64,
+}
+
+/// A time before which every acknowledged save is on this device, by the word of a quorum of guardians.
+#[uniffi::remote(Record)]
+pub struct Completeness {
+    /// That time, in seconds since 1970 by this device's clock.
+    pub wall_s: u64,
+    /// How long ago that was. Setting the clock back makes it no smaller.
+    pub age_s: u64,
+    /// It leaves out large values, which wait for an unmetered link.
+    pub lacks_large_values: bool,
 }
 
 /// One reason why a phone has not caught up.
@@ -62,6 +77,8 @@ pub enum Cause {
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts
     /// that nobody has offered.
     Missing,
+    /// Too few guardians have answered this device's challenge, or it lacks some of what they name.
+    Unproven,
     /// The peer asked this phone to come back later.
     Busy,
     /// This device cancelled after it had consented, and the guardians have yet to commit that.

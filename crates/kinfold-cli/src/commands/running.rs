@@ -3,8 +3,8 @@
 use std::io::{self, IsTerminal};
 use std::time::{Duration, Instant};
 
-use indicatif::HumanBytes;
-use kinfold::{Cause, Event, Notice};
+use indicatif::{HumanBytes, HumanDuration};
+use kinfold::{Cause, Event, Notice, SyncReport};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
@@ -109,6 +109,9 @@ pub struct Sync {
     /// End the wake after this long, even with work left
     #[arg(long, value_name = "TIME", value_parser = input::duration, default_value = "5m")]
     at_most: Duration,
+    /// Also ask the guardians, and wait until a quorum has shown that no acknowledged save is missing
+    #[arg(long)]
+    complete: bool,
 }
 
 impl Sync {
@@ -116,7 +119,8 @@ impl Sync {
         let mut phone = globals.phone()?;
         let spinner = globals.output.spinner("Syncing");
         spinner.enable_steady_tick(Duration::from_millis(100));
-        let wake = phone.sync(self.at_most.min(globals.timeout.unwrap_or(Duration::MAX)))?;
+        let at_most = self.at_most.min(globals.timeout.unwrap_or(Duration::MAX));
+        let wake = if self.complete { phone.sync_complete(at_most) } else { phone.sync(at_most) }?;
         let done = format!(
             "{} stored, {} received, {} sent",
             counted(wake.facts_stored, "fact"),
@@ -133,11 +137,10 @@ impl Sync {
         if wake.caught_up && wake.traffic.received_bytes == 0 {
             let line = "Nothing to sync: this phone has no seat in a founded identity.";
             return Ok(Report::new(json).line(line));
-        } else if wake.caught_up && wake.excused.is_empty() {
-            return Ok(Report::new(json).line(format!("Synced: {done}.")));
         } else if wake.caught_up {
             let left = format!("Not with every relay: {}.", reasons(&wake.excused));
-            return Ok(Report::new(json).line(format!("Synced: {done}.")).line(left));
+            let report = Report::new(json).line(format!("{}: {done}.", reach(&wake)));
+            return Ok(report.lines((!wake.excused.is_empty()).then_some(left)));
         }
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
@@ -149,6 +152,18 @@ impl Sync {
         };
         Err(kind.because(reasons(&wake.shortfalls)))
     }
+}
+
+/// How far a wake that has caught up is known to have come.
+fn reach(wake: &SyncReport) -> String {
+    let level = match wake.level.len() {
+        1 => "Level with 1 mailbox".into(),
+        count => format!("Level with {count} mailboxes"),
+    };
+    let Some(complete) = wake.complete_as_of else { return level };
+    let age = HumanDuration(Duration::from_secs(complete.age_s.min(1 << 40)));
+    let but = if complete.lacks_large_values { " but for large values" } else { "" };
+    format!("{level}, complete{but} as of {age} ago")
 }
 
 pub fn watch(globals: &Globals) -> Result<()> {

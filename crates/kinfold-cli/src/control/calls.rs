@@ -68,6 +68,7 @@ macro_rules! calls {
 calls! { session, phone;
     connect() -> () = phone.connect();
     sync(at_most: Duration) -> SyncReport = phone.sync(at_most);
+    sync_complete(at_most: Duration) -> SyncReport = phone.sync_complete(at_most);
     shortfalls() -> Vec<Shortfall> = phone.call(|node| Ok(node.outcome().shortfalls));
     notices(at_most: Duration) -> Vec<Option<Event>> = session.notices(at_most);
     relays() -> Vec<Contact> = phone.relays();

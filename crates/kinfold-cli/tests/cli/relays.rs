@@ -6,7 +6,7 @@ use std::net::TcpStream;
 use std::process::{Child, Command, Stdio};
 
 use kinfold_cli::Kind;
-use kinfold_cli::cluster::{OWNER, text};
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
 use serde_json::Value;
 
 use crate::support::{PROGRAM, World, str};
@@ -66,4 +66,21 @@ fn a_relay_starts_though_its_list_is_half_written() {
     fs::write(world.home(RELAY).join("relays.toml"), "version = 3\nrelays = [\"").unwrap();
     world.start(RELAY).unwrap();
     world.ok(OWNER, &["put", "note", "hello", "--wait"]);
+}
+
+#[test]
+fn sync_complete_waits_for_a_quorum_of_guardians() {
+    let mut world = World::founded(2);
+    world.kill_each(&[OWNER, GUARDIANS[0], GUARDIANS[1], GUARDIANS[2]]);
+    let why = world.fails(Kind::Busy, OWNER, &["sync", "--complete", "--at-most", "1s"]);
+    assert!(why.contains("no quorum of guardians"), "{why}");
+
+    world.start_each(&GUARDIANS[..1]);
+    let report = world.ok(OWNER, &["sync", "--complete"]);
+    assert_eq!(report["level"].as_array().map(Vec::len), Some(2));
+    assert_eq!(report["complete_as_of"]["lacks_large_values"], false);
+    let said = String::from_utf8(world.plain(OWNER, &["sync"], b"").stdout).unwrap();
+    assert!(said.starts_with("Level with 2 mailboxes, complete as of "), "{said}");
+    let why = world.fails(Kind::NotFound, GUARDIANS[0], &["sync", "--complete"]);
+    assert!(why.contains("no identity"), "{why}");
 }

@@ -20,6 +20,9 @@ pub struct Config {
     /// them while none of its mailboxes can be reached.
     #[serde(skip)]
     pub spare_relays: Vec<Contact>,
+    /// Whether `relays` is a list that the operator has signed. No other makes a holder leave a ward's mailboxes.
+    #[serde(skip)]
+    pub is_list_signed: bool,
     /// How many relays keep a mailbox for each journal: 2.
     pub mailboxes: usize,
     /// When to dial other phones.
@@ -37,6 +40,7 @@ impl Default for Config {
             address: None,
             relays: Vec::new(),
             spare_relays: Vec::new(),
+            is_list_signed: false,
             mailboxes: 2,
             direct: Direct::Fallback,
             report_held: false,

@@ -17,7 +17,7 @@ pub struct Outcome {
 
 impl Outcome {
     /// Whether, for each journal, a peer has shown in this wake that it holds what this phone does,
-    /// and no peer is known to hold more.
+    /// and no peer is known to hold more. Only [guardians](crate::Completeness) can say that nothing is missing.
     pub fn is_caught_up(&self) -> bool {
         self.shortfalls.is_empty()
     }
@@ -67,6 +67,8 @@ pub enum Cause {
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts
     /// that nobody has offered.
     Missing,
+    /// Too few guardians have answered this device's challenge, or it lacks some of what they name.
+    Unproven,
     /// The peer asked this phone to come back later.
     Busy,
     /// This device cancelled after it had consented, and the guardians have yet to commit that.
@@ -86,6 +88,7 @@ impl fmt::Display for Shortfall {
                 Cause::Missing => "this phone once held facts that no peer has offered",
                 Cause::LateCancel => LATE_CANCEL,
                 Cause::OutOfTime => "time ran out with work left",
+                Cause::Unproven => "no quorum of guardians has shown yet that nothing is missing",
                 _ => "this phone knows no relay or phone that it could reach",
             });
         };
@@ -113,6 +116,7 @@ impl fmt::Display for Shortfall {
             }
             Cause::Unreachable => write!(f, "{peer} is unreachable"),
             Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),
+            Cause::Unproven => write!(f, "{peer} has not shown that nothing is missing"),
             Cause::Busy => write!(f, "{peer} is busy"),
             Cause::LateCancel => f.write_str(LATE_CANCEL),
             Cause::OutOfTime => write!(f, "time ran out with work left with {peer}"),

@@ -39,6 +39,7 @@ impl Node {
     /// what they may read has changed. A relay with a new address is dialled there: its old machine
     /// may run on, but the other members have left it.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
+        self.home.config.is_list_signed = false;
         let before = std::mem::replace(&mut self.home.config.relays, relays);
         self.net.note_retired(&mut self.home, &before);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
@@ -58,6 +59,12 @@ impl Node {
         }
         self.net.topics.values_mut().for_each(|topic| topic.mailboxes.clear());
         self.home.due.extend(self.home.journals());
+    }
+
+    /// The same for a list that the operator has signed.
+    pub fn set_signed_relays(&mut self, relays: Vec<Contact>) {
+        self.set_relays(relays);
+        self.home.config.is_list_signed = true;
     }
 
     /// Reports that a dial did not give a link.

@@ -80,7 +80,7 @@ impl Node {
     /// Whether the phone is online, its [outcome](Self::outcome) has no shortfall, and no mailbox is
     /// still at work.
     pub fn is_caught_up(&self) -> bool {
-        let (Outcome { shortfalls, .. }, excused) = self.net.judge_wake(&self.home);
+        let (Outcome { shortfalls, .. }, excused) = (self.outcome(), self.excused());
         let is_at_work = excused.iter().any(|it| it.cause == Cause::OutOfTime);
         self.net.online && shortfalls.is_empty() && !is_at_work
     }

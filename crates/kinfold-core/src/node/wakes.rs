@@ -5,7 +5,7 @@ mod completeness;
 use super::Node;
 use super::net::channel::{Channel, State};
 use super::net::evidence::TopicEvidence;
-use crate::{Cause, Outcome, PeerKey, Shortfall};
+use crate::{Cause, Contact, Outcome, PeerKey, Shortfall};
 
 impl Node {
     /// Forgets what peers have shown so far, and asks each of them again. Going online does the
@@ -29,13 +29,19 @@ impl Node {
 
     /// What the present wake has come to. Ask after a flush.
     pub fn outcome(&self) -> Outcome {
-        self.net.judge_wake(&self.home).0
+        self.net.judge_wake(&self.home).outcome
     }
 
     /// The mailboxes that it is not level with, where another peer has made up for that. News that
     /// only they hold has not arrived.
     pub fn excused(&self) -> Vec<Shortfall> {
-        self.net.judge_wake(&self.home).1
+        self.net.judge_wake(&self.home).excused
+    }
+
+    /// The mailboxes that have shown in this wake that they hold what this phone does, and that know of
+    /// no gap in that.
+    pub fn level_mailboxes(&self) -> Vec<Contact> {
+        self.net.judge_wake(&self.home).level
     }
 
     /// Reports why a dial of `peer` failed, if the runtime knows more than that it did.

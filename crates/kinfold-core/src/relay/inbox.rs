@@ -9,7 +9,7 @@ use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
-use crate::wire::{Awaits, Digest, Gap, Message};
+use crate::wire::{Awaits, Digest, Message, OpenGaps};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
@@ -43,7 +43,7 @@ struct State {
     prompts: BTreeMap<JournalId, Prompt>,
     has_new_prompt: bool,
     /// The mailboxes whose refill has begun, moved on or ended.
-    refills: BTreeMap<JournalId, Option<Gap>>,
+    refills: BTreeMap<JournalId, OpenGaps>,
     /// The sync that must end before the link's next frame leaves.
     awaited_sync: u64,
     idle_since_ms: Option<u64>,
@@ -114,10 +114,10 @@ impl Inbox {
     }
 
     /// Posts whether a mailbox is refilling, which leaves with the link's next frame.
-    pub fn note_refill(&self, id: JournalId, gap: Option<Gap>) {
+    pub fn note_refill(&self, id: JournalId, gaps: OpenGaps) {
         let mut state = lock(&self.0);
         let before = state.due_ms();
-        state.refills.insert(id, gap);
+        state.refills.insert(id, gaps);
         state.has_new_prompt = true;
         state.wake_if_sooner(before);
     }
@@ -153,8 +153,8 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
-        for (id, gap) in std::mem::take(&mut state.refills) {
-            session.send(id, &Message::Refilling(gap));
+        for (id, gaps) in std::mem::take(&mut state.refills) {
+            session.send(id, &Message::Refilling(gaps));
         }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {

@@ -300,9 +300,10 @@ impl Mailbox {
         }
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
         if journal.root.chain > 0
-            && let gap @ Some(_) = caller.gaps(self.id, rows)?.worst()
+            && let gaps = caller.gaps(self.id, rows)?.to_tell()
+            && gaps.worst.is_some()
         {
-            caller.session.send(self.id, &Message::Refilling(gap));
+            caller.session.send(self.id, &Message::Refilling(gaps));
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
@@ -342,7 +343,7 @@ impl Mailbox {
     }
 
     fn tell_of(&self, gaps: &Gaps) {
-        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, gaps.worst()));
+        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, gaps.to_tell()));
     }
 
     fn on_filled(
@@ -355,13 +356,13 @@ impl Mailbox {
             return Ok(());
         }
         let mut gaps = caller.gaps(self.id, rows)?;
-        let before = gaps.worst();
+        let before = gaps.to_tell();
         gaps.note_filled((journal, rows), caller.session.peer, witness)?;
-        if gaps.worst() != before || before.is_none() {
+        if gaps.to_tell() != before || before.worst.is_none() {
             self.tell_of(&gaps);
         }
         // A crash is downtime again, so what closes only that need not wait for the disk.
-        if before > Some(Gap::Downtime) {
+        if before.worst > Some(Gap::Downtime) {
             self.await_sync(caller.relay);
         }
         Ok(())

@@ -2,7 +2,7 @@
 //!
 //! A relay notices by itself that it has been down, paused or off the list, or that its folder is a copy. Of any
 //! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
-//! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap.
+//! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap. Time closes none.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +15,7 @@ use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{Gap, Witness};
+use crate::wire::{Gap, OpenGaps, Witness};
 use crate::{Head, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
@@ -43,6 +43,10 @@ impl Refill {
     fn new(now: Time) -> Self {
         Self { since: Clock::start(now), clock: Clock::start(now), witnesses: BTreeMap::new() }
     }
+
+    fn is_recent(&self) -> bool {
+        self.clock.seconds_since(self.since) <= GRACE_S
+    }
 }
 
 impl Gaps {
@@ -54,8 +58,6 @@ impl Gaps {
         gaps.save(rows).map(|()| gaps)
     }
 
-    /// It gives up on a gap after 30 days of steady time, or a ward with no quorum left would fail its
-    /// guardians' wakes for good.
     pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
         let stint = relay.stint(now);
@@ -71,22 +73,26 @@ impl Gaps {
             gaps.follow_lists(rows, relay, id, now)?;
             has_changed = true;
         }
-        gaps.open.retain(|_, refill| {
+        for refill in gaps.open.values_mut().filter(|refill| refill.is_recent()) {
             let clock = refill.clock.at(now);
-            let is_over = clock.seconds_since(refill.since) > GRACE_S;
-            if is_over || clock.seconds_since(refill.clock) >= STORE_EVERY_S {
+            let is_old = clock.seconds_since(refill.since) > GRACE_S;
+            if is_old || clock.seconds_since(refill.clock) >= STORE_EVERY_S {
                 (refill.clock, has_changed) = (clock, true);
             }
-            !is_over
-        });
+        }
         if has_changed {
             gaps.save(rows)?;
         }
         Ok(gaps)
     }
 
-    pub fn worst(&self) -> Option<Gap> {
-        if self.has_moved { Some(Gap::Moved) } else { self.open.keys().next_back().copied() }
+    pub fn to_tell(&self) -> OpenGaps {
+        let moved = self.has_moved.then_some(Gap::Moved);
+        let recent = self.open.iter().rfind(|(_, refill)| refill.is_recent());
+        OpenGaps {
+            worst: moved.or(self.open.keys().next_back().copied()),
+            recent: moved.or(recent.map(|(gap, _)| *gap)),
+        }
     }
 
     /// The witnesses so far must speak again, since they have left something out.

@@ -10,6 +10,7 @@ mod many_logs;
 mod passes;
 mod refills;
 mod vouching;
+mod wards;
 
 const RELAY: usize = PHONES;
 const PHOTO_BYTES: usize = 2_000_000;

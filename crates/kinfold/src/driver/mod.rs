@@ -38,6 +38,7 @@ pub const REOPEN_MAX: Duration = Duration::from_secs(5);
 /// The arguments of one opening.
 pub struct Start {
     pub relays: Vec<Contact>,
+    pub is_list_signed: bool,
     pub seed: [u8; 32],
     pub now: Time,
     pub repair: bool,
@@ -140,7 +141,11 @@ impl Driver {
 
     fn relays_changed(&mut self) {
         if let Ok(live) = &mut self.node {
-            live.node.set_relays(self.settings.directory.relays().to_vec());
+            let relays = self.settings.directory.relays().to_vec();
+            match self.settings.directory.is_signed() {
+                true => live.node.set_signed_relays(relays),
+                false => live.node.set_relays(relays),
+            }
         }
     }
 
@@ -295,8 +300,15 @@ impl Driver {
 
 /// Opens a node, and repairs its store if that turns out to be damaged.
 fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
-    let relays = settings.directory.relays().to_vec();
-    match home.open(Start { relays, seed: files::entropy()?, now: clock.now(), repair }) {
+    let (relays, is_list_signed) =
+        (settings.directory.relays().to_vec(), settings.directory.is_signed());
+    match home.open(Start {
+        relays,
+        is_list_signed,
+        seed: files::entropy()?,
+        now: clock.now(),
+        repair,
+    }) {
         Ok((mut node, credentials)) => {
             // A list that cannot be read is no error: relays hand it over again.
             if let Ok(Some(Ok(list))) =
@@ -304,7 +316,7 @@ fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Re
                 && settings.directory.adopt(&list)
             {
                 home.keep_list(&list);
-                node.set_relays(settings.directory.relays().to_vec());
+                node.set_signed_relays(settings.directory.relays().to_vec());
             }
             Ok(Live::new(node, credentials))
         }

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use kinfold_core::{
-    Cause, DiskError, Event, Head, LogId, Node, OperationId, OperationState, SaveState, Shortfall,
+    Asked, Cause, Completeness, Contact, DiskError, Event, Head, LogId, Node, OperationId,
+    OperationState, SaveState, Shortfall,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -26,13 +27,17 @@ pub struct SyncReport {
     /// Whether it ended because nothing was left to do, and not for lack of time.
     pub idle: bool,
     /// Whether, for each journal, a peer showed in this wake that it holds what this phone does, and
-    /// no peer is known to hold more.
+    /// nothing is known to be missing. A mailbox may lack saves without knowing: see `complete_as_of`.
     pub caught_up: bool,
     /// Why not, with the causes that last longest first. It is empty exactly if `caught_up`.
     pub shortfalls: Vec<Shortfall>,
+    /// The mailboxes that showed that they hold what this phone does, and that know of no gap in that.
+    pub level: Vec<Contact>,
     /// The mailboxes that it is not level with, where another peer made up for that. News that only
-    /// they hold has not arrived.
+    /// they hold has not arrived. It also has a ward's mailboxes that have been out of date for 30 days.
     pub excused: Vec<Shortfall>,
+    /// On a device: the latest time before which it is known to hold every acknowledged save.
+    pub complete_as_of: Option<Completeness>,
     /// Facts that this phone stored meanwhile.
     pub facts_stored: u64,
     /// Bytes and connections.
@@ -65,6 +70,8 @@ pub struct Waiters {
 struct Wake {
     start: Instant,
     deadline: Option<Instant>,
+    /// Set if it lasts until the device is complete as of a challenge that follows this.
+    asked: Option<Asked>,
     facts_stored: u64,
     traffic: Traffic,
     reply: Reply<SyncReport>,
@@ -100,12 +107,13 @@ impl Waiters {
     pub fn add_wake(
         &mut self,
         (start, at_most): (Instant, Duration),
+        asked: Option<Asked>,
         facts_stored: u64,
         traffic: Traffic,
         reply: Reply<SyncReport>,
     ) {
         let deadline = start.checked_add(at_most);
-        self.wakes.push(Wake { start, deadline, facts_stored, traffic, reply });
+        self.wakes.push(Wake { start, deadline, asked, facts_stored, traffic, reply });
         self.begin = Some(start);
     }
 
@@ -209,10 +217,14 @@ impl Waiters {
         let idle = network.is_some_and(|network| network.is_idle());
         self.draining = network.is_some() && !idle;
         let now = Instant::now();
+        let is_done = |wake: &Wake| idle && wake.is_proven(live);
         let over = |wake: &mut Wake| {
-            idle || wake.reply.is_closed() || wake.deadline.is_some_and(|deadline| deadline <= now)
+            is_done(wake)
+                || wake.reply.is_closed()
+                || wake.deadline.is_some_and(|deadline| deadline <= now)
         };
-        self.wakes.extract_if(.., over).map(|wake| wake.end(idle, live, meter)).collect()
+        let ended = self.wakes.extract_if(.., over).map(|wake| (is_done(&wake), wake));
+        ended.map(|(idle, wake)| wake.end(idle, live, meter)).collect()
     }
 
     /// The answers of all wakes, when the app has disconnected or the disk has failed.
@@ -223,16 +235,27 @@ impl Waiters {
 }
 
 impl Wake {
+    fn is_proven(&self, live: Option<&Live>) -> bool {
+        self.asked.is_none_or(|asked| live.is_some_and(|live| live.node.is_complete_since(asked)))
+    }
+
     fn end(self, idle: bool, live: Option<&Live>, meter: &Meter) -> Answer {
         let facts_stored = live.map_or(0, |live| live.node.counters().facts_stored);
         let unasked = || Shortfall { cause: Cause::OutOfTime, peer: None, journals: Vec::new() };
-        let shortfalls =
+        let mut shortfalls =
             live.map_or_else(|| vec![unasked()], |live| live.node.outcome().shortfalls);
+        if let Some(Live { node, .. }) = live.filter(|_| !self.is_proven(live)) {
+            let (cause, journals) = (Cause::Unproven, Vec::from_iter(node.own_journal()));
+            let at = shortfalls.partition_point(|it| it.cause < cause);
+            shortfalls.insert(at, Shortfall { cause, peer: None, journals });
+        }
         let report = SyncReport {
             idle,
             caught_up: shortfalls.is_empty(),
             shortfalls,
+            level: live.map_or_else(Vec::new, |live| live.node.level_mailboxes()),
             excused: live.map_or_else(Vec::new, |live| live.node.excused()),
+            complete_as_of: live.and_then(|live| live.node.complete_as_of()),
             facts_stored: facts_stored.saturating_sub(self.facts_stored),
             traffic: meter.read().since(self.traffic),
             elapsed_ms: self.start.elapsed().as_millis() as u64,

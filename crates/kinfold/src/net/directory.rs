@@ -17,13 +17,20 @@ struct Current {
     relays: Arc<[Contact]>,
     /// The newest signed list's version, or 0.
     version: u64,
+    /// Whether `relays` is still that list.
+    is_signed: bool,
     /// That list as it is sent.
     encoded: Arc<[u8]>,
 }
 
 impl Directory {
     pub fn new(relays: Vec<Contact>, operator: Option<PeerKey>) -> Self {
-        let current = Current { relays: relays.into(), version: 0, encoded: Arc::default() };
+        let current = Current {
+            relays: relays.into(),
+            version: 0,
+            is_signed: false,
+            encoded: Arc::default(),
+        };
         Self { operator, current: RwLock::new(current) }
     }
 
@@ -32,7 +39,13 @@ impl Directory {
     }
 
     pub fn set_relays(&self, relays: Vec<Contact>) {
-        self.current.write().relays = relays.into();
+        let mut current = self.current.write();
+        (current.relays, current.is_signed) = (relays.into(), false);
+    }
+
+    /// Whether the relays in use are those of a signed list.
+    pub fn is_signed(&self) -> bool {
+        self.current.read().is_signed
     }
 
     pub fn lists(&self, key: PeerKey) -> bool {
@@ -64,7 +77,12 @@ impl Directory {
             return false;
         }
         let encoded = postcard::to_stdvec(list).expect("a vector takes any length").into();
-        *current = Current { relays: list.relays[..].into(), version: list.version, encoded };
+        *current = Current {
+            relays: list.relays[..].into(),
+            version: list.version,
+            is_signed: true,
+            encoded,
+        };
         true
     }
 }

@@ -57,8 +57,8 @@ impl Home {
         let data = folder_in_home(&self.folder, "data")?;
         let store = FileStore::open_fencing(&data, self.cache_bytes, fence)?;
         let vault = Box::new(fenced.map_or_else(open_vault, Ok)?);
-        let Start { relays, seed, now, repair } = start;
-        let config = Config { relays, ..self.config.clone() };
+        let Start { relays, is_list_signed, seed, now, repair } = start;
+        let config = Config { relays, is_list_signed, ..self.config.clone() };
         let node = Node::open_phone(Box::new(store), vault, config, seed, now, repair)?;
         let credentials = Credentials::new(node.peer_secret()?);
         Ok((node, credentials))

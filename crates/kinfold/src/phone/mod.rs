@@ -133,11 +133,24 @@ impl Phone {
     /// The report rests only on what peers said after this call. A relay whose link is cut with
     /// work left is dialled again while time remains.
     pub async fn sync(&self, at_most: Duration) -> Result<SyncReport> {
+        self.wake(at_most, false).await
+    }
+
+    /// A [`sync`](Self::sync) that also challenges the guardians, and stays online until the answers of
+    /// a quorum show that this device holds every save that was acknowledged before this call. If
+    /// `at_most` passes first, the report has the shortfall `Unproven`, and later answers still move
+    /// `complete_as_of` on. Only a device of a founded identity can ask.
+    pub async fn sync_complete(&self, at_most: Duration) -> Result<SyncReport> {
+        self.wake(at_most, true).await
+    }
+
+    async fn wake(&self, at_most: Duration, needs_proofs: bool) -> Result<SyncReport> {
         let (start, switch, traffic) = (Instant::now(), self.handle.switch(), self.traffic());
         let wait = self.handle.wait(move |driver, reply| {
             let facts_stored = driver.node()?.counters().facts_stored;
+            let asked = needs_proofs.then(|| driver.node()?.ask_if_complete()).transpose()?;
             driver.allow_online(switch);
-            driver.waiters.add_wake((start, at_most), facts_stored, traffic, reply);
+            driver.waiters.add_wake((start, at_most), asked, facts_stored, traffic, reply);
             Ok(())
         });
         wait.await

@@ -151,9 +151,12 @@ async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_n
     restart(&mut cluster, true).await;
     refill(&ann, &guardians).await;
     acknowledge(&ann, &guardians).await;
-    for (index, knows_first, cause) in [(2, true, Cause::Refilling), (3, false, Cause::NoPass)] {
+    for (index, knows_first, refusal) in [(2, true, None), (3, false, Some(Cause::NoPass))] {
         let relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
-        assert_eq!(causes(&guardians[index]).await, [cause]);
+        // It keeps its ward's first relay, which vouches for the new one or makes up for it.
+        let report = guardians[index].sync(PATIENCE).await.unwrap();
+        let excused = Vec::from_iter(report.excused.iter().map(|it| it.cause));
+        assert_eq!((report.caught_up, excused), (true, Vec::from_iter(refusal)));
         assert_eq!(held_bytes(&relay).await > 0, knows_first);
     }
     let stranger = cluster.phone("stranger").await;

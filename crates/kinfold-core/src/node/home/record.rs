@@ -36,6 +36,8 @@ pub(in crate::node) struct Record {
     pub delisted: Vec<PeerKey>,
     /// The relays of its own list that a token named first, beside another.
     pub also_shared: Vec<PeerKey>,
+    /// On a holder: the ward's mailboxes that its own list has had too, since the last signed list.
+    pub listed: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// A digest of the cards, its own too, that this record is in line with.
@@ -295,6 +297,7 @@ impl Record {
             fallbacks: Vec::new(),
             delisted: Vec::new(),
             also_shared: Vec::new(),
+            listed: Vec::new(),
             card_key: None,
             cards: 0,
             seats: Vec::new(),

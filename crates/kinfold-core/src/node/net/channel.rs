@@ -26,6 +26,8 @@ pub(in crate::node) struct Channel {
     pub trouble: Option<Cause>,
     /// Set while the peer is a mailbox that has yet to catch up itself.
     pub gap: Option<Gap>,
+    /// The worst of its gaps that are under 30 days old.
+    pub recent_gap: Option<Gap>,
     /// What this phone has answered to that.
     pub witnessed: Option<Witness>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
@@ -138,6 +140,7 @@ impl Channel {
             theirs: None,
             trouble: None,
             gap: None,
+            recent_gap: None,
             witnessed: None,
             denied_chain: 0,
             has_long_been_empty: false,
@@ -174,7 +177,8 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.gap, self.is_disk_full, self.effort) = (None, false, Effort::default());
+        (self.gap, self.recent_gap) = (None, None);
+        (self.is_disk_full, self.effort) = (false, Effort::default());
         self.ask_again();
     }
 

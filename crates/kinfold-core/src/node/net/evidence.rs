@@ -3,16 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::channel::{Channel, State};
-use super::outcome::{Findings, Standing, judge};
+use super::outcome::{Findings, Judgement, Standing, judge};
 use super::{Net, Topic};
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
 use crate::node::Home;
 use crate::sync::Access;
 use crate::wire::Message;
-use crate::{
-    Cause, Contact, Head, JournalId, Lane, LinkId, LogId, Outcome, PeerKey, Result, Shortfall,
-};
+use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, LogId, PeerKey, Result};
 
 /// What a wake has seen of one journal.
 #[derive(Default)]
@@ -30,7 +28,7 @@ pub(in crate::node) struct TopicEvidence {
     /// It is behind, but had only an unused acceptance when a peer last spoke.
     awaits_seat: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
-    pub parted: Option<PeerKey>,
+    pub(super) parted: Option<(PeerKey, Standing)>,
 }
 
 impl TopicEvidence {
@@ -62,7 +60,7 @@ pub(in crate::node) struct PeerEvidence {
 }
 
 impl Net {
-    pub(in crate::node) fn judge_wake(&self, home: &Home) -> (Outcome, Vec<Shortfall>) {
+    pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
         let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
         let contact = |key| Contact { key, address: self.address_of(home, key) };
         judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
@@ -198,8 +196,8 @@ impl Net {
                 self.await_lost(home, id);
             }
             was_cut |= standing == Some(Standing::Working);
-            if standing == Some(Standing::Level) {
-                self.topics.entry(id).or_default().evidence.parted = Some(peer);
+            if let Some(standing) = standing.filter(|it| it.is_enough()) {
+                self.topics.entry(id).or_default().evidence.parted = Some((peer, standing));
             }
         }
         if let Some(state) = self.peers.get_mut(&peer).filter(|_| has_answered) {
@@ -213,7 +211,7 @@ impl Net {
         }
         let Some(topic) = self.topics.get(&id) else { return Findings::default() };
         let TopicEvidence { is_full, parted, .. } = &topic.evidence;
-        let mut peers = Vec::from_iter(parted.map(|peer| (peer, Standing::Level)));
+        let mut peers = Vec::from_iter(*parted);
         let lacks = topic.evidence.lacks(self.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
         let has_waited = self.has_waited_for_all(home, id);
@@ -242,6 +240,9 @@ impl Net {
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
         lacks.extend(self.still_sought(home, id, &peers));
+        if home.own_journal() != Some(id) {
+            self.keep_wards_peers(home, (id, topic), &mut peers);
+        }
         if home.own_journal() == Some(id) {
             // Guardians look for a cancel or an objection only in the mailboxes that they share, and
             // one that follows another list may share just one.
@@ -259,10 +260,10 @@ impl Net {
         let is_behind = home.keeper.record(id).is_ok_and(|record| record.behind)
             && !topic.evidence.awaits_seat
             && !self.is_turned_away(home, id);
-        if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| *it == Standing::Level) {
+        if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| it.is_enough()) {
             lacks.push((None, Cause::Missing));
         }
-        Findings { peers, lacks, mailboxes: topic.mailboxes.clone() }
+        Findings { peers, lacks, mailboxes: [&topic.mailboxes, topic.outages.resting()].concat() }
     }
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.
@@ -281,21 +282,22 @@ impl Net {
         if link.frame_ms.is_none() {
             return Some(self.standing_unmet(home, peer));
         }
-        let level = match self.is_current(home, id, topic, channel) {
-            true => Standing::Level,
-            false => Standing::Failed(Cause::Refilling),
-        };
+        let level = self.standing_of_equal(home, id, topic, channel);
+        let is_invited = self.is_only_invited(home, id);
         Some(match channel.trouble {
             _ if channel.is_at_work() => Standing::Working,
             Some(Cause::Busy) => Standing::Failed(Cause::Busy),
             _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
             _ if matches!(channel.state, State::New) => return None,
-            Some(Cause::Denied)
-                if self.is_only_invited(home, id)
-                    && (self.denies_with_reason(home, id, channel)
-                        || self.is_invited_to_nothing(home, id, topic)) =>
-            {
+            Some(Cause::Denied) if is_invited && self.denies_with_reason(home, id, channel) => {
                 level
+            }
+            Some(Cause::Denied) if is_invited && self.is_invited_to_nothing(home, id, topic) => {
+                if level.is_enough() {
+                    Standing::Waived(Cause::Denied)
+                } else {
+                    level
+                }
             }
             Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
             Some(cause) => Standing::Failed(cause),

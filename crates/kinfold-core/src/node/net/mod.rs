@@ -24,6 +24,7 @@ mod search;
 mod serve;
 mod versions;
 mod waits;
+mod wards;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -73,6 +74,7 @@ pub(super) struct Topic {
     /// The former relays that each mailbox has named, which are only asked for a pass.
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
+    outages: wards::Outages,
     pub evidence: evidence::TopicEvidence,
 }
 

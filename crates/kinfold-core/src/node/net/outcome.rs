@@ -23,6 +23,8 @@ pub(super) struct Findings {
 pub(super) enum Standing {
     /// It answered a comparison in this wake, and since then each side has taken what it lacked.
     Level,
+    /// The same, but it is not known to be current. That has lasted for so long that it is only reported.
+    Waived(Cause),
     /// A dial, comparison or transfer is under way.
     Working,
     /// The same, but it has had its chance and shown no news. The wake goes on while it has time,
@@ -34,27 +36,45 @@ pub(super) enum Standing {
     Redialling(Cause),
 }
 
+/// What a wake came to, and with which mailboxes.
+pub(in crate::node) struct Judgement {
+    pub outcome: Outcome,
+    /// Those that it is not level with, and that hold nothing up.
+    pub excused: Vec<Shortfall>,
+    /// Those that it is level with, in each journal that they were tried for.
+    pub level: Vec<Contact>,
+}
+
+impl Standing {
+    /// Whether one such peer lets a journal be caught up.
+    pub fn is_enough(self) -> bool {
+        matches!(self, Self::Level | Self::Waived(_))
+    }
+}
+
 /// `is_idle` says whether the node has nothing left to send or to wait for on the links that it has.
-/// Also returns the mailboxes that a level peer has excused.
 pub(super) fn judge(
     journals: impl Iterator<Item = (JournalId, Findings)>,
     is_idle: bool,
     contact: impl Fn(PeerKey) -> Contact,
-) -> (Outcome, Vec<Shortfall>) {
+) -> Judgement {
     let (mut shortfalls, mut excused) = (Reasons::default(), Reasons::default());
-    let mut is_over = is_idle;
+    let (mut is_over, mut level) = (is_idle, BTreeMap::new());
     for (id, Findings { peers, mut lacks, mailboxes }) in journals {
-        let is_level = peers.iter().any(|(_, standing)| *standing == Standing::Level);
+        let is_level = peers.iter().any(|(_, standing)| standing.is_enough());
         if peers.is_empty() && lacks.is_empty() {
             lacks.push((None, Cause::Unreachable));
         }
         for (peer, standing) in peers {
+            if mailboxes.contains(&peer) {
+                *level.entry(peer).or_insert(true) &= standing == Standing::Level;
+            }
             let is_needed = !is_level || lacks.iter().any(|(holder, _)| *holder == Some(peer));
             let (cause, goes_on) = match standing {
                 Standing::Level => continue,
                 Standing::Working | Standing::Lagging => (Cause::OutOfTime, true),
                 Standing::Redialling(cause) => (cause, is_needed),
-                Standing::Failed(cause) => (cause, false),
+                Standing::Failed(cause) | Standing::Waived(cause) => (cause, false),
             };
             is_over &= !goes_on;
             if !is_level || standing == Standing::Working {
@@ -64,10 +84,16 @@ pub(super) fn judge(
             }
         }
         for (peer, cause) in lacks {
+            level.extend(peer.map(|peer| (peer, false)));
             shortfalls.add(cause, peer, id);
         }
     }
-    (Outcome { is_over, shortfalls: shortfalls.list(&contact) }, excused.list(&contact))
+    let level = level.into_iter().filter(|(_, is_level)| *is_level);
+    Judgement {
+        outcome: Outcome { is_over, shortfalls: shortfalls.list(&contact) },
+        excused: excused.list(&contact),
+        level: level.map(|(peer, _)| contact(peer)).collect(),
+    }
 }
 
 /// The journals that each cause holds up with each peer.
@@ -101,7 +127,8 @@ mod tests {
         let peers = (0..).zip(standings).map(|(index, it)| (PeerKey([index; 32]), *it)).collect();
         let lacks = Vec::from_iter(lacks.map(|cause| (Some(PeerKey([0; 32])), cause)));
         let journals = [(JournalId::default(), Findings { peers, lacks, mailboxes: Vec::new() })];
-        let (outcome, _) = judge(journals.into_iter(), true, |key| Contact { key, address: None });
+        let Judgement { outcome, .. } =
+            judge(journals.into_iter(), true, |key| Contact { key, address: None });
         (outcome.is_over, outcome.shortfalls.iter().map(|it| it.cause).collect())
     }
 

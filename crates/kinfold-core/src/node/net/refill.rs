@@ -16,13 +16,14 @@
 use std::collections::BTreeMap;
 
 use super::channel::{Channel, State};
+use super::outcome::Standing;
 use super::{Net, Topic};
 use crate::journal::{Cut, Journal};
 use crate::limits::{GRACE_S, HEADS_MAX};
 use crate::node::Home;
 use crate::rows::{RowKey, Table};
 
-use crate::wire::{Gap, Message, Witness};
+use crate::wire::{Gap, Message, OpenGaps, Witness};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
 
 impl Net {
@@ -50,27 +51,50 @@ impl Channel {
 
 impl Net {
     /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
-    pub(super) fn is_current(
+    fn is_current(&self, home: &Home, id: JournalId, topic: &Topic, channel: &Channel) -> bool {
+        self.is_current_by(home, (id, topic), channel, |it| it.gap)
+    }
+
+    /// Where a journal stands with a peer that holds what this phone does. A gap that has lasted for 30 days
+    /// fails no holder's wake, or a ward with no quorum left would fail them for good.
+    pub(super) fn standing_of_equal(
         &self,
         home: &Home,
         id: JournalId,
         topic: &Topic,
         channel: &Channel,
+    ) -> Standing {
+        let is_device = home.own_journal() == Some(id) && !self.is_only_invited(home, id);
+        if self.is_current(home, id, topic, channel) {
+            Standing::Level
+        } else if !is_device && self.is_current_by(home, (id, topic), channel, |it| it.recent_gap) {
+            Standing::Waived(Cause::Refilling)
+        } else {
+            Standing::Failed(Cause::Refilling)
+        }
+    }
+
+    fn is_current_by(
+        &self,
+        home: &Home,
+        (id, topic): (JournalId, &Topic),
+        channel: &Channel,
+        gap: fn(&Channel) -> Option<Gap>,
     ) -> bool {
-        if !channel.is_mailbox || topic.channels.iter().all(|it| it.gap.is_none()) {
+        if !channel.is_mailbox || topic.channels.iter().all(|it| gap(it).is_none()) {
             return true;
         }
         let shared = self.shared_mailboxes(home, id, topic).possibly;
         let is_shared = |it: &Channel| shared.contains(&it.reader.peer);
         let has_shown_all = |mailbox: &PeerKey| {
             let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
-            channels.any(|it| it.has_shown_all() && it.gap < Some(Gap::Lost))
+            channels.any(|it| it.has_shown_all() && gap(it) < Some(Gap::Lost))
         };
-        match channel.gap {
+        match gap(channel) {
             // A spare, or a relay of this phone alone, does not make up for a gap in the shared ones.
             None => {
                 is_shared(channel)
-                    || !topic.channels.iter().any(|it| is_shared(it) && it.gap.is_some())
+                    || !topic.channels.iter().any(|it| is_shared(it) && gap(it).is_some())
             }
             Some(Gap::Downtime) => shared.iter().all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
@@ -81,12 +105,12 @@ impl Net {
         &mut self,
         journal: &Journal,
         link: LinkId,
-        gap: Option<Gap>,
+        gaps: OpenGaps,
     ) {
         let id = journal.id;
         let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
-        let is_news = channel.gap.is_none() && gap.is_some();
-        (channel.gap, channel.witnessed) = (gap, None);
+        let is_news = channel.gap.is_none() && gaps.worst.is_some();
+        (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
         if is_news {
             // Their last answers may be from before the gap, on links that have died since.
             let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);

@@ -153,7 +153,7 @@ impl Net {
             self.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
             home.due.insert(id);
         }
-        Ok(())
+        self.keep_mailboxes(home, id)
     }
 
     /// Notes where a relay that a token named has given a link. That takes the place of its own earlier
@@ -279,7 +279,7 @@ impl Net {
         (used.len() < listed.len() && used.contains(&peer)).then(|| Turns::among(peer, &used))
     }
 
-    fn listed_mailboxes(&self, home: &Home, id: JournalId) -> Vec<Contact> {
+    pub(super) fn listed_mailboxes(&self, home: &Home, id: JournalId) -> Vec<Contact> {
         mailboxes(&id.0, &home.config.relays, home.config.mailboxes).into_iter().cloned().collect()
     }
 }

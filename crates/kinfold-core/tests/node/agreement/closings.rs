@@ -69,6 +69,7 @@ fn a_stance_that_overtakes_a_lost_commit_still_says_yes_to_the_recovery_that_won
     // Guardian 6 reaches only one relay. Guardian 5 hears of the commit there, and sends its
     // stance to the other relay before the commit.
     world.peers[6].config.relays.truncate(1);
+    world.peers[6].config.is_list_signed = true;
     world.restart(6);
     world.set_online(6, true);
     while world.status(5).epoch == Some(0) {

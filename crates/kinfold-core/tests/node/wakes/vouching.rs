@@ -3,7 +3,7 @@
 use super::refills::*;
 use super::*;
 
-const THIRD: usize = RELAY + 2;
+pub(super) const THIRD: usize = RELAY + 2;
 
 fn invited() -> World {
     let mut world = World::new(2);
@@ -89,7 +89,7 @@ pub(super) fn with_a_third_relay(change: impl Fn(usize, &mut Config, &[Contact])
     world
 }
 
-fn with_a_guardians_own_relay() -> World {
+pub(super) fn with_a_guardians_own_relay() -> World {
     with_a_third_relay(|phone, config, all| {
         if phone == 6 {
             config.relays = all[2..].to_vec();
@@ -245,22 +245,13 @@ fn known_issue_a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_down
 }
 
 #[test]
-#[should_panic(expected = "caught up without")]
-fn known_issue_a_guardian_that_reaches_only_its_own_apps_relay_has_not_caught_up() {
-    let mut world = with_a_guardians_own_relay();
-    save_without_the_second_device(&mut world);
-    (RELAY..THIRD).for_each(|relay| world.set_online(relay, false));
-    assert!(!sync(&mut world, 6).is_empty(), "caught up without the save");
-}
-
-#[test]
 fn new_downtime_has_30_days_of_its_own() {
     let mut world = World::new(2);
     world.only(&[]);
     world.set_online(RELAY + 1, false);
     for _ in 0..2 {
         world.restart(RELAY);
-        assert_eq!(sync(&mut world, SECOND), REFILLING);
+        [SECOND, 5].into_iter().for_each(|phone| assert_eq!(sync(&mut world, phone), REFILLING));
         world.pass(31 * 24 * 3600);
     }
 }
@@ -278,7 +269,7 @@ fn a_wiped_relay_with_no_room_does_not_help_to_close_downtime() {
 }
 
 /// Four relays. The apps of `others` have the last two, and all the rest the first two.
-fn with_another_app(others: &[usize], wait_s: u64) -> World {
+pub(super) fn with_another_app(others: &[usize], wait_s: u64) -> World {
     let mut world = World::unfounded(4, |_| {});
     for phone in 0..PHONES {
         let config = &mut world.peers[phone].config;
@@ -429,20 +420,4 @@ fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_throug
     set_shared_online(&mut world, true);
     let is_short = !sync(&mut world, SECOND).is_empty();
     assert!(is_short || world.settled(SECOND, "note") == [b"new"], "caught up without the save");
-}
-
-#[test]
-#[should_panic(expected = "the guardians have left the journal")]
-fn known_issue_guardians_whose_app_gets_other_relays_keep_those_of_their_ward() {
-    let mut world = with_another_app(&[], 0);
-    let contact =
-        |it: usize| Contact { key: world.peers[it].key, address: Some(cluster::address(it)) };
-    let others = [THIRD, THIRD + 1].map(contact);
-    for guardian in [2, 3, 4] {
-        world.peers[guardian].config.relays = others.to_vec();
-        world.restart(guardian);
-    }
-    let save = world.put(OWNER, "note", b"new");
-    world.only(&ROSTER);
-    assert!(world.acked(OWNER, save), "the guardians have left the journal");
 }

@@ -1,6 +1,6 @@
 //! What a guardian change waits for before it needs any yes, and how those waits end (R10).
 
-use crate::journal::{Journal, Poll};
+use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{
     CHALLENGE_EVERY_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S, SEAL_CHALLENGES_MAX,
 };
@@ -80,7 +80,8 @@ impl Owner<'_> {
     }
 
     /// Ends the epoch of a guardian change that was cancelled, since its newcomers may read the
-    /// journal for as long as it is proposed.
+    /// journal for as long as it is proposed. So it does for a deletion or compaction that was withdrawn,
+    /// against which this device's objection must otherwise reach every mailbox in every wake.
     pub(super) fn end_cancelled_change(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(proposer) = self.home.device(journal).map(|device| device.seat.key) else {
             return Ok(());
@@ -92,7 +93,12 @@ impl Owner<'_> {
             matches!(change, Change::Deal { circle, .. }
                 if circle.guardians.iter().any(|seat| is_stranger(seat.phone())))
         };
-        if made().any(has_stranger)
+        let objections = &self.home.keeper.record(journal.id)?.device.objections;
+        let is_withdrawn = |(_, made): (u64, &Proposal)| {
+            let name = made.question().unwrap_or(Waiting::id_in(journal.epoch.number + 1));
+            made.destroys() && objections.contains(&name)
+        };
+        if (made().any(has_stranger) || poll.made_by(proposer).any(is_withdrawn))
             && made().count() < DEVICE_PROPOSALS_MAX
             && made().all(|change| *change != Change::Rotate)
             && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)

@@ -1,0 +1,159 @@
+//! A holder keeps its ward's mailboxes, and no other relay counts for that ward.
+
+use super::refills::*;
+use super::vouching::*;
+use super::*;
+
+const DAY_S: u64 = 24 * 3600;
+const UNREACHABLE: [(Cause, Option<usize>); 2] =
+    [(Cause::Unreachable, Some(RELAY)), (Cause::Unreachable, Some(RELAY + 1))];
+
+fn other_relays(world: &World) -> Vec<Contact> {
+    let contact = |it: usize| Contact { key: world.peers[it].key, address: Some("relay:1".into()) };
+    Vec::from([THIRD, THIRD + 1].map(contact))
+}
+
+/// The apps of the first three guardians list other relays from now on.
+fn with_new_apps() -> World {
+    let mut world = with_another_app(&[], 0);
+    for guardian in [2, 3, 4] {
+        world.peers[guardian].config.relays = other_relays(&world);
+        world.restart(guardian);
+    }
+    world
+}
+
+/// One wake that has caught up: how many mailboxes it is level with, and why not with the others.
+fn report(world: &mut World, phone: usize) -> (usize, Vec<Cause>) {
+    begin(world, phone);
+    assert_eq!(end(world, phone, 60_000), (true, Vec::new()));
+    let node = node(world, phone);
+    let report = (node.level_mailboxes().len(), node.excused().iter().map(|it| it.cause).collect());
+    world.set_online(phone, false);
+    report
+}
+
+#[test]
+fn guardians_whose_app_gets_other_relays_keep_those_of_their_ward() {
+    let mut world = with_new_apps();
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    set_shared_online(&mut world, false);
+    world.peers[2].disk.wipe();
+    world.restart(2);
+    assert!(sync(&mut world, 2).starts_with(&UNREACHABLE));
+}
+
+#[test]
+fn no_token_makes_them_leave_those() {
+    let mut world = with_new_apps();
+    world.wake(&[2, 3, 4]);
+    let ward = std::mem::take(&mut world.peers[OWNER].config.relays);
+    for first in [100u8, 110, 120] {
+        let stranger =
+            |n: u8| Contact { key: PeerKey([first + n; 32]), address: Some("gone:1".into()) };
+        world.peers[OWNER].config.relays = (0..2).map(stranger).collect();
+        world.restart(OWNER);
+        world.enlist(OWNER, Role::Guardian, &[2, 3, 4]);
+    }
+    world.peers[OWNER].config.relays = ward;
+    world.restart(OWNER);
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&[OWNER, 2, 3, 4]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_signed_list_does() {
+    for was_kept in [false, true] {
+        let mut world = if was_kept { with_new_apps() } else { with_another_app(&[], 0) };
+        world.wake(&[2]);
+        world.only(&[]);
+        set_shared_online(&mut world, false);
+        for phone in ROSTER {
+            let list = other_relays(&world);
+            node(&mut world, phone).set_signed_relays(list);
+        }
+        world.wake(&[2, 3, 4, 5]);
+        world.only(&[]);
+        assert_eq!(report(&mut world, 2).0, 2, "{was_kept}");
+    }
+}
+
+#[test]
+fn a_guardian_that_reaches_only_its_own_apps_relay_has_not_caught_up() {
+    let mut world = with_a_guardians_own_relay();
+    save_without_the_second_device(&mut world);
+    set_shared_online(&mut world, false);
+    assert_eq!(sync(&mut world, 6), UNREACHABLE);
+}
+
+#[test]
+fn nor_has_one_that_reaches_only_a_spare_which_still_carries_its_receipts() {
+    let mut world = with_a_third_relay(|_, config, all| config.spare_relays = all[2..].to_vec());
+    set_shared_online(&mut world, false);
+    save_without_the_second_device(&mut world);
+    assert_eq!(sync(&mut world, 2), UNREACHABLE);
+}
+
+#[test]
+fn mailboxes_that_have_been_dead_for_30_days_are_reported_and_tried_daily() {
+    let mut world = with_a_guardians_own_relay();
+    set_shared_online(&mut world, false);
+    for days in [29, 2] {
+        assert_eq!(sync(&mut world, 6), UNREACHABLE);
+        world.restart(6);
+        world.pass(days * DAY_S);
+    }
+    let dead = (1, vec![Cause::Unreachable; 2]);
+    assert_eq!(report(&mut world, 6), dead);
+    set_shared_online(&mut world, true);
+    assert_eq!(report(&mut world, 6), dead);
+    world.pass(DAY_S);
+    assert_eq!(report(&mut world, 6), (2, Vec::new()));
+    // Their next outage has 30 days of its own.
+    set_shared_online(&mut world, false);
+    assert_eq!(sync(&mut world, 6), UNREACHABLE);
+}
+
+#[test]
+fn days_on_which_no_peer_answers_do_not_count_against_them() {
+    let mut world = with_a_guardians_own_relay();
+    set_shared_online(&mut world, false);
+    world.set_online(THIRD, false);
+    sync(&mut world, 6);
+    world.pass(31 * DAY_S);
+    world.set_online(THIRD, true);
+    assert_eq!(sync(&mut world, 6), UNREACHABLE);
+}
+
+#[test]
+fn a_wiped_mailbox_is_no_evidence_however_long_it_has_waited() {
+    let mut world = World::new(2);
+    save_without_the_second_device(&mut world);
+    wipe_both(&mut world);
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+    world.pass(400 * DAY_S);
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+    // It fails no guardian's wake, but that one does not vouch for it either.
+    assert_eq!(report(&mut world, 5), (0, vec![Cause::Refilling; 2]));
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+    world.wake(&[2, 3, 4]);
+    world.only(&[]);
+    assert_eq!(report(&mut world, SECOND), (2, Vec::new()));
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_request_that_was_withdrawn_fails_no_wake_once_guardians_have_heard_so() {
+    let mut world = World::new(2);
+    let deletion = world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.call(OWNER, |node| node.cancel(deletion)).unwrap();
+    world.run();
+    world.only(&[]);
+    world.set_online(RELAY + 1, false);
+    assert_eq!(report(&mut world, OWNER), (1, vec![Cause::Unreachable]));
+}
