@@ -4,6 +4,10 @@
 //! descend from it. So each run of the main lane is written twice in one commit: with its journal,
 //! and across the [border](crate::BORDER_KEY) under the vault's key. A repair mends one from the other.
 
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
 use super::Home;
 use crate::fact::Run;
 use crate::ids::{decode, encode};
@@ -14,41 +18,58 @@ use crate::{Head, JournalId, KeyRange, Lane, LogId, Result};
 /// Up to this many copies are deleted one by one, which spares the store a checkpoint.
 const SINGLE_DELETES_MAX: usize = 256;
 
+/// The row before a journal's second copies. With it, no wake reads one in order to find it.
+#[derive(Default, Serialize, Deserialize)]
+struct Contents {
+    /// By log: the first position at which one may end.
+    logs: BTreeMap<LogId, u64>,
+    /// Whether some may be lacking.
+    is_doubted: bool,
+}
+
 impl Home {
     /// Writes the second copy of a run that this device has signed.
     pub(in crate::node) fn write_second_copy(&mut self, id: JournalId, run: &Run) -> Result<()> {
-        match run.log.lane {
-            Lane::Main => {
-                self.rows.put_sealed(&RowKey::of_second_copy(id, run.log, run.last()), &encode(run))
-            }
-            Lane::Bulk => Ok(()),
+        if run.log.lane == Lane::Bulk {
+            return Ok(());
         }
+        let mut contents = self.contents(id)?;
+        if contents.logs.get(&run.log).is_none_or(|first| run.last() < *first) {
+            contents.logs.insert(run.log, run.last());
+            self.rows.put(&journal_key(id), &contents)?;
+        }
+        self.rows.put_sealed(&RowKey::of_second_copy(id, run.log, run.last()), &encode(run))
     }
 
     /// Drops the second copies of settled runs, and writes those again that may have been lost.
     pub(in crate::node) fn tend_second_copies(&mut self, journal: &Journal) -> Result<()> {
-        let (table, dirty) = (journal_key(journal.id), self.rows.dirty);
-        let mut from = table.clone();
-        while let Some((row, ())) = self.rows.scan(&from, &table.clone().end(), 1)?.pop() {
-            let Some((log, _)) = parse(row.after(&table)) else {
-                if !self.keeper.record(journal.id)?.behind {
-                    self.rows.delete(&row)?;
-                    self.write_lacking_copies(journal)?;
-                }
-                from = row.next();
-                continue;
-            };
+        let (id, dirty) = (journal.id, self.rows.dirty);
+        let mut contents = self.contents(id)?;
+        let (renews, before) =
+            (contents.is_doubted && !self.keeper.record(id)?.behind, contents.logs.clone());
+        for (&log, &first) in &before {
             let own = journal.branches().filter(|(_, branch)| branch.tip.log == log);
-            let settled = own.map(|(tip, _)| journal.root.settled.get(tip.branch)).max();
-            self.delete_copies(
-                &row,
-                &RowKey::of_second_copy(journal.id, log, settled.unwrap_or(0) + 1),
-            )?;
-            from = log_key(journal.id, log).end();
+            let next =
+                own.map(|(tip, _)| journal.root.settled.get(tip.branch)).max().unwrap_or(0) + 1;
+            if first < next {
+                let rest = RowKey::of_second_copy(id, log, next);
+                self.delete_copies(&RowKey::of_second_copy(id, log, first), &rest)?;
+                match self.rows.first_bytes(&rest, &log_key(id, log).end())? {
+                    Some(_) => contents.logs.insert(log, next),
+                    None => contents.logs.remove(&log),
+                };
+            }
+        }
+        if renews || contents.logs != before {
+            contents.is_doubted &= !renews;
+            self.rows.put(&journal_key(id), &contents)?;
+        }
+        if renews {
+            self.write_lacking_copies(journal)?;
         }
         // A crash costs only doing this again.
         if dirty < self.rows.dirty {
-            self.rows.dirty = if dirty == Dirty::No { Dirty::Hearsay } else { dirty };
+            self.rows.dirty = Dirty::Hearsay;
         }
         Ok(())
     }
@@ -65,7 +86,12 @@ impl Home {
 
     /// Has the second copies made afresh, since runs may have been deleted on purpose.
     pub(in crate::node) fn renew_second_copies(&mut self, id: JournalId) -> Result<()> {
-        if self.drop_second_copies(id, None)? { self.doubt_second_copies(id) } else { Ok(()) }
+        let Contents { logs, is_doubted } = self.contents(id)?;
+        if logs.is_empty() && !is_doubted {
+            return Ok(());
+        }
+        self.drop_second_copies(id, None)?;
+        self.doubt_second_copies(id)
     }
 
     /// After a salvage that has `lost` some rows: parks each second copy of journal `id` whose first
@@ -80,10 +106,16 @@ impl Home {
         for &number in prefixes {
             branches.extend(Journal::logs_under(&mut self.rows, number)?);
         }
-        let (mut from, mut number, mut logs) = (table.clone(), None, Vec::new());
+        let is_hit = lost.iter().any(|range| table.starts_any_of(range));
+        let was_doubted = self
+            .rows
+            .first_bytes(&table, &table.clone().next())?
+            .is_some_and(|(_, row)| decode::<Contents>(&row).is_none_or(|it| it.is_doubted));
+        let (mut from, mut number, mut logs) = (table.clone(), None, BTreeMap::new());
         while let Some((row, ())) = self.rows.scan(&from, &table.clone().end(), 1)?.pop() {
             from = row.clone().next();
             let Some((log, last)) = parse(row.after(&table)) else { continue };
+            logs.entry(log).or_insert(last);
             let mut has_first = false;
             for (_, start) in branches.iter().filter(|(held, _)| *held == log) {
                 let first = start.clone().number(last);
@@ -91,20 +123,22 @@ impl Home {
             }
             if !has_first && let Some(run) = self.open_second_copy(&row)? {
                 let number = *number.get_or_insert_with(|| self.totals.allocate());
-                logs.extend((logs.last() != Some(&log)).then_some(log));
                 let first = RowKey::new(number, Table::Segment).index(logs.len()).number(last);
                 self.rows.put(&first, &Segment::unplaced(id, run))?;
             }
         }
-        if lost.iter().any(|range| table.starts_any_of(range)) {
-            self.doubt_second_copies(id)?;
-        }
+        self.rows.put(&table, &Contents { logs, is_doubted: is_hit || was_doubted })?;
         number.map_or(Ok(()), |number| self.park(id, number))
     }
 
     /// Has those that are lacking written again, once the device has caught up.
     pub(in crate::node) fn doubt_second_copies(&mut self, id: JournalId) -> Result<()> {
-        self.rows.put(&journal_key(id), &())
+        let contents = Contents { is_doubted: true, ..self.contents(id)? };
+        self.rows.put(&journal_key(id), &contents)
+    }
+
+    fn contents(&mut self, id: JournalId) -> Result<Contents> {
+        Ok(self.rows.get(&journal_key(id))?.unwrap_or_default())
     }
 
     /// Whether a second copy ends in `head`, which shows that this phone has signed that.
@@ -163,7 +197,7 @@ impl RowKey {
     }
 }
 
-/// Where a journal's second copies start. A row with just this key says that some may be lacking.
+/// Where a journal's second copies start, with their [`Contents`].
 fn journal_key(id: JournalId) -> RowKey {
     RowKey::new(0, Table::SecondCopy).bytes(&id.0)
 }

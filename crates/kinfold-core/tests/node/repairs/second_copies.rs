@@ -2,14 +2,19 @@
 
 use super::*;
 
+/// The row that lists the second copies has a shorter key than they do.
+fn is_in(key: &[u8], table: u8) -> bool {
+    key[5] == table && (table != SECOND_COPIES || key.len() > 6 + size_of::<JournalId>())
+}
+
 fn second_copies(world: &World) -> usize {
-    world.peers[OWNER].disk.snapshot().rows().filter(|(key, _)| key[5] == SECOND_COPIES).count()
+    world.peers[OWNER].disk.snapshot().rows().filter(|(key, _)| is_in(key, SECOND_COPIES)).count()
 }
 
 /// Damages the `nth` row of `table` alone, and has the owner find that.
 fn hit_one(world: &mut World, table: u8, nth: usize) {
     let rows = world.peers[OWNER].disk.snapshot();
-    let found = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == table).nth(nth);
+    let found = rows.rows().enumerate().filter(|(_, (key, _))| is_in(key, table)).nth(nth);
     world.peers[OWNER].disk.rot(found.unwrap().0 as u64).unwrap();
     world.scrub(OWNER);
 }
