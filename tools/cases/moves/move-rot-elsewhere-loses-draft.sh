@@ -8,7 +8,7 @@ python3 -c 'f=open("bob/data/store-tree","r+b");f.seek(1500000);b=f.read(1);f.se
 [ -z "${CONTROL:-}" ] || show bob scrub                           # control: the same damage, met before the move
 [ "$(val bob diary)" = precious ] || exit 2
 Q=$(k new move request)
-for try in 1 2 3; do [ -e parcel ] || show bob move out "$(jq -r .request <<<"$Q")" --code "$(jq -r .code <<<"$Q")" --parcel parcel; done
+for _ in 1 2 3; do [ -e parcel ] || show bob move out "$(jq -r .request <<<"$Q")" --code "$(jq -r .code <<<"$Q")" --parcel parcel; done
 k new move in parcel >/dev/null && hand_over bob new || exit 2
 rounds 2 new ann; "$K" --home new status | sed -n '3,5p'
 want "the draft's save on the new phone" "$(val new diary)" precious

@@ -9,7 +9,7 @@ filler ann first; k ann put copied text >/dev/null; rot ann first; cp -a ann/dat
 [ "$(state ann copied)" = acknowledged ] || exit 2
 filler ann second; k ann put pin new >/dev/null; head -c 300000 /dev/urandom > film; k ann put film --file film >/dev/null
 [ -n "${CONTROL:-}" ] || rot ann second
-K=$NEW; for i in 0 1; do relay_down $i; relay_up $i; done; rounds 4 ann $G
+export K=$NEW; for i in 0 1; do relay_down $i; relay_up $i; done; rounds 4 ann $G
 want "orphans" "$(k ann orphans | jq -c '[.orphans[].key]')" "$([ -n "${CONTROL:-}" ] && echo '[]' || echo '["film","pin"]')"
 k ann orphans --keep >/dev/null; rounds 3 ann $G
 want "pin" "$(val ann pin --settled)" new; want "copied" "$(val ann copied --settled)" text

@@ -8,8 +8,8 @@ G="g1 g2 g3 g4 g5"; phone ann tablet $G; found ann $G; add_device ann tablet; ro
 head -c 3M /dev/urandom > video; k tablet put video --file video >/dev/null || exit 2
 [ -z "${CONTROL:-}" ] || rounds 2 tablet $G                      # control: it was acknowledged first
 relay_down 0; k tablet sync --at-most 4s >/dev/null 2>&1; relay_up 0; relay_down 1   # it reaches one relay, which is down for the removal
-k ann devices remove tablet >/dev/null || exit 2; for i in 1 2 3 4; do brief ann g1 g2 g3; done
-[ "$(k ann operations | jq -r '.operations[-1].state')" = done ] || exit 2
+k ann devices remove tablet >/dev/null || exit 2; for _ in 1 2 3 4; do brief ann g1 g2 g3; done
+[ "$(k ann operations | jq -r '.operations[-1].state')" = "done" ] || exit 2
 relay_up 1; rounds 3 ann $G; show ann orphans
 if [ -n "${CONTROL:-}" ]; then k ann delete video >/dev/null || exit 2
 else [ "$(k ann orphans | jq -r ".orphans[0].key")" = video ] || exit 2; show ann get video --settled; show ann orphans --discard; fi

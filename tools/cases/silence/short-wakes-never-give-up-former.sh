@@ -1,6 +1,6 @@
 #!/bin/bash
 # A deletion that nobody opposes ends, though a replaced relay's machine is silent and wakes are short.
-H=$(dirname "$(realpath "$0")"); for it in json days lists; do source "$H/../../../known-issues/faults/$it.bash"; done
+F=$(dirname "$(realpath "$0")")/../../../known-issues/faults; source "$F/json.bash"; source "$F/days.bash"; source "$F/lists.bash"
 new_relay 2; follow 0 1 2; sign 0 1; for i in 0 1 2; do relay_up $i; done; app 0 1
 G="g1 g2 g3"; phone ann $G g4 g5; found ann $G g4 g5; k ann put note precious >/dev/null; rounds 2 ann $G
 start_deletion ann $G; DAY=1; sign 1 2

@@ -12,6 +12,7 @@ k ann put video1 --file video >/dev/null || exit 2
 show tablet put video2 --file video
 rounds 2 ann tablet $G; wake ann tablet; show ann space
 show ann delete album1; show tablet delete album1
+export DAY
 for DAY in 1 8 9 100 101 130 131; do rounds 2 ann tablet $G; use ann tablet; done; wake ann
 show ann space; show ann delete album1; show ann put note hello
 want "the deleted album, 131 days on" "$(state ann album1)" not_found

@@ -9,6 +9,7 @@ add_device ann tablet; rounds 3 ann $G tablet                                   
 deal ann $G; wake tablet
 show tablet orphans --keep; rounds 2 tablet $G ann
 k ann delete video >/dev/null || exit 2; rounds 2 ann $G tablet                             # and later she deletes it
+export DAY
 for DAY in 1 8 9 31 32 100 101 130 131 260 261 400; do rounds 2 ann tablet $G; use ann tablet; done
 show ann list; show ann orphans; show ann space
 want "under 1 MB used by an empty journal on day 400" "$(k ann space | jq '.used_bytes < 1000000')" true
