@@ -124,8 +124,8 @@ impl Life {
         life
     }
 
-    /// It panics if a save or an operation is refused, or if a guardian is asked for a yes to free
-    /// space.
+    /// It panics if a save or an operation is refused, or if a guardian is asked to shorten a wait.
+    /// They do say yes to releases, since a recovery comes during each wait.
     pub fn live_a_day(&mut self) {
         for wake in 0..self.workload.wakes_a_day {
             self.operate();
