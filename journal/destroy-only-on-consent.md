@@ -29,7 +29,7 @@ consent, that no seat was lost, that a witness was seated by the last guardian c
 | A thief removes her device and seats one that claims the same phone. The old list of objections hid hers as "added again". | The question lists seats, and not phones. |
 | Old stores hold objections that no replica now takes, so their digests would never match a newcomer's. | A journal leaves those out as it is loaded. |
 | One device at a low rate fills all 64 places with tiny compactions that are never released. When she turns busy, nothing has served its wait. | Small compactions stop at 16. The others take a 64th of the quota each, so places last beyond three fifths. |
-| `compact` frees the bodies, but leaves the unasked compactions waiting, and they fill the places. | A device also asks when 64 wait. |
+| `compact` frees the bodies, but leaves the unasked compactions waiting, and they fill the places. | A device also asks when 64 wait. Without that, a save was refused in week 179. |
 
 ## How often one device asks
 
@@ -38,7 +38,7 @@ consent, that no seat was lost, that a witness was seated by the last guardian c
 | Overwrites | Times asked in ten years |
 | --- | --- |
 | 1 unit a day | 74 |
-| 0.06 a day | 1 to 3 is asserted |
+| 0.06 a day | 2 |
 
 The first guess was three times a year at 1 MB a day. It left out that 97 days of overwrites are always still waiting: a release at three fifths leaves 147 MB of 154, and the device
 would ask again each week. So it rests for 90 days after a release that took yeses, unless four fifths are used. Each round then frees about 45 MB. Resting until nine tenths would make

@@ -359,7 +359,12 @@ fn ask_for_ten_years(units: impl Fn(u64) -> f64, compacts_until: u64) -> usize {
             agree(&mut world, OWNER, Operation::Compact);
         }
         world.run();
-        let code = world.status(OWNER).release_code;
+        let Status { release_code: code, bytes: used_bytes, .. } = world.status(OWNER);
+        let is_filling = used_bytes >= QUOTA_BYTES as u64 / 5 * 3;
+        assert!(
+            code.is_none() || is_filling || compacts_until > 0,
+            "week {week}: it asks too soon"
+        );
         pass_days(&mut world, 7, &phones);
         if code.is_some() {
             assert_eq!(world.status(OWNER).release_code, code, "week {week}: the code is void");
