@@ -148,7 +148,7 @@ fn statements() {
             share: dealt().1,
             seal: seat().seal,
         },
-        Body::Handover(
+        Body::BareHandover(
             dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
         ),
         Body::Dates { epoch: 9, ends_s: vec![(7, 300)] },
@@ -164,6 +164,10 @@ fn statements() {
                 heads: vec![HEAD],
                 handovers: vec![crate::statement::Handed { by: 7, is_quorum: true }],
             },
+        },
+        Body::Handover {
+            locked: dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
+            has_earlier: true,
         },
     ];
     insta::assert_snapshot!(listing(&bodies));

@@ -69,8 +69,8 @@ pub(crate) enum Body {
     CardKey(Vec<(SeatKey, Sealed)>),
     /// Standing: a proof as 0.6.0 and 0.7.0 gave it, which names nothing.
     BareProof { device: SeatKey, nonce: Hash, digest: Hash, share: Partial, seal: SealKey },
-    /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
-    Handover(Locked),
+    /// A handover as 0.7.0 gave it, which says nothing of the deal before.
+    BareHandover(Locked),
     /// Standing: the wall time at which each of a guardian's waits ends, as of `epoch`. It is only shown.
     Dates { epoch: u64, ends_s: Vec<(u64, u64)> },
     /// Standing: any later kind, which a replica keeps and passes on even if it cannot read it.
@@ -84,6 +84,9 @@ pub(crate) enum Body {
         seal: SealKey,
         holds: Holds,
     },
+    /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
+    /// It also says whether the guardian has held a quorum of the handovers of the change before.
+    Handover { locked: Locked, has_earlier: bool },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -252,7 +255,7 @@ impl Statement {
             Body::Revoked => (Kind::Revoked, 0),
             Body::Card(_) => (Kind::Card, 0),
             Body::CardKey(_) => (Kind::CardKey, 0),
-            Body::Handover(_) => (Kind::Handover, 0),
+            Body::Handover { .. } | Body::BareHandover(_) => (Kind::Handover, 0),
             Body::Envelope(it) => return it.topic.slot(self.author, it.device),
         };
         Slot::new(self.epoch, kind, self.author, detail)

@@ -11,8 +11,17 @@ fn all_hear_the_statements_of_a_later_release() {
 
 #[test]
 fn the_promises_hold() {
-    let moves =
-        ["acked", "commit", "recovered", "refused", "busy", "rot", "restore_everything", "rot_all"];
+    let moves = [
+        "acked",
+        "commit",
+        "recovered",
+        "refused",
+        "busy",
+        "rot",
+        "restore_everything",
+        "rot_all",
+        "complete_checked",
+    ];
     hold(Kind::Honest, 0..200, &moves);
 }
 

@@ -248,7 +248,7 @@ impl Journal {
                 holds.heads.len() <= DEVICES_MAX * SEAT_BRANCHES_MAX
                     && holds.handovers.len() <= PROOF_DEALS_MAX
             }
-            Body::Handover(_) => encode(&statement.body).len() <= 256,
+            Body::Handover { .. } | Body::BareHandover(_) => encode(&statement.body).len() <= 256,
             Body::SeatLost
             | Body::Revoked
             | Body::Unready(_)

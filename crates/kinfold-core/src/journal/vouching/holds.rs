@@ -2,9 +2,9 @@
 
 use crate::journal::Journal;
 
-use crate::limits::{HOLDERS_MAX, PROOF_DEALS_MAX};
+use crate::limits::HOLDERS_MAX;
 use crate::rows::Rows;
-use crate::statement::{Extent, Handed, Holds, Kind, Section, Slot};
+use crate::statement::{Body, Extent, Handed, Holds, Kind, Section};
 use crate::{Head, Lane, Result};
 
 const _: () = assert!(HOLDERS_MAX <= u16::BITS as usize);
@@ -20,27 +20,27 @@ impl Journal {
     }
 
     /// The handovers held of each guardian change, by the epoch that it began, oldest first.
+    ///
+    /// One counts toward a quorum only together with those of the change before, if its guardian has held
+    /// those. Only that tells a newcomer that they exist, since 0.6.0 made none.
     pub fn handovers(&self, rows: &mut Rows) -> Result<Vec<(u64, Handed)>> {
-        let (mut dealt, mut deals) = (self.epoch.dealt, Vec::new());
+        let (mut dealt, mut closed) = (self.epoch.dealt, Vec::new());
         while dealt > 0 {
-            let (before, handed) = self.handovers_of(rows, dealt)?;
-            deals.push((dealt, handed));
-            dealt = before;
+            closed.push(dealt - 1);
+            dealt = self.epoch_at(rows, dealt - 1)?.dealt;
         }
-        deals.reverse();
-        deals.truncate(PROOF_DEALS_MAX);
+        let (mut deals, mut holds_earlier) = (Vec::new(), false);
+        for number in closed.into_iter().rev() {
+            let (old, mut by, mut whole) = (self.epoch_at(rows, number)?, 0u16, 0);
+            for said in self.statements(rows, Section::of(number), Kind::Handover)? {
+                by |= old.circle.guardian(said.author).map_or(0, |index| 1 << index);
+                let needs_earlier = matches!(said.body, Body::Handover { has_earlier: true, .. });
+                whole += usize::from(holds_earlier || !needs_earlier);
+            }
+            holds_earlier = whole >= old.quorum();
+            deals.push((number + 1, Handed { by, is_quorum: holds_earlier }));
+        }
         Ok(deals)
-    }
-
-    /// The deal before the guardian change that began epoch `dealt`, and that change's handovers.
-    pub fn handovers_of(&self, rows: &mut Rows, dealt: u64) -> Result<(u64, Handed)> {
-        let old = self.epoch_at(rows, dealt - 1)?;
-        let (items, mut by) = (self.items(rows, Section::of(old.number))?, 0u16);
-        for (index, seat) in old.circle.guardians.iter().enumerate() {
-            let slot = Slot::new(old.number, Kind::Handover, seat.key, 0);
-            by |= u16::from(items.iter().any(|item| item.slot == slot)) << index;
-        }
-        Ok((old.dealt, Handed { by, is_quorum: by.count_ones() as usize >= old.quorum() }))
     }
 
     /// Whether this replica has each commit and each current device's fact that `holds` names.

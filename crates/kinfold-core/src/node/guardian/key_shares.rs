@@ -58,7 +58,10 @@ impl Guardian<'_> {
         let plain = encode_peppered(share, self.home.pepper(journal, epoch, seat)?.as_ref());
         let context = handover_context(journal.id, seat);
         if let Some(locked) = deal.group.lock(&mut self.home.rng, to, &context, &plain) {
-            self.home.say(journal, seat, epoch.number, Body::Handover(locked))?;
+            self.home.vouch_for_handovers(journal)?;
+            let has_earlier =
+                self.home.keeper.record(journal.id)?.guardian.handed.contains(&epoch.dealt);
+            self.home.say(journal, seat, epoch.number, Body::Handover { locked, has_earlier })?;
         }
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::crypto::threshold::{GroupSignature, Share};
 use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::Journal;
-use crate::limits::WRAPPED_KEYS_MAX;
+use crate::limits::{PROOF_DEALS_MAX, WRAPPED_KEYS_MAX};
 use crate::node::Home;
 use crate::roster::Deal;
 use crate::rows::missing;
@@ -108,19 +108,19 @@ impl Home {
     /// Whether this guardian holds too few handovers of a deal that it has yet to take over, or too few
     /// of those that lead to keys which are in no wrap.
     pub(in crate::node) fn lacks_handovers(&mut self, journal: &Journal) -> Result<bool> {
-        let (mut dealt, mut has_all) = (journal.epoch.dealt, true);
-        if self.keeper.record(journal.id)?.guardian.taken_over < dealt
-            && !journal.handovers_of(&mut self.rows, dealt)?.1.is_quorum
-        {
-            return Ok(true);
+        let (taken_over, last) =
+            (self.keeper.record(journal.id)?.guardian.taken_over, journal.epoch.dealt);
+        if taken_over >= last && last <= WRAPPED_KEYS_MAX {
+            return Ok(false);
         }
-        while dealt > WRAPPED_KEYS_MAX {
-            let (before, handed) = journal.handovers_of(&mut self.rows, dealt)?;
-            has_all &= handed.is_quorum;
-            if !has_all && first_wrapped(before, dealt) > before + 1 {
+        let (mut before, mut is_needed) = (0, false);
+        for (dealt, handed) in journal.handovers(&mut self.rows)? {
+            is_needed |=
+                first_wrapped(before, dealt) > before + 1 || (dealt == last && taken_over < last);
+            if is_needed && !handed.is_quorum {
                 return Ok(true);
             }
-            dealt = before;
+            before = dealt;
         }
         Ok(false)
     }
@@ -142,6 +142,7 @@ impl Home {
             handed.is_quorum |= is_noted || is_awaited;
             named.push(handed);
         }
+        named.truncate(PROOF_DEALS_MAX);
         Ok(named)
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Owner;
 use crate::journal::Journal;
+use crate::limits::PROOF_DEALS_MAX;
 use crate::node::home::record::Moment;
 use crate::rows::Table;
 use crate::statement::{Body, Extent, Holds, Kind, Slot};
@@ -81,7 +82,7 @@ impl Owner<'_> {
     pub(super) fn holds_named_handovers(&mut self, journal: &Journal) -> Result<bool> {
         let held = journal.handovers(&mut self.home.rows)?;
         let is_held = |named: &Holds| {
-            named.handovers.len() == held.len()
+            named.handovers.len() == held.len().min(PROOF_DEALS_MAX)
                 && held.iter().zip(&named.handovers).all(|((_, held), named)| held.includes(*named))
         };
         let proofs = self.proofs(journal)?;

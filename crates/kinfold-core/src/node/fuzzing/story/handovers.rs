@@ -202,7 +202,11 @@ fn facts_that_no_handover_opens_do_not_stop_a_recovery() -> Result<()> {
 
 #[test]
 fn a_recovery_waits_for_handovers_that_its_relay_does_not_offer() -> Result<()> {
-    let mut stage = recovered_without_handovers(true)?;
+    assert_waits_for_a_sleeper(&mut recovered_without_handovers(true)?)
+}
+
+/// The recovery ends only once a guardian that has the handovers has woken.
+fn assert_waits_for_a_sleeper(stage: &mut Stage) -> Result<()> {
     let read = stage.reads(NEW_PHONE, "first");
     assert!(matches!(read, Err(Error::Busy(Busy::Recovering(_)))), "{read:?}");
     stage.wake(&[GUARDIANS[0], RELAY])?;
@@ -224,4 +228,27 @@ fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<
         assert_eq!(taken_over > 0, has_taken_over);
     }
     Ok(())
+}
+
+#[test]
+fn a_recovery_waits_for_an_earlier_deals_handovers_that_its_guardians_never_had() -> Result<()> {
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    let id = stage.story.journal;
+    let first = stage.node(TABLET).with(id, |_, journal| Ok(journal.epoch.dealt))?;
+    stage.deal_and_keep(TABLET, false)?;
+    for &guardian in &GUARDIANS[2..] {
+        stage.node(guardian).with(id, |node, journal| {
+            let (rows, section) = (&mut node.home.rows, Section::of(first - 1));
+            let mut shelf = journal.items(rows, section)?;
+            for item in shelf.extract_if(.., |it| it.slot.kind == Kind::Handover) {
+                journal.root.shelved = journal.root.shelved.wrapping_sub(item.id);
+            }
+            journal.dirty = true;
+            rows.put(&journal.key(Table::Shelf).number(section.0), &shelf)?;
+            node.home.keeper.record_mut(id).map(|it| it.guardian.handed.retain(|it| *it > first))
+        })?;
+    }
+    stage.wipe_relay();
+    stage.recover_with(&GUARDIANS[2..])?;
+    assert_waits_for_a_sleeper(&mut stage)
 }

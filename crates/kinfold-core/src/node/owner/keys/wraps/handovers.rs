@@ -126,7 +126,9 @@ impl Owner<'_> {
             journal.statements(&mut self.home.rows, Section::of(old.number), Kind::Handover)?;
         let mut latest = Latest::default();
         let shares = said.into_iter().filter_map(|said| {
-            let Body::Handover(locked) = &said.body else { return None };
+            let (Body::Handover { locked, .. } | Body::BareHandover(locked)) = &said.body else {
+                return None;
+            };
             let plain = signature.unlock(&handover_context(journal.id, said.author), locked)?;
             let (index, (share, pepper)) =
                 (old.circle.guardian(said.author)?, decode_peppered(&plain)?);
