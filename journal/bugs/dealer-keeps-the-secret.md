@@ -42,7 +42,7 @@ on a real save, which it opens while the thief has its seat. The others cover a 
   recovery only one of those and the other two. What that one guardian gives must then open the save, and the thief has its vault and all that came from the deal. It takes a new deal,
   or a round in which the guardians make a key among themselves, which is a new protocol. The deals that were tried are below.
 - An epoch whose key shares 0.6.0 gave has no peppers. The next commit ends it.
-- In such an epoch a dealer can lack a writer's peppers, so the count above fails. A new device then [waits for the handovers](done-before-the-handovers.md).
+- In such an epoch a dealer can lack a writer's peppers, so the count above fails. A new device then [waits for the handovers](../only-guardians-know.md#handovers).
 - Peppers stop changing 16,384 epochs after a deal. Guardians approve nothing by themselves after 9,000.
 
 ## Given up, on paper

@@ -23,4 +23,4 @@ Three messages within wire version 4, one row in such a mailbox, and one more ro
 could not sync after a wipe or a lifted ban. Counting a missing commit as out of date: a guardian whose wake ends early holds one in plain use.
 
 **Later changes** to who may end a refill are in [refill-ends-too-early.md](refill-ends-too-early.md) and [mailbox-is-not-current.md](mailbox-is-not-current.md).
-A refill ends by itself after 30 days, or a ward with no quorum left would fail its guardians' wakes for good.
+A refill ended by itself after 30 days. It [no longer does](../a-wards-mailboxes.md).

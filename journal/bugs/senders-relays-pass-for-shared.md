@@ -45,6 +45,4 @@ A phone that sleeps through every list that has a token's relays keeps them as t
 But a mailbox cannot tell that outage from two restarts on the same day, so after each rolling upgrade every phone would dial the one spare and upload its journals there. A question that gives nothing would still bring
 all phones to one relay, whose `busy` would then fail every `sync`. This was worked out, and not built. The test is `known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare`.
 
-**An app's new relays** (new-app-forgets-wards-relays). A record leaves out a token's relays that the phone lists, so nothing remembers them when the app's list changes. The phone cannot tell that from a change that all
-members make, after which the old relays are stopped. If it kept them, no app without an operator could ever drop a relay: each wake would dial it, and each deletion and release would wait 7 more days for it. This was
-worked out, and not built. The test is `known_issue_guardians_whose_app_gets_other_relays_keep_those_of_their_ward`.
+**An app's new relays** (new-app-forgets-wards-relays) is [cured](../a-wards-mailboxes.md).

@@ -42,10 +42,6 @@ Ruled out: a wiped relay with no room does not help to close downtime. It either
 restart, which takes them a few round trips. The first relay and a sleeping device have received the same bytes in both, so the wake ends alike, and in the second it must fail. No restart is too short for that, and a clean stop changes
 nothing. A cure needs relays that ask each other, or saves that wait for both. The first helps only if the second relay is still up by then, and the second stops all saves while one is down. The wrong answer is the worse bug.
 
-**A guardian's own relay.** In one history the ward's relays are down for an hour, and hold a save. In another they are gone for good, and the ward now uses the relay of the guardian's app. The guardian reaches only
-that relay, and hears the same in both. We tried letting only the shared mailboxes count. That cures the first history, so it fails each `sync` in the second for good, and we gave it up. Nothing is lost: the guardian's receipt comes at
-a later wake. The test is `known_issue_a_guardian_that_reaches_only_its_own_apps_relay_has_not_caught_up`.
-
 **A list that no relay knows.** If a new app drops one of two relays, the other has seen only a restart, and a phone that was set up with that app has only ever had one relay. Both hear what they hear when an only relay restarts, which
 must fail no wake. A phone that remembered its earlier app's relays could do better for itself. With a signed list the relay knows, as above.
 The test is `known_issue_a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_downtime`.
