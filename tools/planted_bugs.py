@@ -69,8 +69,8 @@ BUGS: dict[str, list[Edit]] = {
     "skip-take-over": [
         Edit(
             "node/guardian/closing.rs",
-            "self.net.closings_to_take_over(self.home, journal, epoch.number)? else",
-            "self.net.closings_to_take_over(self.home, journal, epoch.number)?.or(Some(Vec::new())) else",
+            "self.heard.closings_to_take_over(self.home, journal, epoch.number)? else",
+            "self.heard.closings_to_take_over(self.home, journal, epoch.number)?.or(Some(Vec::new())) else",
         )
     ],
     # R3: a guardian's receipts of earlier epochs are not kept.

@@ -21,10 +21,10 @@ impl Node {
         }
         // Its data folder has been put back.
         if journal.fact_count() > 0 {
-            self.guardian().keep_only_commits(journal)?;
+            self.guardian(journal.id).keep_only_commits(journal)?;
         }
         let told_s = self.home.keeper.record(id)?.told_of_end_s;
-        if self.net.has_fetched(id)
+        if self.heard(id).has_fetched
             && told_s.is_some_and(|at_s| now_s.abs_diff(at_s) >= TELL_EVERY_S)
         {
             self.home.keeper.record_mut(id)?.told_of_end_s = Some(now_s);

@@ -8,8 +8,8 @@ use super::net::Net;
 use super::net::addresses::Round;
 use super::net::passes::row;
 use super::net::path::CRAWL_BYTES;
-use super::net::relays::MAILBOXES_MAX;
 use crate::limits::NAME_BYTES_MAX;
+use crate::node::home::mailboxes::MAILBOXES_MAX;
 use crate::sync::{CROWD_MS, Gate};
 use crate::{Contact, DialRank, Error, LinkId, Pass, PeerKey, Result};
 

@@ -27,7 +27,7 @@ impl Node {
         let record = self.home.keeper.record(journal.id)?;
         // It left, and then its data folder was put back. Nobody would ever tell it to let go again.
         if record.retired && record.role != Role::Device && journal.fact_count() > 0 {
-            self.guardian().keep_only_commits(journal)?;
+            self.guardian(journal.id).keep_only_commits(journal)?;
         }
         self.follow_roster(journal)?;
         self.notice_forgotten_seat(journal)?;
@@ -50,21 +50,22 @@ impl Node {
             return self.act_while_behind(journal);
         }
         // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
-        let may_sign = self.net.has_fetched(journal.id) && !journal.root.halted;
+        let may_sign = self.heard(journal.id).has_fetched && !journal.root.halted;
         self.keep_cards(journal, may_sign)?;
         if may_sign {
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
-            self.guardian().report_room(journal)?;
-            self.guardian().guard(journal)?;
+            self.guardian(journal.id).report_room(journal)?;
+            self.guardian(journal.id).guard(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        self.guardian().keep_grounds(journal)?;
+        self.guardian(journal.id).keep_grounds(journal)?;
         if self.home.own_journal() == Some(journal.id) {
             let challenged = self.home.keeper.record(journal.id)?.device.challenged;
             self.owner().serve_owner(journal, may_sign)?;
+            self.deliver_revocations(journal)?;
             if self
                 .home
                 .keeper
@@ -74,7 +75,7 @@ impl Node {
                 self.warn_of_margin(journal)?;
             }
         }
-        self.guardian().retire_if_free(journal)
+        self.guardian(journal.id).retire_if_free(journal)
     }
 
     /// Indexes the new facts. If they wait for a commit, then so does their index, until it is read.
@@ -95,26 +96,26 @@ impl Node {
             // Nobody gives the commits back to a phone that never got its seat, but it may resign.
             let drops = record.guardian.notice == Some(Notice::DropsNow);
             return if drops || self.net.is_turned_away(&self.home, journal.id) {
-                self.guardian().retire_if_free(journal)
+                self.guardian(journal.id).retire_if_free(journal)
             } else {
                 Ok(())
             };
         }
         let seated = record.seat_in(&journal.epoch).is_some();
-        if self.net.has_fetched(journal.id) && !journal.root.halted {
+        if self.heard(journal.id).has_fetched && !journal.root.halted {
             if record.unseated.is_some() {
-                self.guardian().confirm_deals(journal)?;
+                self.guardian(journal.id).confirm_deals(journal)?;
             }
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
-            self.guardian().report_room(journal)?;
+            self.guardian(journal.id).report_room(journal)?;
 
             self.owner().object_while_behind(journal)?;
         }
         if !seated && self.home.own_journal() == Some(journal.id) {
             self.owner().serve_owner(journal, false)?;
         }
-        self.guardian().retire_if_free(journal)
+        self.guardian(journal.id).retire_if_free(journal)
     }
 
     /// A seat that this phone took after its vault was copied is lost too.
@@ -176,7 +177,7 @@ impl Node {
                 self.home.due.extend(self.home.own_journal());
                 fresh
                     .into_iter()
-                    .try_for_each(|fresh| self.guardian().begin_seat(journal, fresh))?;
+                    .try_for_each(|fresh| self.guardian(journal.id).begin_seat(journal, fresh))?;
             }
         }
         Ok(())
@@ -189,16 +190,16 @@ impl Node {
         if record.retired || record.role == crate::Role::Device {
             return Ok(());
         }
-        self.guardian().restore_vote(journal)?;
+        self.guardian(journal.id).restore_vote(journal)?;
         journal.try_commit(&mut self.home.rows)?;
         self.catch_up(journal)?;
         if self.home.keeper.record(journal.id)?.behind
-            && self.net.has_fetched(journal.id)
+            && self.heard(journal.id).has_fetched
             && !journal.root.halted
-            && self.guardian().holds_all_vouched(journal)?
+            && self.guardian(journal.id).holds_all_vouched(journal)?
         {
-            self.guardian().guard(journal)?;
-            self.guardian().keep_grounds(journal)?;
+            self.guardian(journal.id).guard(journal)?;
+            self.guardian(journal.id).keep_grounds(journal)?;
             self.catch_up(journal)?;
         }
         self.net.fetch_vouched(&mut self.home, journal)
@@ -208,13 +209,13 @@ impl Node {
     /// been replaced, and the new guardians have taken over. A phone that is only a friend promises
     /// nothing, so it leaves at once and tells nobody.
     pub fn resign(&mut self, journal: JournalId) -> Result<()> {
-        self.guardian().resign(journal, false)
+        self.guardian(journal).resign(journal, false)
     }
 
     /// The same, but it drops the data and its keys in the wake that passes this on, though the
     /// owner may then be left with too few guardians. A second call drops them at once.
     pub fn resign_and_drop(&mut self, journal: JournalId) -> Result<()> {
-        self.guardian().resign(journal, true)
+        self.guardian(journal).resign(journal, true)
     }
 
     /// The journal of the identity of which this phone is, or is becoming, a device.

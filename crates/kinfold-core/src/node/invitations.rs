@@ -18,7 +18,7 @@ impl Node {
         self.with(id, |node, journal| node.keep_cards(journal, false))?;
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
-        invitation.mailboxes = self.net.mailboxes_to_name(&self.home, id);
+        invitation.mailboxes = self.home.mailboxes_to_name(id);
         let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
         let own = self.home.card()?.contact;

@@ -119,7 +119,9 @@ impl Node {
         self.with(id, |node, journal| {
             let notices = node.net.receive(&mut node.home, journal, link, messages)?;
             notices.into_iter().try_for_each(|notice| match notice {
-                Notice::Pending(positions) => node.guardian().note_pending(journal, &positions),
+                Notice::Pending(positions) => {
+                    node.guardian(journal.id).note_pending(journal, &positions)
+                }
                 Notice::NoRoom(theirs) => node.owner().note_no_room(journal, &theirs),
                 Notice::Arrived(run, ids) => node.owner().open_arrived(journal, &run, &ids),
             })

@@ -40,6 +40,7 @@ mod wakes;
 use std::collections::{BTreeMap, BTreeSet};
 
 use self::guardian::Guardian;
+use self::home::heard::Heard;
 use self::home::timers::Timer;
 use self::home::{Home, Totals};
 pub use self::mending::parcel::Taken;
@@ -79,12 +80,17 @@ pub struct Node {
 }
 
 impl Node {
-    fn guardian(&mut self) -> Guardian<'_> {
-        Guardian { home: &mut self.home, net: &mut self.net }
+    fn guardian(&mut self, id: JournalId) -> Guardian<'_> {
+        Guardian { heard: self.heard(id), home: &mut self.home }
     }
 
     fn owner(&mut self) -> Owner<'_> {
-        Owner { home: &mut self.home, net: &mut self.net, state: &mut self.state }
+        let heard = self.home.own_journal().map(|id| self.heard(id)).unwrap_or_default();
+        Owner { home: &mut self.home, heard, state: &mut self.state }
+    }
+
+    fn heard(&self, id: JournalId) -> Heard {
+        self.net.heard(&self.home, id)
     }
 }
 
@@ -185,6 +191,7 @@ impl Node {
         if let Err(Error::Disk(_)) = result {
             return result;
         }
+        self.net.meet_wants(&mut self.home, &journal)?;
         self.net.announce(&mut self.home, &mut journal, None)?;
         journal.tally(&mut self.home.rows);
         self.home.totals.bytes = self

@@ -1,8 +1,10 @@
 //! What a journal has newly stored means for the app and the vault.
 
+use super::Home;
 use super::health::{challenged_at_s, voids_proofs};
-use super::{Home, Owner};
+use super::home::heard::Want;
 use crate::journal::{Journal, News};
+use crate::limits::PUSH_BYTES_MAX;
 use crate::statement::Body;
 use crate::{Event, Result, Role};
 
@@ -74,15 +76,21 @@ impl Home {
         }
         Ok(false)
     }
-}
 
-impl Owner<'_> {
-    /// Passes on what this phone has stored so far, so that a long job need not keep it in memory.
-    pub(super) fn announce(
-        &mut self,
-        journal: &mut Journal,
-        source: Option<crate::LinkId>,
-    ) -> Result<()> {
-        self.net.announce(self.home, journal, source).map(drop)
+    /// Lets go of this phone's new facts once they are too many to push, so that a long job need not
+    /// keep them in memory.
+    pub(super) fn shed_news(&mut self, journal: &mut Journal) -> Result<()> {
+        let bytes =
+            |news: &News| if let News::Facts(run, _) = news { run.weight_bytes() } else { 0 };
+        if journal.news.iter().map(bytes).sum::<u64>() > PUSH_BYTES_MAX as u64 {
+            for news in
+                Vec::from_iter(journal.news.extract_if(.., |it| matches!(it, News::Facts(..))))
+            {
+                self.report(journal, &news, false)?;
+            }
+            self.due.insert(journal.id);
+            self.want(journal.id, Want::Compare);
+        }
+        Ok(())
     }
 }

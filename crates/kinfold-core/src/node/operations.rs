@@ -86,7 +86,7 @@ impl Node {
             // A device that it has yet to hear of may be the very one that was stolen.
             let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
-            if queued == 0 && (node.net.has_fetched(journal.id) || !may_be_new) {
+            if queued == 0 && (node.heard(journal.id).has_fetched || !may_be_new) {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             if let Intent::RemoveDevice(phone) = intent {

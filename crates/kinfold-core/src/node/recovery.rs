@@ -29,7 +29,7 @@ impl Node {
                 bytes: journal.root.bytes,
                 contacts,
                 card_key: record.card_key.clone(),
-                mailboxes: node.net.mailboxes_to_name(&node.home, journal.id),
+                mailboxes: node.home.mailboxes_to_name(journal.id),
             })
         })
     }

@@ -6,7 +6,7 @@
 use super::home::record::Revoking;
 use super::home::timers::Timer;
 use super::net::errands::Load;
-use super::{DAY_S, Home, Node, Owner};
+use super::{DAY_S, Home, Node};
 use crate::journal::Journal;
 use crate::limits::REVOKING_DAYS;
 use crate::proposal::Change;
@@ -16,12 +16,16 @@ use crate::{JournalId, Result, Role};
 /// A device that stays online delivers the revocations again this often.
 const ROUND_S: u64 = 10 * 60;
 
-impl Owner<'_> {
+impl Node {
     /// On a device: delivers the revocations of removed phones, in each wake of its first days
     /// online after a removal, and once a day from then on. Nobody confirms them: a mailbox may be
     /// wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {
-        let before = self.home.keeper.record(journal.id)?.device.revoking;
+        let device = &self.home.keeper.record(journal.id)?.device;
+        if !device.ready || self.home.device(journal).is_none() {
+            return Ok(());
+        }
+        let before = device.revoking;
         let (mut revoking, day) = (before, self.home.steady_s() / DAY_S);
         let looked = revoking.epoch.unwrap_or(0);
         if looked < journal.epoch.removal {
@@ -35,8 +39,8 @@ impl Owner<'_> {
         let round = (journal.epoch.removal, self.home.steady_s() / ROUND_S);
         if is_due
             && self.net.errands.round != Some(round)
-            && self.net.has_drained(journal.id)
-            && self.has_opened(journal, &journal.root.settled)?
+            && self.heard(journal.id).has_drained
+            && self.owner().has_opened(journal, &journal.root.settled)?
         {
             if self.send_revocations(journal, round)? {
                 self.home.arm(Timer::Due(journal.id), ROUND_S * 1000);
@@ -44,7 +48,7 @@ impl Owner<'_> {
             let days_left = revoking.days_left.saturating_sub((revoking.day != day).into());
             revoking = Revoking { days_left, day, ..revoking };
         }
-        self.net.retry_errands(self.home, journal.id);
+        self.net.retry_errands(&mut self.home, journal.id);
         if revoking != before {
             self.home.keeper.keep_clock();
             self.home.keeper.record_mut(journal.id)?.device.revoking = revoking;
@@ -56,32 +60,31 @@ impl Owner<'_> {
     /// out. Returns whether there are any notes.
     fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<bool> {
         let first = self.home.keeper.record(journal.id)?.device.next_note;
-        let ((saves, count), mut load) = (self.removed_notes(journal, first)?, Load::default());
+        let ((saves, count), mut load) =
+            (self.owner().removed_notes(journal, first)?, Load::default());
         let mut next = first;
         for save in &saves {
             if load.is_full() {
                 break;
             }
             next += 1;
-            if let Some(note) = self.note(journal, save)? {
+            if let Some(note) = self.owner().note(journal, save)? {
                 let signed = |(seat, signature)| Statement {
                     signature,
                     ..Statement::new(seat, 0, 0, Body::Revoked)
                 };
                 let revocations = note.revocations.into_iter().map(signed).collect();
-                self.net.add_errand(self.home, &mut load, (revocations, note.invitation));
+                self.net.add_errand(&self.home, &mut load, (revocations, note.invitation));
             }
         }
         let next = if next < count { next } else { 0 };
         if next != first {
             self.home.keeper.record_mut(journal.id)?.device.next_note = next;
         }
-        self.net.begin_errands(self.home, round, load);
+        self.net.begin_errands(&mut self.home, round, load);
         Ok(count > 0)
     }
-}
 
-impl Node {
     /// On a holder: gives up its seats if it has heard of its own removal, in case that left no
     /// revocations behind. Once its seat is revoked, it leaves as if it had resigned.
     pub(super) fn heed_removal(&mut self, journal: &mut Journal) -> Result<()> {

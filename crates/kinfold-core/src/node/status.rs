@@ -98,7 +98,7 @@ impl Node {
             if !device && node.home.keeper.record(journal.id)?.device.needs_base {
                 // A stale vault does not know what it showed, so it waits for all that peers have.
                 let whole = journal.take_over(&mut node.home.rows, journal.epoch.number)?.is_some();
-                if !whole || !node.net.has_drained(journal.id) {
+                if !whole || !node.heard(journal.id).has_drained {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }
                 node.home.keeper.record_mut(journal.id)?.device.needs_base = false;
@@ -126,7 +126,7 @@ impl Node {
 
     /// How far this phone's recovery has come.
     pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
-        self.with(self.home.own()?, |node, journal| node.net.progress(&mut node.home, journal))
+        self.with(self.home.own()?, |node, journal| node.home.progress(journal, node.net.metered))
     }
 
     /// The first epoch without the device seat with `number`, and the motion that began it.
@@ -210,11 +210,30 @@ impl Home {
 }
 
 impl Net {
+    pub(super) fn inactive(
+        &self,
+        home: &mut Home,
+        journal: &Journal,
+        phase: Phase,
+    ) -> Result<Error> {
+        home.inactive(journal, phase, self.metered)
+    }
+
     pub(super) fn phase(&self, home: &Home, journal: &Journal) -> Result<Phase> {
-        let record = home.keeper.record(journal.id)?;
+        home.phase(journal, self.is_turned_away(home, journal.id))
+    }
+
+    pub(super) fn only_awaits_seat(&self, home: &Home, journal: &Journal) -> Result<bool> {
+        home.only_awaits_seat(journal, self.is_turned_away(home, journal.id))
+    }
+}
+
+impl Home {
+    pub(super) fn phase(&self, journal: &Journal, is_turned_away: bool) -> Result<Phase> {
+        let record = self.keeper.record(journal.id)?;
         let seat = record.seat_in(&journal.epoch);
         // An invitation that it accepted earlier may seat it while its request is still open.
-        let recovering = home.keeper.own().request().is_some_and(|request| {
+        let recovering = self.keeper.own().request().is_some_and(|request| {
             let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
             request.journal() == journal.id && !added
         });
@@ -230,7 +249,9 @@ impl Net {
                 record.unseated.map_or(Phase::Removed, |_| Phase::Invited)
             }
             _ if recovering => Phase::Recovering,
-            _ if record.behind && !self.only_awaits_seat(home, journal)? => Phase::CatchingUp,
+            _ if record.behind && !self.only_awaits_seat(journal, is_turned_away)? => {
+                Phase::CatchingUp
+            }
             // Its duties have yet to note the new seat.
             Some(_) if record.is_stale() => Phase::CatchingUp,
             _ if journal.root.halted => Phase::Halted,
@@ -249,11 +270,10 @@ impl Net {
 
     /// Whether this phone has an unused acceptance and no seat. Nobody then gives it what its data
     /// folder has lost, so it is not catching up.
-    pub(super) fn only_awaits_seat(&self, home: &Home, journal: &Journal) -> Result<bool> {
-        let record = home.keeper.record(journal.id)?;
-        let has_lost_no_seat = journal.root.chain >= record.chain
-            || record.seats.len() == 1
-            || self.is_turned_away(home, journal.id);
+    pub(super) fn only_awaits_seat(&self, journal: &Journal, is_turned_away: bool) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        let has_lost_no_seat =
+            journal.root.chain >= record.chain || record.seats.len() == 1 || is_turned_away;
         Ok(record.unseated.is_some()
             && record.seat_in(&journal.epoch).is_none()
             && has_lost_no_seat)
@@ -262,14 +282,14 @@ impl Net {
     /// Why a phone in `phase` cannot do what it was asked.
     pub(super) fn inactive(
         &mut self,
-        home: &mut Home,
         journal: &Journal,
         phase: Phase,
+        is_metered: bool,
     ) -> Result<Error> {
         Ok(match phase {
-            Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(home, journal)?)),
+            Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal, is_metered)?)),
             Phase::SeatLost => Error::Busy(Busy::SeatLost),
-            Phase::Removed if home.keeper.record(journal.id)?.is_stale() => {
+            Phase::Removed if self.keeper.record(journal.id)?.is_stale() => {
                 Error::Refused(Busy::SeatLost.to_string())
             }
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
@@ -285,12 +305,12 @@ impl Net {
         })
     }
 
-    fn progress(&mut self, home: &mut Home, journal: &Journal) -> Result<RecoveryProgress> {
-        let intent = home.keeper.own().open.first().map(|operation| &operation.intent);
+    fn progress(&mut self, journal: &Journal, is_metered: bool) -> Result<RecoveryProgress> {
+        let intent = self.keeper.own().open.first().map(|operation| &operation.intent);
         let Some(Intent::Recover { request, threshold, expected_bytes }) = intent else {
             return Err(Error::NotFound("this phone is not recovering".into()));
         };
-        let (poll, threshold) = (journal.poll(&mut home.rows)?, usize::from(*threshold));
+        let (poll, threshold) = (journal.poll(&mut self.rows)?, usize::from(*threshold));
         let own = poll
             .proposals
             .iter()
@@ -302,7 +322,7 @@ impl Net {
             declines: poll.decliners.iter().filter(|(declined, _)| Some(*declined) == id).count(),
             threshold,
             committed,
-            large_values_wait: self.is_metered() && !journal.root.local.waiting.is_empty(),
+            large_values_wait: is_metered && !journal.root.local.waiting.is_empty(),
             restored_bytes: journal.root.bytes,
             expected_bytes: journal.root.bytes.max(*expected_bytes),
         })

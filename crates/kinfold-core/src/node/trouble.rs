@@ -58,7 +58,7 @@ impl Node {
     pub(super) fn report_behind(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
-        if record.behind && !self.net.has_drained(journal.id) {
+        if record.behind && !self.heard(journal.id).has_drained {
             return Ok(());
         }
         let needs = record.behind.then(|| [&record.guardian.held[..], &record.shown].concat());

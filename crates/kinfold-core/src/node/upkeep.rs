@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use super::home::heard::Want;
 use super::home::timers::Timer;
 use super::mending::repair::STEP_WORK;
-use super::net::Net;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Home, Node};
 use crate::journal::Journal;
 use crate::{FactId, JournalId, Result};
@@ -88,7 +88,7 @@ impl Node {
     /// descends from them is parked until they are back.
     fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
         journal.demand_bodies(&mut self.home.rows, facts)?;
-        self.net.renumber(&mut self.home, journal)
+        self.home.renumber(journal)
     }
 
     pub(super) fn tidy(&mut self) -> Result<()> {
@@ -131,15 +131,15 @@ impl Home {
     }
 }
 
-impl Net {
+impl Home {
     /// Makes a journal again while the phone is at work on it.
-    pub(super) fn renumber(&mut self, home: &mut Home, journal: &mut Journal) -> Result<()> {
-        if home.keeper.record(journal.id).is_ok() {
-            home.keeper.record_mut(journal.id)?.behind = true;
+    pub(super) fn renumber(&mut self, journal: &mut Journal) -> Result<()> {
+        if self.keeper.record(journal.id).is_ok() {
+            self.keeper.record_mut(journal.id)?.behind = true;
         }
         // Their transfers go by places, which the repair numbers anew.
-        self.close_links_of(home, journal.id);
-        home.make_again(journal)
+        self.want(journal.id, Want::CloseLinks);
+        self.make_again(journal)
     }
 }
 

@@ -58,6 +58,11 @@ impl Push {
         Ok(push)
     }
 
+    /// News that peers must ask for.
+    pub fn too_large() -> Self {
+        Self { overflows: true, ..Self::default() }
+    }
+
     /// The messages for a peer with this access.
     pub fn bytes(&self, access: Access) -> &[u8] {
         match access {

@@ -4,15 +4,17 @@ use crate::chain::COMMIT_NAMESPACE;
 use crate::journal::Journal;
 use crate::limits::LATE_CLOSINGS_MAX;
 use crate::node::Guardian;
+use crate::node::home::heard::Want;
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
 use crate::statement::{Body, Closing, Statement};
-use crate::{Lane, Result};
+use crate::statement::{Kind, Section};
+use crate::{Head, Lane, Result};
 
 impl Guardian<'_> {
     /// Signs the closings that this guardian owes for epochs whose commits it already holds.
     pub(super) fn close_past_epochs(&mut self, journal: &mut Journal) -> Result<()> {
-        let (mut owes, pulls) = (false, self.net.expects(journal, Lane::Main));
+        let (mut owes, pulls) = (false, self.heard.expects(journal, Lane::Main));
         for number in
             self.home.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number
         {
@@ -53,15 +55,20 @@ impl Guardian<'_> {
         let Some(me) = record.guardian_in(&epoch.circle) else { return Ok(()) };
         let (mut vouched, earlier) = (record.guardian.held.clone(), &record.guardian.earlier);
         vouched.extend(earlier.held.iter().filter(|_| earlier.seats.contains(&me.1)));
-        let Some(taken_over) = self.net.closings_to_take_over(self.home, journal, epoch.number)?
+        let Some(taken_over) =
+            self.heard.closings_to_take_over(self.home, journal, epoch.number)?
         else {
             // Once the commit exists, this closing is awaited only if the others fall short.
-            let is_awaited = epoch.number == journal.epoch.number
-                || self.net.lacks_closings(self.home, journal)?;
-            return if is_awaited { self.net.fetch_closed(self.home, journal) } else { Ok(()) };
+            let is_awaited =
+                epoch.number == journal.epoch.number || self.lacks_closings(journal)?;
+            if is_awaited {
+                self.heard.want(self.home, Want::FetchClosed);
+            }
+            return Ok(());
         };
         if journal.has_unproven_gap(&mut self.home.rows)? {
-            return self.net.fetch_closed(self.home, journal);
+            self.heard.want(self.home, Want::FetchClosed);
+            return Ok(());
         }
         let Some(heads) =
             journal.heads_to_close(&mut self.home.rows, epoch, &taken_over, &vouched)?
@@ -98,5 +105,21 @@ impl Guardian<'_> {
         }
         needed.drain(..needed.len().saturating_sub(LATE_CLOSINGS_MAX));
         Ok(needed)
+    }
+
+    /// Whether too few of the last epoch's closings name only what this phone or a peer holds, so
+    /// that nobody can take the current epoch over without another.
+    fn lacks_closings(&mut self, journal: &Journal) -> Result<bool> {
+        let Some(closed) = journal.epoch.number.checked_sub(1) else { return Ok(false) };
+        let (home, offered) = (&mut *self.home, &self.heard.lacking);
+        let is_offered = |head: &Head| {
+            offered.iter().any(|(tip, ..)| tip.log == head.log && tip.seq >= head.seq)
+        };
+        let mut whole = 0;
+        for said in journal.statements(&mut home.rows, Section::of(closed), Kind::Closing)? {
+            let heads = said.closing().map_or(&[][..], |closing| &closing.heads);
+            whole += usize::from(journal.not_held(&mut home.rows, heads)?.iter().all(is_offered));
+        }
+        Ok(whole < journal.epoch_at(&mut home.rows, closed)?.quorum())
     }
 }

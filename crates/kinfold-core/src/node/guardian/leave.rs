@@ -6,6 +6,7 @@
 use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Guardian;
+use crate::node::home::heard::Want;
 use crate::node::home::record::{GuardianRecord, Notice, Record};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Seat;
@@ -60,7 +61,8 @@ impl Guardian<'_> {
             // The seats that it holds for others end with this one.
             self.home.due.extend(self.home.journals());
         }
-        self.net.review_access(self.home, journal)
+        self.heard.want(self.home, Want::ReviewAccess);
+        Ok(())
     }
 
     /// Drops every fact and statement of the journal.
@@ -82,7 +84,7 @@ impl Guardian<'_> {
             || record.unseated.is_some()
             || record.seat_in(&journal.epoch).is_some()
             // The roster that a stale vault came with may be from before a later seat.
-            || record.is_stale() && !self.net.has_drained(journal.id)
+            || record.is_stale() && !self.heard.has_drained
             || journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key));
         if stays && notice.is_none() {
             return Ok(false);
@@ -99,12 +101,12 @@ impl Guardian<'_> {
         let mut stances = journal.stances(&mut self.home.rows)?.into_iter();
         let is_said = stances
             .any(|(by, said)| by == seat && said.resigned_until_s == Some(Notice::Drops.until_s()));
-        Ok(!(is_said && self.net.has_level_peer(journal.id)))
+        Ok(!(is_said && self.heard.has_level_peer))
     }
 
     /// Whether this phone has a guardian's seat, or may have been given one that it has not heard of.
     fn may_be_guardian(&mut self, journal: &Journal) -> Result<bool> {
-        let (id, record) = (journal.id, self.home.keeper.record(journal.id)?);
+        let record = self.home.keeper.record(journal.id)?;
         let is_own = |seat: &Seat| record.keys().any(|key| *key == seat.key);
         if journal.epoch.circle.guardians.iter().any(is_own) {
             return Ok(true);
@@ -120,13 +122,13 @@ impl Guardian<'_> {
         }
         // Only a later commit shows that no change which it has confirmed can still win.
         let known = record.chain.max(record.invited.map_or(0, |(_, chain)| chain));
-        if self.net.is_denied_beyond(id, known) {
+        if self.heard.denied_chain.is_some_and(|chain| chain > known) {
             return Ok(false);
         }
         let seats_it = |it: &Proposal| matches!(it.change(), Some(Change::Deal { circle, .. }) if circle.guardians.iter().any(is_own));
         // Unless it is behind, it holds each change that it has confirmed in this epoch.
         let is_current = journal.root.chain >= record.chain.max(1) + u64::from(record.behind)
-            && self.net.has_drained(id);
+            && self.heard.has_drained;
         Ok(!is_current || journal.poll(&mut self.home.rows)?.proposals.values().any(seats_it))
     }
 
@@ -157,6 +159,6 @@ impl Guardian<'_> {
         if due_s != free_at_s {
             self.home.keeper.record_mut(journal.id)?.guardian.free_at_s = due_s;
         }
-        Ok(due_s.is_some_and(|at_s| self.net.has_waited(self.home, journal.id, at_s)))
+        Ok(due_s.is_some_and(|at_s| self.heard.wait_until(self.home, at_s)))
     }
 }

@@ -14,13 +14,13 @@ mod waits;
 
 use crate::journal::Journal;
 use crate::node::Home;
-use crate::node::net::Net;
+use crate::node::home::heard::Heard;
 use crate::{Result, Role};
 
 /// A phone as a guardian or friend, for the length of one call.
 pub(super) struct Guardian<'a> {
     pub home: &'a mut Home,
-    pub net: &'a mut Net,
+    pub heard: Heard,
 }
 
 impl Guardian<'_> {

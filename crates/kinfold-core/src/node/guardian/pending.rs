@@ -45,7 +45,7 @@ impl Guardian<'_> {
                 // A mailbox that has missed some receipts says a lower position.
                 Some(&(known, _)) if known > seq => {}
                 Some(&(known, due_s)) if known == seq => {
-                    pending.is_overdue |= self.net.has_waited(self.home, journal.id, due_s);
+                    pending.is_overdue |= self.heard.wait_until(self.home, due_s);
                 }
                 None if pending.logs.len() >= HEADS_MAX => {}
                 _ => _ = pending.logs.insert(log, (seq, self.home.end_of_wait(PATIENCE_S))),

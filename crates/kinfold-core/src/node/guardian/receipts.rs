@@ -2,12 +2,25 @@
 
 use crate::journal::Journal;
 use crate::node::Guardian;
+use crate::node::home::heard::{Step, Want};
 use crate::node::home::record::advance;
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Slot};
+use crate::sync::BEAT_MS;
 use crate::{Lane, Result};
 
+/// A long fetch is committed on each beat, and its receipts are given on every second one.
+const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
+
 impl Guardian<'_> {
+    /// Returns whether a receipt waits for more facts. Each one costs two syncs here, and a check by
+    /// every replica. All journals wait for the same beat, so that they share those syncs.
+    fn put_off_receipt(&mut self, journal: &Journal, lane: Lane) -> bool {
+        let step = if lane == Lane::Main { Step::MainReceipt } else { Step::BulkReceipt };
+        let beat_ms = (self.home.now.monotonic_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
+        self.heard.put_off(self.home, step, self.heard.expects(journal, lane), beat_ms)
+    }
+
     /// Signs a receipt for each lane in which it holds more than it has said.
     ///
     /// Once it has closed the epoch, `decided` is the next one and the receipt is given there. It
@@ -28,13 +41,14 @@ impl Guardian<'_> {
         for lane in [Lane::Main, Lane::Bulk] {
             let tips = || journal.live_branches().filter(|(_, branch)| branch.tip.log.lane == lane);
             if tips().all(|(tip, _)| journal.root.covers[index].has(tip))
-                || self.net.delays_receipt(self.home, journal, lane)
+                || self.put_off_receipt(journal, lane)
             {
                 continue;
             }
             if journal.has_unproven_gap(&mut self.home.rows)? {
                 // What the last closings name includes the heads of each release.
-                return self.net.fetch_closed(self.home, journal);
+                self.heard.want(self.home, Want::FetchClosed);
+                return Ok(());
             }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
             let body = Body::Receipt { lane, heads: heads.clone() };

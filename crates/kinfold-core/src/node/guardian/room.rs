@@ -21,7 +21,7 @@ impl Guardian<'_> {
     pub(in crate::node) fn report_room(&mut self, journal: &mut Journal) -> Result<()> {
         let seat = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         if let Some((_, seat)) = seat
-            && let Some(now) = self.net.offers_fit(journal.id).map(|fit| IsFull(!fit))
+            && let Some(now) = self.heard.offers_fit.map(|fit| IsFull(!fit))
             && journal.letter(&mut self.home.rows, seat, None)?.unwrap_or(IsFull(false)) != now
         {
             self.home.say(journal, seat, 0, now.body())?;

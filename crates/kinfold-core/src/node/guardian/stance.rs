@@ -3,6 +3,7 @@
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PATIENCE_S;
 use crate::node::Guardian;
+use crate::node::home::heard::Want;
 use crate::node::home::record::Notice;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
@@ -67,24 +68,27 @@ impl Guardian<'_> {
             let until_s = self.home.end_of_wait(MAILBOX_PATIENCE_S);
             self.home.keeper.record_mut(id)?.guardian.unheard_until_s = Some(until_s);
         }
-        self.net.hear_afresh(self.home, id);
+        self.heard.want(self.home, Want::AskAgain);
         Ok(())
     }
 
     /// Whether a peer has answered through which this guardian's news reaches the owner. A spare or a
     /// relay of its own app will do only after some patience, so that lost mailboxes stop nothing.
     pub(super) fn is_heard(&mut self, id: JournalId) -> Result<bool> {
-        if !self.net.has_fetched(id) {
+        if !self.heard.has_fetched {
             return Ok(false);
         }
         let before = self.home.keeper.record(id)?.guardian.unheard_until_s;
         let until_s = before.unwrap_or(self.home.end_of_wait(MAILBOX_PATIENCE_S));
-        let unheard = (!self.net.has_heard_shared_peer(self.home, id)).then_some(until_s);
+        let unheard = (!self.heard.has_shared_peer).then_some(until_s);
+        if unheard.is_some() {
+            self.heard.want(self.home, Want::SharedPeer);
+        }
         if unheard != before {
             self.home.keeper.record_mut(id)?.guardian.unheard_until_s = unheard;
         }
         Ok(unheard.is_none()
-            || (self.net.has_waited(self.home, id, until_s) && self.net.has_fetched(id)))
+            || (self.heard.wait_until(self.home, until_s) && self.heard.has_fetched))
     }
 
     /// Starts the wait of each yes, once it is heard after the stance that names its request.
@@ -106,11 +110,14 @@ impl Guardian<'_> {
     /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
     fn take_over_deal(&mut self, journal: &Journal) -> Result<()> {
         let Some(closings) =
-            self.net.closings_to_take_over(self.home, journal, journal.epoch.number)?
+            self.heard.closings_to_take_over(self.home, journal, journal.epoch.number)?
         else {
             let is_awaited =
                 journal.taken_over_count(&mut self.home.rows)? < journal.epoch.quorum();
-            return if is_awaited { self.net.fetch_closed(self.home, journal) } else { Ok(()) };
+            if is_awaited {
+                self.heard.want(self.home, Want::FetchClosed);
+            }
+            return Ok(());
         };
         // The leavers drop their copies on the strength of this, so it binds like a receipt. It
         // may still owe a closing, for which its earlier receipts go on binding.
@@ -153,7 +160,7 @@ impl Guardian<'_> {
                     *answer = Answer::Approved;
                 }
                 Answer::Waiting(UNTIMED) => {}
-                Answer::Waiting(until_s) if self.net.has_waited(self.home, journal.id, until_s) => {
+                Answer::Waiting(until_s) if self.heard.wait_until(self.home, until_s) => {
                     *answer = Answer::Approved;
                 }
                 // 0.5.0 may have timed it by a wall clock that was far ahead.

@@ -4,13 +4,23 @@ use crate::agreement::{Known, Vote};
 use crate::journal::{Journal, Poll};
 use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
+use crate::node::home::heard::Step;
 use crate::proposal::{Change, ProposalId};
 use crate::statement::{Body, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
 use crate::{Result, SeatKey};
 
+/// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
+const CLOSING_PATIENCE_MS: u64 = 1_000;
+
 impl Guardian<'_> {
+    /// Returns whether a closing waits a moment more, to cover the facts that are being fetched.
+    fn put_off_closing(&mut self) -> bool {
+        let until_ms = self.home.now.monotonic_ms + CLOSING_PATIENCE_MS;
+        self.heard.put_off(self.home, Step::Closing, self.heard.is_fetching, until_ms)
+    }
+
     pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
         let (record, number) = (self.home.keeper.record(journal.id)?, journal.epoch.number);
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
@@ -18,7 +28,7 @@ impl Guardian<'_> {
             return Ok(());
         }
         let mut poll = journal.poll(&mut self.home.rows)?;
-        if poll.proposals.is_empty() || self.net.awaits_mailbox(self.home, journal.id) {
+        if poll.proposals.is_empty() || self.heard.put_off_vote(self.home) {
             return Ok(());
         }
         // Its own vote comes from the vault, never from the store.
@@ -49,7 +59,7 @@ impl Guardian<'_> {
         }
         match decision {
             // What arrives after its closing counts only once the commit exists, wakes from now.
-            Some(_) if self.net.awaits_fetch(self.home, journal.id) => Ok(()),
+            Some(_) if self.put_off_closing() => Ok(()),
             Some(proposal) => self.close_epoch(journal, &journal.epoch.clone(), proposal),
             None => Ok(()),
         }

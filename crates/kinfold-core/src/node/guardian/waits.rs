@@ -6,7 +6,7 @@
 
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, GRACE_S};
-use crate::node::net::Net;
+use crate::node::home::heard::Heard;
 use crate::node::{Guardian, Home};
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
@@ -16,7 +16,7 @@ use crate::{Answer, Event, Hash, Result, SeatKey};
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
 const STALE_S: u64 = 3600;
 
-impl Net {
+impl Heard {
     /// Starts the waits that are new, and shortens each to what a quorum has left.
     pub(in crate::node) fn time_compactions(
         &mut self,
@@ -49,7 +49,7 @@ impl Net {
                 waiting.hear(said.iter().map(|said| &said.body), quorum, home.end_of_wait(0));
                 waiting.heard = heard;
             }
-            self.has_waited(home, journal.id, waiting.until_s);
+            self.wait_until(home, waiting.until_s);
         }
         Ok(())
     }
@@ -58,7 +58,7 @@ impl Net {
 impl Guardian<'_> {
     /// Says what this guardian has left to wait: when a wait ends or grows, and for newcomers.
     pub(super) fn publish_waits(&mut self, journal: &mut Journal) -> Result<()> {
-        self.net.time_compactions(self.home, journal)?;
+        self.heard.time_compactions(self.home, journal)?;
         // It starts to count as soon as a yes is final.
         self.awaits_recovery(journal)?;
         let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
@@ -169,7 +169,7 @@ impl Guardian<'_> {
                 until_s
             }
         };
-        Ok(!self.net.has_waited(self.home, journal.id, until_s))
+        Ok(!self.heard.wait_until(self.home, until_s))
     }
 }
 

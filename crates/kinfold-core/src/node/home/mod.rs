@@ -1,17 +1,20 @@
 //! What every part of a phone shares: its store, vault, steady time and outbox. It calls no other part.
 
 pub(super) mod binding;
+pub(super) mod heard;
+pub(super) mod mailboxes;
 pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;
 pub(super) mod shares;
 pub(super) mod timers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
 use self::binding::Keeper;
+use self::heard::Want;
 use self::timers::{Timer, Timers};
 use super::mending::repair;
 use super::upkeep;
@@ -39,6 +42,8 @@ pub(super) struct Home {
     pub events: Vec<Event>,
     /// Each [`Event::Held`] that waits for a commit.
     pub held: Vec<Event>,
+    /// What the roles have asked of the network, for each journal.
+    pub wants: BTreeMap<JournalId, Vec<Want>>,
     pub outputs: Vec<Output>,
     pub counters: Counters,
 }

@@ -26,7 +26,7 @@ impl Letter for Greeting {
 pub fn greet(node: &mut Node, journal: JournalId, text: &str) -> Result<bool> {
     node.with(journal, |node, journal| {
         let record = node.home.keeper.record(journal.id)?;
-        let may_sign = !record.behind && node.net.has_fetched(journal.id);
+        let may_sign = !record.behind && node.heard(journal.id).has_fetched;
         let Some((_, seat)) = record.seat_in(&journal.epoch).filter(|_| may_sign) else {
             return Ok(false);
         };

@@ -23,8 +23,8 @@ impl Node {
             return Ok(());
         }
         self.home.keeper.record_mut(journal.id)?.behind = false;
-        self.guardian().forget_pending(journal)?;
-        self.guardian().restore_vote(journal)?;
+        self.guardian(journal.id).forget_pending(journal)?;
+        self.guardian(journal.id).restore_vote(journal)?;
         self.home.emit(Event::Settled(journal.id));
         if self.home.own_journal() == Some(journal.id) {
             // Reads were refused until now, also of keys that no fact has changed.
@@ -76,7 +76,7 @@ impl Node {
             return Ok(());
         }
         let (device, is_draft) = (record.device.clone(), record.founding.is_some());
-        let is_asked = self.net.has_drained(journal.id);
+        let is_asked = self.heard(journal.id).has_drained;
         if !was_behind && !is_asked && device.awaits_large {
             return Ok(());
         }

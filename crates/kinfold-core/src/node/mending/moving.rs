@@ -43,8 +43,7 @@ impl Node {
         self.seal_own()?;
         self.commit()?;
         let journals = self.home.journals().into_iter();
-        let mailboxes =
-            journals.map(|id| (id, self.net.mailboxes_to_name(&self.home, id))).collect();
+        let mailboxes = journals.map(|id| (id, self.home.mailboxes_to_name(id))).collect();
         self.home.keeper.freeze(*request, mailboxes, &mut self.home.rng)
     }
 

@@ -108,6 +108,7 @@ impl Node {
                 is_objecting: false,
                 events: Vec::new(),
                 held: Vec::new(),
+                wants: Default::default(),
                 outputs: Vec::new(),
                 counters: Counters::default(),
             },

@@ -30,7 +30,11 @@ impl Net {
             }
         }
         let Some(source) = source else {
-            return self.push(home, journal, news).map(|()| Vec::new());
+            if self.channels_of(id).next().is_some() {
+                let push = Push::new(journal, &mut home.rows, news)?;
+                self.push(home, id, &push);
+            }
+            return Ok(Vec::new());
         };
         self.expect_others(home, id, source, &news);
         let arrivals = news.into_iter().zip(are_unopened).filter_map(|it| match it {
@@ -79,14 +83,9 @@ impl Net {
     }
 
     /// Sends every peer this phone's own news, or has them compare if that is too large.
-    fn push(&mut self, home: &mut Home, journal: &Journal, news: Vec<News>) -> Result<()> {
-        let (id, links) = (journal.id, self.links_of(journal.id));
-        if links.is_empty() {
-            return Ok(());
-        }
-        let (push, access_max) =
-            (Push::new(journal, &mut home.rows, news)?, self.access_max(home, id));
-        for link in links {
+    pub(super) fn push(&mut self, home: &Home, id: JournalId, push: &Push) {
+        let access_max = self.access_max(home, id);
+        for link in self.links_of(id) {
             let Some((channel, state)) = self.ends(id, link) else { continue };
             let access = channel.reader.access.min(access_max);
             let is_open = !state.session.is_crowded() && channel.trouble != Some(Cause::Denied);
@@ -101,6 +100,5 @@ impl Net {
                 self.stirred.insert(id);
             }
         }
-        Ok(())
     }
 }

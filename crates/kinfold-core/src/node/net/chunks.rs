@@ -4,9 +4,8 @@ use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
 use crate::node::Home;
-use crate::statement::{Kind, Section};
 use crate::wire::Chunks;
-use crate::{Cause, Head, Lane, Phase, Result, Role};
+use crate::{Cause, Lane, Phase, Result, Role};
 
 impl Net {
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
@@ -25,11 +24,7 @@ impl Net {
 
     /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
     /// Each peer is asked once in an epoch, and again when it has more.
-    pub(in crate::node) fn fetch_closed(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-    ) -> Result<()> {
+    pub(super) fn fetch_closed(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         if self.is_counted_on(home, journal)? {
             self.ask_for_chunks(journal, true);
         }
@@ -86,27 +81,6 @@ impl Net {
             (journal.root.local.waiting, journal.dirty) = (heads, true);
         }
         Ok(())
-    }
-
-    /// Whether too few of the last epoch's closings name only what this phone or a peer holds, so
-    /// that nobody can take the current epoch over without another.
-    pub(in crate::node) fn lacks_closings(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-    ) -> Result<bool> {
-        let Some(closed) = journal.epoch.number.checked_sub(1) else { return Ok(false) };
-        let topic = self.topics.get(&journal.id);
-        let offered = topic.map_or(&[][..], |topic| &topic.evidence.lacking);
-        let is_offered = |head: &Head| {
-            offered.iter().any(|(tip, ..)| tip.log == head.log && tip.seq >= head.seq)
-        };
-        let mut whole = 0;
-        for said in journal.statements(&mut home.rows, Section::of(closed), Kind::Closing)? {
-            let heads = said.closing().map_or(&[][..], |closing| &closing.heads);
-            whole += usize::from(journal.not_held(&mut home.rows, heads)?.iter().all(is_offered));
-        }
-        Ok(whole < journal.epoch_at(&mut home.rows, closed)?.quorum())
     }
 
     /// Whether this phone is a device, a guardian or a leaver that has had its first copy of the

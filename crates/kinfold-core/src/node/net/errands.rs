@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Net;
-use super::relays::MAILBOXES_MAX;
 use crate::limits::{DEVICES_MAX, ERRAND_CONTACTS_FULL, ERRAND_STATEMENTS_FULL, HOLDERS_MAX};
 use crate::node::Home;
+use crate::node::home::mailboxes::MAILBOXES_MAX;
 use crate::node::home::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::Session;

@@ -8,12 +8,10 @@ use std::collections::BTreeSet;
 
 use super::{Net, Topic};
 use crate::node::Home;
+use crate::node::home::mailboxes::MAILBOXES_MAX;
 use crate::node::home::record::Record;
 use crate::wire::Gap;
 use crate::{Contact, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
-
-/// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
-pub(in crate::node) const MAILBOXES_MAX: usize = 4;
 
 /// Which of a phone's mailboxes for a journal the other members use. No spare is among them.
 pub(super) struct Shared {
@@ -27,7 +25,7 @@ impl Net {
     /// fewer than a full set, any listed one may be among them. A fallback counts only once all the
     /// others have moved.
     pub(super) fn shared_mailboxes(&self, home: &Home, id: JournalId, topic: &Topic) -> Shared {
-        let listed = Vec::from_iter(self.listed_mailboxes(home, id).iter().map(|relay| relay.key));
+        let listed = Vec::from_iter(home.listed_mailboxes(id).iter().map(|relay| relay.key));
         let has_moved = |key: &PeerKey| {
             topic.channels.iter().any(|it| it.reader.peer == *key && it.gap == Some(Gap::Moved))
         };
@@ -37,14 +35,10 @@ impl Net {
             .map(|it| it.key)
             .filter(has_moved)
             .filter(|it| !self.is_own_relay(home, *it));
-        let left = Vec::from_iter(left.filter(|key| !self.is_fallback(home, id, *key)));
+        let left = Vec::from_iter(left.filter(|key| !home.is_fallback(id, *key)));
         let mut named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
-        if named
-            .iter()
-            .chain(&listed)
-            .any(|key| !has_moved(key) && !self.is_fallback(home, id, *key))
-        {
-            named.retain(|key| !self.is_fallback(home, id, *key));
+        if named.iter().chain(&listed).any(|key| !has_moved(key) && !home.is_fallback(id, *key)) {
+            named.retain(|key| !home.is_fallback(id, *key));
         }
         let others = Vec::from_iter(named.iter().copied().filter(|key| !listed.contains(key)));
         let possibly = match others.len() < home.config.mailboxes {
@@ -65,50 +59,6 @@ impl Net {
         Shared { surely, possibly }
     }
 
-    /// The mailboxes of journal `id`: those of this phone's list, and those that a token named. The
-    /// ones that the members most likely share come first.
-    pub(in crate::node) fn mailboxes_of(&self, home: &Home, id: JournalId) -> Vec<Contact> {
-        let mut all = self.listed_mailboxes(home, id);
-        let named = home.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        let mut others: Vec<Contact> = Vec::new();
-        for relay in named {
-            let is_new = all.iter().chain(&others).all(|it| it.key != relay.key);
-            others.extend(is_new.then(|| relay.clone()));
-        }
-        all.splice(..0, others);
-        all.sort_by_key(|relay| self.is_fallback(home, id, relay.key));
-        all
-    }
-
-    fn is_fallback(&self, home: &Home, id: JournalId, relay: PeerKey) -> bool {
-        home.keeper
-            .records()
-            .get(&id)
-            .is_some_and(|it| it.fallbacks.contains(&relay) || it.delisted.contains(&relay))
-    }
-
-    /// The mailboxes for a token to name.
-    pub(in crate::node) fn mailboxes_to_name(&self, home: &Home, id: JournalId) -> Vec<Contact> {
-        let mut all = self.mailboxes_of(home, id);
-        // Those of earlier tokens may all be gone, so the last place is for one of this phone's list.
-        let first = self.listed_mailboxes(home, id).into_iter().find(Contact::is_dialable);
-        if let Some(at) = all.iter().position(|it| Some(it) == first.as_ref())
-            && at >= MAILBOXES_MAX
-        {
-            all.swap(at, MAILBOXES_MAX - 1);
-        }
-        // Then the other addresses of the same relays, unless the first one has worked.
-        if let Some(record) = home.keeper.records().get(&id) {
-            for relay in &record.mailboxes {
-                let works = |it: &Contact| it.key == relay.key && record.reached.contains(it);
-                let is_spare = all.contains(relay) || all.iter().any(works);
-                all.extend((!is_spare).then(|| relay.clone()));
-            }
-        }
-        let dialable = all.into_iter().filter(Contact::is_dialable);
-        dialable.take(MAILBOXES_MAX).collect()
-    }
-
     /// Keeps those of a token's mailboxes that this phone would not dial anyway. Only later tokens
     /// displace them: failed dials cannot tell a relay that is gone from an outage.
     pub(in crate::node) fn learn_mailboxes(
@@ -117,7 +67,7 @@ impl Net {
         id: JournalId,
         named: &[Contact],
     ) -> Result<()> {
-        let (listed, record) = (self.listed_mailboxes(home, id), home.keeper.record(id)?);
+        let (listed, record) = (home.listed_mailboxes(id), home.keeper.record(id)?);
         let mut kept: Vec<Contact> = Vec::new();
         // A token's address for a relay takes the place of an earlier token's.
         let has_moved =
@@ -172,7 +122,7 @@ impl Net {
             return Ok(());
         }
         let (listed, relay) =
-            (self.listed_mailboxes(home, id), Contact { key, address: self.address_of(home, key) });
+            (home.listed_mailboxes(id), Contact { key, address: self.address_of(home, key) });
         let is_known = |it: &Contact| record.mailboxes.contains(it) || listed.contains(it);
         if record.reached.contains(&relay) || !is_known(&relay) {
             return Ok(());
@@ -202,7 +152,7 @@ impl Net {
             for id in home.journals() {
                 let names = |record: &Record| record.mailboxes.iter().any(|it| it.key == relay);
                 if home.keeper.record(id).is_ok_and(names)
-                    && !self.is_fallback(home, id, relay)
+                    && !home.is_fallback(id, relay)
                     && let Ok(record) = home.keeper.record_mut(id)
                 {
                     record.delisted.push(relay);
@@ -277,9 +227,5 @@ impl Net {
         let is_used = |key: &PeerKey| self.topics.values().any(|it| it.mailboxes.contains(key));
         let used = Vec::from_iter(listed.iter().map(|relay| relay.key).filter(is_used));
         (used.len() < listed.len() && used.contains(&peer)).then(|| Turns::among(peer, &used))
-    }
-
-    pub(super) fn listed_mailboxes(&self, home: &Home, id: JournalId) -> Vec<Contact> {
-        mailboxes(&id.0, &home.config.relays, home.config.mailboxes).into_iter().cloned().collect()
     }
 }

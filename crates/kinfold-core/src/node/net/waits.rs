@@ -4,18 +4,14 @@ use super::channel::{Channel, State};
 use super::{Net, Topic};
 use crate::journal::Journal;
 use crate::node::Home;
+use crate::node::home::heard::{Heard, Step, Want};
 use crate::node::home::timers::Timer;
-use crate::statement::Statement;
-use crate::sync::BEAT_MS;
-use crate::wire::{Chunks, Gap};
-use crate::{Cause, JournalId, Lane, LinkId, LogId, PeerKey, Result};
+use crate::sync::Push;
+use crate::wire::Gap;
+use crate::{Cause, JournalId, LinkId, LogId, PeerKey, Result, Role};
 
 /// How long a phone goes on waiting for what a lost peer had.
 const LOST_MS: u64 = 30_000;
-/// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
-const CLOSING_PATIENCE_MS: u64 = 1_000;
-/// A long fetch is committed on each beat, and its receipts are given on every second one.
-const RECEIPT_BEAT_MS: u64 = 2 * BEAT_MS;
 /// The longest that a vote waits for a second mailbox, so that a bad relay cannot put it off.
 const VOTE_PATIENCE_MS: u64 = 5_000;
 /// A wake that ends sooner than this after the first answer has not given the other peers a chance.
@@ -42,13 +38,8 @@ pub(super) struct Waits {
     was_denied: bool,
     /// Until when the facts of a peer that has gone are awaited.
     lost_until_ms: u64,
-    /// When a closing stops waiting for a fetch, and for each lane a receipt.
-    closing_ms: Option<u64>,
-    receipt_ms: [Option<u64>; 2],
+    put_off_ms: [Option<u64>; Step::COUNT],
 }
-
-/// A phone that stays open looks at its waits this often. Its timers stand still while it sleeps.
-const LOOK_EVERY_S: u64 = 3600;
 
 impl Waits {
     /// Notes that `mailbox` has answered. Returns whether a step was waiting for that.
@@ -65,24 +56,90 @@ impl Waits {
     }
 }
 
+impl Topic {
+    fn has_answered(&self, mailbox: PeerKey) -> bool {
+        let is_level = |it: &Channel| it.reader.peer == mailbox && it.is_mailbox && it.is_level();
+        self.waits.answered.contains(&mailbox) || self.channels.iter().any(is_level)
+    }
+}
+
 impl Net {
-    pub fn has_fetched(&self, id: JournalId) -> bool {
+    /// What peers have shown of journal `id`, less what the wants in the outbox have voided.
+    pub fn heard(&self, home: &Home, id: JournalId) -> Heard {
+        let Some(topic @ Topic { waits, channels, .. }) = self.topics.get(&id) else {
+            return Heard { journal: id, is_metered: self.metered, ..Heard::default() };
+        };
+        let has_shared_mailbox = || {
+            let shared = self.shared_mailboxes(home, id, topic).surely;
+            waits.answered.iter().any(|mailbox| shared.contains(mailbox))
+        };
+        let denials = channels.iter().filter(|it| it.trouble == Some(Cause::Denied));
+        let questions = channels.iter().filter_map(|channel| match &channel.state {
+            State::Fetching(question) => Some(question),
+            _ => None,
+        });
+        let coming = questions.flat_map(|question| {
+            let heads = question.has.iter().flat_map(|has| &has.heads);
+            heads.filter(|head| !question.leaves_out(head)).copied()
+        });
+        let mut heard = Heard {
+            journal: id,
+            since_s: waits.since_s,
+            has_fetched: waits.has_fetched,
+            has_drained: waits.has_drained,
+            has_level_peer: waits.has_fetched
+                && channels.iter().any(|it| it.is_level() && !it.is_outdated),
+            has_shared_peer: home.keeper.record(id).is_ok_and(|record| record.role != Role::Device)
+                && (waits.has_met_phone || has_shared_mailbox()),
+            vote_ms: waits.vote_ms(home.now.monotonic_ms).filter(|_| !self.has_heard_all(topic)),
+            put_off_ms: waits.put_off_ms,
+            denied_chain: denials.map(|it| it.denied_chain).max().filter(|_| self.is_denied(id)),
+            is_turned_away: self.is_turned_away(home, id),
+            offers_fit: self.offers_fit(id),
+            is_metered: self.metered,
+            is_fetching: channels.iter().any(Channel::is_fetching),
+            coming: coming.collect(),
+            lacking: topic.evidence.lacking.iter().map(|(head, _, why)| (*head, *why)).collect(),
+        };
+        home.wants.get(&id).into_iter().flatten().for_each(|want| heard.foresee(home, *want));
+        heard
+    }
+
+    /// Does what the roles have asked for in this journal.
+    pub fn meet_wants(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let id = journal.id;
+        for want in home.wants.remove(&id).unwrap_or_default() {
+            let Some(Topic { waits, channels, evidence, .. }) = self.topics.get_mut(&id) else {
+                continue;
+            };
+            match want {
+                Want::AskAgain => {
+                    let (since_s, lost_until_ms) = (Some(home.steady_s()), waits.lost_until_ms);
+                    *waits = Waits { since_s, lost_until_ms, ..Waits::default() };
+                    channels.iter_mut().for_each(Channel::ask_afresh);
+                    self.stirred.insert(id);
+                }
+                Want::SharedPeer => waits.needs_all = true,
+                Want::AllMailboxes => waits.has_put_off_vote = true,
+                Want::PutOff(step, until_ms) => waits.put_off_ms[step as usize] = until_ms,
+                Want::FetchClosed => self.fetch_closed(home, journal)?,
+                Want::Compare => {
+                    evidence.parted = None;
+                    self.push(home, id, &Push::too_large());
+                }
+                Want::ReviewAccess => self.review_access(home, journal)?,
+                Want::CloseLinks => self.close_links_of(home, id),
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn has_fetched(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
     }
 
-    /// Whether a peer has answered in this wake, and has been given all that it lacked.
-    pub fn has_level_peer(&self, id: JournalId) -> bool {
-        self.has_fetched(id) && self.channels_of(id).any(|it| it.is_level() && !it.is_outdated)
-    }
-
-    /// Whether each mailbox in reach denies this phone a seat, and one holds more than `chain` commits.
-    pub fn is_denied_beyond(&self, id: JournalId, chain: u64) -> bool {
-        let is_later = |it: &Channel| it.trouble == Some(Cause::Denied) && it.denied_chain > chain;
-        self.is_denied(id) && self.channels_of(id).any(is_later)
-    }
-
     /// Whether each mailbox in reach has said that it knows of no seat of this phone's.
-    pub fn is_denied(&self, id: JournalId) -> bool {
+    fn is_denied(&self, id: JournalId) -> bool {
         let Some(topic) = self.topics.get(&id) else { return false };
         let denies = |mailbox: &PeerKey| {
             let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
@@ -95,7 +152,7 @@ impl Net {
     }
 
     /// Whether a peer has sent all that it has of this journal, and none is known to have more.
-    pub fn has_drained(&self, id: JournalId) -> bool {
+    pub(super) fn has_drained(&self, id: JournalId) -> bool {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_drained)
     }
 
@@ -103,121 +160,6 @@ impl Net {
     pub fn was_cut_off_from(&self, id: JournalId, log: LogId) -> bool {
         let mut lacking = self.topics.get(&id).into_iter().flat_map(|it| &it.evidence.lacking);
         lacking.any(|(head, _, cause)| head.log == log && *cause == Cause::Unreachable)
-    }
-
-    /// Whether a fetch is under way that has more facts of `lane` to bring.
-    pub fn expects(&self, journal: &Journal, lane: Lane) -> bool {
-        self.channels_of(journal.id).any(|channel| match &channel.state {
-            State::Fetching(question) if question.chunks == Chunks::All || lane == Lane::Main => {
-                let mut heads = question.has.iter().flat_map(|has| &has.heads);
-                heads.any(|head| head.log.lane == lane && journal.highest(head.log) < head.seq)
-            }
-            _ => false,
-        })
-    }
-}
-
-impl Net {
-    /// Lets no answer so far count, as in a new wake, and asks each peer again. A link can be dead
-    /// for days before that shows, so only a new answer proves that this phone is in touch.
-    pub(in crate::node) fn hear_afresh(&mut self, home: &mut Home, id: JournalId) {
-        let since_s = Some(home.steady_s());
-        let Some(Topic { waits, channels, .. }) = self.topics.get_mut(&id) else { return };
-        *waits = Waits { since_s, lost_until_ms: waits.lost_until_ms, ..Waits::default() };
-        channels.iter_mut().for_each(Channel::ask_afresh);
-        self.stirred.insert(id);
-    }
-
-    /// The same, if any answer that counts may be to a question from before the steady time `at_s`.
-    pub(in crate::node) fn hear_since(&mut self, home: &mut Home, id: JournalId, at_s: u64) {
-        let since_s = self.topics.get(&id).and_then(|topic| topic.waits.since_s);
-        if since_s.is_some_and(|since_s| since_s < at_s) {
-            self.hear_afresh(home, id);
-        }
-    }
-
-    /// Whether a peer has answered that the owner's devices dial too: a shared mailbox, or a phone.
-    pub(in crate::node) fn has_heard_shared_peer(
-        &mut self,
-        home: &mut Home,
-        id: JournalId,
-    ) -> bool {
-        let Some(topic) = self.topics.get(&id) else { return false };
-        let shared = self.shared_mailboxes(home, id, topic).surely;
-        let has_heard = topic.waits.has_met_phone
-            || topic.waits.answered.iter().any(|mailbox| shared.contains(mailbox));
-        self.topics.entry(id).or_default().waits.needs_all |= !has_heard;
-        has_heard
-    }
-
-    /// The closings with which this phone takes over epoch `number` (R10). After a removal, a late
-    /// closing may name what the removed device wrote afterwards. So none stands in for one of the
-    /// commit's own while the facts of that may still come.
-    pub(in crate::node) fn closings_to_take_over(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-        number: u64,
-    ) -> Result<Option<Vec<Statement>>> {
-        let closings = journal.take_over(&mut home.rows, number)?;
-        if closings.is_none()
-            || number == 0
-            || journal.epoch_at(&mut home.rows, number)?.removal < number
-        {
-            return Ok(closings);
-        }
-        let lacking = journal.lacking_of_commit(&mut home.rows, number)?;
-        let (topic, is_drained) = (self.topics.get(&journal.id), self.has_drained(journal.id));
-        let may_come =
-            topic.into_iter().flat_map(|it| &it.evidence.lacking).any(|(tip, _, cause)| {
-                (!is_drained || *cause == Cause::Metered)
-                    && lacking.iter().any(|head| head.log == tip.log && head.seq <= tip.seq)
-            });
-        let waits = may_come || (!lacking.is_empty() && self.awaits_mailbox(home, journal.id));
-        Ok(closings.filter(|_| !waits))
-    }
-
-    /// Whether a closing should wait a moment more, to cover the facts that are being fetched.
-    pub(in crate::node) fn awaits_fetch(&mut self, home: &mut Home, id: JournalId) -> bool {
-        let now_ms = home.now.monotonic_ms;
-        let Some(topic) = self.topics.get_mut(&id) else { return false };
-        let due_ms = topic.waits.closing_ms.take().unwrap_or(now_ms + CLOSING_PATIENCE_MS);
-        let waits = now_ms < due_ms && topic.channels.iter().any(Channel::is_fetching);
-        if waits {
-            topic.waits.closing_ms = Some(due_ms);
-            home.timers.arm(Timer::Due(id), due_ms);
-        }
-        waits
-    }
-
-    /// Whether a receipt should wait for more facts. Each one costs two syncs here, and a check by
-    /// every replica. All journals wait for the same beat, so that they share those syncs.
-    pub(in crate::node) fn delays_receipt(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-        lane: Lane,
-    ) -> bool {
-        let (expects, now_ms) = (self.expects(journal, lane), home.now.monotonic_ms);
-        let Some(topic) = self.topics.get_mut(&journal.id) else { return false };
-        let due_ms = &mut topic.waits.receipt_ms[lane as usize];
-        if due_ms.take_if(|due_ms| !expects || *due_ms <= now_ms).is_some() || !expects {
-            return false;
-        }
-        let beat_ms = (now_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
-        home.timers.arm(Timer::Due(journal.id), *due_ms.get_or_insert(beat_ms));
-        true
-    }
-
-    /// Whether a vote should wait for another mailbox, which may be the only one to hold a vote that
-    /// this phone has forgotten (R15).
-    pub(in crate::node) fn awaits_mailbox(&mut self, home: &mut Home, id: JournalId) -> bool {
-        self.review_mailboxes(home, id);
-        let Some(Topic { waits, .. }) = self.topics.get_mut(&id) else { return false };
-        let vote_ms = waits.vote_ms(home.now.monotonic_ms);
-        waits.has_put_off_vote |= vote_ms.is_some();
-        vote_ms.inspect(|at_ms| home.timers.arm(Timer::Due(id), *at_ms)).is_some()
-            || !waits.has_fetched
     }
 
     /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
@@ -238,29 +180,29 @@ impl Net {
                 home.due.insert(id);
             }
         }
-        let topic = &*topic;
-        let has_answered = |it: &Channel| topic.waits.answered.contains(&it.reader.peer);
+        let topic = &self.topics[&id];
+        if topic.waits.has_fetched && !topic.waits.has_heard_all && self.has_heard_all(topic) {
+            self.topics.entry(id).or_default().waits.has_heard_all = true;
+            home.due.insert(id);
+        }
+    }
+
+    fn has_heard_all(&self, topic: &Topic) -> bool {
+        let has_answered = |it: &Channel| topic.has_answered(it.reader.peer);
         let is_heard = |it: &Channel| {
             let mut answered = topic.channels.iter().filter(|other| has_answered(other));
             it.trouble.is_some()
                 || it.is_unfit
                 || (it.theirs.is_some() && answered.any(|other| other.theirs == it.theirs))
         };
-        let has_heard = |mailbox: &PeerKey| {
-            topic.waits.answered.contains(mailbox)
+        topic.mailboxes.iter().all(|mailbox| {
+            topic.has_answered(*mailbox)
                 || topic.channels.iter().any(|it| it.reader.peer == *mailbox && is_heard(it))
                 || self.peers.get(mailbox).is_none_or(|peer| peer.evidence.failures > 0)
-        };
-        if topic.waits.has_fetched
-            && !topic.waits.has_heard_all
-            && topic.mailboxes.iter().all(has_heard)
-        {
-            self.topics.entry(id).or_default().waits.has_heard_all = true;
-            home.due.insert(id);
-        }
+        })
     }
 
-    pub(in crate::node) fn mark_fetched(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
+    pub(super) fn mark_fetched(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
         let (now_s, channel) = (home.steady_s(), self.channel(id, link));
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
@@ -321,26 +263,5 @@ impl Net {
             home.due.insert(id);
         }
         topic.waits.has_drained = has_drained;
-    }
-}
-
-impl Net {
-    /// Whether the wait that ends at `until_s` is over. If not, the phone keeps counting, and does
-    /// its duties for `journal` again in time. If so, it must fetch again before it votes or leaves,
-    /// since what peers said during the wait may lack a cancel.
-    pub(in crate::node) fn has_waited(
-        &mut self,
-        home: &mut Home,
-        journal: JournalId,
-        until_s: u64,
-    ) -> bool {
-        let left_s = until_s.saturating_sub(home.steady_s());
-        if left_s > 0 {
-            home.keeper.keep_clock();
-            home.arm(Timer::Due(journal), left_s.min(LOOK_EVERY_S) * 1000);
-        } else {
-            self.hear_since(home, journal, until_s);
-        }
-        left_s == 0
     }
 }

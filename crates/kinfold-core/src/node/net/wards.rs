@@ -49,7 +49,7 @@ impl Net {
         if home.own_journal() == Some(id) {
             return Ok(());
         }
-        let (listed, record) = (self.listed_mailboxes(home, id), home.keeper.record(id)?);
+        let (listed, record) = (home.listed_mailboxes(id), home.keeper.record(id)?);
         let is_in = |all: &[Contact], relay: &Contact| all.iter().any(|it| it.key == relay.key);
         let (staying, mut dropped): (Vec<_>, Vec<_>) =
             record.listed.iter().cloned().partition(|relay| is_in(&listed, relay));
@@ -83,7 +83,7 @@ impl Net {
     ) -> Result<Vec<Contact>> {
         let id = journal.id;
         self.keep_mailboxes(home, id)?;
-        let (mut mailboxes, timed) = (self.mailboxes_of(home, id), self.timed_mailboxes(home, id));
+        let (mut mailboxes, timed) = (home.mailboxes_of(id), self.timed_mailboxes(home, id));
         let mut all: BTreeMap<PeerKey, Outage> = match timed.is_empty() {
             true => BTreeMap::new(),
             false => home.rows.get(&row(journal))?.unwrap_or_default(),
@@ -154,9 +154,7 @@ impl Net {
     fn timed_mailboxes(&self, home: &Home, id: JournalId) -> Vec<PeerKey> {
         let record = home.keeper.records().get(&id).filter(|_| home.own_journal() != Some(id));
         let named = record.into_iter().flat_map(|it| &it.mailboxes).map(|it| it.key);
-        named
-            .filter(|key| self.listed_mailboxes(home, id).iter().all(|it| it.key != *key))
-            .collect()
+        named.filter(|key| home.listed_mailboxes(id).iter().all(|it| it.key != *key)).collect()
     }
 }
 

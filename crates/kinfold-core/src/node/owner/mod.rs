@@ -15,14 +15,15 @@ pub use self::values::upload::Upload;
 pub(super) use self::values::write::Unsigned;
 use super::Home;
 use crate::journal::Journal;
-use crate::node::net::Net;
+use crate::node::home::heard::Heard;
+use crate::node::home::heard::Want;
 use crate::roster::Device;
 use crate::{Error, JournalId, Result};
 
 /// A phone as a device, for the length of one call.
 pub(super) struct Owner<'a> {
     pub home: &'a mut Home,
-    pub net: &'a mut Net,
+    pub heard: Heard,
     pub state: &'a mut OwnerState,
 }
 
@@ -75,7 +76,6 @@ impl Owner<'_> {
             if self.home.keeper.record(journal.id)?.device.ready {
                 self.tell_if_readable(journal)?;
                 self.warn_of_space(journal);
-                self.deliver_revocations(journal)?;
                 if may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
                     self.note_wards(journal)?;
@@ -113,8 +113,9 @@ impl Owner<'_> {
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());
         }
-        let Some(closings) = self.net.closings_to_take_over(self.home, journal, epoch)? else {
-            return self.net.fetch_closed(self.home, journal);
+        let Some(closings) = self.heard.closings_to_take_over(self.home, journal, epoch)? else {
+            self.heard.want(self.home, Want::FetchClosed);
+            return Ok(());
         };
         let (base, mut parents) = journal.plan_base(&mut self.home.rows, epoch, closings)?;
         parents.extend(self.seen(journal)?);

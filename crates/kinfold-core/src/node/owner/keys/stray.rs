@@ -111,7 +111,7 @@ impl Owner<'_> {
         {
             self.write_again(journal, &key, place, Lost::Dismiss)?;
             self.seal(journal)?;
-            self.announce(journal, None)?;
+            self.home.shed_news(journal)?;
         }
         Ok(())
     }

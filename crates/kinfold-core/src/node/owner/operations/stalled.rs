@@ -27,7 +27,7 @@ impl Owner<'_> {
         }
         let waits = !is_founder && sealed < journal.epoch.quorum();
         let most_s = SEAL_CHALLENGES_MAX as u64 * CHALLENGE_EVERY_S;
-        Ok(waits && !self.has_stalled(journal, Awaited::SealKeys, nonce, most_s))
+        Ok(waits && !self.has_stalled(Awaited::SealKeys, nonce, most_s))
     }
 
     /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
@@ -66,7 +66,7 @@ impl Owner<'_> {
             return Ok(false);
         }
         let most_s = if self.home.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
-        if !self.has_stalled(journal, Awaited::Newcomers, operation.nonce, most_s) {
+        if !self.has_stalled(Awaited::Newcomers, operation.nonce, most_s) {
             return Ok(false);
         }
         let why = format!("{} did not confirm the new seat in time", names.join(" and "));
@@ -110,13 +110,7 @@ impl Owner<'_> {
     }
 
     /// Whether the operation with `nonce` has waited for `most_s`.
-    fn has_stalled(
-        &mut self,
-        journal: &Journal,
-        awaited: Awaited,
-        nonce: u64,
-        most_s: u64,
-    ) -> bool {
+    fn has_stalled(&mut self, awaited: Awaited, nonce: u64, most_s: u64) -> bool {
         let since_s = match self.home.keeper.own().stalled[awaited as usize] {
             Some((timed, since_s)) if timed == nonce => since_s,
             _ => {
@@ -125,6 +119,6 @@ impl Owner<'_> {
                 since_s
             }
         };
-        self.net.has_waited(self.home, journal.id, since_s.saturating_add(most_s))
+        self.heard.wait_until(self.home, since_s.saturating_add(most_s))
     }
 }

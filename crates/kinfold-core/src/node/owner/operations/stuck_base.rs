@@ -53,7 +53,7 @@ impl Owner<'_> {
         self.home.keeper.record_mut(journal.id)?.device.written.retain(|head| head.log != log);
         let rows = journal.key(Table::Segment).index(branch);
         self.home.rows.delete_range(&rows, &rows.clone().end())?;
-        self.net.renumber(self.home, journal)
+        self.home.renumber(journal)
     }
 
     /// Whether a base that it has replaced is neither acknowledged nor taken back.

@@ -4,6 +4,7 @@ use super::release::Due;
 use super::survey::Survey;
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
+use crate::node::home::heard::Want;
 use crate::node::home::record::Intent;
 use crate::node::{DAY_S, Home, Owner};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
@@ -58,7 +59,7 @@ impl Owner<'_> {
         journal: &mut Journal,
         device: &Device,
     ) -> Result<()> {
-        self.net.time_compactions(self.home, journal)?;
+        self.heard.time_compactions(self.home, journal)?;
         let survey = &mut None;
         let is_blind = self.check_compactions(journal, survey)?;
         let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
@@ -122,9 +123,9 @@ impl Owner<'_> {
 
     /// What a device does about the waits while it is catching up.
     pub(in crate::node) fn object_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        self.net.time_compactions(self.home, journal)?;
+        self.heard.time_compactions(self.home, journal)?;
         if self.home.is_late_to_check(journal) {
-            self.net.fetch_closed(self.home, journal)?;
+            self.heard.want(self.home, Want::FetchClosed);
         }
         self.publish_objections(journal)
     }
@@ -143,8 +144,7 @@ impl Owner<'_> {
             return Ok(false);
         };
         // What it lacks for the check is nowhere to be had, and it can check no later one either.
-        let is_stuck =
-            is_blind && self.net.has_drained(journal.id) && journal.root.local.waiting.is_empty();
+        let is_stuck = is_blind && self.heard.has_drained && journal.root.local.waiting.is_empty();
         let is_unwanted = |it: &Waiting| match it.check {
             Check::Passed => self.must_start_again(journal, it),
             _ => is_stuck && self.home.steady_s() >= it.until_s.saturating_add(CHECK_PATIENCE_S),
@@ -192,7 +192,7 @@ impl Owner<'_> {
             journal.root.compactions.waiting[index].check = check;
         }
         if is_blind && self.home.is_late_to_check(journal) {
-            self.net.fetch_closed(self.home, journal)?;
+            self.heard.want(self.home, Want::FetchClosed);
         }
         Ok(is_blind)
     }

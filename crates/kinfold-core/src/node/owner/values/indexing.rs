@@ -31,7 +31,7 @@ impl Owner<'_> {
     /// Opens the new facts, and adds them to the index unless more are on their way.
     pub(in crate::node) fn index_in_batches(&mut self, journal: &mut Journal) -> Result<()> {
         self.note_orphaned(journal)?;
-        if !self.net.expects(journal, Lane::Main) {
+        if !self.heard.expects(journal, Lane::Main) {
             return self.index(journal);
         }
         (self.state.indexing, self.state.index_waits) = (Some(self.open_facts(journal)?), true);

@@ -102,7 +102,7 @@ impl Owner<'_> {
             let saved = seqs.try_for_each(|seq| {
                 self.save_again(journal, Place { seq, ..last }, &followed)?;
                 // Or all the copies would wait in memory as news.
-                self.announce(journal, None)
+                self.home.shed_news(journal)
             });
             if let Err(Error::Disk(_)) = saved {
                 return saved;
@@ -129,7 +129,7 @@ impl Owner<'_> {
         journal: &mut Journal,
     ) -> Result<bool> {
         let Some(device) = self.home.device(journal) else { return Ok(false) };
-        if !self.net.has_drained(journal.id) || journal.root.local.keys <= journal.root.chain {
+        if !self.heard.has_drained || journal.root.local.keys <= journal.root.chain {
             return Ok(false);
         }
         self.index(journal)?;
@@ -186,7 +186,7 @@ impl Owner<'_> {
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, save, index)? else { break };
             self.write_chunk(journal, key, &mut spans, &chunk)?;
-            self.announce(journal, None)?;
+            self.home.shed_news(journal)?;
         }
         self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost)
     }

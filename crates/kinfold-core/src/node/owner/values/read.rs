@@ -40,14 +40,16 @@ impl ShownKeys<'_> {
 impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
     pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
-        let (phase, record) =
-            (self.net.phase(self.home, journal)?, self.home.keeper.record(journal.id)?);
+        let (phase, record) = (
+            self.home.phase(journal, self.heard.is_turned_away)?,
+            self.home.keeper.record(journal.id)?,
+        );
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
         if !readable || !record.device.ready || record.behind || record.is_stale() {
             let is_ready = record.device.ready && !record.behind;
             self.reader(journal).has_refused |= is_ready;
-            return Err(self.net.inactive(self.home, journal, phase)?);
+            return Err(self.home.inactive(journal, phase, self.heard.is_metered)?);
         }
         self.index_waiting(journal)?;
         if self.reader(journal).key_check == KeyCheck::Due

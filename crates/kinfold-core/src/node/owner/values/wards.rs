@@ -40,7 +40,7 @@ impl Owner<'_> {
             let record = self.home.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
-            let mailboxes = self.net.mailboxes_to_name(self.home, id);
+            let mailboxes = self.home.mailboxes_to_name(id);
             let (seat, phone) = ((id, record.role), self.home.keeper.phone());
             let terms = Some(Terms::new(seat, Inviter::Predecessor, Offer::default(), phone));
             let invitation = Invitation { mailboxes, terms, ..record.invitation(id, record.role) };
@@ -61,7 +61,7 @@ impl Owner<'_> {
     /// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
     fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
         let seats = seats_digest(record)?;
-        let mailboxes = (self.net.mailboxes_of(self.home, id), &record.mailboxes);
+        let mailboxes = (self.home.mailboxes_of(id), &record.mailboxes);
         Some(seats | Hash::of("kinfold 2 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
     }
 

@@ -214,10 +214,10 @@ impl Owner<'_> {
     /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
     /// earlier writes, a removal, or most of what counts against the quota (R14).
     pub(in crate::node) fn writer(&mut self, journal: &Journal) -> Result<Device> {
-        match (self.net.phase(self.home, journal)?, self.home.device(journal)) {
+        match (self.home.phase(journal, self.heard.is_turned_away)?, self.home.device(journal)) {
             (Phase::Draft | Phase::Active | Phase::Halted, Some(device)) => Ok(device),
             (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
-            (phase, _) => Err(self.net.inactive(self.home, journal, phase)?),
+            (phase, _) => Err(self.home.inactive(journal, phase, self.heard.is_metered)?),
         }
     }
 

@@ -238,7 +238,7 @@ impl Owner<'_> {
     fn write_marker(&mut self, journal: &mut Journal, log: LogId) -> Result<()> {
         if self.home.device(journal).is_none_or(|device| device.number != log.seat)
             || later_logs(journal, log).next().is_some()
-            || !self.net.has_drained(journal.id)
+            || !self.heard.has_drained
         {
             return Ok(());
         }

@@ -55,7 +55,7 @@ impl Owner<'_> {
                 let plain =
                     Mutation::encode(&key, Value::Deleted, self.home.now.wall_s, Some(&logs));
                 self.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
-                self.announce(journal, None)?;
+                self.home.shed_news(journal)?;
             }
         }
         Ok(())

@@ -111,6 +111,6 @@ impl Owner<'_> {
         let plain = Mutation::encode(&key, Value::Deleted, saved_s, Some(&dismissed));
         let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
         self.write_in(journal, spare, room, false, &plain, parents)?;
-        self.announce(journal, None)
+        self.home.shed_news(journal)
     }
 }
