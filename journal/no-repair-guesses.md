@@ -75,6 +75,8 @@ The rescue and the legend had 890 lines. The second copy, the border and the par
 - A large value of 0.6.0 or earlier does not name its parents in its first chunk. So its chunks are held though it is an orphan, and count twice once it is kept.
   Holding them back would need a look ahead over the whole value in each step of a repair.
 - A copy that 0.7.0 made twice still counts twice until its key is written. Letting a compaction take the hidden one would also drop what only it dismisses.
+- Seed 760 of the simulator's kind `repairs` fails, alone among the first 1,200. A write dismisses its device's lost saves by position (R5), as in 0.7.0. A snapshot of the whole disk
+  then signs those positions again, and its write is taken for a lost one. A stored list has no hashes, so a cure would change how stored facts reduce. It is a known issue.
 
 ## Wrong guesses
 

@@ -139,7 +139,7 @@ pub enum Command {
     ExportStale(stale::Export),
     /// Stay online until every save is acknowledged
     Wait,
-    /// List, keep or discard the saves that a removed device left unacknowledged
+    /// List, keep or discard the saves that a removed device or a damaged disk left unacknowledged
     Orphans(orphans::Orphans),
 
     /// Change the data key
