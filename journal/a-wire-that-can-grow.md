@@ -56,3 +56,4 @@ unpatched relays and guardians.
 
 - With lengths, a fuzzer's insertion would break the framing and reach no parser. The forger now writes the length afresh for any message that decodes.
 - The first `releases` trial queued 20 rotations and then woke phones in turn, which the calm never allows enough rounds for. That kind now queues none, as `months` does.
+- Of the first 1,500 `releases` seeds, one failed: 329, on a delete that stayed pending. Its device had not heard that another had filled the journal, which is a known issue.
