@@ -83,4 +83,6 @@ The rescue and the legend had 890 lines. The second copy, the border and the par
 - The legend looked needed only for copies. It also told a new key which parked runs were its phone's own. The second copy now shows that.
 - The first version found the second copies to drop by reading the first of each log. That met damage as the phone opened. It also read through all the rows whose
   deletion was still in the store's log, 25 MiB in an idle wake. A small row now says where each log's copies start.
+- The first planted bug wrote no second copy, and 100 seeds missed it: the checker excuses the loss of a last copy. `second_copies.rs` checks that the copy exists, and
+  the planted bug now leaves it unused.
 - Leaving orphans out of the count looked harmless to the older tests. One failed, since an orphan that used not to fit now did.

@@ -251,6 +251,16 @@ BUGS: dict[str, list[Edit]] = {
         )
     ],
     "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
+    "second-copy-ignored": [
+        Edit("node/home/second_copy.rs", "if !has_first && let", "if has_first && let")
+    ],
+    "parked-saves-stay-hidden": [
+        Edit(
+            "node/owner/values/parked/orphans.rs",
+            "orphans.extend((state == Some(SaveState::Orphaned)).then_some(write));",
+            "orphans.extend((state == Some(SaveState::Lost)).then_some(write));",
+        )
+    ],
     "repair-drops-the-rest": [
         Edit(
             "node/mending/parked.rs",
@@ -300,6 +310,7 @@ BUGS: dict[str, list[Edit]] = {
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
 KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
+KINDS |= {"second-copy-ignored": "repairs", "parked-saves-stay-hidden": "repairs"}
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}

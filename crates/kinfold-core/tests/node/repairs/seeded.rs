@@ -79,6 +79,8 @@ impl Story {
         let mut may_replace = BTreeSet::new();
         for (number, deed) in self.deeds.iter().enumerate().filter(|(_, it)| it.key == key) {
             let is_own = deed.device == device && kind != "if";
+            // No read shows a delete, so even a conditional write ends one that is an orphan.
+            may_replace.extend((deed.device == device && !deed.is_put).then_some(number));
             if is_own || shown.contains(&number) {
                 may_replace.extend(deed.may_replace.iter().chain([&number]));
             }
