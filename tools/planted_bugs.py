@@ -154,6 +154,13 @@ BUGS: dict[str, list[Edit]] = {
             "for (peer, cause) in lacks {",
         )
     ],
+    "complete-without-the-heads": [
+        Edit(
+            "journal/vouching/holds.rs",
+            "&& self.holds_within(rows, current, extent)?",
+            "&& (self.holds_within(rows, current, extent)? || true)",
+        )
+    ],
     "caught-up-while-metered": [
         Edit(
             "node/net/outcome.rs",
