@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::cluster::{demo, up};
 use crate::commands::{
     care, chain, data, folders, list, moving, operations, orphans, passes, people, recovery, relay,
-    requests, running, space, stale, status,
+    requests, running, space, stale, status, succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -111,7 +111,9 @@ pub enum Command {
     /// Make an identity, with this phone as its first device
     Create,
     /// Give up an identity of which this phone is no working device, and its data with it
-    Abandon,
+    Abandon(succession::Abandon),
+    /// Copy the data to a new identity, if this one has lost its quorum of guardians or has halted
+    Succeed(succession::Succeed),
     /// Print an invitation to be a guardian, a friend or a device
     Invite(people::Invite),
     /// Accept an invitation, and print the acceptance to send back
@@ -238,7 +240,8 @@ impl Command {
             Self::Sync(command) => command.run(globals),
             Self::Status(command) => command.run(globals),
             Self::Create => people::create(globals),
-            Self::Abandon => people::abandon(globals),
+            Self::Abandon(command) => command.run(globals),
+            Self::Succeed(command) => command.run(globals),
             Self::Invite(command) => command.run(globals),
             Self::Accept(command) => command.run(globals),
             Self::Admit(command) => command.run(globals),

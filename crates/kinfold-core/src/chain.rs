@@ -7,7 +7,7 @@ use crate::crypto::threshold::GroupSignature;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::{Deal, Epoch, Genesis, Seat};
 use crate::statement::Statement;
-use crate::{Card, Error, Hash, IdentityId, JournalId, Result, SeatKey};
+use crate::{Card, Error, FormerIdentity, Hash, IdentityId, JournalId, Result, SeatKey};
 
 /// The namespace in which guardians sign commits.
 pub(crate) const COMMIT_NAMESPACE: &[u8] = b"kinfold 1 commit";
@@ -23,6 +23,9 @@ pub struct Chain {
     /// They open the cards of the last roster, and no others.
     #[serde(default)]
     card_keys: Vec<(SeatKey, SeatCardKey)>,
+    /// The identity that the genesis succeeds. Earlier releases cannot check a chain that has one.
+    #[serde(default)]
+    former: Option<FormerIdentity>,
 }
 
 /// Where a chain ends.
@@ -40,6 +43,8 @@ pub struct ChainSummary {
     pub threshold: usize,
     /// Each commit's threshold signature, for other BLS libraries to check.
     pub signatures: Vec<CommitSignature>,
+    /// The identity that this one claims to succeed. Nothing proves that.
+    pub former: Option<FormerIdentity>,
 }
 
 /// The parts of one commit's BLS signature, in hex.
@@ -56,10 +61,18 @@ pub struct CommitSignature {
 }
 
 /// What began an epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Beginning {
     Genesis(Genesis),
     Commit(Commit),
+}
+
+/// How that is encoded. A successor has a variant of its own, so other geneses keep their bytes.
+#[derive(Serialize, Deserialize)]
+enum Encoded<G, C> {
+    Genesis(G),
+    Commit(C),
+    Successor(G, FormerIdentity),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,7 +89,8 @@ impl Chain {
         if !(1..=CHAIN_VERSION).contains(&self.version) {
             return Err(Error::Invalid(format!("chain format {} is unknown", self.version)));
         }
-        let mut epoch = self.genesis.begin().map_err(Error::Invalid)?;
+        let genesis = Genesis { former: self.former, ..self.genesis.clone() };
+        let mut epoch = genesis.begin().map_err(Error::Invalid)?;
         if epoch.identity != identity {
             return Err(Error::Invalid(format!("this is the chain of {}", epoch.identity)));
         }
@@ -106,6 +120,7 @@ impl Chain {
             devices: epoch.devices.iter().map(|device| card(&device.seat)).collect(),
             guardians: epoch.circle.guardians.iter().map(card).collect(),
             signatures,
+            former: self.former,
         })
     }
 
@@ -134,12 +149,35 @@ impl Chain {
         let card_keys =
             last.seats().filter_map(|(_, seat)| Some((seat.key, key?.for_seat(seat.key))));
         let card_keys = card_keys.filter(|key| opens_card(last, key)).collect();
-        Self { version: CHAIN_VERSION, genesis, commits, card_keys }
+        Self { version: CHAIN_VERSION, former: genesis.former, genesis, commits, card_keys }
     }
 }
 
 fn opens_card(epoch: &Epoch, (seat, key): &(SeatKey, SeatCardKey)) -> bool {
     epoch.seat(*seat).is_some_and(|(_, seat)| seat.card.open(Some(key)).is_some())
+}
+
+impl Serialize for Beginning {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let encoded = match self {
+            Self::Genesis(it @ Genesis { former: Some(former), .. }) => {
+                Encoded::Successor(it, *former)
+            }
+            Self::Genesis(genesis) => Encoded::Genesis(genesis),
+            Self::Commit(commit) => Encoded::Commit(commit),
+        };
+        encoded.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Beginning {
+    fn deserialize<D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match Encoded::deserialize(deserializer)? {
+            Encoded::Genesis(genesis) => Self::Genesis(genesis),
+            Encoded::Successor(it, former) => Self::Genesis(Genesis { former: Some(former), ..it }),
+            Encoded::Commit(commit) => Self::Commit(commit),
+        })
+    }
 }
 
 impl Beginning {

@@ -101,6 +101,7 @@ impl Band {
                 devices,
                 circle: Circle { guardians, threshold: 3, ..Circle::default() },
                 deal: DEAL.clone(),
+                former: None,
                 signature: Signature::NONE,
             };
             genesis.signature = founder.sign(&Hash(genesis.identity().0));

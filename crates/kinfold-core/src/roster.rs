@@ -7,7 +7,7 @@ use crate::crypto::threshold::Group;
 use crate::crypto::{SealKey, Sealed, Signature};
 use crate::limits::{DEVICES_MAX, HOLDERS_MAX, NAME_BYTES_MAX};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::{Card, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey};
+use crate::{Card, FormerIdentity, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey};
 
 /// One place in one roster. Its key never returns once it has left.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,6 +51,9 @@ pub(crate) struct Genesis {
     pub circle: Circle,
     pub deal: Deal,
     pub signature: Signature,
+    /// The identity that this one succeeds (R20). [`Beginning`](crate::chain::Beginning) encodes it.
+    #[serde(skip)]
+    pub former: Option<FormerIdentity>,
 }
 
 /// The roster between two commits. The default is that of a journal with no genesis.
@@ -152,7 +155,10 @@ impl JournalId {
 impl Genesis {
     pub fn identity(&self) -> IdentityId {
         let signed = (self.founding_key, &self.devices, &self.circle, &self.deal);
-        IdentityId(Hash::of("kinfold 1 genesis", &signed).0)
+        IdentityId(match &self.former {
+            None => Hash::of("kinfold 1 genesis", &signed).0,
+            Some(former) => Hash::of("kinfold 1 successor", &(signed, former)).0,
+        })
     }
 
     /// Checks this genesis and returns the first epoch.

@@ -211,6 +211,7 @@ fn tokens() {
         card_key: None,
         mailboxes: Vec::new(),
         terms: Some(terms.clone()),
+        claim: None,
     };
     let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &terms, &secret());
     let acceptance = Acceptance { accepted, name: "Ann".into(), terms: Some(terms) };
@@ -292,7 +293,14 @@ fn dealt() -> (Deal, Partial, GroupSignature) {
 
 fn genesis() -> Genesis {
     let (devices, deal) = (vec![seat()], dealt().0);
-    Genesis { founding_key: AUTHOR, devices, circle: circle(), deal, signature: Signature::NONE }
+    Genesis {
+        founding_key: AUTHOR,
+        devices,
+        circle: circle(),
+        deal,
+        signature: Signature::NONE,
+        former: None,
+    }
 }
 
 fn proposal() -> Proposal {

@@ -1,5 +1,6 @@
 //! What people pass by hand. Each has a text form with a checksum.
 
+mod claim;
 pub(crate) mod earlier;
 mod terms;
 
@@ -8,6 +9,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::claim::Claim;
 pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
@@ -41,6 +43,8 @@ pub struct Invitation {
     pub(crate) mailboxes: Vec<Contact>,
     /// An invitation of an earlier release has none, and cannot be accepted.
     pub(crate) terms: Option<Terms>,
+    /// The identity that this one succeeds, while the inviter keeps that.
+    pub(crate) claim: Option<Claim>,
 }
 
 /// An invited phone's answer, with a fresh seat key.

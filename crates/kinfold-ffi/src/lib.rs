@@ -18,6 +18,7 @@ mod records;
 mod recovery;
 mod roster;
 mod space;
+mod succession;
 mod vault;
 mod wake;
 

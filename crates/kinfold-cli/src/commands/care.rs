@@ -84,7 +84,7 @@ pub fn advice(margin: Margin) -> Option<&'static str> {
             "No guardian is left to spare. Replace the lost ones now, with `kinfold guardians change`: after one more loss, that is too late."
         }
         Margin::QuorumGone => {
-            "The quorum seems gone, and without it no save or change completes. Sync, ask the silent guardians to open their app, and keep a copy with `kinfold export`."
+            "The quorum seems gone, and without it no save or change completes. Sync, and ask the silent guardians to open their app. If they are gone for good, `kinfold succeed` takes your data to a new identity."
         }
     })
 }

@@ -55,6 +55,7 @@ impl Verify {
             "identity": self.identity, "epoch": summary.epoch, "state": summary.state,
             "threshold": summary.threshold, "devices": people(&summary.devices),
             "guardians": people(&summary.guardians), "signatures": summary.signatures,
+            "former": summary.former,
         });
         Ok(Report::new(json)
             .line(format!(

@@ -18,6 +18,7 @@ pub mod running;
 pub mod space;
 pub mod stale;
 pub mod status;
+pub mod succession;
 mod values;
 
 use kinfold::{JournalId, Status};

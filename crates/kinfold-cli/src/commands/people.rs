@@ -61,13 +61,6 @@ pub fn create(globals: &Globals) -> Result<Report> {
         .hint("Next: `kinfold invite guardian`."))
 }
 
-pub fn abandon(globals: &Globals) -> Result<Report> {
-    let mut phone = globals.phone()?;
-    let journal = phone.own_journal()?;
-    phone.abandon_identity()?;
-    Ok(Report::new(json!({ "journal": journal })).line("This phone has no identity now."))
-}
-
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum InvitedAs {
     /// Holds the data, and votes on changes and recoveries
@@ -109,13 +102,16 @@ impl Accept {
         let invitation: Invitation = input::token(&self.invitation)?;
         let (journal, role) = (invitation.journal, invitation.role);
         let mut phone = globals.phone()?;
+        let succession = phone.succession_of(invitation.clone())?;
         let acceptance = phone.accept(invitation)?;
         // The phone may know better than the invitation whose identity this is.
         let owner = phone.status(journal)?.owner;
         let code = acceptance.code();
         let json = json!({
             "acceptance": acceptance.to_string(), "code": code, "owner": owner, "role": role,
+            "succession": succession,
         });
+        succession.inspect(|it| globals.output.hint(&super::succession::caution(*it)));
         Ok(Report::new(json).line(acceptance).hint(format!(
             "Send this back to {owner}, to become their {}. Its code is {code}.",
             word(role),

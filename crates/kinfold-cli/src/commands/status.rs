@@ -4,7 +4,7 @@ use indicatif::HumanBytes;
 use kinfold::{Answer, Member, Phase, Role, Status, Trouble};
 use serde_json::json;
 
-use super::{id, journal_of, moving, operations, statuses};
+use super::{id, journal_of, moving, operations, statuses, succession};
 use crate::arguments::Globals;
 use crate::failure::Result;
 use crate::output::{Report, counted, span, table, when, word};
@@ -28,8 +28,10 @@ impl ShowStatus {
             return Ok(report);
         }
         let (card, relays, own) = (phone.card()?, phone.relays()?, phone.own_journal()?);
-        let (own, held): (Vec<_>, Vec<_>) =
+        let (own, mut held): (Vec<_>, Vec<_>) =
             statuses(&mut phone)?.into_iter().partition(|status| Some(status.journal) == own);
+        let former = phone.former_journal()?;
+        held.retain(|status| former.is_none_or(|former| former.journal != status.journal));
         let open = operations::open(&mut phone)?;
         let requests = phone.questions()?.iter().filter(|q| q.answer == Answer::Open).count();
         let (serving, situation) = (!phone.is_alone(), phone.situation()?);
@@ -40,6 +42,7 @@ impl ShowStatus {
         let report = Report::new(json!({
             "name": card.name, "phone": card.contact.key, "serving": serving, "relays": relays,
             "own": own.first(), "held": held, "open_requests": requests, "situation": situation,
+            "former": former,
             "operations": open.iter().map(|(id, s)| operations::to_json(*id, s)).collect::<Vec<_>>(),
         }));
         let rows = held.iter().map(|status| {
@@ -61,6 +64,7 @@ impl ShowStatus {
             .lines(moving::advice(situation).map(|(state, advice)| format!("{state:9} {advice}")))
             .lines(is_leaving.then(|| LEAVING.to_owned()))
             .lines(own.iter().flat_map(journal))
+            .lines(former.map(succession::describe))
             .lines(held.first().map(|_| String::new()))
             .lines(held)
             .lines(open)
@@ -184,7 +188,7 @@ fn phase(phase: Phase) -> &'static str {
         }
         Phase::Removed => "removed",
         Phase::Deleted => "deleted",
-        Phase::Halted => "halted: there are two commits on one state. Export the data",
+        Phase::Halted => "halted: there are two commits on one state. See `kinfold succeed`",
     }
 }
 

@@ -19,4 +19,5 @@ mod recovering;
 mod relays;
 mod saving;
 mod stuck;
+mod succession;
 mod support;

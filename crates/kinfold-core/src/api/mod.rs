@@ -7,6 +7,7 @@ mod driver;
 mod endpoint;
 mod people;
 mod space;
+mod succession;
 mod wake;
 
 pub use completeness::*;
@@ -15,4 +16,5 @@ pub use driver::*;
 pub use endpoint::Endpoint;
 pub use people::*;
 pub use space::*;
+pub use succession::*;
 pub use wake::*;

@@ -20,6 +20,10 @@ impl Node {
         self.home.check_not_moving()?;
         self.check_not_restored()?;
         self.check_free(None)?;
+        self.begin_draft()
+    }
+
+    pub(super) fn begin_draft(&mut self) -> Result<JournalId> {
         let founding = self.home.keeper.new_secret(&mut self.home.rng);
         let id = JournalId::of(founding);
         let mut record = Record::new(Role::Device);
@@ -52,8 +56,9 @@ impl Node {
             circle.check(seats.iter()).map_err(Error::Invalid)?;
             let (deal, secret) =
                 node.owner().deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;
+            let (signature, former) = (Signature::NONE, node.home.former().map(|it| it.claimed));
             let mut genesis =
-                Genesis { founding_key, devices: seats, circle, deal, signature: Signature::NONE };
+                Genesis { founding_key, devices: seats, circle, deal, signature, former };
             let identity = genesis.identity();
             genesis.signature = node.home.keeper.secret(founding_key)?.sign(&Hash(identity.0));
             let beginning = Beginning::Genesis(genesis);

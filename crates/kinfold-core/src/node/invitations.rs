@@ -19,6 +19,7 @@ impl Node {
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         invitation.mailboxes = self.home.mailboxes_to_name(id);
+        invitation.claim = self.claim(id)?;
         let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
         let own = self.home.card()?.contact;
@@ -30,6 +31,10 @@ impl Node {
 
     /// Agrees to hold a journal. The owner must be handed the acceptance.
     pub fn accept(&mut self, invitation: &Invitation) -> Result<Acceptance> {
+        self.accept_succeeding(invitation, |node| node.take_offered_seat(invitation))
+    }
+
+    fn take_offered_seat(&mut self, invitation: &Invitation) -> Result<Acceptance> {
         let Invitation { journal: id, role, .. } = *invitation;
         let mut terms = invitation.terms.clone().ok_or_else(|| undated("invitation"))?;
         if terms.inviter == Inviter::Predecessor {

@@ -32,6 +32,7 @@ mod saves;
 mod seats;
 mod situation;
 mod status;
+mod succession;
 mod trouble;
 mod upgrade;
 mod upkeep;
@@ -114,6 +115,7 @@ impl Node {
         loop {
             if let Some(id) = self.home.due.pop_first() {
                 self.tend(id)?;
+                self.copy_if_owed(id)?;
             } else if let Some(timer) = self.home.timers.pop(self.home.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;
                 self.fire(timer)?;

@@ -169,6 +169,10 @@ impl Node {
         let Some(own) = self.home.own_journal().filter(|own| Some(*own) != except) else {
             return Ok(());
         };
+        if self.home.former().is_some() {
+            let why = "this phone keeps a former identity beside its successor: abandon one first";
+            return Err(Error::Refused(why.into()));
+        }
         match self.with(own, |node, journal| {
             Ok((node.net.phase(&node.home, journal)?, holds_data(journal)))
         })? {
@@ -224,7 +228,7 @@ impl Node {
         Ok(())
     }
 
-    fn leave_own(&mut self, why: &str) -> Result<()> {
+    pub(super) fn leave_own(&mut self, why: &str) -> Result<()> {
         let old = self.home.own()?;
         self.seal_own()?;
         self.home.refuse_all(why);
@@ -234,6 +238,7 @@ impl Node {
         (self.state.reader, self.state.indexing) = Default::default();
         self.home.keeper.own_mut().journal = None;
         self.home.emit(crate::Event::Changed(None));
+        self.return_to_former()?;
         self.forget_invitations()
     }
 }

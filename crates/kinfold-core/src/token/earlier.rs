@@ -15,9 +15,19 @@ pub(crate) fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, 
     let bytes = [bytes, &no_cards(version)].concat();
     let ((journal, role, owner, identity, chain, contacts, card_key, mailboxes), rest) =
         postcard::take_from_bytes(&bytes).ok()?;
-    let terms = None;
-    let invitation =
-        Invitation { journal, role, owner, identity, chain, contacts, card_key, mailboxes, terms };
+    let (terms, claim) = (None, None);
+    let invitation = Invitation {
+        journal,
+        role,
+        owner,
+        identity,
+        chain,
+        contacts,
+        card_key,
+        mailboxes,
+        terms,
+        claim,
+    };
     Some((invitation, rest.to_vec()))
 }
 

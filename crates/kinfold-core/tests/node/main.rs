@@ -40,6 +40,7 @@ mod saves;
 mod seats;
 mod space;
 mod stale;
+mod succession;
 mod tokens;
 mod transcripts;
 mod turns;

@@ -9,6 +9,7 @@ mod options;
 mod people;
 mod put;
 mod stale;
+mod succession;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

@@ -53,6 +53,7 @@ impl People {
         let sealed = seats[0].seal.seal(&mut rng, b"", b"").unwrap();
         let mut genesis = Genesis {
             founding_key: seats[DEVICES + 5].key,
+            former: None,
             devices: seats[..DEVICES].to_vec(),
             circle: Circle {
                 guardians: seats[DEVICES..][..5].to_vec(),

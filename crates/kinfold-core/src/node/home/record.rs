@@ -11,8 +11,8 @@ use crate::proposal::ProposalId;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
 use crate::{
-    Answer, Boot, Contact, Hash, Head, IdentityId, Invitation, JournalId, OperationId,
-    OperationState, PeerKey, Request, Role, SeatKey,
+    Answer, Boot, Contact, FormerIdentity, Hash, Head, IdentityId, Invitation, JournalId,
+    OperationId, OperationState, PeerKey, Request, Role, SeatKey,
 };
 
 /// More statements than one flush signs.
@@ -253,6 +253,19 @@ pub(in crate::node) struct Own {
     pub recovery: Option<OperationId>,
     /// For each thing that a guardian change may wait for: its nonce, and since when it has.
     pub stalled: [Option<(u64, u64)>; 2],
+    pub former: Option<Former>,
+}
+
+/// The identity that a phone's own succeeds, of which it still has a seat and the journal (R20).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(in crate::node) struct Former {
+    pub journal: JournalId,
+    /// That identity as the phone knew it when it set it aside.
+    pub claimed: FormerIdentity,
+    /// Its operations, which go on only if the phone returns to it.
+    pub open: Vec<OpenOperation>,
+    /// The phone has yet to copy its values.
+    pub owes_copy: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -334,6 +347,7 @@ impl Record {
             card_key: self.card_key.clone(),
             mailboxes: Vec::new(),
             terms: None,
+            claim: None,
         }
     }
 

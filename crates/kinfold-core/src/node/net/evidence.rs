@@ -62,6 +62,7 @@ pub(in crate::node) struct PeerEvidence {
 impl Net {
     pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
         let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
+        let followed = followed.filter(|id| home.former().is_none_or(|it| it.journal != **id));
         let contact = |key| Contact { key, address: self.address_of(home, key) };
         judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
     }

@@ -1,6 +1,7 @@
 //! What a phone does as a device of its own identity.
 
 mod completeness;
+pub(super) mod copying;
 mod keys;
 pub(super) mod operations;
 pub(super) mod space;
@@ -36,6 +37,13 @@ pub(super) struct OwnerState {
     pub indexing: Option<Indexing>,
     pub spools: Spools,
     pub reader: Reader,
+}
+
+impl OwnerState {
+    pub fn new() -> Self {
+        let (spools, reader) = Default::default();
+        Self { unsigned: None, index_waits: true, indexing: None, spools, reader }
+    }
 }
 
 impl Home {

@@ -1,0 +1,284 @@
+//! A successor, for an identity that has lost its quorum or whose journal has halted (R20).
+//!
+//! The phone takes a new identity for its own, and copies the values there. It signs nothing more
+//! as a device of the former one, and ends nothing there, so live guardians still recover its owner.
+
+use super::home::record::Former;
+use super::owner::OwnerState;
+use super::{Home, Node};
+use crate::journal::Journal;
+use crate::statement::{Body, Kind, Section};
+use crate::token::Claim;
+use crate::{
+    Busy, Error, Event, FormerIdentity, FormerJournal, Invitation, JournalId, Phase, Result, Role,
+    Succeeded, Succession,
+};
+
+/// What a device must hold before it copies.
+#[derive(Clone, Copy, PartialEq)]
+enum Demand {
+    Nothing,
+    /// The founder's mark. Without that it could bring back what the founder had replaced.
+    Mark,
+    /// Also each fact of the former journal that it knows of.
+    Everything,
+}
+
+impl Node {
+    /// Makes a new identity as a draft, with a copy of each value of this phone's present one. On a
+    /// phone that keeps a former identity already, it copies what has not been copied yet.
+    ///
+    /// Unless `partial`, it is refused if this phone knows of a fact that it lacks.
+    pub fn succeed(&mut self, partial: bool) -> Result<Succeeded> {
+        let own = self.home.own()?;
+        if self.home.former().is_some() {
+            let demand = if partial { Demand::Nothing } else { Demand::Everything };
+            return self.copy_former(demand).map(|copied| Succeeded { journal: own, copied });
+        }
+        self.with(own, |node, journal| {
+            node.check_may_succeed(journal)?;
+            node.review_former(journal, partial)
+        })?;
+        let made = self.in_place_of_own(|node| {
+            let journal = node.begin_draft()?;
+            Ok(Succeeded { journal, copied: node.copy_former(Demand::Nothing)? })
+        });
+        made.map_err(|error| match error {
+            Error::Full { .. } => Error::Refused(
+                "the values do not fit in a new journal's quota: delete some, and try again".into(),
+            ),
+            error => error,
+        })
+    }
+
+    /// The journal of the identity that this phone's own succeeds, until it is abandoned.
+    pub fn former_journal(&mut self) -> Result<Option<FormerJournal>> {
+        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
+        let copied = match self.inspecting(|node, own| node.owner().copied_from(own, journal)) {
+            Err(error @ Error::Disk(_)) => return Err(error),
+            copied => copied.ok().flatten(),
+        };
+        let is_covered =
+            self.with(journal, |_, it| Ok(copied.is_some_and(|all| all.covers(it))))?;
+        Ok(Some(FormerJournal { journal, identity: claimed.identity, has_uncopied: !is_covered }))
+    }
+
+    /// Gives up the former identity, once its successor is founded. Unless `partial`, all that this
+    /// phone holds of it must have been copied.
+    pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
+        let none = || Error::NotFound("this phone keeps no former identity".into());
+        let former = self.former_journal()?.ok_or_else(none)?;
+        let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
+        let why = if !matches!(phase, Phase::Active | Phase::Halted) {
+            "this phone is no working device of the successor yet, so it keeps the former identity"
+        } else if former.has_uncopied && !partial {
+            "the former identity has saves that are not copied: `succeed` copies them, and \
+             `partial` gives them up"
+        } else {
+            self.home.keeper.own_mut().former = None;
+            self.home.keeper.record_mut(former.journal)?.retire();
+            return self
+                .with(former.journal, |node, it| node.net.review_access(&mut node.home, it));
+        };
+        Err(Error::Refused(why.into()))
+    }
+
+    /// What this phone knows of the identity that `invitation` claims to succeed, if it claims any.
+    pub fn succession_of(&mut self, invitation: &Invitation) -> Result<Option<Succession>> {
+        let Some(claim) = &invitation.claim else { return Ok(None) };
+        let (former, mut records) = (claim.former, self.home.keeper.records().iter());
+        let held = records.find(|(_, it)| it.identity == Some(former.identity) && it.chain > 0);
+        let Some(id) = held.map(|(id, _)| *id) else {
+            return Ok(Some(Succession { former, is_held: false, has_acted_since: false }));
+        };
+        self.with(id, |node, journal| {
+            let now = last_state(journal);
+            let shown = node.home.keeper.record(id)?.chain - 1;
+            let has_acted_since = now.epoch.max(shown) > former.epoch
+                || now.settled_facts > former.settled_facts
+                || (now.epoch == former.epoch && !claim.is_by(journal, invitation.journal));
+            Ok(Some(Succession { former, is_held: true, has_acted_since }))
+        })
+    }
+
+    /// Runs `accept`. If `invitation` is to be a device of the successor of this phone's identity,
+    /// that identity becomes its former one.
+    pub(super) fn accept_succeeding<T>(
+        &mut self,
+        invitation: &Invitation,
+        accept: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let claim = invitation.claim.as_ref().filter(|_| invitation.role == Role::Device);
+        let own = self.home.own_journal().filter(|_| self.home.former().is_none());
+        let Some((claim, own)) = claim.zip(own) else { return accept(self) };
+        // This phone's values will go to the successor, so only a device that may read them counts.
+        let is_successor = self.with(own, |node, journal| {
+            Ok(claim.is_by(journal, invitation.journal) && node.check_may_succeed(journal).is_ok())
+        })?;
+        if is_successor { self.in_place_of_own(accept) } else { accept(self) }
+    }
+
+    /// For an invitation to journal `id`: the claim that it succeeds this phone's former identity.
+    pub(super) fn claim(&mut self, id: JournalId) -> Result<Option<Claim>> {
+        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
+        let device = self.with(journal, |node, journal| Ok(node.home.device(journal)))?;
+        let secret = device.map(|it| self.home.keeper.secret(it.seat.key)).transpose()?;
+        Ok(secret.map(|secret| Claim::new(claimed, id, secret)))
+    }
+
+    /// A device that has joined a successor adds what only it holds, as soon as it can. It does so
+    /// unasked only once, since a thief may go on saving in the former journal.
+    pub(super) fn copy_if_owed(&mut self, tended: JournalId) -> Result<()> {
+        let is_owed = self.home.former().is_some_and(|former| former.owes_copy);
+        // Before a fetch it may not know that it has lost the seat with which it would save.
+        if !is_owed || self.home.own_journal() != Some(tended) || !self.net.has_fetched(tended) {
+            return Ok(());
+        }
+        match self.copy_former(Demand::Mark) {
+            Err(error @ Error::Disk(_)) => Err(error),
+            // `former_journal` says that some are not copied.
+            Err(Error::Full { .. } | Error::NotFound(_)) => {
+                self.home.settle_copy();
+                Ok(())
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Takes the former identity for its own again, once the phone has left the successor.
+    pub(super) fn return_to_former(&mut self) -> Result<()> {
+        let Some(former) = self.home.keeper.own_mut().former.take() else { return Ok(()) };
+        let own = self.home.keeper.own_mut();
+        (own.journal, own.open) = (Some(former.journal), former.open);
+        let record = self.home.keeper.record(former.journal)?;
+        if record.retired || record.is_stale() {
+            self.home.refuse_all("this phone no longer has its seat in that identity");
+        }
+        self.home.due.insert(former.journal);
+        self.forget_own_journal();
+        self.owner().renew_notes()
+    }
+
+    /// Sets this phone's identity aside for the one that `join` takes up, or goes back if that fails.
+    fn in_place_of_own<T>(&mut self, join: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let journal = self.home.own()?;
+        let claimed = self.with(journal, |_, journal| Ok(last_state(journal)))?;
+        let own = self.home.keeper.own_mut();
+        let open = std::mem::take(&mut own.open);
+        (own.journal, own.former) =
+            (None, Some(Former { journal, claimed, open, owes_copy: true }));
+        self.forget_own_journal();
+        let joined = join(self);
+        match (&joined, self.home.own_journal()) {
+            (Ok(_) | Err(Error::Disk(_)), _) => {}
+            (Err(_), None) => self.return_to_former()?,
+            (Err(_), Some(id)) => {
+                self.leave_own("the successor could not be made")?;
+                self.with(id, |node, journal| node.guardian().keep_only_commits(journal))?;
+            }
+        }
+        joined
+    }
+
+    fn forget_own_journal(&mut self) {
+        self.state =
+            OwnerState { spools: std::mem::take(&mut self.state.spools), ..OwnerState::new() };
+        self.home.emit(Event::Changed(None));
+    }
+
+    fn check_may_succeed(&mut self, journal: &Journal) -> Result<()> {
+        match self.net.phase(&self.home, journal)? {
+            Phase::Active | Phase::Halted | Phase::CatchingUp
+                if self.home.device(journal).is_some() && journal.root.chain > 0 =>
+            {
+                Ok(())
+            }
+            phase => Err(self.net.inactive(&mut self.home, journal, phase)?),
+        }
+    }
+
+    fn copy_former(&mut self, demand: Demand) -> Result<u64> {
+        let Some(&Former { journal: id, .. }) = self.home.former() else { return Ok(0) };
+        let count = self.with(id, |node, former| {
+            node.inspecting(|node, own| {
+                node.owner().writer(own)?;
+                node.owner().check_shows_replaced(own)?;
+                let copied = node.owner().copied_from(own, id)?;
+                if copied.is_none() && own.root.chain > 0 && demand != Demand::Nothing {
+                    return Err(Error::Busy(Busy::CatchingUp));
+                }
+                node.review_former(former, demand != Demand::Everything)?;
+                node.owner().copy_former(former, own, &copied.unwrap_or_default())
+            })
+        })?;
+        self.home.settle_copy();
+        Ok(count)
+    }
+
+    /// Opens what it can of the journal that is to be copied, and fails if that may not be all.
+    fn review_former(&mut self, journal: &mut Journal, may_lack: bool) -> Result<()> {
+        if self.home.is_repairing(journal.id) {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
+        if self.home.own_journal() == Some(journal.id) {
+            // Its batch would be out of date once the index has moved on without it.
+            self.owner().index(journal)?;
+        }
+        self.owner().open_former(journal)?;
+        self.catch_up(journal)?;
+        if may_lack {
+            return Ok(());
+        }
+        let record = self.home.keeper.record(journal.id)?;
+        let (is_behind, mut known) =
+            (record.behind || !record.device.ready, Vec::from_iter(record.device.saves().copied()));
+        known.extend(&journal.root.local.waiting);
+        let evidence = self.net.topics.get(&journal.id).map(|topic| topic.evidence.lacks(false));
+        known.extend(evidence.into_iter().flatten().map(|(head, ..)| head));
+        for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {
+            if let Body::Proof { holds, .. } = proof.body {
+                known.extend(holds.heads);
+            }
+        }
+        let is_open = |(tip, _)| journal.root.local.indexed.has(tip);
+        let why = if is_behind {
+            "this phone has yet to catch up"
+        } else if !journal.not_held(&mut self.home.rows, &known)?.is_empty() {
+            "this phone lacks saves that it knows of"
+        } else if !journal.branches().filter(|(tip, it)| tip.seq > it.start).all(is_open) {
+            "this phone lacks the key to some saves"
+        } else {
+            return Ok(());
+        };
+        Err(Error::Refused(format!("{why}: sync first, or use `partial` to copy what it has")))
+    }
+}
+
+impl Home {
+    pub(super) fn former(&self) -> Option<&Former> {
+        self.keeper.own().former.as_ref()
+    }
+
+    fn settle_copy(&mut self) {
+        self.keeper.own_mut().former.iter_mut().for_each(|former| former.owes_copy = false);
+    }
+}
+
+impl Claim {
+    /// Whether a present device of the `former` journal has made it for the `successor`.
+    fn is_by(&self, former: &Journal, successor: JournalId) -> bool {
+        self.former.identity == former.epoch.identity
+            && former.epoch.device(self.seat).is_some()
+            && self.is_genuine(successor)
+    }
+}
+
+fn last_state(journal: &Journal) -> FormerIdentity {
+    let (epoch, settled_facts) = (&journal.epoch, journal.count(&journal.root.settled));
+    FormerIdentity {
+        identity: epoch.identity,
+        epoch: epoch.number,
+        state: epoch.state,
+        settled_facts,
+    }
+}

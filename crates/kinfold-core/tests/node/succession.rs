@@ -1,0 +1,308 @@
+//! A successor for an identity that has lost its quorum (R20).
+
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+/// The guardians who are left, and the successor's.
+const LEFT: [usize; 2] = [GUARDIANS[0], GUARDIANS[1]];
+const NEXT: [usize; 5] = [LEFT[0], LEFT[1], SPARE[0], SPARE[1], SPARE[2]];
+
+fn succeed(world: &mut World, phone: usize) -> Result<Succeeded> {
+    world.call(phone, |node| node.succeed(false))
+}
+
+/// Founds the successor that the owner has begun, with `devices`, and lets everyone meet.
+fn found(world: &mut World, devices: &[usize]) {
+    world.journal = world.own(OWNER).unwrap();
+    let keys = world.enlist(OWNER, Role::Device, devices);
+    let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&keys, &holders)).unwrap();
+    meet(world, devices);
+}
+
+fn meet(world: &mut World, devices: &[usize]) {
+    world.only(&[&NEXT[..], &[OWNER], devices].concat());
+    world.run_for(60_000);
+}
+
+fn latest(world: &mut World, phone: usize, key: &str) -> Vec<Vec<u8>> {
+    world.get(phone, key, Scope::Latest).unwrap()
+}
+
+fn delete(world: &mut World, phone: usize, key: &str) {
+    world.call(phone, |node| node.delete(&key.into())).unwrap();
+}
+
+fn has_uncopied(world: &mut World, phone: usize) -> bool {
+    world.call(phone, Node::former_journal).unwrap().unwrap().has_uncopied
+}
+
+#[test]
+fn two_devices_with_two_guardians_left_reach_a_successor_with_every_value() {
+    let mut world = World::new(1);
+    let ward = world.found(SPARE[3], &[], &[OWNER, SECOND, SPARE[0], SPARE[1], SPARE[2]], 0);
+    let (former, diary) = (world.status(OWNER).identity, Key::new("diary", "monday"));
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.put(OWNER, "empty", b"");
+    let rain = world.call(SECOND, |node| node.put(&diary, b"rain")).unwrap();
+    world.run();
+    assert!(world.acked(SECOND, rain));
+    let saved_s = world.call(OWNER, |node| node.get(&diary, Scope::Latest)).unwrap()[0].saved_s;
+    world.only(&[]);
+    world.pass(3600);
+    world.put(OWNER, "pending", b"on the first");
+    world.put(SECOND, "film", &bytes(2, 200_000));
+
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 4);
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 0);
+    found(&mut world, &[SECOND]);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(
+            (world.status(phone).pending_facts, has_uncopied(&mut world, phone)),
+            (0, false)
+        );
+        assert_eq!(world.call(phone, |node| node.status(ward)).unwrap().phase, Phase::Active);
+        assert_eq!(world.call(phone, |node| Ok(node.outcome())).unwrap().shortfalls, []);
+        world.call(phone, |node| node.abandon_former(false)).unwrap();
+    }
+    let (journal, identity) = (world.journal, world.status(OWNER).identity.unwrap());
+    let chain = world.call(SECOND, |node| node.export_chain(journal)).unwrap();
+    assert_eq!(chain.verify(identity).unwrap().former.map(|it| it.identity), former);
+
+    let phone = SPARE[4];
+    let recovery = world.recover(phone, &NEXT[2..]);
+    world.only(&[&NEXT[2..], &[phone]].concat());
+    world.run_for(60_000);
+    assert!(world.done(phone, recovery));
+    for (key, value) in [("photo", bytes(1, 300_000)), ("film", bytes(2, 200_000))] {
+        assert!(world.settled(phone, key) == [value], "{key}");
+    }
+    assert_eq!(world.settled(phone, "pending"), [b"on the first"]);
+    assert_eq!(world.settled(phone, "empty"), [b""]);
+    let copy = world.call(phone, |node| node.get(&diary, Scope::Settled)).unwrap();
+    assert_eq!((copy.len(), copy[0].saved_s), (1, saved_s));
+    assert_eq!(world.call(phone, Node::wards).unwrap()[0].journal, ward);
+}
+
+#[test]
+fn a_second_device_adds_what_only_it_holds_and_brings_nothing_back() {
+    // It is seated by the genesis, or by a commit after a removal.
+    for is_late in [false, true] {
+        let mut world = World::new(1);
+        let keys = ["edited", "deleted", "both", "replaced", "removed", "gone", "large"];
+        keys.iter().for_each(|key| _ = world.put(OWNER, key, b"v1"));
+        world.run();
+        world.only(&[]);
+        world.put(OWNER, "replaced", b"v2");
+        delete(&mut world, OWNER, "removed");
+        ["edited", "both"].iter().for_each(|key| _ = world.put(SECOND, key, b"v2"));
+        world.put(SECOND, "large", &bytes(3, 200_000));
+        delete(&mut world, SECOND, "deleted");
+
+        succeed(&mut world, OWNER).unwrap();
+        world.put(OWNER, "both", b"v3");
+        delete(&mut world, OWNER, "gone");
+        if is_late {
+            found(&mut world, &[]);
+            world.propose(OWNER, Operation::ReplaceKey);
+            meet(&mut world, &[]);
+            let second = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+            world.propose(OWNER, Operation::AddDevice(second));
+            meet(&mut world, &[SECOND]);
+        } else {
+            found(&mut world, &[SECOND]);
+        }
+        for _ in 0..2 {
+            let values = keys.map(|key| world.settled(OWNER, key).concat());
+            assert_eq!(values[..6], [&b"v2"[..], b"", b"v3v2", b"v2", b"", b""]);
+            assert!(values[6] == bytes(3, 200_000));
+            for phone in [OWNER, SECOND] {
+                assert_eq!(succeed(&mut world, phone).unwrap().copied, 0);
+            }
+            meet(&mut world, &[SECOND]);
+        }
+        world.assert_equal(&[OWNER, SECOND]);
+    }
+}
+
+#[test]
+fn concurrent_values_and_orphans_stay_side_by_side_in_their_order() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let keys = ["a", "b", "c", "d"];
+    for (key, sizes) in keys.iter().zip([(5, 5), (5, 900_000), (900_000, 5), (70_000, 200_000)]) {
+        world.put(SECOND, key, &bytes(1, sizes.0));
+        world.put(OWNER, key, &bytes(2, sizes.1));
+    }
+    world.put(OWNER, "only an orphan", b"thief");
+    world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.only(&[&GUARDIANS[..], &[SECOND]].concat());
+    let owner = world.enlist(SECOND, Role::Device, &[OWNER])[0];
+    world.propose(SECOND, Operation::AddDevice(owner));
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).orphaned_saves, 5);
+    let before = keys.map(|key| latest(&mut world, OWNER, key));
+
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 9);
+    found(&mut world, &[]);
+    assert!(keys.map(|key| world.settled(OWNER, key)) == before);
+    assert_eq!(world.settled(OWNER, "only an orphan"), [b"thief"]);
+    world.put(OWNER, "b", b"merged");
+    assert_eq!(latest(&mut world, OWNER, "b"), [b"merged"]);
+}
+
+#[test]
+fn a_failure_at_any_write_leaves_the_former_identity_or_a_whole_successor() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    let disk = world.peers[OWNER].disk.clone();
+    let before = disk.snapshot();
+    for lands in [false, true] {
+        for after in 0.. {
+            disk.restore_blocks(&before);
+            world.restart(OWNER);
+            let error = DiskError::Failed("the power failed".into());
+            disk.set_fault(Some(Fault { point: Point::Write, after, error, lands }));
+            let is_whole = succeed(&mut world, OWNER).is_ok();
+            disk.set_fault(None);
+            world.restart(OWNER);
+            for _ in 0..2 {
+                assert_eq!(latest(&mut world, OWNER, "note"), [b"pending"]);
+                assert!(latest(&mut world, OWNER, "photo") == [bytes(1, 200_000)]);
+                succeed(&mut world, OWNER).unwrap();
+            }
+            if is_whole {
+                assert!(after > 5);
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_thief_who_succeeds_during_a_recovery_changes_nothing_and_guardians_are_warned() {
+    let mut world = World::new(1);
+    let (journal, phone) = (world.journal, SPARE[4]);
+    world.put(OWNER, "note", b"mine");
+    world.run();
+    let recovery = world.recover(phone, &GUARDIANS[..3]);
+    world.only(&[]);
+    succeed(&mut world, OWNER).unwrap();
+    world.put(OWNER, "note", b"the thief's");
+    let invitation = world.call(OWNER, |node| node.invite(Role::Guardian)).unwrap();
+    let review = |world: &mut World, phone| {
+        let known = world.call(phone, |node| node.succession_of(&invitation)).unwrap().unwrap();
+        (known.is_held, known.has_acted_since)
+    };
+    assert_eq!(
+        [LEFT[0], SPARE[0]].map(|it| review(&mut world, it)),
+        [(true, false), (false, false)]
+    );
+
+    world.only(&[&GUARDIANS[..], &[OWNER, phone]].concat());
+    world.run_for(60_000);
+    assert!(world.done(phone, recovery));
+    assert_eq!(world.settled(phone, "note"), [b"mine"]);
+    assert_eq!(world.call(phone, |node| node.export_chain(journal)).unwrap().commit_count(), 1);
+    assert_eq!(review(&mut world, LEFT[0]), (true, true));
+    world.put(phone, "note", b"later");
+    world.run();
+    succeed(&mut world, OWNER).ok();
+    assert_eq!(latest(&mut world, OWNER, "note"), [b"the thief's"]);
+}
+
+#[test]
+fn a_device_joins_only_a_successor_that_one_of_its_fellows_has_made() {
+    let mut world = World::new(1);
+    let (former, stranger) = (world.journal, SPARE[3]);
+    world.found(stranger, &[], &GUARDIANS, 0);
+    world.only(&[]);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
+    world.only(&[]);
+    for other in [stranger, SECOND] {
+        succeed(&mut world, other).unwrap();
+        let invitation = world.call(other, |node| node.invite(Role::Device)).unwrap();
+        let accepted = world.call(OWNER, |node| node.accept(&invitation));
+        assert!(matches!(accepted, Err(Error::Refused(_))));
+        assert_eq!(world.own(OWNER), Some(former));
+    }
+}
+
+#[test]
+fn a_phone_that_lacks_a_save_succeeds_only_in_part_and_adds_the_rest_later() {
+    let mut world = World::new(1);
+    world.put(SECOND, "photo", b"older");
+    world.run();
+    world.call(OWNER, |node| Ok(node.set_metered(true))).unwrap();
+    world.put(SECOND, "photo", &bytes(1, 200_000));
+    world.run();
+    world.only(&[]);
+    world.restart(OWNER);
+    assert!(matches!(succeed(&mut world, OWNER), Err(Error::Refused(it)) if it.contains("lacks")));
+    world.call(OWNER, |node| node.succeed(true)).unwrap();
+    assert_eq!(latest(&mut world, OWNER, "photo"), [b"older"]);
+
+    world.wake(&[OWNER]);
+    found(&mut world, &[]);
+    assert!(has_uncopied(&mut world, OWNER));
+    assert!(matches!(world.call(OWNER, |node| node.abandon_former(false)), Err(Error::Refused(_))));
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 1);
+    assert!(latest(&mut world, OWNER, "photo") == [bytes(1, 200_000)]);
+}
+
+#[test]
+fn a_draft_that_loses_its_data_folder_copies_again() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"safe");
+    world.run();
+    world.only(&[]);
+    succeed(&mut world, OWNER).unwrap();
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    assert!(succeed(&mut world, OWNER).is_err());
+    world.wake(&[OWNER]);
+    assert!(has_uncopied(&mut world, OWNER));
+    succeed(&mut world, OWNER).unwrap();
+    found(&mut world, &[]);
+    assert_eq!(world.settled(OWNER, "note"), [b"safe"]);
+}
+
+#[test]
+fn abandoning_the_draft_goes_back_to_the_former_identity_with_its_operations() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let (save, operation) =
+        (world.put(OWNER, "note", b"old"), world.propose(OWNER, Operation::ReplaceKey));
+    succeed(&mut world, OWNER).unwrap();
+    assert!(matches!(world.call(OWNER, |node| node.abandon_former(true)), Err(Error::Refused(_))));
+    assert!(matches!(world.call(OWNER, Node::create_identity), Err(Error::Refused(_))));
+    world.call(OWNER, Node::abandon_identity).unwrap();
+    assert_eq!(
+        (world.own(OWNER), world.call(OWNER, Node::former_journal)),
+        (Some(world.journal), Ok(None))
+    );
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save) && world.done(OWNER, operation));
+}
+
+#[test]
+fn values_that_do_not_fit_leave_the_phone_as_it_was() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    ["one", "two"].iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 200_000)));
+    let held_bytes = world.counters(OWNER).held_bytes;
+    world.peers[OWNER].config.limits.journal_bytes_max = 300_000;
+    world.restart(OWNER);
+    assert!(matches!(succeed(&mut world, OWNER), Err(Error::Refused(it)) if it.contains("quota")));
+    assert_eq!(world.own(OWNER), Some(world.journal));
+    assert!(world.counters(OWNER).held_bytes < held_bytes + 1000);
+    delete(&mut world, OWNER, "one");
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 1);
+}
