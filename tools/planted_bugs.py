@@ -248,6 +248,14 @@ BUGS: dict[str, list[Edit]] = {
     "parcel-taken-twice": [
         Edit("node/home/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
     ],
+    # R20: a key's concurrent values are copied one over the other.
+    "successor-keeps-one-value": [
+        Edit(
+            "node/owner/copying.rs",
+            "self.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32",
+            "self.stream + 0 * index.min(COPIED_VALUES_MAX) as u32",
+        )
+    ],
     # R16: an idle link keeps its place at a full relay for good.
     "never-give-way": [Edit("relay/inbox.rs", "it + SPARE_AFTER_MS <= now_ms", "false")],
     "orphan-comes-back": [
@@ -316,6 +324,7 @@ BUGS: dict[str, list[Edit]] = {
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
+KINDS |= {"successor-keeps-one-value": "edits"}
 KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
 KINDS |= {"second-copy-ignored": "repairs", "parked-saves-stay-hidden": "repairs"}
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}

@@ -19,6 +19,7 @@ mod moves;
 mod revocations;
 mod snapshots;
 mod stances;
+mod succession;
 mod traps;
 mod upgrades;
 mod wakes;

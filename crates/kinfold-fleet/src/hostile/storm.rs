@@ -100,6 +100,11 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Look => {
                 let phone = trial.dice.pick(&phones(trial));
                 trial.look(phone)?;
+                if trial.devices.contains(&phone)
+                    && super::check::successor::copies_all(trial.world.disk(phone), trial.journal)?
+                {
+                    trial.record("successor_checked", phone, format_args!(""));
+                }
             }
             Move::Tear => tear(trial)?,
             Move::Relapse => relapse(trial),

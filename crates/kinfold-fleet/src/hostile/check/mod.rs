@@ -14,6 +14,7 @@ mod recovery;
 mod screen;
 mod seen;
 mod shows;
+pub(super) mod successor;
 mod told;
 mod waits;
 mod wakes;

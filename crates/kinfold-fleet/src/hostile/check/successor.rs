@@ -1,0 +1,45 @@
+//! A successor has every value of its former identity, and changes nothing there (R20).
+//!
+//! It is made on a copy of a device's disk, so it meets every state that the storm leaves.
+
+use anyhow::{Context, Result, ensure};
+use kinfold_core::memory::MemoryDisk;
+use kinfold_core::{Error, JournalId, Key, Node, Scope};
+
+use crate::hostile::truth;
+
+/// Each key with its preferred value, and then its others in any order.
+type Values = Vec<(Key, Vec<Vec<u8>>)>;
+
+/// Says whether the phone on `disk` could make one.
+pub(in crate::hostile) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> {
+    let tried = truth::read(disk, |node| {
+        let before = (values(node)?, node.fact_ids(journal)?, node.status(journal)?.epoch);
+        Ok(node.succeed(true).and_then(|_| {
+            let after = (values(node)?, node.fact_ids(journal)?, node.status(journal)?.epoch);
+            Ok((before, after))
+        }))
+    });
+    let (before, after) = match tried {
+        None | Some(Err(Error::Refused(_) | Error::Busy(_))) => return Ok(false),
+        Some(tried) => tried.context("R20: a successor cannot be made")?,
+    };
+    let differs = before.0.iter().zip(&after.0).find(|(old, new)| old != new);
+    let differs = differs.map(|((key, _), _)| key);
+    ensure!(before.0 == after.0, "R20: a successor has other values, first at {differs:?}");
+    ensure!(before == after, "R20: making a successor has changed the former journal");
+    Ok(true)
+}
+
+fn values(node: &mut Node) -> kinfold_core::Result<Values> {
+    let mut all = Values::new();
+    for context in node.contexts()? {
+        for entry in node.list(&context, "", None, usize::MAX, Scope::Latest)? {
+            let values = entry.versions.iter().map(|version| node.read(version));
+            let mut values = values.collect::<kinfold_core::Result<Vec<_>>>()?;
+            values[1..].sort();
+            all.push((entry.key, values));
+        }
+    }
+    Ok(all)
+}
