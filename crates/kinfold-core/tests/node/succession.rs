@@ -156,6 +156,30 @@ fn concurrent_values_and_orphans_stay_side_by_side_in_their_order() {
 }
 
 #[test]
+fn a_halted_journal_has_a_successor_with_the_saves_of_both_sides() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    // Put back block by block, guardian 4 signs both sides.
+    let before = world.peers[4].disk.snapshot();
+    for side in [[OWNER, 2, 3, 4], [SECOND, 4, 5, 6]] {
+        world.peers[4].disk.restore_blocks(&before);
+        world.restart(4);
+        world.propose(side[0], Operation::Rotate);
+        world.only(&side);
+        world.put(side[0], &format!("side {}", side[0]), b"saved");
+        world.run();
+        world.only(&[]);
+    }
+    world.only(&ROSTER);
+    assert_eq!([OWNER, SECOND].map(|it| world.status(it).phase), [Phase::Halted; 2]);
+    succeed(&mut world, OWNER).unwrap();
+    found(&mut world, &[SECOND]);
+    for key in ["side 0", "side 1"] {
+        assert_eq!(world.settled(OWNER, key), [b"saved"], "{key}");
+    }
+}
+
+#[test]
 fn a_failure_at_any_write_leaves_the_former_identity_or_a_whole_successor() {
     let mut world = World::new(1);
     world.only(&[]);

@@ -14,6 +14,8 @@ use crate::sim::{HostId, MILLISECOND_US};
 const YEAR_S: i64 = 365 * 24 * 3600;
 /// More epochs than peers compare in one round trip.
 const SPIN_ROTATIONS: usize = 20;
+/// Each device's disk is made to succeed, on a copy, after one in this many moves.
+const SUCCESSOR_EVERY: u64 = 16;
 
 /// One thing that a storm does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -100,11 +102,6 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Look => {
                 let phone = trial.dice.pick(&phones(trial));
                 trial.look(phone)?;
-                if trial.devices.contains(&phone)
-                    && super::check::successor::copies_all(trial.world.disk(phone), trial.journal)?
-                {
-                    trial.record("successor_checked", phone, format_args!(""));
-                }
             }
             Move::Tear => tear(trial)?,
             Move::Relapse => relapse(trial),
@@ -117,6 +114,11 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Damage => super::repairs::damage(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
+        }
+        for device in trial.devices.clone().into_iter().filter(|_| left % SUCCESSOR_EVERY == 0) {
+            if super::check::successor::copies_all(trial.world.disk(device), trial.journal)? {
+                trial.record("successor_checked", device, format_args!(""));
+            }
         }
         let longest_ms =
             trial.dice.pick(&[0, 10, pace_ms, pace_ms, pace_ms, pace_ms, 20 * pace_ms]);

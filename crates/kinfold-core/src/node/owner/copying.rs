@@ -13,7 +13,7 @@ use super::values::wards::{self, Note};
 use super::values::write::Lost;
 use super::{Owner, OwnerState};
 use crate::ids::{decode, encode};
-use crate::journal::Journal;
+use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, COPIED_HISTORY_MAX, COPIED_VALUES_MAX};
 use crate::proposal::Span;
 use crate::{Entry, Head, JournalId, Key, Lane, LogId, Result, SaveState, Scope, Version};
@@ -135,8 +135,11 @@ impl Copying<'_, '_> {
         self.for_each_key(true, wards::CONTEXT, Self::copy_note)?;
 
         let mut copied = self.copied.clone();
-        for opened in self.former.root.local.indexed.places() {
-            copied.raise(self.former.root.branches[opened.branch].tip.log, opened.seq);
+        // Another device may open what this one cannot, such as the other side of a halted journal.
+        let unreadable = self.read(|owner, former| owner.unreadable(former))?;
+        for Place { branch, seq } in self.former.root.local.indexed.places() {
+            let seq = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
+            copied.raise(self.former.root.branches[branch].tip.log, seq);
         }
         // It follows every copy. In the main lane, later saves would wait for the large ones.
         let (now_s, copies) = (self.owner.home.now.wall_s, self.tips.values().copied().collect());
