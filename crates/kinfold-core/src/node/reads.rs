@@ -135,24 +135,7 @@ impl Node {
     ///
     /// This is for a device that has lost its seat, or that cannot catch up, when other reads fail.
     pub fn list_stale(&mut self, after: Option<&Key>, count: usize) -> Result<Vec<Entry>> {
-        self.reading_stale(|node, journal| {
-            let mut entries = Vec::new();
-            for context in node.owner().contexts_in(journal, Scope::Latest)? {
-                if after.is_none_or(|after| after.context <= context) {
-                    let name = after.filter(|it| it.context == context).map(|it| it.name.as_str());
-                    let left = count - entries.len();
-                    entries.extend(node.owner().entries(
-                        journal,
-                        &context,
-                        "",
-                        name,
-                        left,
-                        Scope::Latest,
-                    )?);
-                }
-            }
-            node.owner().add_parked(journal, entries, after, count)
-        })
+        self.reading_stale(|node, journal| node.owner().all_entries(journal, after, count))
     }
 
     /// Piece `index` of a value from [`Self::list_stale`], or `None` past its end.

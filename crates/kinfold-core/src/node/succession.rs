@@ -172,12 +172,29 @@ impl Node {
         match (&joined, self.home.own_journal()) {
             (Ok(_) | Err(Error::Disk(_)), _) => {}
             (Err(_), None) => self.return_to_former()?,
-            (Err(_), Some(id)) => {
-                self.leave_own("the successor could not be made")?;
-                self.with(id, |node, journal| node.guardian().keep_only_commits(journal))?;
-            }
+            (Err(_), Some(id)) => self.drop_successor(id)?,
         }
         joined
+    }
+
+    /// As a phone opens: takes back a `succeed` that was cut short, so that no read misses a value.
+    pub(super) fn drop_unfinished_successor(&mut self) -> Result<()> {
+        let own =
+            self.home.own_journal().filter(|_| self.home.former().is_some_and(|it| it.owes_copy));
+        match own {
+            Some(id) if self.home.keeper.record(id)?.founding.is_some() => self.drop_successor(id),
+            _ => Ok(()),
+        }
+    }
+
+    fn drop_successor(&mut self, id: JournalId) -> Result<()> {
+        self.leave_own("the successor could not be made")?;
+        self.with(id, |node, journal| {
+            match node.home.is_repairing(id) || journal.root.number == 0 {
+                true => Ok(()),
+                false => node.guardian().keep_only_commits(journal),
+            }
+        })
     }
 
     fn forget_own_journal(&mut self) {
@@ -199,7 +216,7 @@ impl Node {
 
     fn copy_former(&mut self, demand: Demand) -> Result<u64> {
         let Some(&Former { journal: id, .. }) = self.home.former() else { return Ok(0) };
-        let count = self.with(id, |node, former| {
+        let mut pass = self.with(id, |node, former| {
             node.inspecting(|node, own| {
                 node.owner().writer(own)?;
                 node.owner().check_shows_replaced(own)?;
@@ -208,11 +225,17 @@ impl Node {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                node.owner().copy_former(former, own, &copied.unwrap_or_default())
+                node.owner().begin_pass(own.id, copied.unwrap_or_default())
             })
         })?;
+        let own = self.home.own()?;
+        while !self.with(id, |node, former| {
+            node.with(own, |node, own| node.owner().copy_some(former, own, &mut pass))
+        })? {
+            self.commit()?;
+        }
         self.home.settle_copy();
-        Ok(count)
+        Ok(pass.count)
     }
 
     /// Opens what it can of the journal that is to be copied, and fails if that may not be all.

@@ -210,6 +210,52 @@ fn a_failure_at_any_write_leaves_the_former_identity_or_a_whole_successor() {
 }
 
 #[test]
+fn a_copy_of_several_steps_that_is_cut_short_is_taken_back() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let keys = ["a", "b", "c"];
+    keys.iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 4_500_000)));
+    let (disk, held_bytes) = (world.peers[OWNER].disk.clone(), world.counters(OWNER).held_bytes);
+    for after in 0.. {
+        let error = DiskError::Failed("the power failed".into());
+        disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands: false }));
+        drop(succeed(&mut world, OWNER));
+        disk.set_fault(None);
+        world.restart(OWNER);
+        assert!(keys.iter().all(|key| latest(&mut world, OWNER, key) == [bytes(1, 4_500_000)]));
+        if world.own(OWNER) != Some(world.journal) {
+            assert!(after > 5);
+            break;
+        }
+        assert!(world.counters(OWNER).held_bytes < held_bytes + 1000);
+    }
+}
+
+#[test]
+fn pending_saves_behind_a_damaged_one_are_copied_too() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let before = Vec::from_iter(world.peers[OWNER].disk.snapshot().rows().map(|it| it.0.to_vec()));
+    world.put(OWNER, "damaged", &bytes(1, 5000));
+    let disk = world.peers[OWNER].disk.clone();
+    let is_hit = |(key, value): (&[u8], &[u8])| value.len() > 5000 && !before.contains(&key.into());
+    let hit =
+        Vec::from_iter(disk.snapshot().rows().filter(|it| is_hit(*it)).map(|it| it.0.to_vec()));
+    world.put(OWNER, "behind", b"sound");
+    let rows = Vec::from_iter(disk.snapshot().rows().map(|it| it.0.to_vec()));
+    for key in hit {
+        disk.rot(rows.iter().position(|it| *it == key).unwrap() as u64);
+    }
+    world.scrub(OWNER);
+    assert!(succeed(&mut world, OWNER).is_err());
+    world.call(OWNER, |node| node.succeed(true)).unwrap();
+    assert_eq!(
+        ["damaged", "behind"].map(|key| latest(&mut world, OWNER, key).concat()),
+        [&b""[..], b"sound"]
+    );
+}
+
+#[test]
 fn a_thief_who_succeeds_during_a_recovery_changes_nothing_and_guardians_are_warned() {
     let mut world = World::new(1);
     let (journal, phone) = (world.journal, SPARE[4]);

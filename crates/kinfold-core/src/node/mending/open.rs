@@ -79,6 +79,7 @@ impl Node {
             // A journal that the vault lacks may be the identity of a restored phone.
             node.home.keeper.name_own();
         }
+        node.drop_unfinished_successor()?;
         // Before its user saves anything, if a kill has interrupted that.
         if let Some(own) = node.home.own_journal().filter(|own| !node.home.is_repairing(*own)) {
             node.mend(own)?;

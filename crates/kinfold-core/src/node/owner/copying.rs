@@ -4,11 +4,12 @@
 //! then writes a *mark* with its place in each log of the former journal. So another device copies only what lies
 //! beyond the marks, and never brings back what the owner has since replaced or deleted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use super::values::body::{Mutation, Value};
+use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
 use super::values::write::Lost;
 use super::{Owner, OwnerState};
@@ -20,27 +21,47 @@ use crate::{Entry, Head, JournalId, Key, Lane, LogId, Result, SaveState, Scope, 
 
 const MARKS: &str = "kinfold:copied";
 /// How many keys are listed at a time.
-const PAGE_KEYS: usize = 256;
+const PAGE_KEYS: usize = 4096;
+/// A step takes no further key once it has written this much. The store holds it in memory.
+const STEP_BYTES: u64 = 4 << 20;
 
 /// How far devices have copied each log of the former journal.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::node) struct Copied(BTreeMap<LogId, u64>);
 
-/// One pass over the former journal.
-struct Copying<'a, 'b> {
-    owner: &'a mut Owner<'b>,
-    former: &'a mut Journal,
+/// One pass over the former journal, in steps that are each committed.
+pub(in crate::node) struct Pass {
     /// What the device keeps in memory is of one journal, so the former one has its own.
     reading: OwnerState,
-    successor: &'a mut Journal,
-    copied: &'a Copied,
+    copied: Copied,
     /// The stream for copies that replace their key's values. Those above it follow nothing, so
     /// that a copy there stands beside the key's other values.
     stream: u32,
     /// The last fact that it has written in each stream and lane.
     tips: BTreeMap<(u32, Lane), Head>,
     last_log: Option<(u32, Lane)>,
-    count: u64,
+    stage: Stage,
+    /// The keys of that stage that are listed and not yet copied, and the last that was listed.
+    page: VecDeque<Entry>,
+    listed: Option<Key>,
+    /// How many values and deletes it has copied.
+    pub count: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// It goes through the successor's keys, for those that the former journal has deleted.
+    Deletes,
+    Values,
+    Notes,
+}
+
+/// One step of a pass.
+struct Copying<'a, 'b> {
+    owner: &'a mut Owner<'b>,
+    former: &'a mut Journal,
+    successor: &'a mut Journal,
+    pass: &'a mut Pass,
 }
 
 impl Copied {
@@ -83,58 +104,86 @@ impl Owner<'_> {
         owner.index(former)
     }
 
-    /// Copies what is [open](Self::open_former) and not yet `copied`, and says how much that was.
-    /// It can be repeated after a failure.
-    pub(in crate::node) fn copy_former(
+    /// Begins to copy what is [open](Self::open_former) and not yet `copied`. A pass that is cut
+    /// short does no harm, since the next copies no value twice.
+    pub(in crate::node) fn begin_pass(&self, successor: JournalId, copied: Copied) -> Result<Pass> {
+        Ok(Pass {
+            reading: OwnerState::new(),
+            copied,
+            stream: self.home.keeper.record(successor)?.device.stream,
+            tips: BTreeMap::new(),
+            last_log: None,
+            stage: Stage::Deletes,
+            page: VecDeque::new(),
+            listed: None,
+            count: 0,
+        })
+    }
+
+    /// Does the next step of `pass`, and says whether that was the last.
+    pub(in crate::node) fn copy_some(
         &mut self,
         former: &mut Journal,
         successor: &mut Journal,
-        copied: &Copied,
-    ) -> Result<u64> {
-        let stream = self.home.keeper.record(successor.id)?.device.stream;
-        let (reading, tips) = (OwnerState::new(), BTreeMap::new());
-        let mut copying = Copying {
-            owner: self,
-            former,
-            reading,
-            successor,
-            copied,
-            stream,
-            tips,
-            last_log: None,
-            count: 0,
-        };
-        let result = copying.copy_all().map(|()| copying.count);
-        let last = copying.tips.keys().map(|(stream, _)| *stream).fold(stream, u32::max);
+        pass: &mut Pass,
+    ) -> Result<bool> {
+        let is_done = Copying { owner: self, former, successor, pass }.step();
+        let last = pass.tips.keys().map(|(stream, _)| *stream).fold(pass.stream, u32::max);
         self.home.keeper.record_mut(successor.id)?.device.stream = last;
-        self.seal(successor).and(result)
+        self.seal(successor).and(is_done)
     }
 }
 
 impl Copying<'_, '_> {
-    fn copy_all(&mut self) -> Result<()> {
+    fn step(&mut self) -> Result<bool> {
         let phone = self.owner.home.card()?.contact.key;
         let mark = Key::new(MARKS, format!("{}/{phone}", self.former.id));
         if self.successor.fact_count() == 0 {
             // The preferred value is the one with the most ancestors, and the first would have none.
-            self.owner.write_mutation(
-                self.successor,
-                &mark,
-                Lane::Main,
-                Value::Deleted,
-                Lost::Keep,
-            )?;
-            self.owner.seal(self.successor)?;
+            let (owner, successor) = (&mut *self.owner, &mut *self.successor);
+            owner.write_mutation(successor, &mark, Lane::Main, Value::Deleted, Lost::Keep)?;
+            owner.seal(successor)?;
         }
-        for context in self.owner.contexts_in(self.successor, Scope::Latest)? {
-            self.for_each_key(false, &context, Self::copy_delete)?;
+        let full_bytes = self.successor.root.bytes + STEP_BYTES;
+        while self.successor.root.bytes < full_bytes {
+            let Some(Entry { key, versions, .. }) = self.next_entry()? else {
+                return self.write_mark(&mark).map(|()| true);
+            };
+            match self.pass.stage {
+                Stage::Notes => self.copy_note(&key, versions)?,
+                _ if key.context.starts_with(RESERVED) => {}
+                Stage::Deletes => self.copy_delete(&key)?,
+                Stage::Values => self.copy_values(&key, versions)?,
+            }
         }
-        for context in self.read(|owner, former| owner.contexts_in(former, Scope::Latest))? {
-            self.for_each_key(true, &context, Self::copy_values)?;
-        }
-        self.for_each_key(true, wards::CONTEXT, Self::copy_note)?;
+        Ok(false)
+    }
 
-        let mut copied = self.copied.clone();
+    fn next_entry(&mut self) -> Result<Option<Entry>> {
+        while self.pass.page.is_empty() {
+            let (listed, stage) = (self.pass.listed.take(), self.pass.stage);
+            let after = listed.as_ref();
+            let page = match stage {
+                Stage::Deletes => self.owner.all_entries(self.successor, after, PAGE_KEYS),
+                Stage::Values => self.read(|owner, it| owner.all_entries(it, after, PAGE_KEYS)),
+                Stage::Notes => self.read(|owner, former| {
+                    let after = after.map(|key| key.name.as_str());
+                    owner.entries(former, wards::CONTEXT, "", after, PAGE_KEYS, Scope::Latest)
+                }),
+            }?;
+            match (page.last(), stage) {
+                (Some(last), _) => self.pass.listed = Some(last.key.clone()),
+                (None, Stage::Deletes) => self.pass.stage = Stage::Values,
+                (None, Stage::Values) => self.pass.stage = Stage::Notes,
+                (None, Stage::Notes) => break,
+            }
+            self.pass.page = page.into();
+        }
+        Ok(self.pass.page.pop_front())
+    }
+
+    fn write_mark(&mut self, mark: &Key) -> Result<()> {
+        let mut copied = self.pass.copied.clone();
         // Another device may open what this one cannot, such as the other side of a halted journal.
         let unreadable = self.read(|owner, former| owner.unreadable(former))?;
         for Place { branch, seq } in self.former.root.local.indexed.places() {
@@ -142,47 +191,34 @@ impl Copying<'_, '_> {
             copied.raise(self.former.root.branches[branch].tip.log, seq);
         }
         // It follows every copy. In the main lane, later saves would wait for the large ones.
-        let (now_s, copies) = (self.owner.home.now.wall_s, self.tips.values().copied().collect());
-        self.write((self.stream, Lane::Bulk), &mark, Value::Whole(&encode(&copied)), now_s, copies)
+        let (now_s, copies) =
+            (self.owner.home.now.wall_s, self.pass.tips.values().copied().collect());
+        self.write(
+            (self.pass.stream, Lane::Bulk),
+            mark,
+            Value::Whole(&encode(&copied)),
+            now_s,
+            copies,
+        )
     }
 
-    /// Visits each key of `context` that has a value, in the former journal or in the successor.
-    fn for_each_key(
-        &mut self,
-        is_former: bool,
-        context: &str,
-        visit: fn(&mut Self, &Key, Vec<Version>) -> Result<()>,
-    ) -> Result<()> {
-        let mut after = None;
-        loop {
-            let page = |owner: &mut Owner<'_>, journal: &mut Journal| {
-                owner.entries(journal, context, "", after.as_deref(), PAGE_KEYS, Scope::Latest)
-            };
-            let entries =
-                if is_former { self.read(page) } else { page(self.owner, self.successor) }?;
-            let Some(last) = entries.last() else { return Ok(()) };
-            after = Some(last.key.name.clone());
-            for Entry { key, versions, .. } in entries {
-                visit(self, &key, versions)?;
-            }
-        }
-    }
-
-    /// Deletes a key whose `held` values are all copies of ones that the former journal has deleted.
-    fn copy_delete(&mut self, key: &Key, held: Vec<Version>) -> Result<()> {
+    /// Deletes a key whose values are all copies of ones that the former journal has deleted.
+    fn copy_delete(&mut self, key: &Key) -> Result<()> {
         if self.former_versions(key, Scope::Latest)?.is_empty()
+            && let held = versions(self.owner, self.successor, key, Scope::Latest)?
+            && !held.is_empty()
             && self.are_outdated(key, &held, &[])?
         {
             let (parents, now_s) = (self.parents_to_replace(&held)?, self.owner.home.now.wall_s);
-            self.write((self.stream, Lane::Main), key, Value::Deleted, now_s, parents)?;
-            self.count += 1;
+            self.write((self.pass.stream, Lane::Main), key, Value::Deleted, now_s, parents)?;
+            self.pass.count += 1;
         }
         Ok(())
     }
 
     /// Copies those of a key's `current` values that the successor has never had.
     fn copy_values(&mut self, key: &Key, current: Vec<Version>) -> Result<()> {
-        let mut new = Vec::from_iter(current.iter().filter(|it| !self.copied.has(&it.save)));
+        let mut new = Vec::from_iter(current.iter().filter(|it| !self.pass.copied.has(&it.save)));
         if new.is_empty() {
             return Ok(());
         }
@@ -198,7 +234,7 @@ impl Copying<'_, '_> {
         };
         let mut below = Vec::new();
         for (index, version) in new.into_iter().enumerate().rev() {
-            let stream = self.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32;
+            let stream = self.pass.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32;
             let before = self.copy(stream, key, version, Vec::new())?;
             below.retain(|(earlier, _)| *earlier != stream);
             below.extend(before.map(|head| (stream, head)));
@@ -206,7 +242,7 @@ impl Copying<'_, '_> {
         if let Some((preferred, mut parents)) = replacing {
             // It stays preferred, since it follows all that the others do.
             parents.extend(below.into_iter().map(|(_, head)| head));
-            self.copy(self.stream, key, preferred, parents)?;
+            self.copy(self.pass.stream, key, preferred, parents)?;
         }
         Ok(())
     }
@@ -216,13 +252,13 @@ impl Copying<'_, '_> {
     fn copy_note(&mut self, key: &Key, current: Vec<Version>) -> Result<()> {
         let is_own = key.name.ends_with(&self.owner.home.card()?.contact.key.to_string());
         if !is_own
-            && !self.copied.has(&current[0].save)
+            && !self.pass.copied.has(&current[0].save)
             && self.owner.newest(self.successor, key)?.is_empty()
             && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, &current[0]))?)
         {
             let note = encode(&Note { revocations: Vec::new(), ..note });
             let (parents, now_s) = (self.parents_to_replace(&[])?, self.owner.home.now.wall_s);
-            self.write((self.stream, Lane::Main), key, Value::Whole(&note), now_s, parents)?;
+            self.write((self.pass.stream, Lane::Main), key, Value::Whole(&note), now_s, parents)?;
         }
         Ok(())
     }
@@ -293,9 +329,9 @@ impl Copying<'_, '_> {
             true => Value::Chunks { bytes: version.bytes, spans },
             false => Value::Whole(&whole),
         };
-        let before = self.tips.get(&log).copied();
+        let before = self.pass.tips.get(&log).copied();
         self.write(log, key, value, saved_s, parents)?;
-        self.count += 1;
+        self.pass.count += 1;
         Ok(before)
     }
 
@@ -322,11 +358,11 @@ impl Copying<'_, '_> {
             self.owner.home.keeper.record_mut(self.successor.id)?.device.stream = stream;
         }
         // A parent must be stored, and the last log's run may still wait for its signature.
-        if self.last_log.replace(log) != Some(log) {
+        if self.pass.last_log.replace(log) != Some(log) {
             self.owner.seal(self.successor)?;
         }
         let head = self.owner.write_fact(self.successor, lane, is_chunk, plain, parents, 0)?;
-        self.tips.insert(log, head);
+        self.pass.tips.insert(log, head);
         Ok(head)
     }
 
@@ -342,7 +378,7 @@ impl Copying<'_, '_> {
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {
         let Owner { home, net, .. } = self.owner;
-        read(&mut Owner { home, net, state: &mut self.reading }, self.former)
+        read(&mut Owner { home, net, state: &mut self.pass.reading }, self.former)
     }
 }
 

@@ -4,7 +4,7 @@
 
 use anyhow::{Context, Result, ensure};
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{Error, JournalId, Key, Node, Scope};
+use kinfold_core::{Error, JournalId, Key, Node};
 
 use crate::hostile::truth;
 
@@ -31,15 +31,17 @@ pub(in crate::hostile) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> R
     Ok(true)
 }
 
+/// Stale reads also give what is parked behind damage.
 fn values(node: &mut Node) -> kinfold_core::Result<Values> {
     let mut all = Values::new();
-    for context in node.contexts()? {
-        for entry in node.list(&context, "", None, usize::MAX, Scope::Latest)? {
-            let values = entry.versions.iter().map(|version| node.read(version));
-            let mut values = values.collect::<kinfold_core::Result<Vec<_>>>()?;
-            values[1..].sort();
-            all.push((entry.key, values));
-        }
+    for entry in node.list_stale(None, usize::MAX)? {
+        let values = entry.versions.iter().map(|version| {
+            let chunks = (0..).map_while(|index| node.read_stale(version, index).transpose());
+            chunks.collect::<kinfold_core::Result<Vec<_>>>().map(|chunks| chunks.concat())
+        });
+        let mut values = values.collect::<kinfold_core::Result<Vec<_>>>()?;
+        values[1..].sort();
+        all.push((entry.key, values));
     }
     Ok(all)
 }

@@ -4,11 +4,29 @@ use std::collections::BTreeMap;
 
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::{Entry, Key, Result, SaveState};
+use crate::{Entry, Key, Result, SaveState, Scope};
 
 impl Owner<'_> {
+    /// Up to `count` keys of all contexts that come after `after`, with whatever values are here.
+    pub(in crate::node) fn all_entries(
+        &mut self,
+        journal: &mut Journal,
+        after: Option<&Key>,
+        count: usize,
+    ) -> Result<Vec<Entry>> {
+        let mut entries = Vec::new();
+        for context in self.contexts_in(journal, Scope::Latest)? {
+            if after.is_none_or(|after| after.context <= context) {
+                let name = after.filter(|it| it.context == context).map(|it| it.name.as_str());
+                let left = count - entries.len();
+                entries.extend(self.entries(journal, &context, "", name, left, Scope::Latest)?);
+            }
+        }
+        self.add_parked(journal, entries, after, count)
+    }
+
     /// Adds to a page of entries the values that are parked behind damage.
-    pub(in crate::node) fn add_parked(
+    fn add_parked(
         &mut self,
         journal: &Journal,
         entries: Vec<Entry>,
