@@ -402,6 +402,30 @@ class WithGuardians(OnePhone):
         await self.owner.set_metered(False)
         await acknowledge(self.phones, self.owner, photo)
 
+    async def test_a_successor_has_the_values_and_guardians_see_whom_it_succeeds(self) -> None:
+        former = (await self.owner.status(self.journal)).identity
+        save = await self.owner.put(NOTE, b"pending")
+        self.assertEqual((await self.owner.succeed()).copied, 1)
+        invitation = await self.owner.invite(Role.GUARDIAN)
+        known = await self.guardians[0].succession_of(invitation.text)
+        assert known is not None
+        self.assertEqual((known.former, known.is_held), (former, True))
+        self.assertNotEqual(await seat_guardians(self.owner, self.guardians), former)
+        [copy] = await self.owner.get(NOTE, Scope.LATEST)
+        self.assertNotEqual(copy.save, save)
+        await acknowledge(self.phones, self.owner, copy.save)
+        self.assertEqual(await self.owner.value(NOTE, Scope.SETTLED), b"pending")
+        await self.owner.abandon_former()
+        self.assertIsNone(await self.owner.former_journal())
+
+    async def test_a_frozen_phone_refuses_calls_until_its_move_is_cancelled(self) -> None:
+        await self.owner.move_out((await (await self.open("new")).request_move()).text)
+        self.assertIsInstance(await self.owner.situation(), kinfold.Situation.MOVING_OUT)
+        with self.assertRaisesRegex(KinfoldError.Refused, "move finish.*move cancel"):
+            await self.owner.put(NOTE, b"never")
+        self.assertTrue(await self.owner.move_cancel())
+        await acknowledge(self.phones, self.owner, await self.owner.put(NOTE, b"again"))
+
     async def test_a_device_is_added_reads_and_is_removed(self) -> None:
         tablet = await self.open("tablet")
         self.phones.append(tablet)

@@ -1,0 +1,40 @@
+# A successor for a lost quorum
+
+**Decision:** `succeed` copies the values into a new draft in the same home, and ends nothing in the former identity. [R20](../docs/protocol/succession.md) has the rule.
+
+## The problem
+
+An owner who had lost three of five guardians was trapped with all her devices in hand. No change could commit, and `abandon` and `create` were refused.
+Her only way on was to export, and to start a new home, which cost her seats as a guardian.
+
+The identity itself cannot be kept. Any group that may commit must meet every three of the five guardians, so it has three of them.
+
+## Choices
+
+These were argued, unless they have numbers.
+
+| Question | Built | Not built, and why |
+| --- | --- | --- |
+| How do a key's concurrent values survive, when one device writes them all? | Each further value goes to a log of its own, which follows nothing. The preferred one follows all that those do, so it stays first. | One after the other: the next compaction would destroy all but the last. Under new names: apps would not find them. |
+| How does a second device know what is copied? | A mark with a position for each log, saved after all copies. | Looking in the successor's history alone: it lacks what the founder had replaced, so that would come back. |
+| How does it know which copy its own edit replaces? | By the date and the bytes, against the former journal's history. | A field that names the original: the one that facts have is read as a position in the same journal. A note for each copy doubles the facts. |
+| How does it replace just those? | It replaces all of a key's values, or none. | A write's list of dismissed writes counts only for logs that have ended. Parents add up along a log, so they cannot differ by key. |
+| When does it copy? | Unasked once, as it joins. Later only when asked. | Always: a thief with a former seat could write into the successor for ever. |
+| Whose invitation may a working device accept? | One that a present device of its identity has signed. | Any that names the identity: a stranger's invitation would be handed all the data. |
+| Where is the claim? | In the genesis, encoded as a variant of its own, so other geneses keep their bytes. | |
+
+## What went wrong on the way
+
+| First build | How it showed | Now |
+| --- | --- | --- |
+| One commit for the whole copy, so that a kill leaves nothing. | 240 MB of values took 256 MiB of memory. | A commit every 4 MiB, and 29 MiB. An opening drops an unfinished draft. Going on instead would leave a phone with a full disk stuck. |
+| The mark covered all that the founder had indexed. | In a halted journal the founder cannot open the other side's saves, and the second device skipped them. | A mark stops before a log's first fact that did not open. |
+| It copied what ordinary reads show. | Saves behind a damaged one show only after a quorum has answered, which a lost one never does. | It copies what stale reads show. |
+
+With the development build on a shared machine, one run each: 100 values of 2.4 MB took 1.2 s, and 100,000 of 200 bytes took 1.7 s and 31 MiB. The phone answers no other call meanwhile.
+
+## The checks
+
+The model has one key and two devices, in 2,249 states. Each of five wrong ways loses a value or brings one back: no wait for the mark, no use of it, the mark
+before the copies, always replacing, and never replacing. The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
+It does not run a successor online. Tests on the real code do, with a thief who succeeds during a recovery and a failure at each write.
