@@ -69,6 +69,7 @@ impl Node {
 
     /// How safe a save is. Within one log, saves are acknowledged in order.
     pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
+        self.check_not_former(save)?;
         self.with(self.home.own()?, |node, journal| {
             let record = node.home.keeper.record(journal.id)?;
             let shown =

@@ -10,8 +10,8 @@ use crate::journal::Journal;
 use crate::statement::{Body, Kind, Section};
 use crate::token::Claim;
 use crate::{
-    Busy, Error, Event, FormerIdentity, FormerJournal, Invitation, JournalId, Phase, Result, Role,
-    Succeeded, Succession,
+    Busy, Error, Event, FormerIdentity, FormerJournal, Head, Invitation, JournalId, Phase, Result,
+    Role, Succeeded, Succession,
 };
 
 /// What a device must hold before it copies.
@@ -131,7 +131,7 @@ impl Node {
     pub(super) fn copy_if_owed(&mut self, tended: JournalId) -> Result<()> {
         let is_owed = self.home.former().is_some_and(|former| former.owes_copy);
         // Before a fetch it may not know that it has lost the seat with which it would save.
-        if !is_owed || self.home.own_journal() != Some(tended) || !self.net.has_fetched(tended) {
+        if !is_owed || self.home.own_journal() != Some(tended) || !self.heard(tended).has_fetched {
             return Ok(());
         }
         match self.copy_former(Demand::Mark) {
@@ -142,6 +142,17 @@ impl Node {
                 Ok(())
             }
             _ => Ok(()),
+        }
+    }
+
+    /// Fails for a save of the former identity, which the successor would take for a lost one.
+    pub(super) fn check_not_former(&mut self, save: &Head) -> Result<()> {
+        let Some(&Former { journal, .. }) = self.home.former() else { return Ok(()) };
+        match self.with(journal, |node, journal| journal.find(&mut node.home.rows, save))? {
+            Some(_) => Err(Error::Refused(
+                "that save is of the former identity: its copy is a save of its own".into(),
+            )),
+            None => Ok(()),
         }
     }
 
@@ -192,7 +203,7 @@ impl Node {
         self.with(id, |node, journal| {
             match node.home.is_repairing(id) || journal.root.number == 0 {
                 true => Ok(()),
-                false => node.guardian().keep_only_commits(journal),
+                false => node.guardian(id).keep_only_commits(journal),
             }
         })
     }
@@ -256,8 +267,7 @@ impl Node {
         let (is_behind, mut known) =
             (record.behind || !record.device.ready, Vec::from_iter(record.device.saves().copied()));
         known.extend(&journal.root.local.waiting);
-        let evidence = self.net.topics.get(&journal.id).map(|topic| topic.evidence.lacks(false));
-        known.extend(evidence.into_iter().flatten().map(|(head, ..)| head));
+        known.extend(self.heard(journal.id).lacking.iter().map(|(head, _)| head));
         for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {
             if let Body::Proof { holds, .. } = proof.body {
                 known.extend(holds.heads);

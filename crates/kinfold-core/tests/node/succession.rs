@@ -352,6 +352,7 @@ fn abandoning_the_draft_goes_back_to_the_former_identity_with_its_operations() {
         (world.put(OWNER, "note", b"old"), world.propose(OWNER, Operation::ReplaceKey));
     succeed(&mut world, OWNER).unwrap();
     assert!(matches!(world.call(OWNER, |node| node.abandon_former(true)), Err(Error::Refused(_))));
+    assert!(matches!(world.call(OWNER, |node| node.save_state(&save)), Err(Error::Refused(_))));
     assert!(matches!(world.call(OWNER, Node::create_identity), Err(Error::Refused(_))));
     world.call(OWNER, Node::abandon_identity).unwrap();
     assert_eq!(

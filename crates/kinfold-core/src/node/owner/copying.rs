@@ -16,6 +16,8 @@ use super::{Owner, OwnerState};
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, COPIED_HISTORY_MAX, COPIED_VALUES_MAX};
+use crate::node::Home;
+use crate::node::home::heard::Heard;
 use crate::proposal::Span;
 use crate::{Entry, Head, JournalId, Key, Lane, LogId, Result, SaveState, Scope, Version};
 
@@ -99,7 +101,8 @@ impl Owner<'_> {
 
     /// Opens what it can of a journal that is no longer this phone's own.
     pub(in crate::node) fn open_former(&mut self, former: &mut Journal) -> Result<()> {
-        let owner = &mut Owner { home: self.home, net: self.net, state: &mut OwnerState::new() };
+        let state = &mut OwnerState::new();
+        let mut owner = reader_of(former, self.home, state);
         owner.gather_keys(former)?;
         owner.index(former)
     }
@@ -377,9 +380,13 @@ impl Copying<'_, '_> {
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {
-        let Owner { home, net, .. } = self.owner;
-        read(&mut Owner { home, net, state: &mut self.pass.reading }, self.former)
+        read(&mut reader_of(self.former, self.owner.home, &mut self.pass.reading), self.former)
     }
+}
+
+/// The phone as a device that only reads the `former` journal, and so needs nothing from its peers.
+fn reader_of<'a>(former: &Journal, home: &'a mut Home, state: &'a mut OwnerState) -> Owner<'a> {
+    Owner { home, heard: Heard { journal: former.id, ..Heard::default() }, state }
 }
 
 fn versions(
