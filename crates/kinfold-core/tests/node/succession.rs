@@ -310,7 +310,12 @@ fn a_phone_that_lacks_a_save_succeeds_only_in_part_and_adds_the_rest_later() {
     let mut world = World::new(1);
     world.put(SECOND, "photo", b"older");
     world.run();
-    world.call(OWNER, |node| Ok(node.set_metered(true))).unwrap();
+    world
+        .call(OWNER, |node| {
+            node.set_metered(true);
+            Ok(())
+        })
+        .unwrap();
     world.put(SECOND, "photo", &bytes(1, 200_000));
     world.run();
     world.only(&[]);

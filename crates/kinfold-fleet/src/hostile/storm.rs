@@ -1,5 +1,7 @@
 //! The first part of a trial: random calls and faults, at random times.
 
+mod successor;
+
 use anyhow::Result;
 use kinfold_core::memory::{self, Point};
 use kinfold_core::{DiskError, Lane, Node, Operation};
@@ -116,7 +118,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             fault => strike(trial, fault),
         }
         for device in trial.devices.clone().into_iter().filter(|_| left % SUCCESSOR_EVERY == 0) {
-            if super::check::successor::copies_all(trial.world.disk(device), trial.journal)? {
+            if successor::copies_all(trial.world.disk(device), trial.journal)? {
                 trial.record("successor_checked", device, format_args!(""));
             }
         }

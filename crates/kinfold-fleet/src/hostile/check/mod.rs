@@ -14,7 +14,6 @@ mod recovery;
 mod screen;
 mod seen;
 mod shows;
-pub(super) mod successor;
 mod told;
 mod waits;
 mod wakes;

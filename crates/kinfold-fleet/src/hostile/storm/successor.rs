@@ -12,7 +12,7 @@ use crate::hostile::truth;
 type Values = Vec<(Key, Vec<Vec<u8>>)>;
 
 /// Says whether the phone on `disk` could make one.
-pub(in crate::hostile) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> {
+pub(super) fn copies_all(disk: &MemoryDisk, journal: JournalId) -> Result<bool> {
     let tried = truth::read(disk, |node| {
         let before = (values(node)?, node.fact_ids(journal)?, node.status(journal)?.epoch);
         Ok(node.succeed(true).and_then(|_| {
