@@ -3,6 +3,9 @@
 mod narrator;
 
 pub use self::narrator::Narrator;
+mod deals;
+
+pub use self::deals::{DealWord, deal_words};
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;

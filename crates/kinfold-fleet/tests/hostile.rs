@@ -79,6 +79,11 @@ fn people_can_say_no_and_change_roles() {
 }
 
 #[test]
+fn no_seat_comes_of_a_forged_or_old_invitation_and_no_deal_skips_a_sleeper() {
+    hold(Kind::People, 6..8, &["forged_role", "old_acceptance", "sleeper"]);
+}
+
+#[test]
 fn they_hold_on_seeds_that_have_failed() {
     let narrow = [2792, 3984, 4910, 3_114_801].map(|seed| (Kind::Narrow, seed));
     let honest = [

@@ -7,6 +7,7 @@ use super::liars::tally;
 use crate::agreement::Vote;
 use crate::eligibility::Support;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
+use crate::roster::{Circle, Seat};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section, Stance, Statement};
 use crate::{Result, SeatKey};
@@ -125,6 +126,12 @@ impl Journal {
         poll.votes.retain(|(author, _)| counts(*author));
         poll.revoked = poll.approvers.extract_if(.., |(_, by)| self.is_revoked(*by)).collect();
         Ok(poll)
+    }
+
+    /// The present guardians to whom a deal to `circle` gives a share.
+    pub fn stayers<'a>(&'a self, circle: &'a Circle) -> impl Iterator<Item = &'a Seat> {
+        let stays = |key| self.epoch.circle.guardian(key).is_some() && !self.is_revoked(key);
+        circle.guardians.iter().filter(move |seat| stays(seat.key))
     }
 
     pub fn stances(&self, rows: &mut Rows) -> Result<Vec<(SeatKey, Stance)>> {

@@ -68,7 +68,11 @@ impl Home {
     }
 
     /// For how long a guardian has left challenges unanswered that it could have met.
-    fn unanswered_s(&mut self, journal: &Journal, seat: SeatKey) -> Result<u64> {
+    pub(in crate::node) fn unanswered_s(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<u64> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
         let unanswered = match self.setting(journal)? {
             Some(last) => last.unanswered,

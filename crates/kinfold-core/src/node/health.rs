@@ -1,6 +1,7 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
 use super::home::record::{DeviceRecord, Moment};
+use super::home::seal_keys::ROUND_BYTES;
 use super::home::timers::Timer;
 use super::{Home, Node};
 use crate::ids::encode;
@@ -12,7 +13,7 @@ use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, SeatKey, Trouble}
 
 const NAMESPACE: &[u8] = b"kinfold 1 health";
 
-/// A challenge's nonce has a secret part, then its steady time, and then its wall time.
+/// A challenge's nonce has a round of seal keys and a secret part, then its steady time, and then its wall time.
 const NONCE_SECRET_BYTES: usize = 16;
 const NONCE_WALL_AT: usize = 24;
 
@@ -133,9 +134,9 @@ impl Home {
         // A release between a proof and its check would spoil the proof.
         let named = self.named_by_waiting(journal, false)?;
         facts.retain(|head| named.get(&head.log).is_none_or(|spans| !spans.has(head.seq)));
-        let nonce = self.nonce(journal, now);
+        let mut nonce = self.nonce(journal, now);
+        self.ask_for_seal_keys(journal, &mut nonce)?;
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
-        self.expect_seal_keys(journal, nonce)?;
         self.keeper.keep_clock();
         let record = &mut self.keeper.record_mut(journal.id)?.device;
         (record.challenged, record.wants_challenge) = (now, false);
@@ -157,7 +158,7 @@ impl Home {
         let steady_s = nonce.0[NONCE_SECRET_BYTES..NONCE_WALL_AT].try_into().ok()?;
         let at =
             Moment { wall_s: challenged_at_s(&nonce)?, steady_s: u64::from_le_bytes(steady_s) };
-        (self.nonce(journal, at) == nonce).then_some(at)
+        (self.nonce(journal, at).0[ROUND_BYTES..] == nonce.0[ROUND_BYTES..]).then_some(at)
     }
 
     /// When this device made the last challenge that a guardian met.
@@ -172,17 +173,17 @@ impl Home {
         self.now.wall_s.abs_diff(then.wall_s).max(self.steady_s().saturating_sub(then.steady_s))
     }
 
-    /// A guardian's answers to the challenges that it has not met yet.
-    pub(super) fn prove(&mut self, journal: &mut Journal) -> Result<()> {
+    /// A guardian's answers to the challenges that it has not met yet. Returns whether none is left.
+    pub(super) fn prove(&mut self, journal: &mut Journal) -> Result<bool> {
         let challenges =
             journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Challenge);
         // A challenge may be older than a compaction, and its answer changes with the release.
         let waits = journal.root.compactions.waiting.iter().map(|waiting| waiting.epoch);
         let asked = challenges.map(|item| item.id).chain(waits).fold(0, u64::wrapping_add);
         let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
-        let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(()) };
+        let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(true) };
         let deal = self.deal_at(journal, journal.epoch.dealt)?;
-        let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(()) };
+        let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(false) };
         let mut all = true;
         for challenge in journal.statements(&mut self.rows, Section::STANDING, Kind::Challenge)? {
             let Body::Challenge { nonce, facts } = challenge.body else { continue };
@@ -212,7 +213,7 @@ impl Home {
         if all {
             (journal.root.local.answered, journal.dirty) = (asked, true);
         }
-        Ok(())
+        Ok(all)
     }
 
     /// What this guardian has vouched for, if it holds all of that.
@@ -239,7 +240,8 @@ impl Home {
             return Ok(());
         };
         let (at, mut proved) = (record.device.challenged, record.device.proved.clone());
-        if nonce.0[..NONCE_SECRET_BYTES] != self.nonce(journal, at).0[..NONCE_SECRET_BYTES] {
+        let secret = ROUND_BYTES..NONCE_SECRET_BYTES;
+        if nonce.0[secret.clone()] != self.nonce(journal, at).0[secret] {
             return Ok(());
         }
         proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());

@@ -73,7 +73,11 @@ fn devices_that_have_lost_many_data_folders_get_new_logs_by_the_way_that_they_ar
     };
 
     crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+    world.set_online(5, true);
+    world.set_online(6, true);
     world.run();
+    world.set_online(5, false);
+    world.set_online(6, false);
     world.approve_all(&[2, 3, 4]);
     world.run();
     let replacement = world.propose(stuck, Operation::ReplaceKey);
@@ -101,7 +105,11 @@ fn a_generation_that_has_used_up_its_logs_seats_no_device_and_the_next_one_does(
     assert!(matches!(&states[47], OperationState::Refused(why) if why.contains("guardian change")));
 
     crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+    world.set_online(5, true);
+    world.set_online(6, true);
     world.run();
+    world.set_online(5, false);
+    world.set_online(6, false);
     world.approve_all(&[2, 3, 4]);
     world.run();
     for _ in 0..2 {

@@ -232,7 +232,7 @@ fn a_guardian_that_lacks_what_exists_nowhere_is_seated_afresh() {
     let change = crate::agreement::change_guardians(&mut world, &[3, 4, 5, 6], &[2]);
     world.run();
     world.approve_all(&[3, 4, 5]);
-    world.run();
+    world.pass_a_week();
     assert!(world.done(OWNER, change));
     assert_eq!(world.status(2).phase, Phase::Active);
 }

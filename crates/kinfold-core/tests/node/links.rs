@@ -380,7 +380,7 @@ fn a_cancelled_change_leaves_no_acceptance_to_hold_up_the_next() {
     let change = change_guardians(&mut world, &[2, 3, 4, 5], &[NEW]);
     world.run();
     world.approve_all(&[3, 4, 5]);
-    world.run();
+    world.pass_a_week();
     assert!(world.done(OWNER, change));
 }
 

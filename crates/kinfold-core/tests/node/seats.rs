@@ -23,6 +23,17 @@ fn seat(world: &mut World, stay: &[usize], join: &[usize]) {
     assert!(world.done(OWNER, change), "{:?}", world.operation(OWNER, change));
 }
 
+/// Deals to the same guardians, of whom one sleeps throughout.
+fn deal_past_a_sleeper(world: &mut World, guardians: &[usize]) {
+    let change = change_guardians(world, guardians, &[]);
+    for _ in 0..2 {
+        world.run();
+        world.approve_all(&[3, 4, 5]);
+        world.pass_a_week();
+    }
+    assert!(world.done(OWNER, change), "{:?}", world.operation(OWNER, change));
+}
+
 /// The phones that the owner's status says to seat afresh.
 fn unseated(world: &mut World) -> Vec<usize> {
     let members = world.status(OWNER).members;
@@ -223,10 +234,10 @@ fn a_change_that_lost_leaves_no_acceptance_to_hold_up_the_next() {
     let winner = world.propose(SECOND, Operation::SetHolders(same));
     world.run();
     world.approve_all(&[3, 4, 5]);
-    world.run();
+    world.pass_a_week();
     assert!(world.done(SECOND, winner));
     assert!(matches!(world.operation(OWNER, loser), OperationState::Refused(_)));
-    seat(&mut world, &GUARDIANS, &[]);
+    deal_past_a_sleeper(&mut world, &GUARDIANS);
 }
 
 #[test]
@@ -244,7 +255,7 @@ fn an_acceptance_holds_up_no_change_once_another_device_has_seated_its_phone() {
     world.run();
     assert!(world.done(SECOND, winner));
     world.set_online(NEW, false);
-    seat(&mut world, &[NEW, 3, 4, 5, 6], &[]);
+    deal_past_a_sleeper(&mut world, &[NEW, 3, 4, 5, 6]);
 }
 
 #[test]
@@ -274,7 +285,7 @@ fn a_withdrawn_change_leaves_no_acceptance_to_hold_up_the_next() {
     world.run_for(20_000);
     let OperationState::Refused(why) = world.operation(OWNER, withdrawn) else { panic!() };
     assert!(why.ends_with("\"phone-2\" gets a new seat only if admitted again"), "{why}");
-    seat(&mut world, &GUARDIANS, &[]);
+    deal_past_a_sleeper(&mut world, &GUARDIANS);
 }
 
 #[test]

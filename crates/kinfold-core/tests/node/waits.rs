@@ -87,6 +87,7 @@ fn setting_the_clocks_ends_no_leavers_wait_and_no_compaction() {
         world.only(&[OWNER, 2, 3, 4, 5, NEW]);
         crate::agreement::change_guardians(world, &[3, 4, 5, 6], &[NEW]);
         world.run();
+        world.pass_a_week();
         world.approve_all(&YES);
     };
     let compact = |world: &mut World| {
@@ -121,6 +122,7 @@ fn a_leaver_that_is_seated_again_waits_afresh_when_it_leaves_again() {
         wake_after(world, days * DAY_S, &awake);
         crate::agreement::change_guardians(world, &[3, 4, 5, 6], &[newcomer]);
         world.run();
+        (0..2).for_each(|_| world.pass_a_week());
         world.approve_all(&[3, 4, 5]);
         world.run();
     };

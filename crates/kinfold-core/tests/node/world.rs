@@ -198,6 +198,15 @@ impl World {
         self.peers.iter_mut().for_each(|peer| peer.slept_s += seconds);
     }
 
+    /// Lets a week pass, after which the phones that were online wake together. A deal waits that long
+    /// for a guardian's seal key, and again for its word.
+    pub fn pass_a_week(&mut self) {
+        let online = Vec::from_iter((0..PHONES).filter(|phone| self.peers[*phone].online));
+        self.only(&[]);
+        self.pass(7 * 24 * 3600 + 60);
+        self.only(&online);
+    }
+
     /// Starts these peers' machines again. Their apps start only after `idle_s` have passed.
     pub fn reboot(&mut self, peers: &[usize], idle_s: u64) {
         peers.iter().for_each(|peer| self.switch_off_and_on(*peer));

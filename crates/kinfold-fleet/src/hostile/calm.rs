@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{FactId, Phase, Role, Scope, tap};
+use kinfold_core::{FactId, Node, OperationState, Phase, Role, Scope, Subject, tap};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
@@ -99,11 +99,19 @@ impl Calm {
         trial: &mut Trial<'_>,
         unfinished: impl Fn(&mut Trial<'_>) -> Result<Option<String>>,
     ) -> Result<()> {
+        // A deal waits a week for a failed guardian's seal key, and another for its word (R10).
+        let (mut weeks_left, mut last_round) = (2, ROUNDS_MAX);
         for round in 1.. {
             self.round(trial)?;
             match unfinished(trial)? {
                 None => break,
-                Some(what) if round == ROUNDS_MAX => {
+                Some(_)
+                    if round == last_round && weeks_left > 0 && keeps_a_failed_guardian(trial) =>
+                {
+                    (weeks_left, last_round) = (weeks_left - 1, round + ROUNDS_MAX);
+                    super::life::pass_days(trial, 8)?;
+                }
+                Some(what) if round == last_round => {
                     for phone in live(trial) {
                         let status = trial.status(phone);
                         trial.record("stuck", phone, format_args!("{status:?}"));
@@ -115,6 +123,20 @@ impl Calm {
         }
         Ok(())
     }
+}
+
+/// Whether a guardian change is open while one of the present guardians has failed.
+fn keeps_a_failed_guardian(trial: &mut Trial<'_>) -> bool {
+    let deals = |node: &mut Node| {
+        let mut states = node.operations().into_iter().map(|(_, state)| state);
+        let first =
+            states.find(|it| !matches!(it, OperationState::Done(_) | OperationState::Refused(_)));
+        // Nothing else stays first in the queue without being proposed.
+        Ok(first == Some(OperationState::Queued)
+            || node.questions()?.iter().any(|it| matches!(it.subject, Subject::Holders { .. })))
+    };
+    let has_open = |device: &HostId| truth::read(trial.world.disk(*device), deals) == Some(true);
+    trial.devices.iter().any(has_open) && sound_guardians(trial) != guardians(trial)
 }
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {

@@ -19,6 +19,7 @@ mod people;
 mod plan;
 mod releases;
 mod repairs;
+mod seating;
 mod storm;
 mod trial;
 mod truth;

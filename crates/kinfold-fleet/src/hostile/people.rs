@@ -9,7 +9,7 @@ use super::life::pass_days;
 use super::plan::{NEIGHBOUR, OWNER};
 use super::storm::{new_device, phones};
 use super::trial::{Harm, Trial};
-use super::{edits, truth};
+use super::{edits, seating, truth};
 use crate::script::{Call, Line};
 use crate::sim::{HostId, MILLISECOND_US};
 
@@ -18,12 +18,17 @@ type Story = fn(&mut Trial<'_>, &mut Calm, HostId) -> Result<()>;
 /// Tells a few stories, each about a device that works.
 pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     let stories: [Story; 6] = [decline, cancel, cancel, hand_on, demote, revoke];
-    for story in trial.dice.sample(&stories, 3) {
+    for story in trial.dice.sample(&stories, 3).into_iter().chain([seat_someone as Story]) {
         let Some(lead) = free_device(trial, calm)? else { break };
         story(trial, calm, lead)?;
         calm.until(trial, calm::finished)?;
     }
     Ok(())
+}
+
+fn seat_someone(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
+    let story = trial.dice.pick(&[seating::misuse as Story, seating::sleeper]);
+    story(trial, calm, lead)
 }
 
 /// Picks a device that works. Its user first cancels what the storm left waiting for a phone that is

@@ -8,8 +8,8 @@ use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
-    Bounded, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows, Sight,
-    Waits, Wake, Words,
+    Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows,
+    Sight, Waits, Wake, Words,
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
@@ -63,6 +63,7 @@ pub(super) struct Trial<'a> {
     pub(super) durable: Durable,
     pub(super) forward: Forward,
     one_commit: OneCommit,
+    deals: Deals,
     recovery: Recovery,
     bounded: Bounded,
     pub(super) words: Words,
@@ -142,6 +143,7 @@ impl<'a> Trial<'a> {
             durable: Durable::default(),
             forward: Forward::default(),
             one_commit: OneCommit::default(),
+            deals: Deals::default(),
             recovery: Recovery::default(),
             words: Words::default(),
             recovered: BTreeMap::new(),
@@ -568,6 +570,9 @@ impl<'a> Trial<'a> {
                 let held = self.durable.held(signer);
                 self.words.said(said, held, self.journal, self.plan.threshold)?;
             }
+        }
+        if self.turned.is_empty() {
+            self.deals.sent(frame, self.journal, self.world.now_us())?;
         }
         Bounded::sent(frame)
     }

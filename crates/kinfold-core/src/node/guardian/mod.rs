@@ -2,6 +2,7 @@
 
 mod behind;
 mod closing;
+mod deals;
 mod grounds;
 mod key_shares;
 mod leave;
@@ -51,6 +52,9 @@ impl Guardian<'_> {
         let decided = self.decided(journal)?;
         self.give_key_shares(journal, decided.as_ref())?;
         self.give_receipts(journal, decided.as_ref())?;
-        self.home.prove(journal)
+        if !self.home.prove(journal)? && self.heard.has_drained {
+            self.give_bare_seal_keys(journal)?;
+        }
+        Ok(())
     }
 }

@@ -81,7 +81,7 @@ impl Guardian<'_> {
             if poll.ready.contains(&(*id, seat)) || poll.shareless.contains(&(*id, seat)) {
                 continue;
             }
-            // The change can win without this guardian's word.
+            // After a week the change can win without this guardian's word.
             self.home.keep_seal_key(journal, deal, index);
             let Some(share) = self.home.open_share(journal.id, deal, (index, seat)) else {
                 if journal.epoch.circle.guardian(seat).is_some() && !journal.is_revoked(seat) {
@@ -89,11 +89,15 @@ impl Guardian<'_> {
                 }
                 continue;
             };
-            if (is_fresh || self.holds_all_vouched(journal)?)
-                && journal.find_all(&mut self.home.rows, heads)?.is_some()
-                && deal.group.check_share(index, &share)
-            {
-                self.home.say(journal, seat, epoch, Body::Ready(*id))?;
+            let has_copied = (is_fresh || self.holds_all_vouched(journal)?)
+                && journal.find_all(&mut self.home.rows, heads)?.is_some();
+            let owes_word = journal.stayers(circle).any(|it| it.key == seat)
+                && !self.opened_by(journal, seat)?.contains(id);
+            if (has_copied || owes_word) && deal.group.check_share(index, &share) {
+                match has_copied {
+                    true => drop(self.home.say(journal, seat, epoch, Body::Ready(*id))?),
+                    false => self.say_opens(journal, &poll, (seat, *id))?,
+                }
             }
         }
         Ok(())
@@ -137,11 +141,8 @@ impl Guardian<'_> {
                         && approved.len() < APPROVALS_MAX / 2
                 }
             };
-            // One that a guardian has accepted may have won, and must not lack approvals.
-            let is_spoilt =
-                poll.left_without_share(*id).next().is_some() && !poll.support(*id).is_accepted;
-            if wanted
-                && !is_spoilt
+            if !self.awaits_readiness(journal, poll, *id)?
+                && wanted
                 && approved.len() < APPROVALS_MAX
                 && !approved.contains(id)
                 && !self.holds_back(journal, poll, change)?

@@ -251,8 +251,8 @@ pub(in crate::node) struct Own {
     pub finished: Vec<(OperationId, OperationState)>,
     pub operations: u64,
     pub recovery: Option<OperationId>,
-    /// For each thing that a guardian change may wait for: its nonce, and since when it has.
-    pub stalled: [Option<(u64, u64)>; 2],
+    /// The nonce of a guardian change that waits for a newcomer, and since when it has.
+    pub stalled: Option<(u64, u64)>,
     pub former: Option<Former>,
 }
 

@@ -1,28 +1,48 @@
 //! The keys that a guardian's share of a deal is sealed to.
 //!
 //! A seat's own key never changes, so an old copy of the vault could open all that is sealed to it.
-//! A guardian therefore makes a new seal key for each challenge that it answers, and the device
+//! A guardian therefore makes a new seal key for each round of challenges that it answers, and the device
 //! seals its next deal to that. A copy from before the answer lacks it.
 
 use serde::{Deserialize, Serialize};
 
+use super::record::Intent;
 use crate::crypto::{SealKey, SigningSecret};
 use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
 use crate::node::Home;
+use crate::proposal::ProposalId;
 use crate::roster::{Deal, Seat};
-use crate::statement::{Body, Slot};
-use crate::{Hash, JournalId, Result};
+use crate::statement::{Body, Letter, Slot, Topic};
+use crate::{Hash, JournalId, OperationState, Result, Role};
+
+/// A challenge's nonce starts with this many bytes that name its round. A guardian gives one key a round.
+pub(in crate::node) const ROUND_BYTES: usize = size_of::<u32>();
 
 /// The secret of a seal key that a guardian has given to a device.
 #[derive(Clone, Serialize, Deserialize)]
 pub(in crate::node) struct Given {
     pub secret: SigningSecret,
-    /// The device's number, and the start of the nonce of its challenge.
+    /// The device's number, and the round of its challenge.
     device: u32,
     challenge: u32,
     /// The last epoch with a proposal that was sealed to it.
     proposed: Option<u64>,
+}
+
+/// What a deal needs from a guardian that cannot give a proof or a `Ready`, as when it lacks a photo
+/// on a metered link.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(in crate::node) enum Aside {
+    /// For one device: the seal key that its proof would have held.
+    SealKey { nonce: Hash, seal: SealKey },
+    /// Its shares of these proposed deals are good.
+    Opens(Vec<ProposalId>),
+}
+
+impl Letter for Aside {
+    const TOPIC: Topic = Topic(4);
+    const AUTHORS: &[Role] = &[Role::Guardian];
 }
 
 impl Home {
@@ -33,7 +53,7 @@ impl Home {
         device: u32,
         nonce: Hash,
     ) -> Result<SealKey> {
-        let (mut all, challenge) = (self.keeper.seal_keys(journal.id).to_vec(), short(nonce));
+        let (mut all, challenge) = (self.keeper.seal_keys(journal.id).to_vec(), round(nonce));
         if let Some(given) = all.iter().find(|it| (it.device, it.challenge) == (device, challenge))
         {
             return Ok(given.secret.seal_key());
@@ -67,34 +87,64 @@ impl Home {
         }
     }
 
-    /// Notes a challenge that this device has made, whose answers will bring seal keys.
-    pub(in crate::node) fn expect_seal_keys(
+    /// Makes `nonce` that of a challenge which asks for seal keys. While a deal waits, it asks for the
+    /// same ones as the last, or the first to come could be too old by the time that the last has.
+    pub(in crate::node) fn ask_for_seal_keys(
         &mut self,
         journal: &Journal,
-        nonce: Hash,
+        nonce: &mut Hash,
     ) -> Result<()> {
-        let challenges = &mut self.keeper.record_mut(journal.id)?.device.challenges;
-        challenges.truncate(SEAL_CHALLENGES_MAX - 1);
-        challenges.insert(0, short(nonce));
+        let waits = self.keeper.own().open.first().is_some_and(|first| {
+            matches!(first.intent, Intent::Deal(_))
+                && !matches!(first.state, OperationState::Committed(_))
+                && first.proposed.is_none_or(|(epoch, _)| epoch < journal.epoch.number)
+        });
+        let rounds = &mut self.keeper.record_mut(journal.id)?.device.challenges;
+        match rounds.first().filter(|_| waits) {
+            Some(last) => nonce.0[..ROUND_BYTES].copy_from_slice(&last.to_le_bytes()),
+            None => {
+                rounds.truncate(SEAL_CHALLENGES_MAX - 1);
+                rounds.insert(0, round(*nonce));
+            }
+        }
         Ok(())
     }
 
-    /// The key with which `guardian` answered one of this device's last challenges, if it has.
-    /// It may have dropped any other: only a device knows which of its challenges are the last.
+    /// The key with which `guardian` answered one of this device's last rounds, if it has.
+    /// It may have dropped any other: only a device knows which of its rounds are the last.
     pub(in crate::node) fn newest_seal_key(
         &mut self,
         journal: &Journal,
         guardian: &Seat,
     ) -> Result<Option<SealKey>> {
-        let Some(device) = self.device(journal) else { return Ok(None) };
-        let slot = Slot::of_proof(guardian.key, device.seat.key);
-        let proof = journal.statement(&mut self.rows, slot)?.map(|proof| proof.body);
-        let Some(Body::Proof { nonce, seal, .. } | Body::BareProof { nonce, seal, .. }) = proof
-        else {
-            return Ok(None);
+        let given = self.given_seal_keys(journal, guardian)?;
+        let mut rounds = self.keeper.record(journal.id)?.device.challenges.iter();
+        let key_of = |wanted: &u32| given.iter().find(|(nonce, _)| round(*nonce) == *wanted);
+        Ok(rounds.find_map(key_of).map(|(_, key)| *key))
+    }
+
+    /// The keys in `guardian`'s last proof and last [`Aside`] to this device, with the nonces that they answer.
+    pub(in crate::node) fn given_seal_keys(
+        &mut self,
+        journal: &Journal,
+        guardian: &Seat,
+    ) -> Result<Vec<(Hash, SealKey)>> {
+        let Some(device) = self.device(journal).map(|it| it.seat.key) else {
+            return Ok(Vec::new());
         };
-        let challenges = &self.keeper.record(journal.id)?.device.challenges;
-        Ok(challenges.contains(&short(nonce)).then_some(seal))
+        let proof = journal.statement(&mut self.rows, Slot::of_proof(guardian.key, device))?;
+        let mut given = Vec::new();
+        if let Some(Body::Proof { nonce, seal, .. } | Body::BareProof { nonce, seal, .. }) =
+            proof.map(|proof| proof.body)
+        {
+            given.push((nonce, seal));
+        }
+        if let Some(Aside::SealKey { nonce, seal }) =
+            journal.letter(&mut self.rows, guardian.key, Some(device))?
+        {
+            given.push((nonce, seal));
+        }
+        Ok(given)
     }
 
     /// Each deal from that of the first closing or handover that this guardian may owe, with its index
@@ -123,6 +173,6 @@ impl Given {
     }
 }
 
-fn short(nonce: Hash) -> u32 {
+fn round(nonce: Hash) -> u32 {
     nonce.short() as u32
 }

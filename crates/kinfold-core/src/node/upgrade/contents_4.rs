@@ -300,7 +300,7 @@ impl From<Own> for record::Own {
             finished: old.finished,
             operations: old.operations,
             recovery: old.recovery,
-            stalled: old.stalled,
+            stalled: old.stalled[1],
             ..Self::default()
         }
     }

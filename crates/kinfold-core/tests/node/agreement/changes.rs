@@ -44,7 +44,7 @@ fn the_newcomer_of_a_cancelled_change_gets_no_more_facts() {
 }
 
 #[test]
-fn a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys() {
+fn a_device_with_a_new_key_deals_only_once_its_guardians_have_given_it_seal_keys() {
     let mut world = with_a_note();
     // No other device has any to lend it.
     let second = world.peers[SECOND].key;
@@ -64,7 +64,7 @@ fn a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys() {
 }
 
 #[test]
-fn a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum() {
+fn a_recovered_or_added_device_has_seal_keys_after_one_wake_of_each_guardian() {
     for recovers in [true, false] {
         let mut world = with_a_note();
         if recovers {
@@ -76,7 +76,7 @@ fn a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum() {
         }
         world.only(&GUARDIANS);
         world.wake(&[NEW]);
-        world.wake(&[2, 3, 4, NEW]);
+        world.wake(&[2, 3, 4, 5, 6, NEW]);
         let guardians = Vec::from_iter(GUARDIANS.map(|phone| world.peers[phone].key));
         let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
         let change = world.propose(NEW, Operation::SetHolders(holders));

@@ -164,7 +164,7 @@ fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
 fn a_guardian_that_has_not_heard_of_a_waiting_period_keeps_to_it() {
     let mut world = with_a_note();
     propose_holders(&mut world, &GUARDIANS, &[], &[], 2 * DAY_S);
-    agree(&mut world, &[2, 3, 4]);
+    super::leavers::agree_alone(&mut world, &[2, 3, 4]);
     world.only(&[]);
     let recovery = world.recover(NEW, &[2, 5, 6]);
     world.wake(&[2, 5, 6, NEW]);

@@ -31,6 +31,12 @@ pub fn agree(world: &mut World, guardians: &[usize]) {
     world.run();
 }
 
+/// The same, and they wait out the week in which the others do not wake.
+pub fn agree_alone(world: &mut World, guardians: &[usize]) {
+    agree(world, guardians);
+    world.pass_a_week();
+}
+
 fn resign(world: &mut World, phone: usize) {
     let journal = world.journal;
     world.call(phone, |node| node.resign(journal)).unwrap();
@@ -54,6 +60,8 @@ fn promoted_in_its_sleep() -> World {
 pub fn commit_with_a_lost_photo(world: &mut World) {
     let epoch = world.status(2).epoch.unwrap();
     world.wake(&[OWNER, 2, 3, 5]);
+    world.pass_a_week();
+    world.only(&[]);
     world.approve_all(&[2, 3, 5]);
     world.put(OWNER, "lost photo", &bytes(9, 300_000));
     world.wake(&[OWNER, 4]);
@@ -73,7 +81,7 @@ fn a_guardian_that_was_made_a_friend_and_resigns_keeps_the_facts_until_the_other
     let mut world = with_a_note();
     let change = propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[6], 0);
     world.wake(&[OWNER, NEWCOMER]);
-    agree(&mut world, &[2, 3, 6]);
+    agree_alone(&mut world, &[2, 3, 6]);
     world.wake(&[4]);
     assert!(!world.done(OWNER, change) || world.status(6).role == Role::Friend);
     resign(&mut world, 6);
@@ -92,7 +100,7 @@ fn a_leavers_notice_does_not_run_out_before_a_quorum_has_taken_over() {
         let newcomers = [SPARE[2], SPARE[3], SPARE[4]];
         propose_holders(&mut world, &[&[2, 3], &newcomers[..]].concat(), &newcomers, &[], 0);
         world.only(&[&[OWNER], &newcomers[..]].concat());
-        agree(&mut world, &closers);
+        agree_alone(&mut world, &closers);
         world.only(&[]);
         world.pass(40 * DAY_S);
         world.wake(&[6]);
@@ -105,7 +113,7 @@ fn a_friend_that_slept_through_its_promotion_and_replacement_is_a_leaver() {
     let mut world = promoted_in_its_sleep();
     propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[], 0);
     world.wake(&[OWNER, NEWCOMER]);
-    agree(&mut world, &[2, 3, 4]);
+    agree_alone(&mut world, &[2, 3, 4]);
     world.wake(&[FRIEND]);
     assert_eq!((world.status(FRIEND).epoch, world.status(FRIEND).facts), (Some(3), 1));
     world.wake(&[5, NEWCOMER, FRIEND]);
@@ -194,7 +202,7 @@ fn metered_guardians_fetch_what_they_need_to_take_over() {
     world.only(&[OWNER]);
     newcomers.iter().for_each(|phone| set_metered(&mut world, *phone));
     world.put(OWNER, "photo", &bytes(1, 300_000));
-    agree(&mut world, &[4, 5, 6]);
+    agree_alone(&mut world, &[4, 5, 6]);
     world.wake(&[&newcomers[..], &[OWNER]].concat());
     assert!(world.done(OWNER, change));
 }

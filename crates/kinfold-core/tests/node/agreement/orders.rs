@@ -21,6 +21,10 @@ enum Step {
 /// Returns whether the yes counted by the end of `steps`.
 fn check_wait(steps: &[Step]) -> bool {
     let mut world = with_a_note();
+    // The change waits out its week for guardian 2 before the first step, and then needs only yeses.
+    propose_holders(&mut world, &GUARDIANS, &[], &[], WAIT_S);
+    world.only(&[OWNER, 3, 4, 5]);
+    world.pass_a_week();
     let journal = world.journal;
     let mut link = world.call(2, |node| node.recovery_link(journal)).unwrap();
     link.generation += 1;
@@ -29,10 +33,7 @@ fn check_wait(steps: &[Step]) -> bool {
     for step in steps.iter().chain(&[Step::Wake, Step::Pass, Step::Wake]) {
         world.only(&[]);
         match step {
-            Step::Change => {
-                propose_holders(&mut world, &GUARDIANS, &[], &[], WAIT_S);
-                agree(&mut world, &[3, 4, 5]);
-            }
+            Step::Change => agree(&mut world, &[3, 4, 5]),
             Step::Yes => world.approve(2, &request),
             Step::Wake => world.only(&[2]),
             Step::Pass => {
@@ -41,7 +42,8 @@ fn check_wait(steps: &[Step]) -> bool {
             }
         }
         world.only(&[OWNER]);
-        let asked = world.call(OWNER, Node::questions).unwrap();
+        let mut asked = world.call(OWNER, Node::questions).unwrap();
+        asked.retain(|question| question.subject == Subject::Recovery);
         is_shown = !asked.is_empty();
         counts.push(asked.iter().any(|question| question.approvals > 0));
         assert!(has_passed || counts.last() == Some(&false), "{steps:?}");

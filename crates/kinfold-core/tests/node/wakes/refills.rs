@@ -88,7 +88,7 @@ fn a_guardian_that_has_closed_its_epoch_is_no_witness() {
     let (mut world, new) = (World::new(2), SPARE[0]);
     world.only(&[]);
     crate::agreement::change_guardians(&mut world, &[2, 3, 4, 5], &[new]);
-    world.wake(&[OWNER, new, 2, 3, 4]);
+    world.wake(&[OWNER, new, 5, 2, 3, 4]);
     world.approve_all(&[2, 3, 4]);
     let mut wakes = [2, 3, 4].into_iter().cycle();
     let last = wakes.by_ref().take(20).find(|phone| {
@@ -115,7 +115,7 @@ fn a_guardian_that_has_not_taken_over_is_no_witness() {
     let (mut world, new) = (World::new(2), &SPARE[..3]);
     world.only(&[]);
     crate::agreement::change_guardians(&mut world, &[5, 6], new);
-    world.wake(&[&[OWNER], new].concat());
+    world.wake(&[&[OWNER, 5, 6], new].concat());
     // Only the leavers get the photo, and the first newcomer gets the commit without it.
     world.only(&[OWNER, 2, 3, 4]);
     let save = world.put(OWNER, "photo", &bytes(1, 4 * PHOTO_BYTES));

@@ -227,10 +227,10 @@ fn with_a_dead_share(awake: &[usize]) -> Result<Stage> {
 }
 
 #[test]
-#[should_panic = "the change has won"]
-fn known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_wakes_last() {
-    let (_, state) = with_a_dead_share(&GUARDIANS[1..]).unwrap().node(OWNER).operations().remove(0);
-    assert!(!matches!(state, OperationState::Done(_)), "the change has won");
+fn a_deal_with_a_dead_share_is_refused_though_its_guardian_wakes_last() -> Result<()> {
+    let (_, state) = with_a_dead_share(&GUARDIANS[1..])?.node(OWNER).operations().remove(0);
+    assert!(matches!(&state, OperationState::Refused(why) if why.contains("phone 2")), "{state:?}");
+    Ok(())
 }
 
 #[test]

@@ -256,7 +256,7 @@ impl Owner<'_> {
         if (needs_yes
             && rotates
             && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows))
-            || (matches!(intent, Intent::Deal(_)) && self.awaits_seal_keys(journal, nonce)?)
+            || matches!(&intent, Intent::Deal(circle) if self.awaits_seal_keys(journal, circle)?)
         {
             return Ok(());
         }

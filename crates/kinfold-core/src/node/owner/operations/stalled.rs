@@ -1,33 +1,34 @@
 //! What a guardian change waits for before it needs any yes, and how those waits end (R10).
 
 use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::{
-    CHALLENGE_EVERY_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S, SEAL_CHALLENGES_MAX,
-};
+use crate::limits::{DEAL_PATIENCE_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S};
 use crate::node::Owner;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Circle;
 use crate::{Result, SeatKey};
 
-#[derive(Clone, Copy)]
-enum Awaited {
-    SealKeys,
-    Newcomers,
-}
-
 impl Owner<'_> {
-    /// Whether a device that was seated lately holds back its deal, because so few guardians have
-    /// given it a seal key that old copies of the others' vaults would open a quorum of shares.
-    pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, nonce: u64) -> Result<bool> {
-        let (mut sealed, is_founder) =
-            (0, self.home.device(journal).is_some_and(|it| it.joined == 0));
-        for seat in &journal.epoch.circle.guardians {
-            sealed += usize::from(self.home.newest_seal_key(journal, seat)?.is_some());
+    /// Whether a deal waits for a seal key, without which old copies of a guardian's vault would open
+    /// its share. It passes over those who have given none for a week, but never over a quorum.
+    pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, circle: &Circle) -> Result<bool> {
+        let mut passed_over = 0;
+        for seat in journal.stayers(circle) {
+            if self.home.newest_seal_key(journal, seat)?.is_some() {
+                continue;
+            }
+            let unanswered_s = self.home.unanswered_s(journal, seat.key)?;
+            let given = self.home.given_seal_keys(journal, seat)?.into_iter();
+            let given_s =
+                given.filter_map(|(nonce, _)| Some(self.home.time_of(journal, nonce)?.steady_s));
+            let since_s = given_s.fold(self.home.steady_s().saturating_sub(unanswered_s), u64::max);
+            if !self.heard.wait_until(self.home, since_s + DEAL_PATIENCE_S) {
+                return Ok(true);
+            }
+            passed_over += 1;
         }
-        let waits = !is_founder && sealed < journal.epoch.quorum();
-        let most_s = SEAL_CHALLENGES_MAX as u64 * CHALLENGE_EVERY_S;
-        Ok(waits && !self.has_stalled(Awaited::SealKeys, nonce, most_s))
+        Ok(passed_over >= circle.quorum()
+            || (passed_over > 0 && self.heard.put_off_vote(self.home)))
     }
 
     /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
@@ -60,13 +61,13 @@ impl Owner<'_> {
             }
         }
         if names.is_empty() {
-            if self.home.keeper.own().stalled[Awaited::Newcomers as usize].is_some() {
-                self.home.keeper.own_mut().stalled[Awaited::Newcomers as usize] = None;
+            if self.home.keeper.own().stalled.is_some() {
+                self.home.keeper.own_mut().stalled = None;
             }
             return Ok(false);
         }
         let most_s = if self.home.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
-        if !self.has_stalled(Awaited::Newcomers, operation.nonce, most_s) {
+        if !self.has_stalled(operation.nonce, most_s) {
             return Ok(false);
         }
         let why = format!("{} did not confirm the new seat in time", names.join(" and "));
@@ -110,12 +111,12 @@ impl Owner<'_> {
     }
 
     /// Whether the operation with `nonce` has waited for `most_s`.
-    fn has_stalled(&mut self, awaited: Awaited, nonce: u64, most_s: u64) -> bool {
-        let since_s = match self.home.keeper.own().stalled[awaited as usize] {
+    fn has_stalled(&mut self, nonce: u64, most_s: u64) -> bool {
+        let since_s = match self.home.keeper.own().stalled {
             Some((timed, since_s)) if timed == nonce => since_s,
             _ => {
                 let since_s = self.home.end_of_wait(0);
-                self.home.keeper.own_mut().stalled[awaited as usize] = Some((nonce, since_s));
+                self.home.keeper.own_mut().stalled = Some((nonce, since_s));
                 since_s
             }
         };

@@ -1,0 +1,106 @@
+//! A guardian approves a deal once all who stay have said that their shares open (R10). So it says
+//! that of its own share, and gives seal keys, even while it lacks facts.
+
+use crate::eligibility::Readiness;
+use crate::journal::{Journal, Poll};
+use crate::limits::DEAL_PATIENCE_S;
+use crate::node::Guardian;
+use crate::node::home::record::HeldDeal;
+use crate::node::home::seal_keys::Aside;
+use crate::proposal::{Change, Proposal, ProposalId};
+use crate::statement::{Body, Kind, Letter, Section, Slot};
+use crate::{Result, SeatKey};
+
+impl Guardian<'_> {
+    /// Whether proposal `id` is a deal that still waits for a guardian's word. Its week begins with
+    /// the first call. No deal is eligible without its newcomers, so only those who stay count here.
+    pub(super) fn awaits_readiness(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        id: ProposalId,
+    ) -> Result<bool> {
+        let Some(Change::Deal { circle, .. }) = poll.proposal(id).and_then(Proposal::change) else {
+            return Ok(false);
+        };
+        let mut has_silence = false;
+        for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
+            has_silence |= !self.opened_by(journal, seat.key)?.contains(&id);
+        }
+        let readiness = Readiness {
+            has_refusal: poll.left_without_share(id).next().is_some(),
+            has_silence,
+            is_accepted: poll.support(id).is_accepted,
+        };
+        let is_week_over = readiness.has_silence && self.has_held_for_a_week(journal, id)?;
+        Ok(!readiness.allows_approval(is_week_over))
+    }
+
+    /// Says that its share of deal `id` is good, though it lacks some of what the deal names.
+    pub(super) fn say_opens(
+        &mut self,
+        journal: &mut Journal,
+        poll: &Poll,
+        (seat, id): (SeatKey, ProposalId),
+    ) -> Result<()> {
+        let mut opened = self.opened_by(journal, seat)?;
+        opened.retain(|it| poll.proposal(*it).is_some());
+        opened.push(id);
+        self.home.say(journal, seat, 0, Aside::Opens(opened).body()).map(drop)
+    }
+
+    pub(super) fn opened_by(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Vec<ProposalId>> {
+        Ok(match journal.letter(&mut self.home.rows, seat, None)? {
+            Some(Aside::Opens(opened)) => opened,
+            _ => Vec::new(),
+        })
+    }
+
+    /// Answers the challenges that it cannot meet with their seal keys alone.
+    pub(super) fn give_bare_seal_keys(&mut self, journal: &mut Journal) -> Result<()> {
+        let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let Some((_, seat)) = me else { return Ok(()) };
+        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Challenge)? {
+            let (Body::Challenge { nonce, .. }, Some(device)) =
+                (said.body, journal.epoch.device(said.author))
+            else {
+                continue;
+            };
+            let proof =
+                journal.statement(&mut self.home.rows, Slot::of_proof(seat, said.author))?;
+            if matches!(proof.map(|it| it.body), Some(Body::Proof { nonce: met, .. }) if met == nonce)
+            {
+                continue;
+            }
+            let seal = self.home.give_seal_key(journal, device.number, nonce)?;
+            let aside = Aside::SealKey { nonce, seal };
+            if journal.letter(&mut self.home.rows, seat, Some(said.author))?.as_ref()
+                != Some(&aside)
+            {
+                self.home.say(journal, seat, 0, aside.body_for(said.author))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// It must have fetched since, as a word may have come in the week's last hour.
+    fn has_held_for_a_week(&mut self, journal: &Journal, id: ProposalId) -> Result<bool> {
+        let (epoch, name) = (journal.epoch.number, id.hash.short());
+        let held = &self.home.keeper.record(journal.id)?.guardian.held_deals;
+        let until_s = match held.iter().find(|it| (it.epoch, it.proposal) == (epoch, name)) {
+            Some(held) => held.until_s,
+            None => {
+                let until_s = self.home.end_of_wait(DEAL_PATIENCE_S);
+                let held = &mut self.home.keeper.record_mut(journal.id)?.guardian.held_deals;
+                held.retain(|it| it.epoch == epoch);
+                held.push(HeldDeal { epoch, proposal: name, until_s });
+                until_s
+            }
+        };
+        Ok(self.heard.wait_until(self.home, until_s) && !self.heard.put_off_vote(self.home))
+    }
+}

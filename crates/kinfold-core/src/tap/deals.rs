@@ -1,0 +1,43 @@
+//! What frames say about guardian changes.
+
+use crate::proposal::Change;
+use crate::statement::{Body, Statement};
+use crate::wire::Message;
+use crate::{Hash, JournalId, SeatKey};
+
+/// A statement that bears on a deal. A proposal is named by its hash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum DealWord {
+    /// A deal to these guardians is proposed.
+    Proposed(Hash, Vec<SeatKey>),
+    /// This guardian's share opens.
+    Ready(Hash, SeatKey),
+    /// This guardian approves these proposals.
+    Approves(Vec<Hash>, SeatKey),
+    /// This seat is revoked.
+    Revoked(SeatKey),
+}
+
+/// The words on the deals of `journal` in a frame.
+pub fn deal_words(frame: &[u8], journal: JournalId) -> Vec<DealWord> {
+    let read = |Statement { author, body, .. }| match body {
+        Body::Proposal(proposal) => match proposal.change()? {
+            Change::Deal { circle, .. } => {
+                let guardians = circle.guardians.iter().map(|seat| seat.key).collect();
+                Some(DealWord::Proposed(proposal.id().hash, guardians))
+            }
+            _ => None,
+        },
+        Body::Ready(id) => Some(DealWord::Ready(id.hash, author)),
+        Body::Vote { approved, .. } => {
+            Some(DealWord::Approves(approved.iter().map(|id| id.hash).collect(), author))
+        }
+        Body::Revoked => Some(DealWord::Revoked(author)),
+        _ => None,
+    };
+    let words = super::messages(frame, journal).filter_map(|message| match message {
+        Message::Statement(statement) | Message::Disown(statement) => read(statement),
+        _ => None,
+    });
+    words.collect()
+}

@@ -1,0 +1,112 @@
+//! A deal waits for a seal key, and then for a word on its share, from each guardian who stays (R10).
+
+use kinfold_core::limits::SEAL_CHALLENGES_MAX;
+use kinfold_core::memory::Snapshot;
+use kinfold_core::*;
+
+use super::change_guardians;
+use super::closings::set_metered;
+use crate::copies::opens_a_share;
+use crate::world::*;
+
+const DAY_S: u64 = 86_400;
+const AWAKE: [usize; 5] = [OWNER, 2, 3, 4, 5];
+
+/// The `awake` answer so many challenges that no other guardian's seal key is fresh.
+fn outdate_the_others(world: &mut World, awake: &[usize]) {
+    world.only(awake);
+    for _ in 0..SEAL_CHALLENGES_MAX {
+        world.call(OWNER, Node::check_health).unwrap();
+        world.run();
+    }
+}
+
+fn wake_after(world: &mut World, seconds: u64, phones: &[usize]) {
+    world.only(&[]);
+    world.pass(seconds);
+    world.only(phones);
+}
+
+fn is_queued(world: &World, change: OperationId) -> bool {
+    world.operation(OWNER, change) == OperationState::Queued
+}
+
+fn copy_of(world: &World, phone: usize) -> Snapshot {
+    world.peers[phone].disk.snapshot()
+}
+
+#[test]
+fn a_sleeper_holds_a_deal_up_for_a_week_at_each_step_whatever_the_clocks_say() {
+    let mut world = World::new(2);
+    outdate_the_others(&mut world, &AWAKE);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.peers.iter_mut().for_each(|peer| peer.clock_s += 365 * DAY_S as i64);
+    wake_after(&mut world, 7 * DAY_S - 3600, &AWAKE);
+    assert!(is_queued(&world, change));
+    wake_after(&mut world, 3600, &AWAKE);
+    world.approve_all(&AWAKE[1..]);
+    wake_after(&mut world, 7 * DAY_S - 3600, &AWAKE);
+    assert_eq!(world.call(OWNER, Node::questions).unwrap()[0].approvals, 0);
+    wake_after(&mut world, 3600, &AWAKE);
+    assert!(world.done(OWNER, change));
+}
+
+#[test]
+fn guardians_who_wake_days_apart_all_get_shares_that_their_old_vaults_do_not_open() {
+    let mut world = World::new(2);
+    let old = [5, 6].map(|guardian| copy_of(&world, guardian));
+    outdate_the_others(&mut world, &AWAKE[..4]);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.only(&AWAKE);
+    for _ in 0..6 {
+        wake_after(&mut world, DAY_S, &AWAKE[..4]);
+        assert!(is_queued(&world, change));
+    }
+    world.only(&[OWNER, 6]);
+    assert!(!is_queued(&world, change));
+    world.only(&ROSTER);
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(world.done(OWNER, change));
+    assert!(!old.iter().any(|copy| opens_a_share(&mut world, copy)));
+}
+
+#[test]
+fn a_deal_never_passes_over_a_quorum() {
+    let mut world = World::new(2);
+    outdate_the_others(&mut world, &[OWNER, 2, 3]);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    wake_after(&mut world, 40 * DAY_S, &[OWNER, 2, 3]);
+    assert!(is_queued(&world, change));
+    world.only(&[OWNER, 2, 3, 4]);
+    assert!(!is_queued(&world, change));
+}
+
+#[test]
+fn a_deal_does_not_wait_for_a_guardian_that_it_removes() {
+    let mut world = World::new(2);
+    outdate_the_others(&mut world, &[&AWAKE[..], &[SPARE[0]]].concat());
+    let change = change_guardians(&mut world, &AWAKE[1..], &[SPARE[0]]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
+}
+
+#[test]
+fn a_metered_guardian_that_lacks_a_photo_holds_no_deal_up_and_gets_a_fresh_share() {
+    let mut world = World::new(2);
+    let old = copy_of(&world, 6);
+    set_metered(&mut world, 6);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    outdate_the_others(&mut world, &ROSTER);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    assert!(world.status(6).bytes < 300_000);
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    let new = copy_of(&world, 6);
+    assert!(opens_a_share(&mut world, &new) && !opens_a_share(&mut world, &old));
+}
