@@ -1,9 +1,8 @@
 //! Reading the letters that a journal's envelopes hold.
-#![allow(dead_code)]
 
 use super::Journal;
 use crate::rows::Rows;
-use crate::statement::{Kind, Letter, Section};
+use crate::statement::Letter;
 use crate::{Result, SeatKey};
 
 impl Journal {
@@ -20,17 +19,15 @@ impl Journal {
 
     /// The letters of this kind with their authors, or those that guardians wrote for `device`.
     /// Letters of revoked seats are among them.
+    #[cfg(any(test, feature = "liar"))]
     pub fn letters<L: Letter>(
         &self,
         rows: &mut Rows,
         device: Option<SeatKey>,
     ) -> Result<Vec<(SeatKey, L)>> {
         let mut letters = Vec::new();
-        let items = self.items(rows, Section::STANDING)?;
-        if items.iter().any(|item| item.slot.kind == Kind::Envelope(L::TOPIC)) {
-            for (_, seat) in self.epoch.seats() {
-                letters.extend(self.letter(rows, seat.key, device)?.map(|it| (seat.key, it)));
-            }
+        for (_, seat) in self.epoch.seats() {
+            letters.extend(self.letter(rows, seat.key, device)?.map(|it| (seat.key, it)));
         }
         Ok(letters)
     }

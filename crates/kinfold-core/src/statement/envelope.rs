@@ -32,7 +32,6 @@ pub(crate) struct Envelope {
 }
 
 /// A kind of statement that travels in an [`Envelope`].
-#[allow(dead_code)]
 pub(crate) trait Letter: Serialize + DeserializeOwned {
     const TOPIC: Topic;
     /// The roles whose letters count. Those of others are kept, and never read.
@@ -44,6 +43,7 @@ pub(crate) trait Letter: Serialize + DeserializeOwned {
     }
 
     /// A guardian's statement of this kind for `device`.
+    #[allow(dead_code, reason = "replicas keep these slots already, for a later release")]
     fn body_for(&self, device: SeatKey) -> Body {
         Body::Envelope(Envelope { topic: Self::TOPIC, device: Some(device), letter: encode(self) })
     }

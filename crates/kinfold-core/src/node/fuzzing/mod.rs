@@ -95,6 +95,26 @@ mod tests {
     }
 
     #[test]
+    fn a_role_that_asks_again_sees_at_once_what_the_network_then_shows() {
+        use crate::node::home::heard::Want;
+        let (id, mut voided) = (story().journal, 0);
+        for scene in story().scenes.iter().filter(|scene| scene.has_vault()) {
+            let mut node = scene.open(&scene.disk.to_disk(), false).unwrap();
+            targets::talk(scene, &mut node, &scene.frames.join(targets::FRAME_END)).unwrap();
+            let mut foreseen = node.heard(id);
+            if foreseen.has_fetched {
+                foreseen.want(&mut node.home, Want::AskAgain);
+                assert_eq!(node.heard(id), foreseen);
+                node.with(id, |_, _| Ok(())).unwrap();
+                assert!(node.home.wants.is_empty() && !foreseen.has_fetched);
+                assert_eq!(node.heard(id), foreseen);
+                voided += 1;
+            }
+        }
+        assert!(voided > 0, "no scene ends with an answer");
+    }
+
+    #[test]
     fn changed_frames_fail_no_node() {
         mutate(&FRAMES, 3_000);
     }

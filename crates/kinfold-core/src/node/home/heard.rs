@@ -13,7 +13,7 @@ use crate::{Cause, Head, JournalId, Lane, Result};
 const LOOK_EVERY_S: u64 = 3600;
 
 /// What peers have shown of one journal in this wake.
-#[derive(Default)]
+#[derive(Debug, Default, PartialEq)]
 pub(in crate::node) struct Heard {
     pub journal: JournalId,
     /// The steady time from which answers count.
@@ -95,7 +95,7 @@ impl Heard {
     pub fn foresee(&mut self, home: &Home, want: Want) {
         match want {
             Want::AskAgain => {
-                self.since_s = self.since_s.map(|_| home.steady_s());
+                self.since_s = Some(home.steady_s());
                 (self.has_fetched, self.has_drained) = (false, false);
                 (self.has_level_peer, self.has_shared_peer) = (false, false);
                 (self.vote_ms, self.put_off_ms) = Default::default();
