@@ -111,7 +111,10 @@ fn a_frozen_phone_names_both_ways_on_and_goes_on_after_a_cancel() {
     assert!(world.fails(Kind::Refused, "new", &["get", "note"]).contains("`move unlock`"));
     // First by itself, and then through `serve`.
     world.kill(OWNER).unwrap();
-    for _ in 0..2 {
+    for is_served in [false, true] {
+        if is_served {
+            world.start(OWNER).unwrap();
+        }
         assert_eq!(world.ok(OWNER, &["status"])["situation"], "moving_out");
         for words in
             ["get note", "put note x", "sync", "requests", "scrub", "health", "move finish"]
@@ -119,7 +122,6 @@ fn a_frozen_phone_names_both_ways_on_and_goes_on_after_a_cancel() {
             let why = world.fails(Kind::Refused, OWNER, &Vec::from_iter(words.split(' ')));
             assert!(why.contains("`move finish`") && why.contains("`move cancel`"), "{why}");
         }
-        world.start(OWNER).unwrap();
     }
     assert_eq!(world.ok(OWNER, &["move", "cancel"])["cancelled"], true);
     world.fails(Kind::Refused, OWNER, &["move", "finish", &text(&taken["receipt"])]);
