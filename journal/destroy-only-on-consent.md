@@ -59,3 +59,13 @@ A notice has no timer. A guardian stays until it is replaced. A phone that only 
 
 Someone with one device needs yeses to get space back, and deleted values stay until then. Guardians see the question about a deletion from the end of its wait until the last device has woken.
 A cancel from two generations ago is no longer kept, but its release needs a second yes, and the question names the removed device.
+
+## What a tester (a model) then found
+
+| Find | Fix |
+| --- | --- |
+| A cancel was refused when the chain had no room and a wiped relay showed no wait. The device later consented. | The vault keeps it as an objection. Waiting for proof that nothing waits would have blocked the guardian change that makes room. |
+| A cancel stopped blocking second yeses once its device's new key won. Dropping the word of old keys had gone too far. | An earlier key counts until a later one has spoken. |
+| Approvals from 0.7.0 ended a wait, and the cancel gave no warning. | A cancel is also late if the device sees an approval, or if the wait was over at the upgrade. |
+| `resign` after `resign --drop` said that it keeps the data, and dropped it. | It takes the drop back. |
+| Three resigned guardians showed as a lost quorum. | Those that keep their copy leave the margin at none to spare. |

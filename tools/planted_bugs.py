@@ -194,8 +194,8 @@ BUGS: dict[str, list[Edit]] = {
     "leave-without-notice": [
         Edit(
             "node/guardian/leave.rs",
-            "(None, false) => Notice::Keeps,",
-            "(None, false) => Notice::Drops,",
+            "(_, false) => Notice::Keeps,",
+            "(_, false) => Notice::Drops,",
         )
     ],
     # R3: the newest receipt replaces one that counts for more.

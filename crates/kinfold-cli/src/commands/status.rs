@@ -75,7 +75,7 @@ impl ShowStatus {
     }
 }
 
-pub const LATE_CANCEL: &str = "This device had consented, so its cancel can come too late: \
+pub const LATE_CANCEL: &str = "This device had consented or guardians had approved, so the cancel can come too late: \
     call your guardians, and sync until the cancel is done.";
 
 /// What an owner must do for a wait to end.

@@ -77,7 +77,7 @@ pub enum Cause {
     OutOfTime,
 }
 
-const LATE_CANCEL: &str = "this device consented before it cancelled, so the cancel can come too \
+const LATE_CANCEL: &str = "this device cancelled after a consent or an approval, so that can come too \
                            late until the guardians have committed it";
 
 impl fmt::Display for Shortfall {

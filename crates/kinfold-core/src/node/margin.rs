@@ -7,7 +7,8 @@ use crate::{Event, Margin, Member, Result, Role, Trouble};
 impl Node {
     /// `guardians` are the members in that role, in the roster's order.
     pub(super) fn margin(&mut self, journal: &Journal, guardians: &[Member]) -> Result<Margin> {
-        let mut left = 0;
+        let (mut left, mut leaving) = (0, 0);
+        let stances = journal.stances(&mut self.home.rows)?;
         for (seat, member) in journal.epoch.circle.guardians.iter().zip(guardians) {
             left += usize::from(match member.trouble {
                 None | Some(Trouble::CatchingUp | Trouble::Full) => true,
@@ -15,11 +16,15 @@ impl Node {
                 Some(Trouble::Silent) => !self.home.has_ignored_challenges(journal, seat.key)?,
                 Some(_) => false,
             });
+            // One that has resigned and keeps its copy still votes, so the owner can replace it.
+            let mut own = stances.iter().filter(|(by, _)| *by == seat.key);
+            let keeps = own.any(|(_, it)| it.resigned_until_s > Some(self.home.now.wall_s));
+            leaving += usize::from(keeps && member.trouble == Some(Trouble::Resigned));
         }
         Ok(match left {
             _ if left == guardians.len() => Margin::Whole,
             _ if left > journal.epoch.quorum() => Margin::Reduced,
-            _ if left == journal.epoch.quorum() => Margin::NoneToSpare,
+            _ if left + leaving >= journal.epoch.quorum() => Margin::NoneToSpare,
             _ => Margin::QuorumGone,
         })
     }

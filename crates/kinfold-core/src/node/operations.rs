@@ -63,6 +63,9 @@ impl Node {
             {
                 return Err(Error::Refused(NO_ROOM.into()));
             }
+            if matches!(operation, Operation::Delete | Operation::DeleteFinally) {
+                node.owner().forget_kept_cancel(journal)?;
+            }
             let intent = match operation {
                 Operation::Rotate => Intent::Rotate,
                 Operation::Compact => Intent::Compact,

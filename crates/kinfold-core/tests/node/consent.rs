@@ -404,3 +404,63 @@ fn known_issue_a_cancel_after_its_devices_own_consent_holds_though_it_is_lost() 
     pass_days(&mut world, 31, &GUARDIANS);
     assert_ne!(world.status(2).phase, Phase::Deleted, "the cancel came too late");
 }
+
+#[test]
+fn a_cancel_that_the_chain_has_no_room_for_stops_a_deletion_that_turns_up_later() {
+    let mut world = World::with_limits(1, |limits| limits.chain_bytes_max = 300_000);
+    while let Ok(rotation) = world.call(OWNER, |node| node.propose(Operation::Rotate)) {
+        world.run();
+        _ = world.call(OWNER, |node| node.cancel(rotation));
+    }
+    world.only(&ALONE);
+    agree(&mut world, OWNER, Operation::Delete);
+    world.only(&[]);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    let cancel = world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    assert!(matches!(world.operation(SECOND, cancel), OperationState::Refused(_)));
+    [1, 31].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert_eq!((world.status(2).phase, world.status(2).deleting_s), (Phase::Active, None));
+}
+
+#[test]
+fn a_cancel_blocks_second_yeses_though_its_devices_new_key_wins_while_it_sleeps() {
+    let mut world = founded(&[SECOND]);
+    agree(&mut world, OWNER, Operation::Delete);
+    world.only(&[]);
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.wake(&[SECOND, 2, 3, 4]);
+    world.propose(SECOND, Operation::CancelDeletion);
+    world.wake(&[SECOND]);
+    [0, 31].into_iter().for_each(|days| pass_days(&mut world, days, &GUARDIANS));
+    say_second_yeses(&mut world);
+    assert_eq!((world.status(2).phase, world.status(2).epoch), (Phase::Active, Some(2)));
+    pass_days(&mut world, 0, &ALONE);
+    assert_eq!(world.status(2).deleting_s, None, "the other device carries it out");
+}
+
+#[test]
+fn a_cancel_is_late_once_a_guardian_has_approved_the_end() {
+    let mut world = founded(&[]);
+    agree(&mut world, OWNER, Operation::Delete);
+    pass_days(&mut world, 31, &[2]);
+    world.approve_all(&[2]);
+    world.run();
+    world.propose(OWNER, Operation::CancelDeletion);
+    assert_eq!(causes(&mut world, OWNER), [Cause::LateCancel]);
+}
+
+#[test]
+fn guardians_that_resign_can_take_a_drop_back_and_still_make_a_quorum() {
+    let mut world = founded(&[]);
+    let journal = world.journal;
+    world.only(&[]);
+    for guardian in YES {
+        world.call(guardian, |node| node.resign_and_drop(journal)).unwrap();
+        world.call(guardian, |node| node.resign(journal)).unwrap();
+    }
+    pass_days(&mut world, 0, &ALONE);
+    assert!(YES.iter().all(|it| world.status(*it).phase == Phase::Active));
+    assert_eq!(world.call(OWNER, Node::health).unwrap().margin, Margin::NoneToSpare);
+}

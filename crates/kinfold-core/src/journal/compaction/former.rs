@@ -12,8 +12,8 @@ use crate::statement::{Kind, Slot, Statement};
 use crate::{Result, SeatKey};
 
 impl Journal {
-    /// The device that had the seat `key` in this generation or as it began, and has left. Replicas
-    /// keep its objections.
+    /// The device that had the seat `key` in this generation or as it began, and has left, or
+    /// whose last key but one it is. Replicas keep its objections.
     pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
         for number in self.seats_since(rows, self.epoch.generation.saturating_sub(1))? {
             if let Some(tenure) = self.tenure(rows, number)?
@@ -22,6 +22,27 @@ impl Journal {
             {
                 return Ok(self.epoch_at(rows, tenure.joined)?.device(key).cloned());
             }
+        }
+        for device in &self.epoch.devices {
+            if let former @ Some(_) = self.renewed(rows, device)?.filter(|it| it.seat.key == key) {
+                return Ok(former);
+            }
+        }
+        Ok(None)
+    }
+
+    /// The key whose objections count for `device`. It may not have heard of its new key, so that is
+    /// the newest one that has stated any.
+    pub fn speaker(&self, rows: &mut Rows, device: &Device) -> Result<Option<SeatKey>> {
+        let said = Vec::from_iter(
+            self.root.recent.iter().map(|it| it.slot).filter(|it| it.kind == Kind::Objections),
+        );
+        let mut seat = Some(device.clone()).filter(|_| !said.is_empty());
+        while let Some(device) = seat {
+            if said.contains(&Slot::new(0, Kind::Objections, device.seat.key, 0)) {
+                return Ok(Some(device.seat.key));
+            }
+            seat = self.renewed(rows, &device)?;
         }
         Ok(None)
     }

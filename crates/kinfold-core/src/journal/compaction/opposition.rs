@@ -36,6 +36,10 @@ impl Cancel {
 }
 
 impl Opposition {
+    pub fn is_cancel(name: &Hash) -> bool {
+        Cancel::read(name).is_some()
+    }
+
     /// What a device names among its objections while its cancel with `nonce`, made in `epoch`, is open.
     pub fn name_of_cancel(epoch: u64, nonce: u64) -> Hash {
         let mut name = [0; 32];
@@ -48,9 +52,12 @@ impl Opposition {
 
 impl Journal {
     pub fn opposition(&self, rows: &mut Rows) -> Result<Opposition> {
-        let mut found = Opposition::default();
-        for (_, to) in self.objections(rows)?.iter().filter(|it| self.epoch.device(it.0).is_some())
-        {
+        let (mut found, said) = (Opposition::default(), self.objections(rows)?);
+        let mut speakers = Vec::new();
+        for device in self.epoch.devices.iter().filter(|_| !said.is_empty()) {
+            speakers.extend(self.speaker(rows, device)?);
+        }
+        for (_, to) in said.iter().filter(|(author, _)| speakers.contains(author)) {
             found.cancel = self.standing_cancel(rows, to)?.or(found.cancel);
             found.objects |= self.opposes_waits(rows, to)?;
         }

@@ -20,7 +20,8 @@ impl Notice {
 }
 
 impl Guardian<'_> {
-    /// Gives notice. A second notice to drop the data no longer waits to be heard.
+    /// Gives notice. A second notice to drop the data no longer waits to be heard, and one to keep
+    /// it takes that back.
     pub(in crate::node) fn resign(&mut self, id: JournalId, drops: bool) -> Result<()> {
         let record = self.home.keeper.record(id)?;
         if record.role == Role::Device {
@@ -31,8 +32,7 @@ impl Guardian<'_> {
             return self.home.keeper.record_mut(id).map(Record::retire);
         }
         let notice = match (record.guardian.notice, drops) {
-            (None, false) => Notice::Keeps,
-            (Some(given), false) => given,
+            (_, false) => Notice::Keeps,
             (None | Some(Notice::Keeps), true) => Notice::Drops,
             (Some(_), true) => Notice::DropsNow,
         };

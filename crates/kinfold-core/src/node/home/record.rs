@@ -201,7 +201,7 @@ pub(in crate::node) struct DeviceRecord {
 pub(in crate::node) struct Consenting {
     /// Its app has read or saved since it heard of each wait up to this one.
     pub used_in: u64,
-    /// The last wait to which it has consented, while any such consent may still count.
+    /// The last wait whose end it has consented to or seen approved, while that may still count.
     pub signed_up_to: Option<u64>,
     /// The request for a deletion to which its owner has consented in advance, and that wait.
     pub final_operation: Option<OperationId>,

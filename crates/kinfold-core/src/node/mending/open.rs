@@ -6,7 +6,7 @@ use crate::crypto::Rng;
 use crate::journal::Journal;
 use crate::node::home::binding::{Doubt, Keeper, OldRepair, Standing};
 use crate::node::home::timers::Timers;
-use crate::node::upgrade::mailbox_rows;
+use crate::node::upgrade::waits;
 use crate::node::{Node, Totals, net};
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
 use crate::statement::{Kind, Statement};
@@ -65,7 +65,7 @@ impl Node {
                 }
             }
             if node.home.keeper.is_upgrading() && !node.home.is_repairing(id) {
-                node.with(id, |node, journal| mailbox_rows::drop(journal, &mut node.home.rows))?;
+                node.with(id, |node, journal| waits::upgrade(&mut node.home, journal))?;
             }
             if is_doubtful {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;

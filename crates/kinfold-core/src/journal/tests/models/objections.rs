@@ -151,9 +151,18 @@ impl Model for Objections {
             };
             require(has_consent == expected, "it takes her consent, or yeses after she has gone")?;
 
-            let objects = said.iter().any(|it| matches!(it, Object | ObjectToQuestion | Cancel));
+            let is_no = |it: &Step| matches!(it, Object | ObjectToQuestion | Cancel);
+            let objects = steps.iter().any(is_no);
+            // The word of a key is dropped two keys and a guardian change later.
+            let since = steps.rsplit(is_no).next().unwrap_or_default();
+            let may_be_dropped =
+                since.contains(&Deal) && since.iter().filter(|it| **it == NewKey).count() > 1;
             let is_held = journal.opposition(&mut rows).unwrap().objects;
-            require(is_held == (objects && !is_unseated(steps)), "a seat's objection holds")?;
+            let must_hold = objects && !is_unseated(steps);
+            require(
+                is_held == must_hold || (must_hold && may_be_dropped),
+                "a device's objection holds",
+            )?;
             if objects && steps[begun..].contains(&Remove) && !steps.contains(&Deal) {
                 require(journal.is_opposed(&mut rows).unwrap(), "a removal hides no objection")?;
             }
@@ -211,7 +220,7 @@ fn a_thiefs_seats_push_neither_a_removed_device_nor_its_objection_out() {
 #[test]
 fn an_objection_that_only_an_earlier_release_would_keep_is_left_out() {
     let model = Objections::new(compaction(Compaction::UNASKED));
-    let mut kept = model.play(&[Cancel, NewKey]);
+    let mut kept = model.play(&[Cancel, Remove]);
     let item = kept
         .journal
         .root

@@ -237,8 +237,7 @@ impl Owner<'_> {
         if matches!(intent, Intent::CancelCompactions) {
             self.object_to_destruction(journal)?;
             if journal.root.compactions.waiting.is_empty() && !self.may_propose_unasked(journal)? {
-                let why = "nothing is waiting, and this device objects to all that is proposed";
-                return self.refuse_change(journal, operation, why.into());
+                return self.keep_cancel(journal, operation);
             }
         }
         // Others may have used the room since it was queued. One that is out already may still win.

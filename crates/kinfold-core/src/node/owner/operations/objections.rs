@@ -27,10 +27,30 @@ impl Owner<'_> {
             };
             self.home.set_state(open.id, OperationState::Refused(why.into()));
         }
+        self.forget_kept_cancel(journal)?;
         self.object_to_destruction(journal)?;
         self.home.keeper.record_mut(journal.id)?.device.consenting.in_advance = None;
         self.home.due.insert(journal.id);
         Ok(self.queue(Intent::CancelCompactions))
+    }
+
+    /// Ends a cancel that the chain has no room to commit. A wait may have begun unheard, so the vault
+    /// keeps it as an objection, which cancels the next wait that the devices hear of.
+    pub(super) fn keep_cancel(&mut self, journal: &Journal, cancel: &OpenOperation) -> Result<()> {
+        self.add_objection(
+            journal,
+            Opposition::name_of_cancel(cancel.first_epoch(), cancel.nonce),
+        )?;
+        let why = "the identity's commits have no room for it, since no wait is known, but this device still objects to any that turns up";
+        self.home.set_state(cancel.id, OperationState::Refused(why.into()));
+        Ok(())
+    }
+
+    /// Call it when the owner cancels again, or asks for a deletion after all.
+    pub(in crate::node) fn forget_kept_cancel(&mut self, journal: &Journal) -> Result<()> {
+        let objections = &mut self.home.keeper.record_mut(journal.id)?.device.objections;
+        objections.retain(|it| !Opposition::is_cancel(it));
+        Ok(())
     }
 
     /// The owner objects to `proposal`. Any commit lets its proposer ask again under a new code, so
@@ -81,6 +101,7 @@ impl Owner<'_> {
         // A store that is behind does not show all that is open.
         let is_open = |old: &Hash| {
             record.behind
+                || Opposition::is_cancel(old)
                 || waits.contains(old)
                 || *old == Waiting::id_in(journal.epoch.number + 1)
                 || asked.iter().any(|(it, _)| it.question() == Some(*old))
@@ -88,7 +109,7 @@ impl Owner<'_> {
         let others =
             record.device.objections.iter().copied().filter(|old| *old != id && is_open(old));
         let mut objections = Vec::from_iter(others);
-        objections.sort_by_key(|old| !waits.contains(old));
+        objections.sort_by_key(|old| (!Opposition::is_cancel(old), !waits.contains(old)));
         objections.truncate(OBJECTIONS_MAX - 1);
         objections.insert(0, id);
         record.device.objections = objections;
@@ -150,8 +171,11 @@ impl Owner<'_> {
         let (named, seat) = (self.own_objections(journal)?, device.seat.key);
         let said =
             journal.statement(&mut self.home.rows, Slot::new(0, Kind::Objections, seat, 0))?;
+        // Until a new key has spoken, others go by what an earlier one said.
+        let is_due = !named.is_empty()
+            || (said.is_none() && journal.speaker(&mut self.home.rows, &device)?.is_some());
         let body = Body::Objections(named);
-        if said.map_or(Body::Objections(Vec::new()), |said| said.body) != body {
+        if said.map_or(is_due, |said| said.body != body) {
             self.home.say(journal, seat, 0, body)?;
         }
         Ok(())

@@ -21,7 +21,7 @@ impl Home {
         Ok(())
     }
 
-    /// Whether this device has an open cancel that its own consent may outrun.
+    /// Whether this device has an open cancel that its own consent, or guardians' approvals, may outrun.
     pub(in crate::node) fn is_cancel_late(&self, id: JournalId) -> bool {
         self.consenting(id).signed_up_to.is_some()
             && self.own_journal() == Some(id)
@@ -146,13 +146,23 @@ impl Owner<'_> {
             || self.objects_to_waits(journal)?)
     }
 
+    /// The last wait whose end a guardian has approved. No approval can be withdrawn.
+    fn last_approved_wait(&mut self, journal: &Journal) -> Result<Option<u64>> {
+        let poll = journal.poll(&mut self.home.rows)?;
+        let approved = poll.proposals.iter().filter(|(id, _)| poll.approvals(**id) > 0);
+        let ended = approved.filter_map(|(_, it)| it.change()).flat_map(|it| journal.ended_by(it));
+        Ok(ended.map(|it| it.epoch).max())
+    }
+
     /// Follows its final deletion from epoch to epoch, and forgets the consents that are spent.
     fn review_consenting(&mut self, journal: &Journal) -> Result<()> {
         let (number, is_cancelling) = (journal.epoch.number, self.home.open_cancel().is_some());
         let wanted = self.home.consenting(journal.id).final_operation;
         let open = self.home.keeper.own().open.iter().find(|it| Some(it.id) == wanted);
         let proposed_in = open.and_then(|it| it.proposed).map(|(epoch, _)| epoch);
+        let approved = if is_cancelling { self.last_approved_wait(journal)? } else { None };
         self.home.change_consenting(journal.id, |it| {
+            it.signed_up_to = it.signed_up_to.max(approved);
             it.in_advance = proposed_in.map(|epoch| epoch + 1).max(it.in_advance);
             let is_spent = |last: &mut u64| {
                 *last <= number && journal.first_wait().is_none_or(|first| first > *last)
