@@ -19,7 +19,7 @@ Each source may now hold one more quota of a thief's facts, and a take-over need
 `models/room.rs` has a thief fill every source in that way. A replica takes it all, and fails to without that growth. The search with bases as well did not end
 in four minutes, so the model leaves their share out.
 
-A replica weighs each orphaned run once, and keeps the sums in a row. A summary has no new field, so the store's layout stays at version 3.
+A replica weighs each orphaned run once, and keeps the sums in a row. A summary has no new field, so no stored row needs converting.
 
 ## An idle wake read all former orphans
 

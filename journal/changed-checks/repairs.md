@@ -13,7 +13,7 @@ No case on the real programs was replaced.
 | A large value on a metered link | It showed at once. It now counts as pending until the link is unmetered, and then shows. |
 | A draft, and a backup's parked saves | They demanded that no row stays parked. Rows now stay until a compaction, which two other tests demand. These demand that no orphan is left. |
 | A kill at each sync | The wake has at least 2 syncs, where it had 3: it makes no copies. |
-| `twice.rs` | It demands the same set of values among the device's versions, and then that keeping settles one of them. `stand_in` finds the row to damage by its key, since a bulk marker now shifts its place. |
+| `twice.rs` | It demands the same set of values among the device's versions, and then that keeping settles one of them. Both find the row to damage by its key, since a bulk marker now shifts its place. |
 | A save made again twice shows once | No copy is hidden now. It demands that all that counts is shown, and that one write replaces it. `story/copies.rs` checks the old copies. |
 | `seeded.rs` | A sound save may be listed as an orphan. An orphan replaces nothing, so only an acknowledged write must end a value. New demands: deletes are accounted for too, no save is settled that no user made, damage to one copy excuses nothing, damage to another device's run no longer excuses all saves, and keeping settles exactly the orphan. Damage to a bulk run excuses each large value of that log. |
 | Three expected failures | They pass, and are ordinary tests. |

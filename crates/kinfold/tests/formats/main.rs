@@ -319,3 +319,24 @@ fn an_upgraded_store_says_that_it_has_no_own_journal() {
         assert_eq!(store.get(&OWN_JOURNAL).unwrap().is_some(), has_vault, "{release}");
     }
 }
+
+/// 0.7.0 would take some of today's rows for damage, and drop them.
+#[test]
+fn what_0_7_0_wrote_gets_versions_that_it_refuses() {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(&fixtures().join("0.7.0"), folder.path());
+    let (relay, owner) = (folder.path().join("relay"), folder.path().join("owner"));
+    let versions = || {
+        // The first frame has a mark, a checksum and a length before its version.
+        let index = fs::read(relay.join("data/mailboxes/index")).unwrap();
+        let length_bytes = 1 + index[16..].iter().take_while(|byte| **byte >= 0x80).count();
+        let mut store = FileStore::open(&owner.join("data"), 1 << 20).unwrap();
+        (index[16 + length_bytes], store.get(&[0; 6]).unwrap().unwrap()[0])
+    };
+    assert_eq!(versions(), (1, 3));
+    drop(open_relay(&relay));
+    let mut phone = open(&owner, Opening::InPlace);
+    phone.put(&"note".into(), b"new").unwrap();
+    phone.close().unwrap();
+    assert_eq!(versions(), (2, 4));
+}

@@ -49,9 +49,11 @@ fn check(later: Later, is_parked_too: bool, between: [usize; 2], bytes_each: usi
     world.wake(&[OWNER]);
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
+    let key = run_keys(&world).remove(row);
     (0..between[1]).for_each(|_| _ = world.put(OWNER, "late", b"kept"));
     let expected = later.write(&mut world, "note", first, second);
     if is_parked_too {
+        let row = run_keys(&world).iter().position(|it| *it == key).unwrap();
         hit(&mut world, OWNER, RUNS, row);
     }
     world.only(&ROSTER);

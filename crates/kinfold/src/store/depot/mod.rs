@@ -71,11 +71,13 @@ impl FileDepot {
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
         let (salt, shards, saved) = match snapshot {
-            Some(Snapshot { salt, mut shards, saved }) => {
+            Some(Snapshot { salt, mut shards, saved, is_old }) => {
                 for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
                     replay(segment, saved.start, salt, &mut shards)?;
                 }
-                (salt, shards.into_iter().map(|(shard, _)| Mutex::new(shard)).collect(), saved)
+                let shards = Vec::from_iter(shards.into_iter().map(|(shard, _)| Mutex::new(shard)));
+                let saved = if is_old { Snapshot::upgrade(salt, &shards, &log, saved)? } else { saved };
+                (salt, shards, saved)
             }
             None => {
                 let salt = getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?;

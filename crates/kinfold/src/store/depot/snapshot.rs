@@ -19,8 +19,9 @@ use crate::store::sectors::Sectors;
 const FILE: &str = "index";
 const UNFINISHED: &str = "index.unfinished";
 const MAGIC: &[u8; 8] = b"KFDEPOT\n";
-/// The version of the depot's files.
-const FORMAT: u32 = 1;
+/// The version of the depot's files. Version 1 has the same layout, but a release that knows only that
+/// one would take some of today's rows for damage.
+const FORMAT: u32 = 2;
 const FRAME_BINS_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,8 @@ pub(super) struct Snapshot {
     /// Each shard, with the position from which it needs the log.
     pub shards: Vec<(Shard, u64)>,
     pub saved: Saved,
+    /// Whether an earlier release wrote it.
+    pub is_old: bool,
 }
 
 /// The last snapshot: the position up to which it spares a start the log, and its own length.
@@ -61,12 +64,22 @@ impl Snapshot {
                 salt: frame.salt,
                 shards: vec![(Shard::new(), frame.start); SHARDS],
                 saved: Saved { start: frame.start, bytes: bytes.len() as u64 },
+                is_old: frame.format < FORMAT,
             });
             let (shard, end) = &mut shards[usize::from(frame.shard)];
             shard.extend(frame.entries);
             *end = frame.end;
         }
         Ok(snapshot)
+    }
+
+    /// Writes an earlier release's file again, so that this release alone opens the depot. A full disk
+    /// must not keep the relay from starting, and leaves that to the next snapshot.
+    pub fn upgrade(salt: u64, shards: &[Mutex<Shard>], log: &Segments, old: Saved) -> Result<Saved, DiskError> {
+        match Self::write(salt, shards, log) {
+            Err(DiskError::Full) => log.folder.remove(UNFINISHED).map(|()| old),
+            written => written,
+        }
     }
 
     /// Replaces the file. Commits go on meanwhile, and wait only while their own shard is copied.
@@ -115,7 +128,7 @@ fn take_frame(rest: &mut &[u8]) -> Result<Option<Frame>, DiskError> {
     let (format, frame, left) =
         rest.strip_prefix(MAGIC).and_then(sound).unwrap_or((FORMAT, None, rest.len() - 1));
     *rest = &rest[rest.len() - left..];
-    if format != FORMAT {
+    if !(1..=FORMAT).contains(&format) {
         let why = format!(
             "the mailboxes have format {format}, and this version of Kinfold reads {FORMAT}"
         );
