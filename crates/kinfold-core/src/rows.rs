@@ -14,7 +14,7 @@ use crate::packed::Seal;
 use crate::{DiskError, Error, KeyRange, Result, Store, Visitor};
 
 /// The version of this layout.
-pub(crate) const STORE_VERSION: u32 = 3;
+pub(crate) const STORE_VERSION: u32 = 4;
 
 /// The first key after the node's own rows. A device keeps each pending run on both sides of it.
 pub const BORDER_KEY: [u8; 5] = [0, 0, 0, 0, 1];

@@ -134,6 +134,12 @@ impl Node {
         match version {
             Some(STORE_VERSION) => {}
             None | Some(2) => self.home.rows.put(&key, &STORE_VERSION)?,
+            // It only lacks some kinds of row. The next commit will do, so a full disk still serves reads.
+            Some(3) => {
+                let dirty = self.home.rows.dirty;
+                self.home.rows.put(&key, &STORE_VERSION)?;
+                self.home.rows.dirty = dirty;
+            }
             Some(1) => {
                 let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
                 return Err(Error::Invalid(advice.into()));

@@ -76,7 +76,8 @@ impl FileDepot {
                     replay(segment, saved.start, salt, &mut shards)?;
                 }
                 let shards = Vec::from_iter(shards.into_iter().map(|(shard, _)| Mutex::new(shard)));
-                let saved = if is_old { Snapshot::upgrade(salt, &shards, &log, saved)? } else { saved };
+                let saved =
+                    if is_old { Snapshot::upgrade(salt, &shards, &log, saved)? } else { saved };
                 (salt, shards, saved)
             }
             None => {

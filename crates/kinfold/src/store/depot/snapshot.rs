@@ -75,7 +75,12 @@ impl Snapshot {
 
     /// Writes an earlier release's file again, so that this release alone opens the depot. A full disk
     /// must not keep the relay from starting, and leaves that to the next snapshot.
-    pub fn upgrade(salt: u64, shards: &[Mutex<Shard>], log: &Segments, old: Saved) -> Result<Saved, DiskError> {
+    pub fn upgrade(
+        salt: u64,
+        shards: &[Mutex<Shard>],
+        log: &Segments,
+        old: Saved,
+    ) -> Result<Saved, DiskError> {
         match Self::write(salt, shards, log) {
             Err(DiskError::Full) => log.folder.remove(UNFINISHED).map(|()| old),
             written => written,
