@@ -56,6 +56,8 @@ fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> 
     let facts = HOSTS as u64 * 6 * 2 * 3;
     assert_eq!(run.count(1, Count::Acknowledged), facts);
     assert_eq!(run.count(2, Count::CaughtUp), HOSTS as u64 * 5);
+    // A backlog whose upload failed counts as empty, and the storm would then check nothing.
+    assert!(!run.troubles.keys().any(|it| it.contains("uploading")), "{:?}", run.troubles);
     assert_eq!(run.count(5, Count::FactsAudited), facts);
     assert_eq!(run.count(5, Count::IdentitiesRestored), HOSTS as u64 + 2);
     assert_eq!(run.count(5, Count::FactsRestored), (HOSTS as u64 + 2) * 2 * 3);

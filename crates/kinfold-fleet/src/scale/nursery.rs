@@ -130,6 +130,9 @@ impl Nursery {
 
 fn image(phone: Place, Host { disk, node, .. }: &mut Host) -> anyhow::Result<Image> {
     let mut node = node.take().context("a phone did not open")?;
+    // A guardian keeps a ward's relay until a signed list drops it, and this one ends here.
+    node.set_signed_relays(Vec::new());
+    node.flush()?;
     node.set_online(false);
     node.flush()?;
     node.close()?;

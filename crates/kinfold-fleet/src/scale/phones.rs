@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::ensure;
-use kinfold::{Config, Event, Hook, Listener, Notice, Phone, PhoneOptions};
+use kinfold::{Cause, Config, Event, Hook, Listener, Notice, Phone, PhoneOptions};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
@@ -58,6 +58,15 @@ pub async fn sync(phone: &Phone) -> anyhow::Result<()> {
     let report = phone.sync(SYNC_MAX).await?;
     ensure!(report.idle, "a sync ran out of time");
     ensure!(report.caught_up, "a sync ended before it had caught up");
+    Ok(())
+}
+
+/// A wake on mailboxes that may still wait for other guardians.
+pub async fn fill(phone: &Phone) -> anyhow::Result<()> {
+    let report = phone.sync(SYNC_MAX).await?;
+    ensure!(report.idle, "a sync ran out of time");
+    let mut causes = report.shortfalls.iter().map(|it| it.cause);
+    ensure!(causes.all(|it| it == Cause::Refilling), "a sync left a mailbox unfilled");
     Ok(())
 }
 

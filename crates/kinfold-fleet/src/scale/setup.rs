@@ -1,6 +1,6 @@
 //! Sets up a group's identities. Its first host deals out the bands to whichever host is free, so
-//! a slow machine founds fewer. Each host then installs its own phones of every band, and one
-//! guardian's wake fills the mailboxes. Each step is noted, and may be repeated after a crash.
+//! a slow machine founds fewer. Each host then installs its own phones of every band, and the
+//! wakes of a quorum fill the mailboxes. Each step is noted, and may be repeated after a crash.
 
 use std::sync::Arc;
 
@@ -9,9 +9,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tokio::task::spawn_blocking;
 
 use super::host::{Host, Stage};
-use super::layout::{GUARDIANS, Position};
+use super::layout::{GUARDIANS, Position, THRESHOLD};
 use super::ledger::{Ledger, Mark, Note};
-use super::phones::{Need, sync};
+use super::phones::{Need, fill};
 use super::{address, nursery, parcel};
 
 const DEALER: Position = 0;
@@ -88,10 +88,13 @@ async fn take_in(host: &Arc<Host>, band: u32) -> anyhow::Result<()> {
     if host.machine.relays.is_empty() || host.has_reached(Mark::Mailed(band)) {
         return Ok(());
     }
-    let guardian = host.layout.my_guardian(GUARDIANS.start, band);
-    let work = |phone| async move { sync(&phone).await.context("filling mailboxes") };
-    // A mailbox that stays empty is filled by the journal's next member who wakes.
-    host.attempt(|| host.with(guardian, Need::Offline, work)).await;
+    // A mailbox that is new to its journal is current only once a quorum has filled it.
+    for seat in GUARDIANS.take(THRESHOLD) {
+        let guardian = host.layout.my_guardian(seat, band);
+        let work = |phone| async move { fill(&phone).await.context("filling mailboxes") };
+        // A mailbox that stays empty is filled by the journal's next member who wakes.
+        host.attempt(|| host.with(guardian, Need::Offline, work)).await;
+    }
     host.post.write(Note::Reached(Mark::Mailed(band)))
 }
 
