@@ -27,7 +27,7 @@ No case on the real programs was replaced.
 | `space/full.rs`, an orphan that does not fit | The film has 1.7 MB where it had 0.7, since a quota of it no longer counts. Where `bytes` showed who holds it, `facts` does. |
 | `an_orphan_that_does_not_fit_again_leaves_no_chunk` | The other value has 10,000 bytes, so that the lowered quota still covers the orphan. |
 | The simulator's `seen` | Stricter. Rot excuses a save only if it took its last copy, and no longer excuses a copy. A parked orphan counts as held. |
-| `uploaded-orphans-keep-their-room` | It passes, and moved to `tools/cases/repairs/`. |
+| `uploaded-orphans-keep-their-room` | It passes, and moved to `tools/cases/repairs/`. Its control now gets the yeses that a lone device needs. |
 | `hidden-copy-counts` | Deleted: its damage is now mended, and no copy is made. `a_large_value_that_is_kept_twice_around_a_restore_hides_no_copy` has its story. |
 | `old-film-counts-twice` | It keeps the orphan, and still fails. |
 | `import::every_row_is_copied_and_the_old_files_go` | The list of files has `store-tree-border`. |
