@@ -1,5 +1,6 @@
 #!/bin/bash
 # A cancel that is made while a deletion waits, and before its device's consent, must keep the identity unless guardians say yes again (R18).
+export DAY
 source "$(dirname "$(realpath "$0")")/space.bash"
 G="g1 g2 g3 g4 g5"; phone ann tab $G
 for h in ann tab $G; do printf '\n[limits]\nchain_bytes_max = 300000\n' >> $h/phone.toml; done   # so that 30 rotations do for thousands

@@ -1,5 +1,7 @@
 #!/bin/bash
 # After an upgrade, a cancel by a device that never consented must keep the identity, or say that it may be too late and fail `sync`.
+export K
+export DAY
 NEW=$(realpath "$1"); OLD=$(realpath "$2"); set -- "$OLD"
 source "$(dirname "$(realpath "$0")")/space.bash"
 G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G
