@@ -110,10 +110,10 @@ pub fn advice(situation: Situation) -> Option<(&'static str, &'static str)> {
     })
 }
 
-/// All that `status` can show of a phone that is amid a move, if it is.
+/// All that `status` can show of a phone that is amid a move or has moved out, if it is.
 pub fn frozen_status(phone: &mut Client) -> Result<Option<Report>> {
     let situation = phone.situation()?;
-    if !matches!(situation, Situation::MovingOut | Situation::MovingIn | Situation::Locked) {
+    if matches!(situation, Situation::New | Situation::InUse | Situation::Restored { .. }) {
         return Ok(None);
     }
     let (card, serving) = (phone.card()?, !phone.is_alone());

@@ -9,7 +9,7 @@ use serde_bytes::ByteBuf;
 
 use super::own_journal;
 use crate::control::{Client, PIECE_BYTES, Part, STREAMED_BYTES};
-use crate::failure::{Kind, Result};
+use crate::failure::{About, Kind, Result};
 use crate::output::{Output, counted};
 
 /// Keys or versions in one call.
@@ -150,10 +150,18 @@ impl Saves {
 
     /// The state of the least safe save, after staying online for acknowledgements if `wait`.
     pub fn state(&self, phone: &mut Client, wait: bool, output: Output) -> Result<SaveState> {
-        if wait {
-            wait_for(phone, output, |phone, _| Ok(self.least(phone)? != SaveState::Pending))?;
-        }
-        match self.least(phone)? {
+        let is_decided =
+            |phone: &mut Client, _: &Status| Ok(self.least(phone)? != SaveState::Pending);
+        let waited = if wait { wait_for(phone, output, is_decided) } else { Ok(()) };
+        let least = match waited.and_then(|()| self.least(phone)) {
+            // The saves are made, though the phone may have frozen for a move since.
+            Err(failure) if failure.kind == Kind::Refused => match wait {
+                true => Err(failure).about("saved here, but not known to be acknowledged"),
+                false => Ok(SaveState::Pending),
+            },
+            least => least,
+        };
+        match least? {
             SaveState::Lost => Err(Kind::Failed.because("the save went with a lost data folder")),
             SaveState::Orphaned => Err(Kind::Failed.because(
                 "this device was removed, or its disk damaged, before the save was acknowledged; \

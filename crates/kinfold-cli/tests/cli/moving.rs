@@ -1,6 +1,7 @@
 //! Changing phones, with the old one in hand or from a backup.
 
 use std::fs;
+use std::process::Stdio;
 
 use kinfold_cli::Kind;
 use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
@@ -69,6 +70,7 @@ fn a_mistake_in_a_move_loses_nothing() {
     fs::write(&parcel, &whole[..whole.len() - 1]).unwrap();
     assert!(world.fails(Kind::Invalid, "new", &["move", "in", str(&parcel)]).contains("cut short"));
     assert_eq!(world.ok("new", &["status"])["situation"], "moving_in");
+    world.fails(Kind::Refused, "new", &["sync"]);
     move_in(&world, OWNER, "new", &move_out(&world, OWNER, "new", "second"));
     assert_eq!(world.value("new", "note"), b"pending");
 }
@@ -129,6 +131,21 @@ fn a_frozen_phone_names_both_ways_on_and_goes_on_after_a_cancel() {
 
     move_in(&world, OWNER, "new", &move_out(&world, OWNER, "new", "second"));
     world.fails(Kind::Refused, OWNER, &["move", "cancel"]);
+    world.fails(Kind::Refused, OWNER, &["sync"]);
     world.ok("new", &["move", "unlock", &text(&world.ok(OWNER, &["move", "finish"])["key"])]);
     assert_eq!(world.value("new", "note"), b"pending");
+}
+
+#[test]
+fn a_put_that_waits_as_its_phone_freezes_says_that_it_has_saved() {
+    let mut world = World::draft();
+    world.add_phone("new").unwrap();
+    world.kill(OWNER).unwrap();
+    world.start(OWNER).unwrap();
+    let mut put = world.command(OWNER);
+    let put = put.args(["put", "note", "kept", "--wait"]).stderr(Stdio::piped()).spawn().unwrap();
+    world.until(OWNER, &["status"], |now| now["own"]["pending_facts"] != 0).unwrap();
+    move_out(&world, OWNER, "new", "parcel");
+    let said = String::from_utf8(put.wait_with_output().unwrap().stderr).unwrap();
+    assert!(said.contains("saved here, but") && said.contains("frozen"), "{said}");
 }

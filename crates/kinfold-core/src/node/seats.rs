@@ -222,6 +222,7 @@ impl Node {
         if self.home.own_journal().is_some_and(|old| old != id) {
             self.leave_own("this phone joined another identity")?;
         }
+        self.home.keeper.set_restored(None);
         if self.home.keeper.own_mut().journal.replace(id) != Some(id) {
             self.owner().renew_notes()?;
         }

@@ -45,10 +45,10 @@ impl Node {
             Moving::Arriving(_) => return Ok(Situation::MovingIn),
             _ => {}
         }
-        let identity = self.restored_identity()?.map(|(_, identity)| identity);
+        let identity = self.restored_identity()?;
         Ok(if identity.is_none() && !self.home.keeper.records().is_empty() {
             Situation::InUse
-        } else if self.keyless_journals()?.is_empty() {
+        } else if identity.is_none() && self.keyless_journals()?.is_empty() {
             Situation::New
         } else {
             Situation::Restored { identity }
@@ -56,7 +56,7 @@ impl Node {
     }
 
     pub(super) fn check_not_restored(&mut self) -> Result<()> {
-        let Some((_, identity)) = self.restored_identity()? else { return Ok(()) };
+        let Some(identity) = self.restored_identity()? else { return Ok(()) };
         Err(Error::Refused(format!(
             "this phone was restored from a backup of identity {identity:.12}, without its keys: \
              move here from the old phone, recover that identity, or abandon it"
@@ -65,8 +65,9 @@ impl Node {
 
     /// Gives up the identity that a backup brought, and says whether there was one.
     pub(super) fn abandon_restored(&mut self) -> Result<bool> {
-        let mut found = false;
-        while let Some((id, _)) = self.restored_identity()? {
+        let mut found = self.home.keeper.restored().is_some();
+        self.home.keeper.set_restored(None);
+        while let Some((id, _)) = self.restored_journal()? {
             found = true;
             self.with(id, |node, journal| {
                 (journal.root.local.newest_key, journal.dirty) = (None, true);
@@ -76,8 +77,13 @@ impl Node {
         Ok(found)
     }
 
+    /// The identity that a backup brought, also if a move that was cancelled has dropped its rows.
+    pub(super) fn restored_identity(&mut self) -> Result<Option<IdentityId>> {
+        Ok(self.restored_journal()?.map(|(_, identity)| identity).or(self.home.keeper.restored()))
+    }
+
     /// On a phone with no identity: one whose keys the data folder had, and the vault does not.
-    fn restored_identity(&mut self) -> Result<Option<(JournalId, IdentityId)>> {
+    fn restored_journal(&mut self) -> Result<Option<(JournalId, IdentityId)>> {
         if self.home.own_journal().is_some() {
             return Ok(None);
         }

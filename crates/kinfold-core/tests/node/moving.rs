@@ -536,12 +536,63 @@ fn a_new_phone_that_cancels_too_late_takes_the_parcel_again() {
     assert!(cancel(&mut world, new).unwrap());
     // A parcel for a later request does not make it forget the first.
     copy(&mut world, GUARDIANS[0], new);
+    assert!(cancel(&mut world, new).unwrap());
     let pages = parcel(&mut world, OWNER).unwrap();
     assert!(take(&mut world, new, &pages).unwrap());
     refusal(unlock(&mut world, other, &key));
     unlock(&mut world, new, &key).unwrap();
     assert_eq!(world.status(new).phase, Phase::Active);
     assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_locked_phone_takes_no_other_phones_parcel() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    copy(&mut world, OWNER, new);
+    let key = erase(&mut world, OWNER, new).unwrap();
+    let other = leave(&mut world, SECOND, new).unwrap();
+    assert!(refusal(take(&mut world, new, &other)).contains("another phone"));
+    unlock(&mut world, new, &key).unwrap();
+    assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_new_phone_that_fails_at_any_sync_after_its_cancel_is_no_copy() {
+    let (mut world, new) = (World::new(1), SPARE[0]);
+    let pages = copy(&mut world, OWNER, new);
+    let (disk, locked) = (world.peers[new].disk.clone(), world.peers[new].disk.snapshot());
+    for after in 0..8 {
+        disk.restore_blocks(&locked);
+        world.restart(new);
+        let error = DiskError::Failed("the power failed".into());
+        disk.set_fault(Some(Fault { point: Point::Sync, after, error, lands: false }));
+        drop(cancel(&mut world, new));
+        disk.set_fault(None);
+        world.restart(new);
+        assert!(take(&mut world, new, &pages).unwrap());
+        assert!(world.call(new, Node::move_receipt).unwrap().keeps_seats, "{after}");
+    }
+}
+
+#[test]
+fn a_restored_phone_still_says_so_after_a_move_to_it_is_cancelled() {
+    let (mut world, [abandons, recovers, ..]) = (World::new(1), SPARE);
+    let (identity, backup) = (world.status(OWNER).identity, world.peers[OWNER].disk.snapshot());
+    for new in [abandons, recovers] {
+        world.peers[new].disk.restore_data(&backup);
+        world.restart(new);
+        copy(&mut world, OWNER, new);
+        assert_eq!([OWNER, new].map(|phone| cancel(&mut world, phone)), [Ok(true), Ok(true)]);
+        assert_eq!(situation(&mut world, new), Situation::Restored { identity });
+        refusal(world.call(new, Node::create_identity));
+    }
+    world.recover(recovers, &GUARDIANS[..1]);
+    for phone in [abandons, recovers] {
+        world.call(phone, Node::abandon_identity).unwrap();
+        world.call(phone, Node::create_identity).unwrap();
+    }
 }
 
 #[test]

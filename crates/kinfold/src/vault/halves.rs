@@ -28,7 +28,7 @@ pub(super) struct Halves {
     half_bytes: usize,
     /// Both halves hold only zeros from here on, which a write can leave alone.
     used_bytes: usize,
-    /// The half with the newest slot, and its bytes, unless both halves are known to hold them.
+    /// The half to mend first, and the newest slot's bytes, unless both halves are known to hold them.
     unmatched: Option<(usize, Erased)>,
 }
 
@@ -53,6 +53,7 @@ impl Halves {
             }
         }
         let are_equal = matches!(&sound[..], [(_, one, _), (_, other, _)] if one.0 == other.0);
+        let are_sound = sound.len() == 2;
         let newest = sound.into_iter().min_by_key(|(_, _, slot)| Reverse(slot.serial));
         // Nothing has left the phone under a later slot than the name says. Without that slot, the
         // half that could not be read may have it, and an error that passes must cost no seat.
@@ -61,15 +62,18 @@ impl Halves {
         let damaged = || DiskError::Damaged(format!("{} fails its checksum", path.display()));
         let (half, bytes, slot) = newest.ok_or_else(damaged)?;
         halves.used_bytes = bytes.0.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-        // A slot that is ahead of the name may be readable and yet not on disk.
-        halves.unmatched = (!are_equal || slot.serial > named).then_some((half, bytes));
+        // A slot that is ahead of the name may be readable and yet not on disk, so a sound other half
+        // must outlast its write. In any other case it is the slot's own half that must not be torn.
+        let is_ahead = slot.serial > named;
+        let first = if is_ahead && are_sound { half } else { 1 - half };
+        halves.unmatched = (!are_equal || is_ahead).then_some((first, bytes));
         Ok((halves, slot))
     }
 
     /// Makes both halves hold the newest slot on disk.
     pub fn mend(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
-        if let Some((half, bytes)) = &self.unmatched {
-            self.write_both(drive, *half, &bytes.0).and_then(|()| drive.flush()).at(path)?;
+        if let Some((first, bytes)) = &self.unmatched {
+            self.write_both(drive, *first, &bytes.0).and_then(|()| drive.flush()).at(path)?;
         }
         self.unmatched = None;
         Ok(())

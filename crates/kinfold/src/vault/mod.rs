@@ -113,13 +113,25 @@ impl FileVault {
         self.folder.rename(UNFINISHED, &name_of(named)).map(|()| halves)
     }
 
+    /// Reads the folder, and finishes a store that was cut short. Another on top of that would
+    /// leave its slot two ahead of the name, which means a copy.
+    fn read_after_failure(&self) -> Result<Found, DiskError> {
+        let mut found = self.read()?.0;
+        if let [named] = found.names[..]
+            && found.serial.checked_sub(named) == Some(1)
+            && let Some(mut halves) = found.original.take()
+        {
+            halves.mend(self.folder.drive(), &self.path(named))?;
+            return self.finish(halves, named, found.serial);
+        }
+        Ok(found)
+    }
+
     /// Gives the file named by `named` the name of its newest slot.
-    fn finish(&mut self, halves: Halves, named: u64, serial: u64) -> Result<(), DiskError> {
+    fn finish(&self, halves: Halves, named: u64, serial: u64) -> Result<Found, DiskError> {
         self.folder.rename(&name_of(named), &name_of(serial))?;
         check_name(&self.path(serial), &halves.file)?;
-        self.found =
-            Some(Found { names: vec![serial], serial, original: Some(halves), is_synced: true });
-        Ok(())
+        Ok(Found { names: vec![serial], serial, original: Some(halves), is_synced: true })
     }
 }
 
@@ -146,7 +158,7 @@ impl Vault for FileVault {
         };
         if slot.serial > named {
             halves.mend(self.folder.drive(), &self.path(named))?;
-            self.finish(halves, named, slot.serial)?;
+            self.found = Some(self.finish(halves, named, slot.serial)?);
         } else {
             unless_full(halves.mend(self.folder.drive(), &self.path(named)))?;
             self.found = Some(Found { original: Some(halves), ..found });
@@ -162,7 +174,7 @@ impl Vault for FileVault {
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
         let Found { names, serial, original, is_synced } = match self.found.take() {
             Some(found) => found,
-            None => self.read()?.0,
+            None => self.read_after_failure()?,
         };
         if !is_synced {
             // Or a power loss could leave the slot two ahead of the name, which means a copy.
@@ -177,7 +189,7 @@ impl Vault for FileVault {
             None => self.write_new(named, serial, blob)?,
         };
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
-        self.finish(halves, named, serial)?;
+        self.found = Some(self.finish(halves, named, serial)?);
         self.note_converted()
     }
 

@@ -170,6 +170,48 @@ fn a_vault_keeps_its_blob_and_is_never_taken_for_a_copy() {
     });
 }
 
+/// Fails the `call` that comes after this many others of its kind.
+fn fail_after(mut calls: i32, call: Call, disk: &Disk) {
+    disk.set_fault(Some(Box::new(move |made, _| {
+        calls -= i32::from(made == call);
+        (made == call && calls == -1).then_some(Errno::NOSPC)
+    })));
+}
+
+/// An upgrade goes on after a store that found no room.
+#[test]
+fn two_stores_that_fail_with_no_load_between_them_make_no_copy() {
+    for syncs in (0..5).flat_map(|first| (0..8).map(move |second| [first, second])) {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let mut vault = FileVault::open(dir.path()).unwrap();
+        vault.store(b"first").unwrap();
+        for after in syncs {
+            fail_after(after, Call::Sync, &disk);
+            drop(vault.store(b"later"));
+        }
+        disk.set_fault(None);
+        assert!(matches!(vault.load(), Ok(VaultContents::Current(_))), "{syncs:?}");
+    }
+}
+
+#[test]
+fn a_vaults_only_sound_half_is_not_written_until_the_other_is_mended() {
+    for (damaged, name) in [(0, "vault.2"), (1, "vault.2"), (0, "vault.1"), (1, "vault.1")] {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let (mut vault, file) = (FileVault::open(dir.path()).unwrap(), dir.path().join(name));
+        [b"older", b"newer"].iter().for_each(|blob| vault.store(*blob).unwrap());
+        std::fs::rename(dir.path().join("vault.2"), &file).unwrap();
+        let tear = |half: u64| crate::flip_bit(&file, 8 * (half * length(&file) / 2 + 20));
+        tear(damaged);
+        fail_after(1, Call::Write, &disk);
+        drop(vault.load());
+        disk.set_fault(None);
+        // Whichever write the power cuts, the other half must be whole.
+        tear(1 - damaged);
+        assert!(matches!(vault.load(), Ok(VaultContents::Current(blob)) if blob == b"newer"));
+    }
+}
+
 #[test]
 fn a_vaults_name_is_synced_before_the_next_blob_is_written() {
     let (disk, dir) = (Disk::new(), tempdir().unwrap());

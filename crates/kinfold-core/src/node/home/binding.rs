@@ -106,6 +106,8 @@ pub(in crate::node) struct Unbound {
     /// The move requests that it has given up. A parcel may have been sealed to any of them.
     pub withdrawn: Vec<Asking>,
     pub landmarks: BTreeMap<JournalId, Landmarks>,
+    /// The identity that its data folder was restored from, before a parcel took that folder's place.
+    pub restored: Option<crate::IdentityId>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -183,6 +185,7 @@ impl Unbound {
             moving: Moving::No,
             withdrawn: Vec::new(),
             landmarks: BTreeMap::new(),
+            restored: None,
         }
     }
 }

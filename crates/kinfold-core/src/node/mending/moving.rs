@@ -27,11 +27,10 @@ impl Node {
         self.home.check_not_spent()?;
         match self.home.keeper.moving().destination() {
             Some(to) if to == *request => return Ok(()),
-            Some(to) => {
-                self.check_not_frozen()?;
+            Some(to) if !matches!(self.home.keeper.moving(), Moving::Leaving { .. }) => {
                 return refuse(&format!("this phone has moved to another, whose request was {to}"));
             }
-            None => {}
+            _ => {}
         }
         self.home.check_not_moving()?;
         if self.home.keeper.has_asked(*request) {
@@ -131,10 +130,10 @@ impl Node {
         Ok(true)
     }
 
-    /// Fails on a phone that waits for the next step of a move, and names the steps that it can take.
+    /// Fails on a phone that is amid a move or has moved out, and says what it can still do.
     pub fn check_not_frozen(&self) -> Result<()> {
         match self.home.keeper.moving() {
-            Moving::Leaving { .. } | Moving::Locked { .. } => self.home.check_not_moving(),
+            moving if moving.is_frozen() => self.home.check_not_moving(),
             _ => Ok(()),
         }
     }
@@ -146,13 +145,12 @@ impl Node {
 
     /// Why this phone shows no key.
     fn no_key(&self) -> Error {
-        let why = match self.home.keeper.moving() {
-            Moving::Left(_) => "an earlier release made this phone's parcel, which needs no key",
-            _ => {
-                "this phone is not moving out: that has not begun or was cancelled, or this phone \
-                 was put back from a copy"
-            }
-        };
+        if let Moving::Left(_) = self.home.keeper.moving() {
+            let why = "an earlier release made this phone's parcel, which needs no key";
+            return Error::Refused(why.into());
+        }
+        let why = "this phone is not moving out: that has not begun or was cancelled, or this phone \
+                   was put back from a copy";
         self.check_not_frozen().err().unwrap_or(Error::Refused(why.into()))
     }
 

@@ -159,8 +159,20 @@ impl Node {
             _ => parcel_1::Unlocked::open(keeper, &vault)
                 .map(|(by, it)| (by, First::Unlocked(it)))?,
         };
+        // The first phone may have erased its keys for this one's receipt, and an unlock would
+        // erase the only secret that opens its parcel.
+        if let Moving::Locked { packed, .. } = keeper.moving()
+            && !matches!(&first, First::Locked(it) if it.phone == packed.phone)
+        {
+            return refuse(
+                "this phone has the parcel of another phone: end that move with `move unlock`, or \
+                 with `move cancel` on both of its phones",
+            );
+        }
         if !keeper.moving().is_frozen() {
             self.check_vacant()?;
+            let restored = self.restored_identity()?;
+            self.home.keeper.set_restored(restored);
             self.home.keeper.receive(asking, None, &mut self.home.rng)?;
             return Ok(Taken::Again);
         }

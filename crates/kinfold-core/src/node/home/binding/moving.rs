@@ -6,10 +6,13 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Bound, Keeper, Unbound, VAULT_VERSION};
+use super::{Bound, Keeper, Stamp, Unbound, VAULT_VERSION, eras};
 use crate::crypto::{DataKey, Erased, Rng, Sealed, SigningSecret};
 use crate::ids::{decode, encode};
-use crate::{Contact, Error, Hash, JournalId, MoveKey, MoveReceipt, MoveRequest, Result, Time};
+use crate::{
+    Contact, Error, Hash, IdentityId, JournalId, MoveKey, MoveReceipt, MoveRequest, PeerKey,
+    Result, Time,
+};
 
 const CONTEXT: &[u8] = b"kinfold 2 move";
 const WITHDRAWN_MAX: usize = 8;
@@ -50,6 +53,8 @@ pub(in crate::node) struct Packed {
     pub key: DataKey,
     /// The hash of the key that unlocks it. It names this parcel, and is its receipt.
     pub parcel: Hash,
+    /// The old phone.
+    pub phone: PeerKey,
     /// Where each journal is kept, since the new phone's app may list other relays.
     mailboxes: BTreeMap<JournalId, Vec<Contact>>,
     /// The version of the vault's contents in `locked`.
@@ -126,6 +131,7 @@ impl Packed {
         Self {
             key: DataKey::generate(rng),
             parcel: unlock.parcel(),
+            phone: PeerKey::default(),
             mailboxes: BTreeMap::new(),
             version,
             locked: unlock.0.encrypt(CONTEXT, contents).into(),
@@ -163,7 +169,9 @@ impl Keeper {
     ) -> Result<()> {
         let unlock = MoveKey(DataKey::generate(rng));
         let contents = self.blob(&self.unbound);
-        let packed = Packed { mailboxes, ..Packed::new(VAULT_VERSION, &contents.0, &unlock, rng) };
+        let phone = PeerKey(self.phone().public());
+        let packed =
+            Packed { phone, mailboxes, ..Packed::new(VAULT_VERSION, &contents.0, &unlock, rng) };
         packed.seal(to, rng)?;
         self.blank(Moving::Leaving { to, packed, unlock }, Vec::new(), rng)
     }
@@ -235,6 +243,14 @@ impl Keeper {
         }
         all.find_map(|it| Some((it.clone(), Erased(it.secret.open(context, sealed)?.to_vec()))))
             .ok_or_else(|| Error::Invalid("this parcel is for another phone, or is damaged".into()))
+    }
+
+    pub fn restored(&self) -> Option<IdentityId> {
+        self.unbound.restored
+    }
+
+    pub fn set_restored(&mut self, identity: Option<IdentityId>) {
+        self.unbound_changed |= std::mem::replace(&mut self.unbound.restored, identity) != identity;
     }
 
     /// Whether this vault has made `request`.
@@ -315,7 +331,11 @@ impl Keeper {
     }
 
     fn blank(&mut self, moving: Moving, withdrawn: Vec<Asking>, rng: &mut Rng) -> Result<()> {
-        self.replace(Unbound { moving, withdrawn, ..Unbound::new(rng) }, &Bound::default())
+        let (restored, nonce) = (self.unbound.restored, rng.u64());
+        // After a cancel it is in use, and a crash in its first change must not make it look stale.
+        let bound =
+            Bound { stamp: Stamp { count: eras::first_count(nonce), nonce }, ..Bound::default() };
+        self.replace(Unbound { moving, withdrawn, restored, ..Unbound::new(rng) }, &bound)
     }
 
     fn replace(&mut self, unbound: Unbound, bound: &Bound) -> Result<()> {
