@@ -9,14 +9,15 @@ Case: deal-after-new-key-opens-to-old-vault. Found by the tester of agreement an
 **Fix.** A new seat challenges at once, and a recovering one together with its base.
 A device that is not of the genesis holds back its deal until it has the seal keys of a quorum, so that old copies open fewer than t shares. That wait ends after 60 hours, the time of 3 challenges.
 
-**Tests.** `a_device_with_a_new_key_deals_only_once_a_quorum_has_given_it_seal_keys` and `a_recovered_or_added_device_has_seal_keys_after_one_wake_of_a_quorum`.
+**Tests.** `a_device_with_a_new_key_deals_only_once_its_guardians_have_given_it_seal_keys` and `a_recovered_or_added_device_has_seal_keys_after_one_wake_of_each_guardian`.
 
 **Cost.** A guardian change straight after a device has got a new seat stays queued for one more wake of a quorum.
 
-## A sleeping guardian (open)
+## A sleeping guardian
 
-A guardian that has not answered the dealing seat gets a share that its old copies open (sleeping-guardians-old-vault-opens-deal). That is fewer than t shares.
-Test: `known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_has_slept_since_the_devices_seat`.
+A guardian that had not answered the dealing seat got a share that its old copies open (sleeping-guardians-old-vault-opens-deal). A deal now
+[waits a week for each guardian](../deals-wait-for-everyone.md), in place of the 60 hours. One that sleeps longer is still passed over
+(`known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_it_passes_over`).
 
 **Tried, and undone.** An added device took the seal key that another device was given, and e119bbe had replicas keep a guardian's last proof to a device that had
 left. Both cured it, and both were unsound. The tester of removals and guardian changes (a model) showed that on f7c8b48 (deal-sealed-to-dropped-key): two guardians
@@ -25,6 +26,6 @@ the bug, so a device now uses only answers to its own last challenges. Test: `a_
 
 **Given up.**
 
-- Waiting for every guardian, which lets one sleeper hold up each change after a recovery.
+- Waiting for every guardian without end, which lets one sleeper hold up each change after a recovery.
 - Keeping every key. A key that an old copy cannot derive needs fresh bytes, so the vault would grow by 15 KB a year for each device of each ward.
 - Dropping a key once a quorum has answered a later challenge. That does not show that they hold this guardian's answer. It would take each proof to name all the others.

@@ -15,9 +15,6 @@ refuses it, naming that guardian. A revoked seat gets no share on purpose, so it
 
 **Cost.** The owner must make the change again. A guardian who stays can stop each change that keeps it, but none that removes it.
 
-**Left.** If a quorum has approved before that guardian wakes, the change still wins, as R10 allows, and `status` shows `bad_share` until the next deal
-(`known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_wakes_last`). Waiting for every guardian who stays would let one
-lost phone block a change.
-
-The same happens if that guardian wakes first, and its word lies only on a relay that is down or wiped (`unready-on-other-relay-is-missed`, found by the tester of upgrades, a model).
-A recovery that needs the dead shares then never ends. Having the device withdraw each deal of 0.6.0 has not been tried: it would not help while that device sleeps.
+**Left.** A quorum could approve before it had heard that guardian (unready-on-other-relay-is-missed). Guardians now [wait a week for its word](../deals-wait-for-everyone.md).
+The change still wins if the word takes longer, or if a quorum had approved before the upgrade
+(`known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_sleeps_for_over_a_week`). `status` then shows `bad_share` until the next deal.

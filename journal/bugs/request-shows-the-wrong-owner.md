@@ -14,6 +14,4 @@ agreement and recovery (models), on 6a26ea1.
 **Cost.** `owner active` is right only to a day, and by the owner's clock. Relays see that time, which they saw anyway. A draft of 0.6.0 must
 print its invitation for a device again. A name that changed under 0.6.0 has no mark.
 
-**Left.** A draft that has invited a device cannot tell that device's acceptance from an edited one. `admit` and `found` both say "device". An acceptance holds nothing of its invitation but the journal and the role, so both have
-the same bytes, and no rule can refuse just one. Counting invitations fails too, since several people may use one and the friend may answer first. A cure needs a secret in each
-invitation, and so new formats for two tokens. The test is `known_issue_a_draft_that_has_invited_a_device_seats_no_friend_as_one`.
+**Later.** A draft that had invited a device could not tell that device's acceptance from an edited one. Invitations now [have signed terms](../dated-invitations.md).

@@ -15,12 +15,10 @@ first of these bugs. It now requires a delivery in each wake of those days, and 
 **Cost.** Once a day, a device sends about 150 bytes to each mailbox of each ward of a removed phone. While a guardian is revoked and not yet
 replaced, each upload carries 100 bytes more.
 
-**Open.** Each has an expected failure.
+**Later.** [Errands](../errands.md) replaced `Rationed`, and delivery in each wake now lasts 60 days.
 
-- A seat that is given more than 30 days after the removal counts until the next daily delivery. Only the removed phone's owner knows of the removal, and cannot read the ward's journal, so nothing tells her devices of
-  the seat. Delivering in every wake for good would cost each wake a dial of each ward's relays, and the seat would still count until that wake. Having replicas keep revocations of unknown seats lets any stranger fill them.
-- A thief who has a thousand devices seated and removed, each with a note, crowds out all but the first note of an honest one. No order of devices helps, since the thief's may come before or after the stolen one.
-  With no bound, the thief chooses how much a wake holds in memory and how many hosts it dials. Left to try: delivering the notes in turns, 1,024 a wake, which needs a stored place in them.
+**Open.** A seat that reaches the ward's mailboxes over 60 days after the removal counts until the next daily delivery. That takes a genesis that stays offline, or yeses that come, over 30 days after
+the acceptance was used. Only the removed phone's owner knows of the removal, and cannot read the ward's journal. Left to try: having replicas keep the revocation of a seat that is only proposed.
 
 **Missed at first.** A device looked only at removals since it had joined (later-device-never-revokes, found by the tester of seats, a model). It now
 looks at all (`a_device_that_is_added_after_a_removal_delivers_its_revocations_too`).

@@ -38,5 +38,5 @@ The first is the case refetch-jams-behind-metered-guardian, found on 0de4695 by 
 downloads the whole journal on a metered link. Members that are awake together may each upload the same backlog to a wiped relay. A phone that gets room again may need a refill.
 
 **Given up.** Having a metered guardian fetch all that a cramped mailbox holds once a recovery has a yes: it spends metered bytes, and leaves a lost copy stuck outside a recovery. Counting a phone as full
-at its journal's quota: in a full journal every member is, yet each has room for deletes and for the saves after a recovery, and would miss them. So a member whose app has a lower quota than the
-owner's still holds a small relay up (`known_issue_a_member_with_a_lower_quota_does_not_stop_the_forgetting`).
+at its journal's quota: in a full journal every member is, yet each has room for deletes and for the saves after a recovery, and would miss them. A phone with a lower quota than the
+owner's now [refuses the seat](../dated-invitations.md), or counts as full once its reserve is spent.

@@ -24,6 +24,4 @@ the same address, so such a relay excuses nothing, even if the ward does use it.
 **Given up.** Keeping across wakes since when an address has hung up: two short cuts, hours apart, would then send the phone to a token's address. Dialling at once when an errand brings
 an address: a ward's note comes from a token too, and a silent or hanging first address would still end the wake.
 
-**Open.** Wakes that the platform always ends within 10 s never take a revocation past an own address that hangs up. Both cures above were given up, and the wait is what keeps a token from taking over a relay's address.
-Such a wake said "caught up". It now has the shortfall `unreachable` for that relay (`one_that_is_cut_short_before_that_has_not_caught_up`), so the app can ask for a longer one. The rest is
-`known_issue_wakes_of_under_ten_seconds_take_a_revocation_past_an_address_that_hangs_up`.
+**Later.** Wakes that always ended within 10 s never took a revocation past an own address that hangs up. [Errands](../errands.md) now have connections of their own.

@@ -6,7 +6,7 @@ use crate::error::Result;
 use crate::names::parse;
 use crate::phone::Phone;
 
-/// An owner's offer of a seat. One invitation serves several people.
+/// An owner's offer of a seat. One invitation serves several people, for 30 days.
 #[derive(uniffi::Record)]
 pub struct Invitation {
     /// What to send, as a message or a QR code.
@@ -79,7 +79,8 @@ impl Phone {
         Ok(self.0.accept(&parse(&invitation)?).await?.into())
     }
 
-    /// On the owner's device: keeps an acceptance's text, for `found` or an operation to seat.
+    /// On the owner's device: keeps an acceptance's text, for `found` or an operation to seat within
+    /// 30 days of the invitation. Have the two people compare its `code` first.
     pub async fn admit(&self, acceptance: String) -> Result<Acceptance> {
         let acceptance: kinfold::Acceptance = parse(&acceptance)?;
         self.0.admit(&acceptance).await?;

@@ -191,6 +191,9 @@ impl Guardians {
                 ));
             }
         }
+        globals.output.hint(
+            "Ask every guardian to sync: the change waits up to two weeks for one who stays and does not.",
+        );
         waiting.propose(phone, globals, Operation::SetHolders(holders))
     }
 }

@@ -86,7 +86,10 @@ impl Invite {
         let invitation = globals.phone()?.invite(role)?;
         Ok(Report::new(json!({ "invitation": invitation.to_string(), "role": role }))
             .line(invitation)
-            .hint(format!("Send this to each {}, to run `kinfold accept` on.", word(role))))
+            .hint(format!(
+                "Send this to each {}, to run `kinfold accept` on. It is good for 30 days.",
+                word(role)
+            )))
     }
 }
 

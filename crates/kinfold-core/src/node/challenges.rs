@@ -117,6 +117,31 @@ impl Home {
             || last.is_some_and(|last| last.dealt != journal.epoch.dealt))
     }
 
+    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
+    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
+    pub(in crate::node) fn unreported_version(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<Option<u64>> {
+        let mut version = 0;
+        for device in &journal.epoch.devices {
+            let proof = journal.item(&mut self.rows, proof_slot(seat, device.seat.key))?;
+            version = version.max(proof.map_or(0, |proof| proof.version));
+        }
+        let report = journal.item(&mut self.rows, report_slot(seat))?;
+        Ok(report.is_none_or(|report| report.version < version).then_some(version))
+    }
+
+    /// Whether the phone in `seat` has said that the seat is lost, and has given no proof since.
+    pub(in crate::node) fn has_disowned(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<bool> {
+        Ok(self.unreported_version(journal, seat)?.is_none())
+    }
+
     fn setting(&self, journal: &Journal) -> Result<Option<Setting>> {
         Ok(self.keeper.record(journal.id)?.device.setting.clone())
     }
@@ -147,24 +172,8 @@ impl Node {
         let since_s = last.and_then(|last| time_of(&last.reported, seat));
         let proved = self.home.proved(journal, seat)?.zip(since_s);
         Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
-            || self.unreported_version(journal, seat)?.is_none()
+            || self.home.has_disowned(journal, seat)?
             || self.is_silent(journal, seat)?)
-    }
-
-    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
-    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
-    pub(in crate::node) fn unreported_version(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-    ) -> Result<Option<u64>> {
-        let mut version = 0;
-        for device in &journal.epoch.devices {
-            let proof = journal.item(&mut self.home.rows, proof_slot(seat, device.seat.key))?;
-            version = version.max(proof.map_or(0, |proof| proof.version));
-        }
-        let report = journal.item(&mut self.home.rows, report_slot(seat))?;
-        Ok(report.is_none_or(|report| report.version < version).then_some(version))
     }
 
     /// Only a device challenges, so only a device can tell.

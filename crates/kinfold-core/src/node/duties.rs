@@ -89,7 +89,7 @@ impl Node {
     }
 
     /// What a phone may do though it lacks what its seat vouched for, and may never get it: take a
-    /// fresh seat, which has vouched for nothing, and notice that it has no seat left (R14).
+    /// fresh seat, which has vouched for nothing, hold no deal up, and notice that it has no seat left (R14).
     fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
         if journal.root.chain < record.chain.max(1) || record.retired {
@@ -103,9 +103,8 @@ impl Node {
         }
         let seated = record.seat_in(&journal.epoch).is_some();
         if self.heard(journal.id).has_fetched && !journal.root.halted {
-            if record.unseated.is_some() {
-                self.guardian(journal.id).confirm_deals(journal)?;
-            }
+            self.guardian(journal.id).confirm_deals(journal)?;
+            self.guardian(journal.id).give_bare_seal_keys(journal)?;
             self.report_lost_seat(journal)?;
             self.report_behind(journal)?;
             self.guardian(journal.id).report_room(journal)?;
@@ -140,7 +139,7 @@ impl Node {
     fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
         let lost = self.home.keeper.record(journal.id)?.lost.iter();
         if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
-            && let Some(version) = self.unreported_version(journal, seat)?
+            && let Some(version) = self.home.unreported_version(journal, seat)?
         {
             let statement = Statement::new(seat, 0, version, Body::SeatLost);
             journal.keep_statement(

@@ -14,8 +14,8 @@ pub enum DealWord {
     Ready(Hash, SeatKey),
     /// This guardian approves these proposals.
     Approves(Vec<Hash>, SeatKey),
-    /// This seat is revoked.
-    Revoked(SeatKey),
+    /// This seat is revoked, or its phone says that it is lost.
+    Gone(SeatKey),
 }
 
 /// The words on the deals of `journal` in a frame.
@@ -32,7 +32,7 @@ pub fn deal_words(frame: &[u8], journal: JournalId) -> Vec<DealWord> {
         Body::Vote { approved, .. } => {
             Some(DealWord::Approves(approved.iter().map(|id| id.hash).collect(), author))
         }
-        Body::Revoked => Some(DealWord::Revoked(author)),
+        Body::Revoked | Body::SeatLost => Some(DealWord::Gone(author)),
         _ => None,
     };
     let words = super::messages(frame, journal).filter_map(|message| match message {

@@ -346,6 +346,12 @@ fn a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
 }
 
 #[test]
+#[should_panic(expected = "it still counts")]
+fn known_issue_a_seat_that_appears_over_60_days_after_the_removal_is_revoked_in_the_next_wake() {
+    assert!(is_a_late_seat_revoked(70, 0), "it still counts");
+}
+
+#[test]
 fn a_device_that_stays_online_delivers_again_in_each_wake_and_by_itself() {
     for is_asked in [true, false] {
         let (mut world, holders) = removed_before_the_founding();

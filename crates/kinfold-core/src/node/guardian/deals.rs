@@ -25,7 +25,8 @@ impl Guardian<'_> {
         };
         let mut has_silence = false;
         for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
-            has_silence |= !self.opened_by(journal, seat.key)?.contains(&id);
+            has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
+                && !self.home.has_disowned(journal, seat.key)?;
         }
         let readiness = Readiness {
             has_refusal: poll.left_without_share(id).next().is_some(),
@@ -61,7 +62,7 @@ impl Guardian<'_> {
     }
 
     /// Answers the challenges that it cannot meet with their seal keys alone.
-    pub(super) fn give_bare_seal_keys(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn give_bare_seal_keys(&mut self, journal: &mut Journal) -> Result<()> {
         let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let Some((_, seat)) = me else { return Ok(()) };
         for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Challenge)? {

@@ -110,3 +110,40 @@ fn a_metered_guardian_that_lacks_a_photo_holds_no_deal_up_and_gets_a_fresh_share
     let new = copy_of(&world, 6);
     assert!(opens_a_share(&mut world, &new) && !opens_a_share(&mut world, &old));
 }
+
+#[test]
+#[should_panic(expected = "an old vault opens the share")]
+fn known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_it_passes_over() {
+    let mut world = World::new(2);
+    let old = copy_of(&world, 6);
+    outdate_the_others(&mut world, &AWAKE);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.pass_a_week();
+    world.approve_all(&AWAKE[1..]);
+    world.pass_a_week();
+    assert!(world.done(OWNER, change));
+    assert!(!opens_a_share(&mut world, &old), "an old vault opens the share");
+}
+
+#[test]
+fn a_deal_waits_neither_for_a_lost_seat_nor_for_a_guardian_that_cannot_catch_up() {
+    let mut world = World::new(0);
+    let old = copy_of(&world, 5);
+    world.only(&[SECOND, 5]);
+    world.put(SECOND, "note", b"only these two have it");
+    world.run();
+    world.only(&[]);
+    world.peers[5].disk.wipe();
+    let backup = copy_of(&world, 6);
+    world.peers[6].disk.restore_everything(&backup);
+    [5, 6].into_iter().for_each(|guardian| world.restart(guardian));
+    outdate_the_others(&mut world, &[OWNER, 2, 3, 4, 5, 6]);
+    assert_eq!([5, 6].map(|it| world.status(it).phase), [Phase::CatchingUp, Phase::SeatLost]);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
+    let new = copy_of(&world, 5);
+    assert!(opens_a_share(&mut world, &new) && !opens_a_share(&mut world, &old));
+}

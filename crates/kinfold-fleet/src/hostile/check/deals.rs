@@ -16,7 +16,7 @@ const WEEK_US: u64 = 7 * DAY_US;
 pub(in crate::hostile) struct Deals {
     /// The seats that have spoken as guardians. No newcomer has when its deal is proposed.
     guardians: BTreeSet<SeatKey>,
-    revoked: BTreeSet<SeatKey>,
+    gone: BTreeSet<SeatKey>,
     /// For each deal, when it was first sent, and who has yet to say `Ready`.
     proposed: BTreeMap<Hash, (u64, BTreeSet<SeatKey>)>,
     /// Those that may have won, for which nobody waits.
@@ -47,7 +47,7 @@ impl Deals {
                 DealWord::Ready(id, seat) => {
                     self.proposed.entry(id).and_modify(|(_, silent)| _ = silent.remove(&seat));
                 }
-                DealWord::Revoked(seat) => _ = self.revoked.insert(seat),
+                DealWord::Gone(seat) => _ = self.gone.insert(seat),
                 DealWord::Approves(ids, by) => {
                     ids.iter().try_for_each(|id| self.approved(id, by, now_us))?
                 }
@@ -59,7 +59,7 @@ impl Deals {
     fn approved(&self, id: &Hash, by: SeatKey, now_us: u64) -> Result<()> {
         let Some((since_us, silent)) = self.proposed.get(id) else { return Ok(()) };
         // Its own word may be in its next frame.
-        let silent = silent.iter().find(|seat| **seat != by && !self.revoked.contains(seat));
+        let silent = silent.iter().find(|seat| **seat != by && !self.gone.contains(seat));
         ensure!(
             silent.is_none() || self.accepted.contains(id) || now_us - since_us >= WEEK_US,
             "deals: {by:?} approved {id:?} without a word from {silent:?}, and within a week"

@@ -211,13 +211,14 @@ fn a_key_that_an_earlier_release_made_without_peppers_gets_them_when_a_fact_need
 
 /// The first guardian has dropped the seal key of an open deal, as 0.6.0 did on a metered link. The
 /// owner sleeps while the `awake` say yes.
-fn with_a_dead_share(awake: &[usize]) -> Result<Stage> {
+fn with_a_dead_share(awake: &[usize], days_apart: u64) -> Result<Stage> {
     let mut stage = Stage::founded()?;
     let (id, holders) = (stage.story.journal, stage.holders(GUARDIANS));
     stage.node(OWNER).propose(Operation::SetHolders(holders))?;
     stage.wake(&[OWNER, RELAY])?;
     stage.node(GUARDIANS[0]).home.keeper.set_seal_keys(id, Vec::new());
     for guardian in awake.repeat(4) {
+        stage.sleep(days_apart * crate::node::DAY_S);
         stage.wake(&[guardian, RELAY])?;
         for question in stage.node(guardian).questions()? {
             stage.node(guardian).answer(id, question.id, true)?;
@@ -228,15 +229,23 @@ fn with_a_dead_share(awake: &[usize]) -> Result<Stage> {
 
 #[test]
 fn a_deal_with_a_dead_share_is_refused_though_its_guardian_wakes_last() -> Result<()> {
-    let (_, state) = with_a_dead_share(&GUARDIANS[1..])?.node(OWNER).operations().remove(0);
+    let (_, state) = with_a_dead_share(&GUARDIANS[1..], 0)?.node(OWNER).operations().remove(0);
     assert!(matches!(&state, OperationState::Refused(why) if why.contains("phone 2")), "{state:?}");
     Ok(())
 }
 
 #[test]
+#[should_panic = "the change has won"]
+fn known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_sleeps_for_over_a_week() {
+    let (_, state) =
+        with_a_dead_share(&GUARDIANS[1..], 2).unwrap().node(OWNER).operations().remove(0);
+    assert!(!matches!(state, OperationState::Done(_)), "the change has won");
+}
+
+#[test]
 fn a_deal_whose_share_a_staying_guardian_cannot_open_is_refused_and_can_be_made_again() -> Result<()>
 {
-    let mut stage = with_a_dead_share(&GUARDIANS)?;
+    let mut stage = with_a_dead_share(&GUARDIANS, 0)?;
     let (id, change) = (stage.story.journal, Operation::SetHolders(stage.holders(GUARDIANS)));
     let (_, state) = stage.node(OWNER).operations().remove(0);
     assert!(matches!(&state, OperationState::Refused(why) if why.contains("phone 2")), "{state:?}");

@@ -10,7 +10,8 @@ use crate::{Result, SeatKey};
 
 impl Owner<'_> {
     /// Whether a deal waits for a seal key, without which old copies of a guardian's vault would open
-    /// its share. It passes over those who have given none for a week, but never over a quorum.
+    /// its share. It passes over those who have given none for a week or have lost their seats,
+    /// but never over a quorum.
     pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, circle: &Circle) -> Result<bool> {
         let mut passed_over = 0;
         for seat in journal.stayers(circle) {
@@ -22,7 +23,9 @@ impl Owner<'_> {
             let given_s =
                 given.filter_map(|(nonce, _)| Some(self.home.time_of(journal, nonce)?.steady_s));
             let since_s = given_s.fold(self.home.steady_s().saturating_sub(unanswered_s), u64::max);
-            if !self.heard.wait_until(self.home, since_s + DEAL_PATIENCE_S) {
+            if !self.home.has_disowned(journal, seat.key)?
+                && !self.heard.wait_until(self.home, since_s + DEAL_PATIENCE_S)
+            {
                 return Ok(true);
             }
             passed_over += 1;
