@@ -320,6 +320,22 @@ BUGS: dict[str, list[Edit]] = {
     "any-device-is-a-witness": [
         Edit("consent.rs", "it.is_established && it.is_used", "it.consents"),
     ],
+    "deal-ignores-a-silent-guardian": [
+        Edit("eligibility.rs", "(!self.has_silence || is_week_over)", "(true || is_week_over)")
+    ],
+    "deal-skips-a-seal-key": [
+        Edit("node/owner/operations/stalled.rs", "since_s + DEAL_PATIENCE_S", "since_s")
+    ],
+    "invitation-role-unsigned": [
+        Edit("token/terms.rs", "&(journal, role, offer)", "&(journal, role == Role::Device, offer)")
+    ],
+    "acceptance-never-expires": [
+        Edit(
+            "node/operations.rs",
+            "node.home.check_dates(journal, intent.seats(), INVITATION_DAYS)?;",
+            "",
+        )
+    ],
 }
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
@@ -330,6 +346,8 @@ KINDS |= {"second-copy-ignored": "repairs", "parked-saves-stay-hidden": "repairs
 KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
+KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
+KINDS |= {"acceptance-never-expires": "people"}
 KINDS |= {"relay-skips-a-statement": "releases"}
 
 
