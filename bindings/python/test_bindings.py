@@ -2,7 +2,9 @@
 
 import array
 import asyncio
+import base64
 import itertools
+import json
 import multiprocessing
 import os
 import shutil
@@ -379,6 +381,24 @@ class WithGuardians(OnePhone):
             return state.is_done()
 
         await take_turns(self.phones, done)
+
+    async def test_a_look_up_finds_the_key_of_a_token_until_that_is_replaced(self) -> None:
+        token = await self.owner.sign(json.dumps({"aud": "app", "nonce": "1"}))
+        header, claims = (
+            json.loads(base64.urlsafe_b64decode(part + "==")) for part in token.split(".")[:2]
+        )
+        relays, earlier = os.environ["KINFOLD_RELAYS"].split(","), None
+        for epoch in range(2):
+            found = await kinfold.look_up(self.journal, claims["iss"], relays, earlier, WAKE)
+            [key] = json.loads(found.key_set)["keys"]
+            self.assertEqual((found.epoch, found.current), (epoch, True))
+            self.assertEqual(key["kid"] == header["kid"], epoch == 0)
+            earlier = found.state
+            await self.finish(await self.owner.propose(Operation.REPLACE_KEY()))
+        with self.assertRaises(KinfoldError.Invalid):
+            await self.owner.sign("{}")
+        with self.assertRaises(KinfoldError.Invalid):
+            await kinfold.look_up(self.journal, claims["iss"], relays, "damaged")
 
     async def test_a_complete_sync_waits_for_a_quorum_of_guardians(self) -> None:
         report = await self.owner.sync_complete(timedelta(milliseconds=500))

@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::cluster::{demo, up};
 use crate::commands::{
     care, chain, data, folders, list, moving, operations, orphans, passes, people, recovery, relay,
-    requests, running, space, stale, status, succession,
+    requests, running, sign_in, space, stale, status, succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -177,6 +177,11 @@ pub enum Command {
     #[command(subcommand)]
     Move(moving::Move),
 
+    /// Print a token that proves your identity to a server
+    Sign(sign_in::Sign),
+    /// Print the keys that check an identity's tokens, as a JWK Set
+    Keys(sign_in::Keys),
+
     /// Print an identity's commit chain
     Chain(chain::Export),
     /// Check a commit chain offline
@@ -232,6 +237,7 @@ impl Command {
             Self::Get(command) => return command.run(globals).map(succeed),
             Self::List(command) => return command.run(globals).map(succeed),
             Self::Orphans(command) => return command.run(globals).map(succeed),
+            Self::Keys(command) => return command.run(globals).map(succeed),
             Self::Demo(command) => command.run(globals),
             Self::Up(command) => command.run(globals),
             Self::Down(command) => command.run(),
@@ -268,6 +274,7 @@ impl Command {
             Self::Link(command) => command.run(globals),
             Self::Recover(command) => command.run(globals),
             Self::Move(command) => command.run(globals),
+            Self::Sign(command) => command.run(globals),
             Self::Chain(command) => command.run(globals),
             Self::Verify(command) => command.run(),
             Self::Health(command) => command.run(globals),

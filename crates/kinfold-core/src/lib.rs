@@ -32,6 +32,7 @@ mod relay;
 mod rendezvous;
 mod roster;
 mod rows;
+mod sign_in;
 #[cfg(test)]
 mod snapshots;
 mod statement;
@@ -60,6 +61,7 @@ pub use relay::{
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;
+pub use sign_in::{Inquiry, Jwk, KeySet, KeyState, LookUp, LookedUp, Next, TOKEN_TYPE};
 pub use token::{
     Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
 };

@@ -187,7 +187,15 @@ impl Request {
     }
 
     pub(crate) fn new(link: &RecoveryLink, seat: Seat, secret: &SigningSecret) -> Self {
-        let RecoveryLink { journal, identity, generation, .. } = *link;
+        Self::signed((link.journal, link.identity), link.generation, seat, secret)
+    }
+
+    pub(crate) fn signed(
+        (journal, identity): (JournalId, IdentityId),
+        generation: u64,
+        seat: Seat,
+        secret: &SigningSecret,
+    ) -> Self {
         let mut request = Self { journal, identity, generation, seat, signature: Signature::NONE };
         request.signature = secret.sign(&request.id());
         request

@@ -17,6 +17,7 @@ mod questions;
 mod records;
 mod recovery;
 mod roster;
+mod sign_in;
 mod space;
 mod succession;
 mod vault;

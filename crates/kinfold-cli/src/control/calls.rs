@@ -117,6 +117,7 @@ calls! { session, phone;
     journals() -> Vec<JournalId> = phone.journals();
     status(journal: JournalId) -> Status = phone.status(journal);
     export_chain(journal: JournalId) -> Chain = phone.export_chain(journal);
+    sign(claims: String) -> String = phone.sign(&claims);
     health() -> Health = phone.health();
     check_health() -> () = phone.check_health();
     scrub(bytes: u64) -> Scrubbed = session.scrub(bytes);

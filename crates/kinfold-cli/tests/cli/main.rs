@@ -18,6 +18,7 @@ mod pipes;
 mod recovering;
 mod relays;
 mod saving;
+mod sign_in;
 mod stuck;
 mod succession;
 mod support;

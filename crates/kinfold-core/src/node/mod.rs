@@ -30,6 +30,7 @@ mod recovery;
 mod revocations;
 mod saves;
 mod seats;
+mod sign_in;
 mod situation;
 mod status;
 mod succession;

@@ -21,6 +21,7 @@ mod traffic;
 
 pub(crate) use bounds::Bounds;
 pub(crate) use connection::Connection;
+pub(crate) use dial::fault;
 pub(crate) use directory::Directory;
 pub(crate) use door::{Entry, Handshakes};
 pub(crate) use host::{Host, Settings};

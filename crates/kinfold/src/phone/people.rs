@@ -69,6 +69,9 @@ impl Phone {
         fn scrub(bytes: u64) -> bool;
         /// The genesis and the commits, which anyone can verify offline.
         fn export_chain(journal: JournalId) -> Chain;
+        /// A JWT that proves to a server that this is a device of its identity. `claims` is a JSON
+        /// object with the strings `aud` and `nonce`. The server gets the keys from [`crate::look_up`].
+        fn sign(claims: &str) -> String;
     }
 
     /// The journal of which this phone is a device.

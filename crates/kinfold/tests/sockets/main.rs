@@ -10,5 +10,6 @@ mod pushes;
 mod relays;
 mod room;
 mod saves;
+mod sign_in;
 mod waits;
 mod wakes;

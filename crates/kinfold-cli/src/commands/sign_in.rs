@@ -1,0 +1,92 @@
+//! `sign` and `keys`.
+
+use std::io::Write;
+use std::path::{Path, PathBuf};
+
+use kinfold::{Contact, IdentityId, JournalId, KeyState, LookUpOptions, LookedUp, Proxy};
+use serde_json::json;
+
+use crate::arguments::Globals;
+use crate::failure::{About, Kind, Result};
+use crate::input;
+use crate::output::Report;
+
+#[derive(clap::Args)]
+pub struct Sign {
+    /// The server that the token is for
+    #[arg(long, value_name = "AUDIENCE")]
+    aud: String,
+    /// What that server gave you for this one sign-in
+    #[arg(long, allow_hyphen_values = true)]
+    nonce: String,
+}
+
+impl Sign {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let claims = json!({ "aud": self.aud, "nonce": self.nonce });
+        let token = globals.phone()?.sign(claims.to_string())?;
+        Ok(Report::new(json!({ "token": token })).line(token))
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Keys {
+    /// The journal's id, as `kinfold status --json` shows it on a device
+    journal: JournalId,
+    /// The identity, which is the `iss` of its tokens
+    identity: IdentityId,
+    /// A relay of the phones' list. Repeat it for each
+    #[arg(long = "relay", value_name = "KEY@HOST:PORT", required = true)]
+    relays: Vec<Contact>,
+    /// Keep what is verified in this file, and never go behind it
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Dial through this HTTP proxy: `http://[USER:PASSWORD@]HOST:PORT`
+    #[arg(long, value_name = "URL")]
+    proxy: Option<Proxy>,
+}
+
+impl Keys {
+    /// Keys that may be out of date are printed too, and the exit code says so.
+    pub fn run(self, globals: &Globals) -> Result<()> {
+        let mut options = LookUpOptions::new(self.relays);
+        (options.proxy, options.at_most) = (self.proxy, globals.timeout.unwrap_or(options.at_most));
+        let earlier = self.state.as_deref().map(read_state).transpose()?.flatten();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let look_up = kinfold::look_up(self.journal, self.identity, earlier.as_ref(), &options);
+        let found = runtime.block_on(look_up);
+        // It does not wait for a name server that has yet to answer.
+        runtime.shutdown_background();
+        let LookedUp { key_set, state, doubts } = found?;
+        if let Some(path) = &self.state {
+            write_state(path, &state).at(path)?;
+        }
+        globals.output.show(Report::new(&key_set).line(key_set.to_json()))?;
+        if !key_set.current {
+            let doubts = doubts.join("; ");
+            return Err(Kind::Busy.because(format!(
+                "no current mailbox answered, so these keys may be out of date: {doubts}"
+            )));
+        }
+        doubts.iter().for_each(|doubt| globals.output.hint(doubt));
+        Ok(())
+    }
+}
+
+fn read_state(path: &Path) -> Result<Option<KeyState>> {
+    if !path.try_exists().at(path)? {
+        return Ok(None);
+    }
+    input::text(path)?.parse().map(Some).at(path)
+}
+
+/// Replaces the file whole, readable by its owner only.
+fn write_state(path: &Path, state: &KeyState) -> std::io::Result<()> {
+    let path = std::path::absolute(path)?;
+    let folder = path.parent().unwrap_or(&path);
+    let mut file = tempfile::NamedTempFile::new_in(folder)?;
+    writeln!(file, "{state}")?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    std::fs::File::open(folder)?.sync_all()
+}

@@ -1,0 +1,43 @@
+//! `sign` and `keys`.
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{OWNER, text};
+use serde_json::{Value, json};
+
+use crate::support::{World, str};
+
+const SIGN: [&str; 5] = ["sign", "--aud", "app", "--nonce", "-1"];
+
+#[test]
+fn a_server_with_no_home_finds_the_key_of_a_token() {
+    World::draft().fails(Kind::Refused, OWNER, &SIGN);
+    let mut world = World::founded(1);
+    let token = text(&world.ok(OWNER, &SIGN)["token"]);
+    let part = |index| -> Value {
+        let part: &str = token.split('.').nth(index).unwrap();
+        serde_json::from_slice(&BASE64_URL_SAFE_NO_PAD.decode(part).unwrap()).unwrap()
+    };
+    let own = world.ok(OWNER, &["status"])["own"].take();
+    assert_eq!(part(1), json!({ "iss": own["identity"], "aud": "app", "nonce": "-1" }));
+    world.fails(Kind::Invalid, OWNER, &["sign", "--aud", "app", "--nonce", ""]);
+
+    let settings: Value = kinfold::read_toml(&world.home(OWNER).join("phone.toml")).unwrap();
+    let (journal, identity) = (text(&own["journal"]), text(&own["identity"]));
+    let (relay, state) = (text(&settings["relays"][0]), world.home("state"));
+    let keys = ["keys", &journal, &identity, "--relay", &relay, "--state", str(&state)];
+    world.fails(Kind::NotFound, "server", &["keys", &journal, &journal, "--relay", &relay]);
+    let mut set = world.ok("server", &keys);
+    assert_eq!(set["keys"][0]["kid"], part(0)["kid"]);
+    assert!(set["current"] == true && !world.home("server").exists());
+
+    let relay = world.relays().remove(0);
+    world.kill(&relay).unwrap();
+    let output = world.plain("server", &keys, b"");
+    set["current"] = false.into();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), set);
+    assert_eq!(output.status.code(), Some(Kind::Busy as i32));
+    std::fs::write(&state, "damaged").unwrap();
+    world.fails(Kind::Invalid, "server", &keys);
+}

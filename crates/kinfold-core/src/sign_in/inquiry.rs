@@ -1,0 +1,180 @@
+//! Asking one mailbox for an identity's commits, and verifying them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use super::state::{Verified, mark};
+use crate::cards::SeatCard;
+use crate::chain::Beginning;
+use crate::crypto::SigningSecret;
+use crate::limits::Limits;
+use crate::roster::Seat;
+use crate::sync::{Gate, Session};
+use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips};
+use crate::{
+    Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
+};
+
+/// One mailbox's part in a [`LookUp`](super::LookUp).
+///
+/// On each new link call [`begin`](Self::begin). Then send what [`take_frames`](Self::take_frames)
+/// returns, and do so again after each frame that it has [received](Self::receive).
+pub struct Inquiry {
+    pub(super) relay: Contact,
+    ids: (JournalId, IdentityId),
+    request: Request,
+    session: Session,
+    /// The end of what is verified, which at first is the state of the earlier look-up.
+    pub(super) last: Option<Verified>,
+    /// The mark of each epoch that this mailbox has shown.
+    pub(super) marks: BTreeMap<u64, Hash>,
+    gap: Option<Gap>,
+    pub(super) answer: Answer,
+}
+
+/// What to do with the link.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Next {
+    /// Wait for another frame.
+    Listen,
+    /// Hang up, and make another.
+    Redial {
+        /// How long to stay away.
+        after_ms: u32,
+    },
+    /// Hang up.
+    End,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Answer {
+    /// It has sent all that it holds. Each of those commits is in `marks`, or is before them.
+    Whole(Option<Gap>),
+    Short(Cause),
+    /// It has sent a malformed frame, or a commit that does not verify.
+    Bad,
+}
+
+impl Inquiry {
+    pub(super) fn new(
+        relay: Contact,
+        ids: (JournalId, IdentityId),
+        key: &SigningSecret,
+        last: Option<Verified>,
+    ) -> Self {
+        let contact = Contact { key: PeerKey(key.public()), address: None };
+        let card = SeatCard::Clear(Card { name: String::new(), contact });
+        let seat = Seat { key: SeatKey(key.public()), seal: key.seal_key(), card };
+        // No roster has this generation, so the request can never win.
+        let request = Request::signed(ids, u64::MAX, seat, key);
+        let (session, answer) = (session(relay.key), Answer::Short(Cause::OutOfTime));
+        Self { relay, ids, request, session, last, marks: BTreeMap::new(), gap: None, answer }
+    }
+
+    /// The relay to dial.
+    pub fn relay(&self) -> &Contact {
+        &self.relay
+    }
+
+    /// Asks, on a new link.
+    pub fn begin(&mut self) {
+        (self.session, self.gap) = (session(self.relay.key), None);
+        let detail = Detail {
+            // The last one that it knows too, which shows whether the mailbox has the same chain.
+            chain: self.last.as_ref().map_or(0, |last| last.epoch.number),
+            salt: [0; 4],
+            tips: Tips::Marked { marks: Vec::new(), latest_base: 0 },
+            chunks: Chunks::OnlyCommits,
+            has_no_room: true,
+            shelves: None,
+            tags: Vec::new(),
+        };
+        let ask = Ask {
+            holds: [0; 8],
+            is_live: false,
+            wants_pass: false,
+            turns: None,
+            claim: Some(self.request.clone()),
+            detail: Some(detail),
+        };
+        self.session.send(self.ids.0, &Message::Ask(Box::new(ask)));
+    }
+
+    /// The frames to send now. It keeps no time: a relay says when it wants a confirmation at once.
+    pub fn take_frames(&mut self) -> Vec<Vec<u8>> {
+        self.session.take_frames(0, &mut Counters::default())
+    }
+
+    /// Takes one of the relay's frames.
+    pub fn receive(&mut self, frame: &[u8]) -> Next {
+        let Some(batches) = self.session.receive(frame, 0) else { return self.end(Answer::Bad) };
+        self.session.note_handled();
+        let journal = self.ids.0;
+        let batches = batches.into_iter().filter(|(id, _)| id.is_none_or(|id| id == journal));
+        let mut steps = batches.flat_map(|(_, messages)| messages).map(|it| self.handle(it));
+        steps.find(|next| *next != Next::Listen).unwrap_or(Next::Listen)
+    }
+
+    /// Says that a dial has failed, or that the link has ended early.
+    pub fn fail(&mut self, cause: Cause) -> Next {
+        self.end(Answer::Short(cause))
+    }
+
+    fn handle(&mut self, message: Message) -> Next {
+        match message {
+            Message::Commit(number, beginning) => return self.take(number, &beginning),
+            Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
+            // It has no room for a commit.
+            Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),
+            Message::Done(done) => {
+                let shown = self.marks.last_key_value().map_or(0, |(number, _)| number + 1);
+                return match shown == done.chain {
+                    true => self.end(Answer::Whole(self.gap)),
+                    false => self.fail(Cause::Refilling),
+                };
+            }
+            Message::Busy { retry_ms } => {
+                self.fail(Cause::Busy);
+                return Next::Redial { after_ms: retry_ms };
+            }
+            Message::Denied { .. } => return self.fail(Cause::Denied),
+            Message::Unadmitted { is_banned: true } => return self.fail(Cause::Banned),
+            Message::Unadmitted { is_banned: false } => return self.fail(Cause::Denied),
+            Message::NeedsUpgrade(Side::Sender) => return self.fail(Cause::AnotherVersion),
+            Message::NeedsUpgrade(Side::Receiver) => return self.fail(Cause::NeedsUpgrade),
+            _ => {}
+        }
+        Next::Listen
+    }
+
+    fn take(&mut self, number: u64, beginning: &Beginning) -> Next {
+        match &self.last {
+            Some(last) if number == last.epoch.number && mark(beginning) == last.mark => {
+                self.marks.insert(number, last.mark);
+            }
+            // Only its chain from the genesis on can tell a second commit from a forged one.
+            Some(last) if number == last.epoch.number && self.marks.is_empty() => {
+                self.last = None;
+                return Next::Redial { after_ms: 0 };
+            }
+            last => match Verified::follow(last.as_ref(), self.ids, beginning) {
+                Some(next) => {
+                    self.marks.insert(next.epoch.number, next.mark);
+                    self.last = Some(next);
+                }
+                None => return self.end(Answer::Bad),
+            },
+        }
+        Next::Listen
+    }
+
+    fn end(&mut self, answer: Answer) -> Next {
+        self.answer = answer;
+        Next::End
+    }
+}
+
+fn session(relay: PeerKey) -> Session {
+    let limits = Limits::phone();
+    Session::new(relay, &Arc::new(Gate::new(&limits)), &limits, 0)
+}

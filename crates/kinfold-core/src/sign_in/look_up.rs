@@ -1,0 +1,101 @@
+//! Making one key set of what each of a journal's mailboxes has shown.
+
+use std::collections::BTreeMap;
+
+use super::inquiry::{Answer, Inquiry};
+use super::state::Verified;
+use super::{Jwk, KeySet, KeyState, LookedUp};
+use crate::crypto::SigningSecret;
+use crate::wire::Gap;
+use crate::{Cause, Contact, Error, IdentityId, JournalId, Result, Shortfall};
+
+/// One look-up of an identity's keys. It needs no store and no vault.
+pub struct LookUp {
+    ids: (JournalId, IdentityId),
+    earlier: Option<Verified>,
+}
+
+impl LookUp {
+    /// A look-up that goes on from the state of an `earlier` one.
+    pub fn new(
+        journal: JournalId,
+        identity: IdentityId,
+        earlier: Option<&KeyState>,
+    ) -> Result<Self> {
+        let (ids, earlier) = ((journal, identity), earlier.map(|state| (*state.0).clone()));
+        if let Some(other) = earlier.as_ref().filter(|it| (it.journal, it.epoch.identity) != ids) {
+            let (journal, identity) = (other.journal, other.epoch.identity);
+            return Err(Error::Invalid(format!(
+                "the earlier state is that of identity {identity:.12} in journal {journal:.12}"
+            )));
+        }
+        Ok(Self { ids, earlier })
+    }
+
+    /// The inquiry at one mailbox. Its links must be made with `key`, which is a throwaway one.
+    pub fn inquiry(&self, mailbox: Contact, key: &SigningSecret) -> Inquiry {
+        Inquiry::new(mailbox, self.ids, key, self.earlier.clone())
+    }
+
+    /// The keys at the end of the longest chain. `inquiries` are those of all the journal's
+    /// mailboxes, whether or not they have ended.
+    pub fn finish(self, inquiries: &[Inquiry]) -> Result<LookedUp> {
+        self.check_one_chain(inquiries)?;
+        let ends = inquiries.iter().flat_map(|it| &it.last).chain(&self.earlier);
+        let last = ends.max_by_key(|it| it.epoch.number);
+        // As for a phone: a mailbox that was only down can lack nothing that the others lack too.
+        let has_heard_all = inquiries
+            .iter()
+            .all(|it| matches!(it.answer, Answer::Whole(None | Some(Gap::Downtime))));
+        let doubt = |inquiry: &Inquiry| {
+            let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
+            let cause = match inquiry.answer {
+                Answer::Whole(gap) if is_level && (gap.is_none() || has_heard_all) => return None,
+                Answer::Whole(_) => Cause::Refilling,
+                Answer::Short(cause) => cause,
+                Answer::Bad => return Some(format!("{} sent what does not verify", inquiry.relay)),
+            };
+            Some(match cause {
+                Cause::Denied => format!("{} holds no such identity", inquiry.relay),
+                _ => Shortfall { cause, peer: Some(inquiry.relay.clone()), journals: Vec::new() }
+                    .to_string(),
+            })
+        };
+        let doubts = Vec::from_iter(inquiries.iter().filter_map(doubt));
+        let Some(last) = last else {
+            let why = format!("no mailbox has shown that identity: {}", doubts.join("; "));
+            return Err(match inquiries.iter().map(|it| it.answer).all(is_denial) {
+                true => Error::NotFound(why),
+                false => Error::Io(why),
+            });
+        };
+        let epoch = &last.epoch;
+        let key_set = KeySet {
+            keys: epoch.devices.iter().map(|device| Jwk::new(device.seat.key)).collect(),
+            identity: epoch.identity,
+            epoch: epoch.number,
+            generation: epoch.generation,
+            // Nothing can follow a deletion.
+            current: doubts.len() < inquiries.len() || epoch.has_ended(),
+        };
+        Ok(LookedUp { key_set, state: KeyState(Box::new(last.clone())), doubts })
+    }
+
+    fn check_one_chain(&self, inquiries: &[Inquiry]) -> Result<()> {
+        let mut marks =
+            BTreeMap::from_iter(self.earlier.iter().map(|it| (it.epoch.number, it.mark)));
+        for (number, mark) in inquiries.iter().flat_map(|it| &it.marks) {
+            if marks.entry(*number).or_insert(*mark) != mark {
+                return Err(Error::Refused(format!(
+                    "this identity has two chains that differ by epoch {number}, and guardians have \
+                     signed both: trust none of its keys"
+                )));
+            }
+        }
+        Ok(())
+    }
+}
+
+fn is_denial(answer: Answer) -> bool {
+    matches!(answer, Answer::Short(Cause::Denied | Cause::Banned))
+}

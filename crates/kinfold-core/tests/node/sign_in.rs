@@ -1,0 +1,262 @@
+//! Which phones sign, and what a look-up makes of mailboxes that are old, bad or at odds.
+
+use data_encoding::BASE64URL_NOPAD;
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::*;
+use serde_json::{Value, json};
+
+use crate::deletion::pass_days;
+use crate::world::*;
+
+const CLAIMS: &str = r#"{"aud": "app", "nonce": "n", "more": [1]}"#;
+const RELAYS: [usize; 2] = [PHONES, PHONES + 1];
+const LINK: LinkId = LinkId(u64::MAX);
+
+fn sign(world: &mut World, phone: usize) -> Result<String> {
+    world.call(phone, |node| node.sign(CLAIMS))
+}
+
+fn key() -> SigningSecret {
+    SigningSecret::from_bytes([7; 32])
+}
+
+fn begin(world: &mut World, earlier: Option<&LookedUp>) -> LookUp {
+    let identity = world.status(GUARDIANS[0]).identity.unwrap();
+    LookUp::new(world.journal, identity, earlier.map(|it| &it.state)).unwrap()
+}
+
+/// Runs an inquiry to its end, and lets `change` alter each frame of the relay's.
+fn inquire(world: &mut World, look_up: &LookUp, relay: usize, change: fn(&mut [u8])) -> Inquiry {
+    let mut inquiry =
+        look_up.inquiry(Contact { key: world.peers[relay].key, address: None }, &key());
+    let (relay, mut next) = (world.peers[relay].relay.as_mut().unwrap(), Next::Listen);
+    while next != Next::End {
+        relay.link_up(LINK, PeerKey(key().public()));
+        inquiry.begin();
+        next = Next::Listen;
+        while next == Next::Listen {
+            let frames = inquiry.take_frames();
+            assert!(!frames.is_empty(), "each side waits for the other");
+            frames.iter().for_each(|frame| relay.handle_frame(LINK, frame).unwrap());
+            for output in relay.flush().unwrap() {
+                if let (Output::Send(LINK, mut frame), Next::Listen) = (output, next) {
+                    change(&mut frame);
+                    next = inquiry.receive(&frame);
+                }
+            }
+        }
+        relay.link_down(LINK);
+    }
+    inquiry
+}
+
+fn look_up(world: &mut World, earlier: Option<&LookedUp>) -> LookedUp {
+    let look_up = begin(world, earlier);
+    let inquiries = RELAYS.map(|relay| inquire(world, &look_up, relay, |_| {}));
+    look_up.finish(&inquiries).unwrap()
+}
+
+/// The epoch, the number of keys, whether they are current, and the number of doubts.
+fn summary(found: &LookedUp) -> (u64, usize, bool, usize) {
+    let set = &found.key_set;
+    (set.epoch, set.keys.len(), set.current, found.doubts.len())
+}
+
+fn commit(world: &mut World, operation: Operation) {
+    let id = world.propose(OWNER, operation);
+    world.run_for(60_000);
+    assert!(world.done(OWNER, id));
+}
+
+fn remove_second(world: &mut World) {
+    commit(world, Operation::RemoveDevice(world.peers[SECOND].key));
+}
+
+#[test]
+fn a_token_has_the_claims_and_the_identity_and_signing_stores_nothing() {
+    let mut world = World::new(2);
+    let (identity, before) = (world.status(OWNER).identity, world.peers[OWNER].disk.snapshot());
+    let token = sign(&mut world, OWNER).unwrap();
+    assert!(world.peers[OWNER].disk.snapshot().rows().eq(before.rows()));
+    let part = |index| -> Value {
+        let part: &str = token.split('.').nth(index).unwrap();
+        serde_json::from_slice(&BASE64URL_NOPAD.decode(part.as_bytes()).unwrap()).unwrap()
+    };
+    let set = look_up(&mut world, None).key_set;
+    assert_eq!(part(0), json!({ "alg": "EdDSA", "typ": "kinfold+jwt", "kid": set.keys[0].kid }));
+    assert_eq!(part(1), json!({ "iss": identity, "aud": "app", "nonce": "n", "more": [1] }));
+    let jwk = |Jwk { kid, .. }: &Jwk| {
+        let x = BASE64URL_NOPAD.encode(&kid.0);
+        json!({ "kid": kid, "kty": "OKP", "crv": "Ed25519", "alg": "EdDSA", "use": "sig", "x": x })
+    };
+    let keys = [jwk(&set.keys[0]), jwk(&set.keys[1])];
+    assert_eq!(
+        serde_json::from_str::<Value>(&set.to_json()).unwrap(),
+        json!({ "keys": keys, "identity": identity, "epoch": 0, "generation": 0, "current": true })
+    );
+}
+
+#[test]
+fn bad_claims_are_refused_with_their_cause() {
+    let mut world = World::new(1);
+    let long = json!({ "aud": "a", "nonce": "n".repeat(limits::CLAIMS_BYTES_MAX) }).to_string();
+    for (claims, cause) in [
+        ("[]", "JSON object"),
+        (r#"{"nonce": "n"}"#, "`aud`"),
+        (r#"{"aud": ["a", "b"], "nonce": "n"}"#, "`aud`"),
+        (r#"{"aud": "a", "nonce": ""}"#, "`nonce`"),
+        (r#"{"aud": "a", "nonce": "n", "iss": "me"}"#, "`iss`"),
+        (&long, "limit"),
+    ] {
+        let signed = world.call(OWNER, |node| node.sign(claims));
+        assert!(matches!(&signed, Err(Error::Invalid(why)) if why.contains(cause)), "{signed:?}");
+    }
+}
+
+#[test]
+fn only_an_active_device_signs() {
+    let [draft, recovering, ..] = SPARE;
+    let mut world = World::new(1);
+    assert!(matches!(sign(&mut world, GUARDIANS[0]), Err(Error::NotFound(_))));
+    world.call(draft, Node::create_identity).unwrap();
+    assert!(matches!(sign(&mut world, draft), Err(Error::Refused(_))));
+    assert!(sign(&mut world, OWNER).is_ok() && sign(&mut world, SECOND).is_ok());
+
+    world.only(&[]);
+    let disk = &world.peers[SECOND].disk;
+    disk.restore_everything(&disk.snapshot());
+    world.restart(SECOND);
+    assert_eq!(sign(&mut world, SECOND), Err(Error::Busy(Busy::SeatLost)));
+
+    // It does not sign between its commit and the end of its recovery, though it has the seat.
+    let (recovery, mut had_seat) = (world.recover(recovering, &GUARDIANS[..3]), false);
+    for phone in [recovering, 2, 3, 4].into_iter().cycle().take(40) {
+        match sign(&mut world, recovering) {
+            Err(Error::Busy(Busy::Recovering(progress))) => had_seat |= progress.committed,
+            signed => assert!(signed.is_ok() && world.done(recovering, recovery), "{signed:?}"),
+        }
+        world.wake(&[phone]);
+    }
+    assert!(had_seat && sign(&mut world, recovering).is_ok());
+    world.wake(&[OWNER]);
+    assert!(matches!(sign(&mut world, OWNER), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_look_up_takes_the_longer_chain_and_never_goes_back() {
+    let mut world = World::new(2);
+    let first = look_up(&mut world, None);
+    let old = RELAYS.map(|relay| world.peers[relay].disk.snapshot());
+    remove_second(&mut world);
+    world.only(&[]);
+    let removed = look_up(&mut world, Some(&first));
+    assert_eq!((summary(&first), summary(&removed)), ((0, 2, true, 0), (1, 1, true, 0)));
+    let put_back = |world: &mut World, index: usize| {
+        world.peers[RELAYS[index]].disk.restore_blocks(&old[index]);
+        world.restart(RELAYS[index]);
+    };
+    put_back(&mut world, 0);
+    for earlier in [None, Some(&first), Some(&removed)] {
+        assert_eq!(summary(&look_up(&mut world, earlier)), (1, 1, true, 1));
+    }
+    put_back(&mut world, 1);
+    assert_eq!(summary(&look_up(&mut world, Some(&removed))), (1, 1, false, 2));
+}
+
+#[test]
+fn a_mailbox_that_was_down_is_current_only_with_all_the_others() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| world.kill(relay));
+    world.pass(3600);
+    RELAYS.into_iter().for_each(|relay| world.restart(relay));
+    assert_eq!(summary(&look_up(&mut world, None)), (0, 2, true, 0));
+
+    let look_up = begin(&mut world, None);
+    let silent =
+        look_up.inquiry(Contact { key: world.peers[RELAYS[1]].key, address: None }, &key());
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
+    assert_eq!(summary(&look_up.finish(&inquiries).unwrap()), (0, 2, false, 2));
+}
+
+#[test]
+fn a_mailbox_that_alters_a_commit_changes_no_key_and_fails_no_look_up() {
+    let mut world = World::new(2);
+    commit(&mut world, Operation::Rotate);
+    let rotated = look_up(&mut world, None);
+    remove_second(&mut world);
+    world.only(&[]);
+    // One is in the first commit that it sends, and the other in the last.
+    let changes: [fn(&mut [u8]); 2] = [|it| it[30] ^= 1, |it| it[it.len() - 400] ^= 1];
+    for (change, earlier) in itertools::iproduct!(changes, [None, Some(&rotated)]) {
+        let look_up = begin(&mut world, earlier);
+        let bad = inquire(&mut world, &look_up, RELAYS[0], change);
+        let inquiries = [bad, inquire(&mut world, &look_up, RELAYS[1], |_| {})];
+        let found = look_up.finish(&inquiries).unwrap();
+        assert_eq!(summary(&found), (2, 1, true, 1));
+        assert!(found.doubts[0].contains("does not verify"), "{:?}", found.doubts);
+    }
+}
+
+#[test]
+fn chains_that_differ_are_an_error() {
+    // The same guardians sign another first commit in each.
+    let (mut one, mut other) = (World::new(2), World::new(2));
+    remove_second(&mut one);
+    (0..2).for_each(|_| commit(&mut other, Operation::Rotate));
+    let earlier = look_up(&mut one, None);
+
+    let between = begin(&mut one, None);
+    let inquiries = [&mut one, &mut other].map(|it| inquire(it, &between, RELAYS[0], |_| {}));
+    assert!(matches!(between.finish(&inquiries), Err(Error::Refused(_))));
+    let since = begin(&mut one, Some(&earlier));
+    let inquiries = [inquire(&mut other, &since, RELAYS[0], |_| {})];
+    assert!(matches!(since.finish(&inquiries), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_chain_of_many_frames_arrives_and_only_its_end_does_the_next_time() {
+    let mut world = World::new(2);
+    (0..150).for_each(|_| commit(&mut world, Operation::Rotate));
+    world.only(&[]);
+    let mut measure = |earlier| {
+        let before = world.counters(RELAYS[0]).bytes_sent;
+        let found = look_up(&mut world, earlier);
+        assert_eq!(summary(&found), (150, 2, true, 0));
+        (found, world.counters(RELAYS[0]).bytes_sent - before)
+    };
+    let (first, first_bytes) = measure(None);
+    let (_, next_bytes) = measure(Some(&first));
+    assert!(first_bytes > limits::FRAME_BYTES_FULL as u64, "{first_bytes}");
+    assert!(next_bytes < 2_000, "{next_bytes}");
+}
+
+#[test]
+fn a_deleted_identity_has_no_keys() {
+    let mut world = World::new(2);
+    let first = look_up(&mut world, None);
+    world.propose(OWNER, Operation::Delete);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    [30, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert!(matches!(sign(&mut world, OWNER), Err(Error::Refused(_))));
+    for earlier in [None, Some(&first)] {
+        let set = look_up(&mut world, earlier).key_set;
+        assert!(set.keys.is_empty() && set.current);
+    }
+}
+
+#[test]
+fn a_state_is_read_back_only_whole_and_for_its_own_identity() {
+    let mut world = World::new(2);
+    let found = look_up(&mut world, None);
+    let text = found.state.to_string();
+    let state: KeyState = format!("{text}\n").parse().unwrap();
+    assert_eq!(state.to_string(), text);
+    assert!(LookUp::new(world.journal, found.key_set.identity, Some(&state)).is_ok());
+    assert!(LookUp::new(world.journal, IdentityId([1; 32]), Some(&state)).is_err());
+    for damaged in ["", &text[..text.len() - 4], &text.replacen('A', "B", 1)] {
+        assert!(matches!(damaged.parse::<KeyState>(), Err(Error::Invalid(_))));
+    }
+}

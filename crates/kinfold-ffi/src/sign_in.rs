@@ -1,0 +1,60 @@
+//! Signing in as the identity, and looking up the keys that check it.
+
+use std::time::Duration;
+
+use kinfold::{Contact, IdentityId, JournalId, LookUpOptions};
+
+use crate::error::Result;
+use crate::names::parse;
+use crate::phone::Phone;
+
+/// What a look-up has found.
+#[derive(uniffi::Record)]
+pub struct LookedUp {
+    /// The keys of the identity's devices: a JWK Set in JSON, for any JOSE library. It holds no name,
+    /// no guardian and no journal id. A deleted identity has no keys.
+    pub key_set: String,
+    /// The number of commits.
+    pub epoch: u64,
+    /// The epoch of the last genesis, recovery or guardian change.
+    pub generation: u64,
+    /// Whether a current mailbox answered. If not, a device of this set may have been removed since.
+    pub current: bool,
+    /// For each mailbox that did not count as current, why.
+    pub doubts: Vec<String>,
+    /// What to pass as `earlier` next time. It shows the guardians' phone keys, so do not serve it.
+    pub state: String,
+}
+
+#[uniffi::export(async_runtime = "tokio")]
+impl Phone {
+    /// A JWT that proves to a server that this is a device of its identity. `claims` is a JSON object
+    /// with the strings `aud` and `nonce`, to which `iss` is added. Only an active device signs.
+    pub async fn sign(&self, claims: String) -> Result<String> {
+        Ok(self.0.sign(&claims).await?)
+    }
+}
+
+/// For a server: the keys with which to check an identity's tokens. It needs no phone.
+///
+/// `relays` is the app's whole list. The keys are never older than those of `earlier`. It waits
+/// `at_most` for the slowest mailbox, or else 10 s. Chains that differ are `Refused`.
+#[uniffi::export(async_runtime = "tokio", default(earlier = None, at_most = None, proxy = None))]
+pub async fn look_up(
+    journal: JournalId,
+    identity: IdentityId,
+    relays: Vec<Contact>,
+    earlier: Option<String>,
+    at_most: Option<Duration>,
+    proxy: Option<String>,
+) -> Result<LookedUp> {
+    let mut options = LookUpOptions::new(relays);
+    options.at_most = at_most.unwrap_or(options.at_most);
+    options.proxy = proxy.as_deref().map(parse).transpose()?;
+    let earlier = earlier.as_deref().map(parse).transpose()?;
+    let kinfold::LookedUp { key_set, state, doubts } =
+        kinfold::look_up(journal, identity, earlier.as_ref(), &options).await?;
+    let kinfold::KeySet { epoch, generation, current, .. } = key_set;
+    let (key_set, state) = (key_set.to_json(), state.to_string());
+    Ok(LookedUp { key_set, epoch, generation, current, doubts, state })
+}

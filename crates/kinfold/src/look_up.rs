@@ -1,0 +1,111 @@
+//! Looking up the keys of an identity's devices, as a server does that checks a sign-in.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::{
+    Cause, Config, Contact, DialRank, IdentityId, Inquiry, JournalId, KeyState, LookUp, LookedUp,
+    Next, mailboxes,
+};
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+use crate::files::entropy;
+use crate::net::{Bounds, Credentials, Directory, Host, Meter, Received, Settings, fault};
+use crate::relay_list::check_relays;
+use crate::{Error, Proxy, Result};
+
+/// How long to stay away from a relay that is too busy for a handshake.
+const REFUSED_MS: u32 = 1_000;
+
+/// Where and how a [`look_up`] asks.
+#[derive(Clone)]
+pub struct LookUpOptions {
+    /// The whole list of relays that the app's phones use.
+    pub relays: Vec<Contact>,
+    /// How many of them keep a mailbox for each journal, as in the phones' [`Config`]: 2.
+    pub mailboxes: usize,
+    /// The HTTP proxy that carries every dial: none.
+    pub proxy: Option<Proxy>,
+    /// How long to wait for the slowest mailbox: 10 s.
+    pub at_most: Duration,
+}
+
+impl LookUpOptions {
+    /// The defaults, for an app with these relays.
+    pub fn new(relays: Vec<Contact>) -> Self {
+        let (mailboxes, at_most) = (Config::default().mailboxes, Duration::from_secs(10));
+        Self { relays, mailboxes, proxy: None, at_most }
+    }
+}
+
+/// The keys with which to check the tokens that an identity's devices [sign](crate::Phone::sign).
+///
+/// It asks each of the journal's mailboxes for the commits since `earlier`, verifies them, and takes
+/// the longer chain. It never goes behind `earlier`, and returns those keys again if no mailbox
+/// answers, so check [`current`](crate::KeySet::current). Chains that differ are [`Error::Refused`].
+pub async fn look_up(
+    journal: JournalId,
+    identity: IdentityId,
+    earlier: Option<&KeyState>,
+    options: &LookUpOptions,
+) -> Result<LookedUp> {
+    check_relays(&options.relays)?;
+    let mailboxes = mailboxes(&journal.0, &options.relays, options.mailboxes);
+    if mailboxes.is_empty() {
+        return Err(Error::Invalid("a look-up needs at least one relay".into()));
+    }
+    let (look_up, key) = (LookUp::new(journal, identity, earlier)?, entropy()?);
+    let key = SigningSecret::from_bytes(key);
+    let mut inquiries =
+        Vec::from_iter(mailboxes.iter().map(|it| look_up.inquiry((*it).clone(), &key)));
+    let settings = Settings {
+        runtime: tokio::runtime::Handle::current(),
+        listener: None,
+        bounds: Bounds::PHONE,
+        directory: Arc::new(Directory::new(Vec::new(), None)),
+        meter: Arc::new(Meter::new()),
+        proxy: Arc::new(Mutex::new(options.proxy.clone())),
+    };
+    let host = Host::new(&settings, Credentials::new(&key), &CancellationToken::new());
+    let rank = DialRank::new(false, key.public()[0]);
+    let all = join_all(inquiries.iter_mut().map(|inquiry| async {
+        while let Next::Redial { after_ms } = call(&host, inquiry, rank).await {
+            sleep(Duration::from_millis(after_ms.into())).await;
+        }
+    }));
+    // An inquiry that time cuts short says so itself, and keeps what it has verified.
+    let _ = timeout(options.at_most, all).await;
+    look_up.finish(&inquiries)
+}
+
+/// Runs `inquiry` on one link.
+async fn call(host: &Arc<Host>, inquiry: &mut Inquiry, rank: DialRank) -> Next {
+    let mut reader = match host.dial(inquiry.relay(), rank).await.map_err(|error| fault(&error)) {
+        Ok(reader) => reader,
+        Err(Cause::Busy) => {
+            inquiry.fail(Cause::Busy);
+            return Next::Redial { after_ms: REFUSED_MS };
+        }
+        Err(cause) => return inquiry.fail(cause),
+    };
+    let (connection, mut next) = (reader.connection.clone(), Next::Listen);
+    inquiry.begin();
+    let talk = async {
+        while next == Next::Listen
+            && inquiry.take_frames().into_iter().all(|it| connection.send(it))
+        {
+            connection.release();
+            if let Received::Frame(frame) = reader.next().await? {
+                next = inquiry.receive(&frame);
+            }
+        }
+        Ok(())
+    };
+    let ended = connection.run(talk).await;
+    tracing::debug!(relay = ?inquiry.relay().key, ?ended, "inquiry ended");
+    if next == Next::Listen { inquiry.fail(Cause::Unreachable) } else { next }
+}

@@ -1,0 +1,124 @@
+//! Signing in, as the example server checks it with an outside JOSE library.
+
+#[path = "../../examples/sign_in/door.rs"]
+mod door;
+
+use kinfold::{
+    Error, IdentityId, JournalId, LookUpOptions, LookedUp, Operation, OperationId, OperationState,
+    Phone, Role, look_up,
+};
+use serde_json::json;
+
+use self::door::{Door, check};
+use crate::cluster::{Cluster, PATIENCE, eventually, soon};
+
+const AUDIENCE: &str = "https://app.example";
+
+async fn sign(phone: &Phone, nonce: &str) -> String {
+    let claims = json!({ "aud": AUDIENCE, "nonce": nonce }).to_string();
+    eventually("an active device", async || phone.sign(&claims).await.ok()).await
+}
+
+async fn finish(phone: &Phone, id: OperationId) {
+    assert!(matches!(soon(phone.wait_operation(id)).await, Ok(OperationState::Done(_))));
+}
+
+fn options(cluster: &Cluster) -> LookUpOptions {
+    LookUpOptions { at_most: PATIENCE, ..LookUpOptions::new(cluster.contacts.clone()) }
+}
+
+/// The keys, once a mailbox has the commit that begins `epoch`.
+async fn keys(cluster: &Cluster, ids: (JournalId, IdentityId), epoch: u64) -> LookedUp {
+    eventually("a commit", async || {
+        let found = look_up(ids.0, ids.1, None, &options(cluster)).await.unwrap();
+        (found.key_set.current && found.key_set.epoch == epoch).then_some(found)
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_checks_across_a_rotation_and_fails_after_a_removal_or_a_recovery() {
+    let cluster = Cluster::start(3).await;
+    let (ann, guardians, journal) = cluster.family().await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    let tablet = cluster.phone("tablet").await;
+    let acceptance = tablet.accept(&ann.invite(Role::Device).await.unwrap()).await.unwrap();
+    ann.admit(&acceptance).await.unwrap();
+    tablet.connect().await.unwrap();
+    finish(&ann, ann.propose(Operation::AddDevice(tablet.key())).await.unwrap()).await;
+
+    let tokens = [sign(&ann, "one").await, sign(&tablet, "two").await];
+    let checks = async |epoch: u64| {
+        let set = keys(&cluster, (journal, identity), epoch).await.key_set.to_json();
+        assert!(check(&tokens[0], &set, identity, "https://other.example").is_err());
+        tokens.each_ref().map(|token| check(token, &set, identity, AUDIENCE).is_ok())
+    };
+    assert_eq!(checks(1).await, [true, true]);
+    finish(&ann, ann.propose(Operation::Rotate).await.unwrap()).await;
+    assert_eq!(checks(2).await, [true, true]);
+
+    // A thief keeps it offline, so it goes on signing.
+    tablet.disconnect().await.unwrap();
+    finish(&ann, ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap()).await;
+    assert_eq!(checks(3).await, [true, false]);
+    let door = Door::new(AUDIENCE, cluster.contacts.clone());
+    let signs_in = async |phone: &Phone| {
+        let token = sign(phone, &door.nonce().unwrap()).await;
+        let first = door.sign_in(journal, &token).await.map_err(|why| why.to_string());
+        assert!(door.sign_in(journal, &token).await.is_err(), "a nonce is good once");
+        first
+    };
+    let refused = Err("no device has that key".to_owned());
+    assert_eq!((signs_in(&ann).await, signs_in(&tablet).await), (Ok(identity), refused.clone()));
+
+    ann.disconnect().await.unwrap();
+    let new = cluster.phone("new").await;
+    let link = guardians[0].recovery_link(journal).await.unwrap();
+    let (recovery, request) = new.recover(&link).await.unwrap();
+    new.connect().await.unwrap();
+    for guardian in &guardians[..3] {
+        let question = guardian.hand_request(&request).await.unwrap();
+        guardian.answer(journal, question, true).await.unwrap();
+    }
+    finish(&new, recovery).await;
+    assert_eq!(checks(4).await, [false, false]);
+    assert_eq!((signs_in(&new).await, signs_in(&ann).await), (Ok(identity), refused));
+    assert_eq!(keys(&cluster, (journal, identity), 4).await.key_set.generation, 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
+    let cluster = Cluster::start(2).await;
+    let (ann, _guardians, journal) = cluster.family().await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    let (first, options) = (keys(&cluster, (journal, identity), 0).await, options(&cluster));
+
+    let [token, other] = [sign(&ann, "one").await, sign(&ann, "two").await];
+    let [signed, signature] = [&token, &other].map(|it| it.rsplit_once('.').unwrap());
+    let set = first.key_set.to_json();
+    assert!(check(&token, &set, identity, AUDIENCE).is_ok());
+    assert!(check(&format!("{}.{}", signed.0, signature.1), &set, identity, AUDIENCE).is_err());
+    assert!(check(&token, &set, IdentityId([1; 32]), AUDIENCE).is_err());
+
+    let stranger = look_up(journal, IdentityId([1; 32]), None, &options).await;
+    assert!(matches!(stranger, Err(Error::NotFound(_))), "{stranger:?}");
+    for relay in &cluster.relays {
+        relay.kill().await;
+    }
+    let again = look_up(journal, identity, Some(&first.state), &options).await.unwrap();
+    assert_eq!((again.key_set.keys, again.key_set.current), (first.key_set.keys, false));
+    assert_eq!(again.doubts.len(), 2);
+    assert!(matches!(look_up(journal, identity, None, &options).await, Err(Error::Io(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_phone_that_is_frozen_for_a_move_does_not_sign() {
+    let cluster = Cluster::start(1).await;
+    let (ann, _guardians, _) = cluster.family().await;
+    let before = sign(&ann, "one").await;
+    ann.move_out(&cluster.phone("new").await.request_move().await.unwrap()).await.unwrap();
+    let frozen = ann.sign(r#"{"aud": "app", "nonce": "one"}"#).await;
+    assert!(matches!(&frozen, Err(Error::Refused(why)) if why.contains("frozen")), "{frozen:?}");
+    ann.move_cancel().await.unwrap();
+    assert_eq!(sign(&ann, "one").await, before);
+}
