@@ -96,6 +96,8 @@ pub(crate) enum Table {
     Ungiven = 44,
     /// Among parked rows, by seat: that this phone still had it once they were parked.
     StillSeated = 45,
+    /// Number 0: the last parcel that the store has taken whole, until damage is found amid a move.
+    Parcel = 46,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.

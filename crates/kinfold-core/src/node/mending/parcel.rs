@@ -321,9 +321,8 @@ fn cut_key() -> RowKey {
     arriving_key().next()
 }
 
-/// This row names the last parcel that the store has taken whole, until damage is found amid a move.
 fn whole_key() -> RowKey {
-    luggage_key().next()
+    RowKey::new(0, Table::Parcel)
 }
 
 fn luggage_key() -> RowKey {
