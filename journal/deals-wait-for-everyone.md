@@ -30,6 +30,8 @@ The device needs no timer of its own. It already counts for how long each guardi
 `tests/agreement/deals.rs` has one guardian who stays, any message of which may be lost, and drives `Readiness::allows_approval`. In 396,346 states, no deal wins with a dead or old share of a guardian who was heard that week,
 and none wins with one before a week has passed. It fails without the wait for the key, the repeated round, the wait for the word, the heeding of a refusal, or either fetch at the end of a week.
 
+The simulator's `deals` checker first knew only `Ready`, and failed 3 of 700 seeds in which a guardian had given its word in the other statement.
+
 ## Cost
 
 A change that keeps a sleeping guardian takes one week more, or two if the guardian's key was no longer fresh. Yeses that come before the last guardian has woken count a round later.

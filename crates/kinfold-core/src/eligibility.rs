@@ -1,8 +1,16 @@
-//! When the approvals of a proposal are enough, given that a guardian's seat can be revoked (R6).
+//! When the approvals of a proposal are enough, given that a guardian's seat can be revoked (R6), and
+//! when a deal may get them (R10).
 //!
 //! A revoked seat's approval cannot start anything. But a guardian that has accepted a proposal
 //! cannot take that back, and the proposal may have been decided already. The others must then be
 //! free to follow, or the agreement would never end.
+
+use serde::{Deserialize, Serialize};
+
+use crate::crypto::SealKey;
+use crate::proposal::ProposalId;
+use crate::statement::{Letter, Topic};
+use crate::{Hash, Role};
 
 /// What speaks for one proposal, in the statements that a replica holds.
 #[derive(Clone, Copy, Debug)]
@@ -39,4 +47,19 @@ impl Readiness {
     pub fn allows_approval(self, is_week_over: bool) -> bool {
         self.is_accepted || (!self.has_refusal && (!self.has_silence || is_week_over))
     }
+}
+
+/// What a deal needs from a guardian that cannot give a proof or a `Ready`, as when it lacks a photo
+/// on a metered link.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub(crate) enum Aside {
+    /// For one device: the seal key that its proof would have held.
+    SealKey { nonce: Hash, seal: SealKey },
+    /// Its shares of these proposed deals are good.
+    Opens(Vec<ProposalId>),
+}
+
+impl Letter for Aside {
+    const TOPIC: Topic = Topic(4);
+    const AUTHORS: &[Role] = &[Role::Guardian];
 }

@@ -1,7 +1,9 @@
 //! What frames say about guardian changes.
 
+use crate::eligibility::Aside;
+use crate::ids::decode;
 use crate::proposal::Change;
-use crate::statement::{Body, Statement};
+use crate::statement::{Body, Letter, Statement};
 use crate::wire::Message;
 use crate::{Hash, JournalId, SeatKey};
 
@@ -10,8 +12,8 @@ use crate::{Hash, JournalId, SeatKey};
 pub enum DealWord {
     /// A deal to these guardians is proposed.
     Proposed(Hash, Vec<SeatKey>),
-    /// This guardian's share opens.
-    Ready(Hash, SeatKey),
+    /// This guardian's shares of these deals open.
+    Opens(Vec<Hash>, SeatKey),
     /// This guardian approves these proposals.
     Approves(Vec<Hash>, SeatKey),
     /// This seat is revoked, or its phone says that it is lost.
@@ -28,7 +30,15 @@ pub fn deal_words(frame: &[u8], journal: JournalId) -> Vec<DealWord> {
             }
             _ => None,
         },
-        Body::Ready(id) => Some(DealWord::Ready(id.hash, author)),
+        Body::Ready(id) => Some(DealWord::Opens(vec![id.hash], author)),
+        Body::Envelope(envelope) if envelope.topic == Aside::TOPIC => {
+            match decode(&envelope.letter)? {
+                Aside::Opens(ids) => {
+                    Some(DealWord::Opens(ids.iter().map(|id| id.hash).collect(), author))
+                }
+                Aside::SealKey { .. } => None,
+            }
+        }
         Body::Vote { approved, .. } => {
             Some(DealWord::Approves(approved.iter().map(|id| id.hash).collect(), author))
         }

@@ -1,12 +1,11 @@
 //! A guardian approves a deal once all who stay have said that their shares open (R10). So it says
 //! that of its own share, and gives seal keys, even while it lacks facts.
 
-use crate::eligibility::Readiness;
+use crate::eligibility::{Aside, Readiness};
 use crate::journal::{Journal, Poll};
 use crate::limits::DEAL_PATIENCE_S;
 use crate::node::Guardian;
 use crate::node::home::record::HeldDeal;
-use crate::node::home::seal_keys::Aside;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Result, SeatKey};

@@ -8,13 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::record::Intent;
 use crate::crypto::{SealKey, SigningSecret};
+use crate::eligibility::Aside;
 use crate::journal::Journal;
 use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
 use crate::node::Home;
-use crate::proposal::ProposalId;
 use crate::roster::{Deal, Seat};
-use crate::statement::{Body, Letter, Slot, Topic};
-use crate::{Hash, JournalId, OperationState, Result, Role};
+use crate::statement::{Body, Slot};
+use crate::{Hash, JournalId, OperationState, Result};
 
 /// A challenge's nonce starts with this many bytes that name its round. A guardian gives one key a round.
 pub(in crate::node) const ROUND_BYTES: usize = size_of::<u32>();
@@ -28,21 +28,6 @@ pub(in crate::node) struct Given {
     challenge: u32,
     /// The last epoch with a proposal that was sealed to it.
     proposed: Option<u64>,
-}
-
-/// What a deal needs from a guardian that cannot give a proof or a `Ready`, as when it lacks a photo
-/// on a metered link.
-#[derive(PartialEq, Serialize, Deserialize)]
-pub(in crate::node) enum Aside {
-    /// For one device: the seal key that its proof would have held.
-    SealKey { nonce: Hash, seal: SealKey },
-    /// Its shares of these proposed deals are good.
-    Opens(Vec<ProposalId>),
-}
-
-impl Letter for Aside {
-    const TOPIC: Topic = Topic(4);
-    const AUTHORS: &[Role] = &[Role::Guardian];
 }
 
 impl Home {

@@ -17,7 +17,7 @@ pub(in crate::hostile) struct Deals {
     /// The seats that have spoken as guardians. No newcomer has when its deal is proposed.
     guardians: BTreeSet<SeatKey>,
     gone: BTreeSet<SeatKey>,
-    /// For each deal, when it was first sent, and who has yet to say `Ready`.
+    /// For each deal, when it was first sent, and who has yet to say that its share opens.
     proposed: BTreeMap<Hash, (u64, BTreeSet<SeatKey>)>,
     /// Those that may have won, for which nobody waits.
     accepted: BTreeSet<Hash>,
@@ -44,8 +44,10 @@ impl Deals {
                     let stay = seats.into_iter().filter(|seat| self.guardians.contains(seat));
                     self.proposed.entry(id).or_insert_with(|| (now_us, stay.collect()));
                 }
-                DealWord::Ready(id, seat) => {
-                    self.proposed.entry(id).and_modify(|(_, silent)| _ = silent.remove(&seat));
+                DealWord::Opens(ids, seat) => {
+                    for id in ids {
+                        self.proposed.entry(id).and_modify(|(_, silent)| _ = silent.remove(&seat));
+                    }
                 }
                 DealWord::Gone(seat) => _ = self.gone.insert(seat),
                 DealWord::Approves(ids, by) => {
