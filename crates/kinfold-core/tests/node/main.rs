@@ -38,6 +38,7 @@ mod revocations;
 mod room;
 mod saves;
 mod seats;
+mod shape;
 mod sign_in;
 mod space;
 mod stale;
