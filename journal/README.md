@@ -1,0 +1,136 @@
+# Journal
+
+One file for each design decision: the problem, the options that were tried, their numbers, and what failed. An entry describes the code of its day.
+[bugs/](bugs/) has the cause of each bug, and [changed-checks/](changed-checks/) says why each changed test is as strict as before.
+
+## Saving and reading
+
+- [One log for a device, or a lane for bulk](bulk-lane.md)
+- [Who carries a save: its origin, friends, or mailboxes](carriers.md)
+- [No save vanishes without a word](edits-and-orphans.md)
+- [A device's index: packed pages, filled by merging](index-pages.md)
+- [An interrupted save leaves nothing behind](interrupted-saves.md)
+- [A guardian with a long history](long-history.md)
+- [Saves from a seat that was already lost](orphans.md)
+- [Receipts: across a rotation, and before their facts](receipts.md)
+- [The reducer: state that is read, not applied](reducer.md)
+- [Retiring the logs below a base](retiring-logs.md)
+- [Facts are stored and signed in runs](runs.md)
+- [An index that shows no names](sealed-index.md)
+
+## Agreement, seats and keys
+
+- [A successor for a lost quorum](a-successor.md)
+- [Agreement: who drives it, and whether it needs ballots](agreement-rounds.md)
+- [Invitations with a signed role, date and quota](dated-invitations.md)
+- [A deal waits for every guardian, for a week](deals-wait-for-everyone.md)
+- [Default thresholds that outlast one snapshot](default-thresholds.md)
+- [Names that relays cannot read, and that can change](encrypted-cards.md)
+- [Revocations go to every address at once, and notes take turns](errands.md)
+- [Naming a journal, and taking a seat in it](names-and-seats.md)
+- [A yes fits one deal](one-yes-one-deal.md)
+- [When recovered data opens](opening-recovered-data.md)
+- [A removal goes first](removal-first.md)
+- [A guardian's stolen phone](revocations.md)
+- [Sealing each deal to keys that older copies lack](seal-keys.md)
+- [Signing in as the identity](signing-in.md)
+- [Threshold signatures: BLS against FROST](threshold-signatures.md)
+- [One liar does not stop a journal](two-closings.md)
+- [A vote must not outlive its proposal](vote-grounds.md)
+
+## Space and deletion
+
+- [Deleting an identity](deleting-an-identity.md)
+- [Destroy only on consent (R17, R18)](destroy-only-on-consent.md)
+- [Counting every byte on a relay and a guardian](disk-bounds.md)
+- [Orphans count against the reserve](orphans-leave-the-quota.md)
+- [Bodies go after a second commit](release.md)
+- [Room that a thief cannot use](room-for-recovery.md)
+- [Space comes back by itself](space-comes-back.md)
+- [Waits count only time that has surely passed](steady-time.md)
+
+## Disks, vaults and moves
+
+- [A move copies first](a-move-copies-first.md)
+- [Real flushes on Android](flushes.md)
+- [Moving a phone, and noticing a restored one](moving-a-phone.md)
+- [No repair guesses what a write replaced](no-repair-guesses.md)
+- [Scrubbing and repairing in short wakes](repair-in-steps.md)
+- [What a phone may show and keep once its vault is suspected](stale-vaults.md)
+- [Noticing damage: a checksum on every page](store-damage.md)
+- [The store: SQLite, with a log that stays between opens](store-engine.md)
+- [A phone's store: a log in front of a copy-on-write tree](store-tree.md)
+- [Keeping the store and the vault in step](vault-binding.md)
+- [Binding the vault to its folder](vault-folder.md)
+- [The vault's sync, and telling it from a copy](vault-sync.md)
+
+## Sync, and what a phone may claim
+
+- [A ward's mailboxes, and gaps that time does not close](a-wards-mailboxes.md)
+- [A wire that can grow](a-wire-that-can-grow.md)
+- [Catch-up: do each byte's work once](catch-up.md)
+- [Telling the owner that a guardian has failed](failed-guardians.md)
+- [Phones whose relay lists differ](finding-relays.md)
+- [What `health` may claim](health-evidence.md)
+- [What a phone need not sync, and a mailbox need not hurry](hearsay.md)
+- [A window that grows, and turns at a relay's places](link-window.md)
+- [What crosses a metered link](metered-links.md)
+- [Only guardians can say that nothing is missing](only-guardians-know.md)
+- [Ordinary networks, and a relay at its limits](ordinary-networks.md)
+- [Sync: comparing journals without reading their history](sync.md)
+- [What a wake came to](wake-outcome.md)
+- [Full guardians, leaving devices and the margin](what-status-shows.md)
+- [Wire 3: credit, two priorities and one gate](wire-3.md)
+
+## Relays
+
+- [Idle and silent connections](connections.md)
+- [Dialling each relay, or gateways](dialling-or-gateways.md)
+- [Gathering: fewer packets while the relays are behind](gathering.md)
+- [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
+- [A mailbox is a cache](mailbox-cache.md)
+- [What a mailbox keeps](mailbox-disk.md)
+- [Overload: go by waiting time, not by counts](overload.md)
+- [Who may found a mailbox](passes.md)
+- [Pushes that make saves prompt](pushes.md)
+- [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
+- [A relay's threads](relay-threads.md)
+- [Reaching 60 mailboxes over two connections](routing.md)
+- [The storm on few relays](storm-on-few-relays.md)
+- [A relay's line: whole wakes, in one order on all relays](the-line.md)
+- [Urgent frames: an agreement need not wait behind the crowd](urgent-frames.md)
+
+## Cost and scale
+
+- [The baseline](baseline.md)
+- [What the bindings cost](bindings.md)
+- [Where a fact's CPU goes](cost-of-a-fact.md)
+- [What the fixes since 0.6.0 cost the main job](cost-of-the-fixes.md)
+- [One thread a node, and what overload does to it](group-commit.md)
+- [Checking millions of phones](many-machines.md)
+- [Why saves were late](on-time.md)
+- [Runs on many machines, and what broke](scale-runs.md)
+- [What a save must cost](wake-roofline.md)
+
+## The code's shape
+
+- [One code path for the program, with or without `serve`](cli-one-path.md)
+- [Roles and the network](roles-and-the-network.md)
+- [Splitting `Node`](splitting-node.md)
+- [One test cluster](test-cluster.md)
+
+## Checking
+
+- [Model-checking the agreement step, and two changes to R8](agreement-model-check.md)
+- [Tests and checkers that changed since 6a26ea1](changed-checks.md)
+- [Checking what a phone claims](checking-claims.md)
+- [Fuzzing behind the signatures](fuzzing.md)
+- [The hostile simulator, and what it found](hostile-simulator.md)
+- [Model-checking receipts, take-overs, bases and the reserve](journal-models.md)
+- [Model checks of the later changes to R5 and R13 to R17](later-rules-checked.md)
+- [Phones that lie, in the simulator](lying-phones.md)
+- [Checking the promises from outside](promise-check.md)
+- [Two false alarms of the promise check](promise-check-false-alarms.md)
+- [An independent review of the core](review.md)
+- [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
+- [What the simulator missed](what-the-simulator-missed.md)
