@@ -11,7 +11,7 @@ use crate::statement::{Body, Kind, Section};
 use crate::token::Claim;
 use crate::{
     Busy, Error, Event, FormerIdentity, FormerJournal, Head, Invitation, JournalId, Phase, Result,
-    Role, Succeeded, Succession,
+    Role, Scope, Succeeded, Succession,
 };
 
 /// What a device must hold before it copies.
@@ -54,7 +54,9 @@ impl Node {
     /// The journal of the identity that this phone's own succeeds, until it is abandoned.
     pub fn former_journal(&mut self) -> Result<Option<FormerJournal>> {
         let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
-        let copied = match self.inspecting(|node, own| node.owner().copied_from(own, journal)) {
+        let copied = match self
+            .inspecting(|node, own| node.owner().copied_from(own, journal, Scope::Latest))
+        {
             Err(error @ Error::Disk(_)) => return Err(error),
             copied => copied.ok().flatten(),
         };
@@ -231,7 +233,7 @@ impl Node {
             node.inspecting(|node, own| {
                 node.owner().writer(own)?;
                 node.owner().check_shows_replaced(own)?;
-                let copied = node.owner().copied_from(own, id)?;
+                let copied = node.owner().copied_from(own, id, Scope::Latest)?;
                 if copied.is_none() && own.root.chain > 0 && demand != Demand::Nothing {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }

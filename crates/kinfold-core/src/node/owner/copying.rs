@@ -67,7 +67,7 @@ struct Copying<'a, 'b> {
 }
 
 impl Copied {
-    fn has(&self, head: &Head) -> bool {
+    pub fn has(&self, head: &Head) -> bool {
         self.0.get(&head.log).is_some_and(|seq| *seq >= head.seq)
     }
 
@@ -82,14 +82,15 @@ impl Copied {
 }
 
 impl Owner<'_> {
-    /// What the marks in `successor` say, if it has any.
+    /// What the marks in `successor` within `scope` say, if it has any.
     pub(in crate::node) fn copied_from(
         &mut self,
         successor: &Journal,
         former: JournalId,
+        scope: Scope,
     ) -> Result<Option<Copied>> {
         let (prefix, mut copied) = (former.to_string(), None);
-        for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, Scope::Latest)? {
+        for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
             for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
                 let Copied(logs) = decode(&self.value(successor, mark)?).unwrap_or_default();
                 let all: &mut Copied = copied.get_or_insert_default();
