@@ -16,6 +16,7 @@ const REMEMBERS: &str = "a phone that can sign remembers all that the key has sa
 const COPIES_FIRST: &str =
     "the old phone erases its keys only for a parcel that a phone has synced";
 const ENDS: &str = "unless the keys' phone was lost or put back, one can end with seats and data";
+const ARRIVES: &str = "if no phone was lost or put back, that needs no cancel";
 const MOVES_TWICE: &str = "the key signs after its second move";
 const TRIES_AGAIN: &str = "the key moves after a cancel";
 const COPY_ARRIVES: &str = "a copy takes a parcel whose original signs";
@@ -198,6 +199,15 @@ impl State {
 impl Moves {
     fn has(&self, trap: Trap) -> bool {
         self.trap == Some(trap)
+    }
+
+    fn can_end(&self, state: &State, may_cancel: bool) -> bool {
+        use Step::*;
+        let goes_on = |(_, step): &(_, _)| {
+            matches!(step, Read | Take(..) | ShowReceipt | Finish | ShowKey | Unlock)
+                || (may_cancel && *step == Cancel)
+        };
+        can_reach(self, state, goes_on, |state| state.phones.iter().any(Phone::is_whole))
     }
 
     fn key_of(&self, parcel: Parcel) -> u8 {
@@ -396,15 +406,11 @@ impl Model for Moves {
                 })
             }),
             Property::always(ENDS, |model: &Self, state: &State| {
-                use Step::*;
-                let goes_on = |(_, step): &(_, _)| {
-                    matches!(
-                        step,
-                        Read | Take(..) | ShowReceipt | Finish | ShowKey | Unlock | Cancel
-                    )
-                };
-                let is_done = |state: &State| state.phones.iter().any(Phone::is_whole);
-                state.is_harmed || can_reach(model, state, goes_on, is_done)
+                state.is_harmed || model.can_end(state, true)
+            }),
+            Property::always(ARRIVES, |model: &Self, state: &State| {
+                let has_lost_a_phone = state.faults as usize > state.copies.len();
+                state.is_harmed || has_lost_a_phone || model.can_end(state, false)
             }),
             Property::sometimes(MOVES_TWICE, |_, state| {
                 seats(state).any(|keys| keys.moves == 2 && keys.words > 0)
@@ -441,6 +447,12 @@ fn the_same_holds_with_three_parcels() {
 }
 
 #[test]
+#[ignore = "wider bounds"]
+fn the_same_holds_with_three_requests_and_two_statements() {
+    exhaust(Moves { requests_max: 3, words_max: 2, ..SMALL });
+}
+
+#[test]
 fn each_wrong_way_to_move_is_caught() {
     for (trap, property) in [
         (Trap::ParcelFirst, REMEMBERS),
@@ -453,6 +465,7 @@ fn each_wrong_way_to_move_is_caught() {
         (Trap::NoCancel, ENDS),
         (Trap::CopyKeepsKey, ONE_SIGNER),
         (Trap::FreshRequests, ENDS),
+        (Trap::FreshRequests, ARRIVES),
         (Trap::KeepsSecret, REMEMBERS),
         (Trap::UnmarkedRequest, ONE_SIGNER),
         (Trap::MarkInMemory, ONE_SIGNER),

@@ -252,7 +252,7 @@ fn a_guardian_that_resigns_keeps_the_data_until_it_is_replaced() {
 }
 
 #[test]
-fn a_notice_does_not_start_on_a_phone_that_has_lost_its_links() {
+fn a_guardian_that_has_lost_its_links_drops_no_copy_before_it_can_say_so() {
     let mut world = World::new(1);
     let journal = world.journal;
     world.put(OWNER, "note", b"hello");
@@ -260,13 +260,15 @@ fn a_notice_does_not_start_on_a_phone_that_has_lost_its_links() {
     world.only(&[2]);
     world.set_online(PHONES, false);
     world.run();
-    world.call(2, |node| node.resign(journal)).unwrap();
+    world.call(2, |node| node.resign_and_drop(journal)).unwrap();
+    world.run();
     world.only(&[]);
     world.pass(31 * 86_400);
+    assert_eq!(world.status(2).facts, 1);
     world.set_online(PHONES, true);
     world.only(&ROSTER);
     let trouble = world.call(OWNER, Node::health).unwrap().guardians[0].trouble;
-    assert_eq!((world.status(2).facts, trouble), (1, Some(Trouble::Resigned)));
+    assert_eq!((world.status(2).facts, trouble), (0, Some(Trouble::Resigned)));
 }
 
 #[test]

@@ -32,7 +32,7 @@ fn ends(world: &mut World, phones: &[usize]) -> bool {
     world.status(2).phase == Phase::Deleted
 }
 
-/// The same, if the guardians then say yes again.
+/// The same, if the guardians then say yes again. While a device sleeps, only this shows that its no is heard.
 fn ends_on_yeses(world: &mut World, phones: &[usize]) -> bool {
     ends(world, phones);
     say_second_yeses(world);
@@ -69,7 +69,7 @@ fn a_cancel_counts_before_its_phone_has_heard_of_the_deletion() {
         }
         let cancel = world.propose(device, Operation::CancelDeletion);
         world.wake(&[device]);
-        assert!(!ends(&mut world, &GUARDIANS));
+        assert!(!ends_on_yeses(&mut world, &GUARDIANS));
         assert!(!ends(&mut world, &ROSTER) && world.done(device, cancel));
         assert_eq!(world.status(2).deleting_s, None);
     }
@@ -91,7 +91,7 @@ fn an_objection_to_the_question_holds_while_its_device_sleeps() {
     let question = world.call(SECOND, Node::questions).unwrap().remove(0);
     world.call(SECOND, |node| node.object(question.id)).unwrap();
     world.wake(&[SECOND]);
-    assert!(!ends(&mut world, &GUARDIANS));
+    assert!(!ends_on_yeses(&mut world, &GUARDIANS));
     pass_days(&mut world, 0, &[OWNER, 2, 3, 4]);
     assert_eq!(world.status(2).deleting_s, None, "another device carries it through");
 }
@@ -109,6 +109,7 @@ fn a_new_key_drops_no_cancel_and_stops_no_deletion() {
             world.wake(&[OWNER]);
         }
         assert!(!ends(&mut world, &GUARDIANS));
+        assert!(!cancels || !ends_on_yeses(&mut world, &GUARDIANS));
         assert_eq!(ends(&mut world, &ROSTER), !cancels);
     }
 }
@@ -152,7 +153,7 @@ fn a_device_that_is_catching_up_can_cancel() {
     world.propose(SECOND, Operation::CancelDeletion);
     world.wake(&[SECOND]);
     assert_eq!(world.status(SECOND).phase, Phase::CatchingUp);
-    assert!(!ends(&mut world, &GUARDIANS));
+    assert!(!ends_on_yeses(&mut world, &GUARDIANS));
 }
 
 #[test]
@@ -266,7 +267,7 @@ fn a_cancel_through_a_wiped_relay_holds_however_many_commits_its_phone_lacks() {
     world.run();
     delete(&mut world);
     cancel_late_through_a_wiped_relay(&mut world);
-    assert!(!ends(&mut world, &GUARDIANS));
+    assert!(!ends_on_yeses(&mut world, &GUARDIANS));
     pass_days(&mut world, 0, &others);
     assert_eq!(world.status(2).deleting_s, None);
     delete(&mut world);
@@ -320,7 +321,7 @@ fn a_cancel_holds_though_its_phones_new_key_has_won_unheard_before_the_deletion(
     world.approve_all(&YES);
     world.run_for(60_000);
     cancel_late_through_a_wiped_relay(&mut world);
-    assert!(!ends(&mut world, &GUARDIANS));
+    assert!(!ends_on_yeses(&mut world, &GUARDIANS));
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use kinfold_core::*;
 
-use crate::consent::use_apps;
+use crate::consent::{say_second_yeses, use_apps};
 use crate::world::*;
 
 const DAY_S: u64 = 24 * 3600;
@@ -159,6 +159,7 @@ fn an_objection_holds_although_a_thiefs_rotation_beats_it_and_its_device_sleeps(
     world.run();
     pass_days(&mut world, 0, &GUARDIANS);
     pass_days(&mut world, 60, &GUARDIANS);
+    say_second_yeses(&mut world);
     assert!(world.status(2).deleting_s.is_some() && holds_photo(&world, 2));
     pass_days(&mut world, 0, &ROSTER);
     assert_eq!((world.status(2).phase, world.status(2).deleting_s), (Phase::Active, None));

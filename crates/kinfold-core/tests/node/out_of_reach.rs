@@ -59,6 +59,7 @@ fn phase_after_an_unheard_cancel(told: usize, listens: bool) -> Phase {
     world.run_for(2 * HOUR_MS);
     RELAYS.iter().for_each(|relay| world.set_online(*relay, true));
     world.run_for(HOUR_MS);
+    say_second_yeses(&mut world);
     world.status(2).phase
 }
 
@@ -90,6 +91,8 @@ fn it_holds_while_the_only_mailbox_that_has_it_is_down() {
         world.run_for(HOUR_MS);
         assert_eq!(world.status(2).phase, Phase::Active);
     }
+    say_second_yeses(&mut world);
+    assert_eq!(world.status(2).phase, Phase::Active);
 }
 
 #[test]
@@ -169,6 +172,8 @@ fn a_cancel_holds_though_its_mailbox_is_down_long_after_the_wait() {
         world.set_online(RELAYS[0], is_up);
         assert_eq!(phase_after_days(&mut world, days), Phase::Active);
     }
+    say_second_yeses(&mut world);
+    assert_eq!(world.status(2).phase, Phase::Active);
 }
 
 /// The first relay leaves the list, and hears of that if `is_told`.

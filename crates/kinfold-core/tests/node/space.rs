@@ -124,9 +124,10 @@ fn after_a_theft_the_wait_starts_again_or_in_a_fuller_journal_lasts_thirty_days_
                 false => world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key)),
             };
             world.run_for(60_000);
-            pass_days(&mut world, kept_days, &phones);
+            pass_days(&mut world, kept_days - 1, &phones);
             // A lone device asks only for space that it needs.
             world.put(device, "more", &bytes(3, 550_000 - live_bytes));
+            pass_days(&mut world, 1, &phones);
             say_second_yeses(&mut world);
             assert!(has_original(&mut world, device));
             pass_days(&mut world, gone_days - kept_days, &phones);
@@ -140,13 +141,14 @@ fn after_a_theft_the_wait_starts_again_or_in_a_fuller_journal_lasts_thirty_days_
 #[test]
 fn no_release_passes_a_recovery_that_is_in_its_waiting_period() {
     let mut world = World::unfounded(1, |_| {});
-    world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * GRACE_S);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 2 * GRACE_S);
     world.only(&ROSTER);
     world.put(OWNER, "photo", &bytes(1, 100_000));
     world.put(OWNER, "photo", b"overwritten by a thief");
     pass_days(&mut world, 28 + 85, &ROSTER);
+    assert_eq!(space(&mut world, OWNER).waiting_bytes, 100_000);
     world.recover(NEW, &[2, 3, 4]);
-    pass_days(&mut world, 61, &[OWNER, NEW, 2, 3, 4, 5, 6]);
+    pass_days(&mut world, 61, &[OWNER, SECOND, NEW, 2, 3, 4, 5, 6]);
     assert!(has_original(&mut world, NEW));
 }
 

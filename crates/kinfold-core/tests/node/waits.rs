@@ -104,7 +104,7 @@ fn setting_the_clocks_ends_no_leavers_wait_and_no_compaction() {
         start(&mut world);
         world.run();
         set_clocks(&mut world, clock_s);
-        wake_after(&mut world, GRACE_S - HOUR_S, &[OWNER, 2, 3, 4, 5]);
+        wake_after(&mut world, GRACE_S - HOUR_S, &[OWNER, SECOND, 2, 3, 4, 5]);
         assert!(world.status(2).bytes > 200_000);
         wake_after(&mut world, HOUR_S, &[OWNER, SECOND, 2, 3, 4, 5]);
         assert!(world.status(2).bytes < 100_000);

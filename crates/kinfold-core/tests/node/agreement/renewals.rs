@@ -4,6 +4,7 @@ use kinfold_core::*;
 
 use super::closings::wipe_relays;
 use super::leavers::{agree, propose_holders};
+use crate::consent::say_second_yeses;
 use crate::deletion::pass_days;
 use crate::world::*;
 
@@ -39,6 +40,9 @@ fn a_cancel_by_an_old_key_holds_across_a_guardian_change() {
         [0, 31, 9].into_iter().for_each(|days| pass_days(&mut world, days, &GUARDIANS));
         let asked = world.call(2, Node::questions).unwrap().remove(0);
         assert_eq!((asked.subject, asked.devices[1].is_silent), (Subject::End, true));
+        if cancels {
+            say_second_yeses(&mut world);
+        }
         pass_days(&mut world, 0, &ROSTER);
         assert_eq!(world.status(2).phase == Phase::Deleted, !cancels, "cancels: {cancels}");
     }

@@ -123,7 +123,7 @@ fn a_large_value_that_is_kept_twice_around_a_restore_hides_no_copy() {
     world.run_for(60_000);
     let space = world.call(OWNER, Node::space).unwrap();
     let shown = world.settled(SECOND, "film").len() * FILM_BYTES;
-    assert!(space.used_bytes - space.reclaimable_bytes < shown as u64 + 50_000);
+    assert!(shown > 0 && space.used_bytes - space.reclaimable_bytes < shown as u64 + 50_000);
     world.put(SECOND, "film", b"edit");
     world.run();
     assert_eq!(latest(&mut world, OWNER, "film"), [b"edit"]);

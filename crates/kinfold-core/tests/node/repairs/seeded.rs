@@ -223,7 +223,10 @@ impl Story {
                     it.may_replace.contains(&number) && (!is_orphan(by) || is_orphan(number))
                 });
                 let is_settled_delete = !deed.is_put && states[number] == SaveState::Acknowledged;
-                let is_reported = is_listed(deed) || (deed.may_be_lost && has_lost[deed.device]);
+                // Only a loss makes an orphan of a sound save.
+                let has_cause = deeds().any(|(_, it)| it.may_be_lost);
+                let is_reported =
+                    (is_listed(deed) && has_cause) || (deed.may_be_lost && has_lost[deed.device]);
                 if !(is_replaced || is_settled_delete || is_reported) {
                     return Some(format!("lost: #{number} is gone, and {key} shows {first:?}"));
                 }

@@ -174,6 +174,8 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     stage.wake(&honest)?;
     stage.sleep(91 * 24 * 3600);
     stage.hand_compaction(TABLET, Check::Passed)?;
+    // Otherwise the release would lack consent, whatever the check said.
+    stage.use_apps();
     stage.propose_as_thief(Change::ReleaseAll(vec![1]))?;
     assert!(stage.waits()?);
     stage.sleep(14 * 24 * 3600);
