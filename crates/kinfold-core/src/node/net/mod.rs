@@ -25,6 +25,7 @@ mod serve;
 mod versions;
 mod waits;
 mod wards;
+mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -75,6 +76,7 @@ pub(super) struct Topic {
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
     outages: wards::Outages,
+    whereabouts: Vec<whereabouts::Whereabouts>,
     pub evidence: evidence::TopicEvidence,
 }
 

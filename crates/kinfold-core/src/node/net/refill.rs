@@ -250,7 +250,8 @@ impl Net {
             return Ok(());
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let shared = self.shared_mailboxes(home, id, topic).surely;
+        let mut shared = self.shared_mailboxes(home, id, topic).surely;
+        shared.retain(|key| topic.whereabouts.iter().all(|it| it.0.contains(key)));
         let mut sources = topic.channels.iter().filter(|it| shared.contains(&it.reader.peer));
         let has_source = sources.any(|it| has_all(it) && self.is_current(home, id, topic, it));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {

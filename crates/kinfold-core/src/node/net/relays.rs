@@ -41,10 +41,11 @@ impl Net {
             named.retain(|key| !home.is_fallback(id, *key));
         }
         let others = Vec::from_iter(named.iter().copied().filter(|key| !listed.contains(key)));
-        let possibly = match others.len() < home.config.mailboxes {
+        let mut possibly = match others.len() < home.config.mailboxes {
             true => [&others[..], &listed].concat(),
             false => Vec::from_iter(named.iter().copied()),
         };
+        possibly.extend(topic.whereabouts.iter().flat_map(|it| &it.0));
         let surely = match others.is_empty() {
             // The list that has moved the journal may be none that this phone follows.
             true if !left.is_empty() => left,

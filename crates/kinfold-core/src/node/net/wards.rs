@@ -17,7 +17,7 @@ use crate::rows::{RowKey, Table};
 use crate::wire::Gap;
 use crate::{Cause, Contact, JournalId, PeerKey, Result};
 
-/// The mailboxes that a ward's token has named or its holder has kept, and that are out of service.
+/// The mailboxes that a ward's token or device has named or its holder has kept, and that are out of service.
 #[derive(Default)]
 pub(super) struct Outages {
     all: BTreeMap<PeerKey, Outage>,
@@ -47,7 +47,7 @@ impl Net {
     /// then drops, as if a token had named them, until a signed list names others.
     pub(super) fn keep_mailboxes(&mut self, home: &mut Home, id: JournalId) -> Result<()> {
         if home.own_journal() == Some(id) {
-            return Ok(());
+            return home.note_first_mailboxes(id);
         }
         let (listed, record) = (home.listed_mailboxes(id), home.keeper.record(id)?);
         let is_in = |all: &[Contact], relay: &Contact| all.iter().any(|it| it.key == relay.key);
@@ -66,7 +66,8 @@ impl Net {
             record.mailboxes.extend(new);
             record.also_shared = Vec::from_iter(staying.iter().map(|it| it.key));
         }
-        let shared = self.shared_mailboxes(home, id, &Topic::default()).surely;
+        let mut shared = self.shared_mailboxes(home, id, &Topic::default()).surely;
+        shared.extend(self.devices_mailboxes(home, id).concat());
         let is_wards = |relay: &Contact| shared.contains(&relay.key) || is_in(&staying, relay);
         dropped.extend(listed.into_iter().filter(is_wards));
         if dropped != home.keeper.record(id)?.listed {
@@ -101,10 +102,11 @@ impl Net {
         Ok(mailboxes)
     }
 
-    /// Times the outage of each mailbox that fails, or says that the journal has moved, while another
-    /// peer answers. Has the mailboxes picked anew once a lapsed one is due for its try.
+    /// Times the outage of each mailbox that fails, has no address here or says that the journal has moved,
+    /// while another peer answers. Has the mailboxes picked anew once a lapsed one is due for its try.
     pub(super) fn review_outages(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let id = journal.id;
+        self.hear_whereabouts(home, journal)?;
         let (Some(topic), now_s) = (self.topics.get(&id), home.steady_s()) else { return Ok(()) };
         let mut all = topic.outages.all.clone();
         let is_due = |key| all.get(key).is_none_or(|it: &Outage| it.next_try_s() <= now_s);
@@ -113,9 +115,10 @@ impl Net {
             let mut channels = topic.channels.iter().filter(|it| it.reader.peer == key);
             let channel = channels.find(|it| !it.is_at_work() && it.theirs.is_some());
             let has_moved = channel.is_some_and(|it| it.gap == Some(Gap::Moved));
+            let is_unknown = || home.mailboxes_of(id).iter().all(|it| it.key != key);
             if channel.is_some() && !has_moved {
                 all.remove(&key);
-            } else if self.has_fetched(id) && (has_moved || self.has_failed(key)) {
+            } else if self.has_fetched(id) && (has_moved || self.has_failed(key) || is_unknown()) {
                 let outage = all.entry(key).or_insert(Outage { since_s: now_s, tried_s: now_s });
                 if outage.next_try_s() <= now_s {
                     outage.tried_s = now_s;
@@ -134,7 +137,8 @@ impl Net {
         Ok(())
     }
 
-    /// Lets no relay but the ward's mailboxes be level, and names those that rest.
+    /// Lets no relay but the ward's mailboxes be level, and those only while one of each device's is. Names
+    /// those that rest.
     pub(super) fn keep_wards_peers(
         &self,
         home: &Home,
@@ -142,8 +146,13 @@ impl Net {
         peers: &mut Vec<(PeerKey, Standing)>,
     ) {
         let Outages { all, resting } = &topic.outages;
-        let shared = self.shared_mailboxes(home, id, topic).surely;
-        if !shared.iter().all(|key| all.get(key).is_some_and(|it| it.has_lapsed())) {
+        let mut sets = self.devices_mailboxes(home, id);
+        sets.push(self.shared_mailboxes(home, id, topic).surely);
+        sets.retain(|set| !set.iter().all(|key| all.get(key).is_some_and(|it| it.has_lapsed())));
+        if !sets.is_empty() {
+            let is_level = |key: &PeerKey| peers.iter().any(|it| it.0 == *key && it.1.is_enough());
+            let has_all = sets.iter().all(|set| set.iter().any(is_level));
+            let shared = if has_all { sets.concat() } else { Vec::new() };
             let counts = |peer| shared.contains(&peer) || !self.is_relay_of(home, id, peer);
             peers.retain(|(peer, standing)| !standing.is_enough() || counts(*peer));
         }
@@ -154,6 +163,7 @@ impl Net {
     fn timed_mailboxes(&self, home: &Home, id: JournalId) -> Vec<PeerKey> {
         let record = home.keeper.records().get(&id).filter(|_| home.own_journal() != Some(id));
         let named = record.into_iter().flat_map(|it| &it.mailboxes).map(|it| it.key);
+        let named = named.chain(self.devices_mailboxes(home, id).concat());
         named.filter(|key| home.listed_mailboxes(id).iter().all(|it| it.key != *key)).collect()
     }
 }

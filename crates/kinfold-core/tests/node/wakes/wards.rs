@@ -157,3 +157,110 @@ fn a_request_that_was_withdrawn_fails_no_wake_once_guardians_have_heard_so() {
     world.set_online(RELAY + 1, false);
     assert_eq!(report(&mut world, OWNER), (1, vec![Cause::Unreachable]));
 }
+
+fn set_apps(world: &mut World, phones: &[usize], relays: &[Contact]) {
+    for &phone in phones {
+        world.peers[phone].config.relays = relays.to_vec();
+        world.peers[phone].config.direct = Direct::Never;
+        world.restart(phone);
+    }
+}
+
+/// Every phone's app has gone from the first two relays to the other two, and the first two run on.
+fn with_all_moved() -> World {
+    let mut world = with_another_app(&[], 0);
+    let relays = other_relays(&world);
+    set_apps(&mut world, &ROSTER, &relays);
+    world.only(&ROSTER);
+    world.only(&[]);
+    world
+}
+
+fn set_others_online(world: &mut World, is_online: bool) {
+    [THIRD, THIRD + 1].into_iter().for_each(|relay| world.set_online(relay, is_online));
+}
+
+#[test]
+fn relays_that_the_ward_has_left_do_not_speak_for_those_that_it_uses() {
+    let mut world = with_all_moved();
+    assert_eq!(report(&mut world, 2), (4, Vec::new()));
+    set_others_online(&mut world, false);
+    world.restart(2);
+    let down = [THIRD, THIRD + 1].map(|relay| (Cause::Unreachable, Some(relay)));
+    assert_eq!(sync(&mut world, 2), down);
+}
+
+#[test]
+fn nor_do_they_make_a_wiped_one_current() {
+    let mut world = with_all_moved();
+    save_without_the_second_device(&mut world);
+    for relay in [THIRD, THIRD + 1] {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    sync(&mut world, 6);
+    assert!(!sync(&mut world, SECOND).is_empty());
+}
+
+#[test]
+fn guardians_keep_the_mailboxes_that_their_ward_has_moved_to() {
+    let mut world = with_all_moved();
+    set_shared_online(&mut world, false);
+    let gone = Contact { key: PeerKey([100; 32]), address: Some("gone:1".into()) };
+    set_apps(&mut world, &GUARDIANS, &[gone]);
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save));
+}
+
+/// This is all that a thief's word can do as well.
+#[test]
+fn a_device_that_names_a_guardians_own_relay_does_not_make_it_enough() {
+    let mut world = with_a_guardians_own_relay();
+    let relays = world.peers[6].config.relays.clone();
+    set_apps(&mut world, &[OWNER, SECOND], &relays);
+    world.only(&ROSTER);
+    world.only(&[]);
+    set_shared_online(&mut world, false);
+    assert_eq!(sync(&mut world, 6), UNREACHABLE);
+}
+
+#[test]
+fn mailboxes_that_a_guardian_cannot_dial_fail_its_wakes_for_30_days() {
+    let mut world = with_a_guardians_own_relay();
+    let relays = world.peers[6].config.relays.clone();
+    set_apps(&mut world, &[OWNER], &relays);
+    world.only(&ROSTER);
+    world.only(&[]);
+    for days in [29, 2] {
+        assert_eq!(sync(&mut world, 2), [(Cause::Unreachable, None)]);
+        world.restart(2);
+        world.pass(days * DAY_S);
+    }
+    assert_eq!(report(&mut world, 2).0, 2);
+}
+
+#[test]
+fn an_answer_between_two_failures_ends_the_outage() {
+    let mut world = with_a_guardians_own_relay();
+    for _ in 0..2 {
+        set_shared_online(&mut world, false);
+        assert_eq!(sync(&mut world, 6), UNREACHABLE);
+        set_shared_online(&mut world, true);
+        assert_eq!(sync(&mut world, 6), []);
+        world.restart(6);
+        world.pass(31 * DAY_S);
+    }
+}
+
+#[test]
+#[should_panic(expected = "caught up without its ward's mailboxes")]
+fn known_issue_two_failures_with_30_days_of_sleep_between_them_are_no_outage() {
+    let mut world = with_a_guardians_own_relay();
+    for _ in 0..2 {
+        set_shared_online(&mut world, false);
+        assert!(!sync(&mut world, 6).is_empty(), "caught up without its ward's mailboxes");
+        set_shared_online(&mut world, true);
+        world.pass(31 * DAY_S);
+    }
+}
