@@ -326,6 +326,9 @@ BUGS: dict[str, list[Edit]] = {
     "deal-skips-a-seal-key": [
         Edit("node/owner/operations/stalled.rs", "since_s + DEAL_PATIENCE_S", "since_s")
     ],
+    "whole-without-a-base": [
+        Edit("node/owner/whole.rs", "if based == Cut::default() {", "if false {")
+    ],
     "invitation-role-unsigned": [
         Edit("token/terms.rs", "&(journal, role, offer)", "&(journal, role == Role::Device, offer)")
     ],

@@ -192,7 +192,14 @@ async def story(folder: Path) -> None:
     async def recovered() -> bool:
         return isinstance(await phone.wait_operation(recovery.id, NOW), OperationState.DONE)
 
+    async def whole() -> bool:
+        return (await phone.recovery_progress()).whole
+
     await approve(guardians[2], recovery)
+    await take_turns([*guardians, phone], whole)
+    assert await phone.value(NOTE, Scope.RESTORED) == b"saved before any guardian accepted"
+    steps = [guardian.step for guardian in (await phone.recovery_progress()).guardians]
+    assert kinfold.RecoveryStep.CLOSED in steps
     await take_turns([*guardians, phone], recovered)
     assert (await phone.status(journal)).identity == identity
     assert await read_in_pieces(phone, NOTE) == b"saved before any guardian accepted"

@@ -75,7 +75,7 @@ impl Phone {
         let read = move |node: &mut Node| {
             let versions = match scope {
                 Scope::History => node.history(&key, None, 1)?,
-                Scope::Latest | Scope::Settled => node.get(&key, scope)?,
+                Scope::Latest | Scope::Settled | Scope::Restored => node.get(&key, scope)?,
             };
             versions.first().map(|version| node.read(version)).transpose()
         };

@@ -19,7 +19,7 @@ pub enum KinfoldError {
     /// Not now. The same call can succeed later.
     #[error("{reason}")]
     Busy { waiting_for: WaitingFor, reason: String },
-    /// This phone's recovery is not done, so it shows nothing yet.
+    /// This phone's recovery is not done, so it shows nothing yet, or only the scope `Restored`.
     #[error("recovering: {progress}")]
     Recovering { progress: RecoveryProgress },
     /// The journal has used its quota.

@@ -53,6 +53,8 @@ pub enum Event {
     /// The removal of this device of the own identity has been asked for. If that is this very
     /// phone, warn its owner: a thief may be the one who asks.
     Leaving { phone: PeerKey },
+    /// This phone's recovery has all the data, which the scope `Restored` now reads.
+    RecoveryWhole,
 }
 
 #[uniffi::export]
@@ -97,6 +99,7 @@ fn for_app(notice: Notice) -> Option<Event> {
         kinfold::Event::Deleted(journal) => Event::Deleted { journal },
         kinfold::Event::GuardiansLost(margin) => Event::GuardiansLost { margin },
         kinfold::Event::Leaving(phone) => Event::Leaving { phone },
+        kinfold::Event::RecoveryWhole => Event::RecoveryWhole,
         kinfold::Event::Held(..) => return None,
     })
 }

@@ -1,8 +1,8 @@
 //! The library's types that cross unchanged. The compiler checks each against its original.
 
 use kinfold::{
-    Entry, Holders, IdentityId, JournalId, Key, Member, Orphan, PeerKey, Phase, RecoveryProgress,
-    Role, SaveState, Scope, Status, Traffic, Trouble, Version,
+    Entry, GuardianProgress, Holders, IdentityId, JournalId, Key, Member, Orphan, PeerKey, Phase,
+    RecoveryProgress, RecoveryStep, Role, SaveState, Scope, Status, Traffic, Trouble, Version,
 };
 
 use crate::names::{Count, SaveId};
@@ -26,6 +26,8 @@ pub enum Scope {
     Settled,
     /// Replaced and deleted values too, latest first, until a compaction drops them.
     History,
+    /// As `Latest`, but it already answers once a recovery is `whole`.
+    Restored,
 }
 
 /// How safe a save is.
@@ -127,6 +129,33 @@ pub struct RecoveryProgress {
     pub expected_bytes: u64,
     /// Whether it stands still until the link is unmetered.
     pub large_values_wait: bool,
+    /// Whether all acknowledged data is here, so that the scope `Restored` reads it. Saves still wait.
+    pub whole: bool,
+    /// How far each guardian has come, once this phone has the roster.
+    pub guardians: Vec<GuardianProgress>,
+}
+
+/// One guardian's part in a recovery.
+#[uniffi::remote(Record)]
+pub struct GuardianProgress {
+    pub phone: PeerKey,
+    pub name: String,
+    /// The last step that this phone has heard of.
+    pub step: RecoveryStep,
+}
+
+/// What a guardian does for a recovery, in order. Each step needs its phone to wake.
+#[uniffi::remote(Enum)]
+pub enum RecoveryStep {
+    /// Nothing yet. A yes that the waiting period holds back looks the same.
+    None,
+    Declined,
+    Yes,
+    Voted,
+    /// It has signed its share of the commit.
+    Closed,
+    /// It holds the new phone's base, which is its last step.
+    HoldsBase,
 }
 
 /// One journal as this phone knows it.

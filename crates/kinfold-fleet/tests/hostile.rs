@@ -15,6 +15,7 @@ fn the_promises_hold() {
         "acked",
         "commit",
         "recovered",
+        "read_when_whole",
         "refused",
         "busy",
         "rot",

@@ -73,6 +73,9 @@ pub struct Reading {
     /// Include replaced and deleted values, latest first
     #[arg(long, conflicts_with = "settled")]
     history: bool,
+    /// Also read on a phone whose recovery has all the data and is not yet done
+    #[arg(long, conflicts_with_all = ["settled", "history"])]
+    restored: bool,
 }
 
 impl Reading {
@@ -80,6 +83,7 @@ impl Reading {
         match (self.settled, self.history) {
             (true, _) => Scope::Settled,
             (_, true) => Scope::History,
+            _ if self.restored => Scope::Restored,
             _ => Scope::Latest,
         }
     }

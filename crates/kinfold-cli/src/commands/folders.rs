@@ -173,7 +173,7 @@ impl Export {
                 let path = match self.reading.scope() {
                     _ if preferred => Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name)),
                     Scope::History => Err(Why::EarlierValue),
-                    Scope::Latest | Scope::Settled => Err(Why::ConcurrentValue),
+                    Scope::Latest | Scope::Settled | Scope::Restored => Err(Why::ConcurrentValue),
                 };
                 let fill = |file: &mut dyn io::Write| match value {
                     Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),

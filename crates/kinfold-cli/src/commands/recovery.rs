@@ -1,6 +1,7 @@
 //! `link`, on a guardian, and `recover`, on the new phone.
 
-use kinfold::{OperationId, OperationState, Phase, RecoveryLink, Role};
+use indicatif::HumanBytes;
+use kinfold::{OperationId, OperationState, Phase, RecoveryLink, RecoveryProgress, Role};
 use serde_json::json;
 
 use super::{journal_of, operations};
@@ -8,7 +9,9 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Output, Report};
+use crate::output::{Output, Report, table, word};
+
+const READ_HINT: &str = "You can read already: give --restored to `get`, `list` or `export`.";
 
 #[derive(clap::Args)]
 pub struct Link {
@@ -97,16 +100,29 @@ impl Recover {
         }
         let progress = phone.recovery_progress()?;
         json["progress"] = json!(progress);
+        let left = HumanBytes(progress.expected_bytes.saturating_sub(progress.restored_bytes));
         Ok(Report::new(json)
             .line(format!("Recovering: {progress}."))
             .lines((progress.declines > 0).then(|| format!("{} declined.", progress.declines)))
+            .lines(steps(&progress))
+            .hint_if(progress.whole, READ_HINT)
+            .hint_if(
+                progress.large_values_wait,
+                format!("About {left} are left: sync without --metered."),
+            )
             .hint_if(phone.is_alone(), "Run `kinfold recover --wait` to go on."))
     }
 }
 
+/// Whom to call.
+fn steps(progress: &RecoveryProgress) -> Vec<String> {
+    let rows = progress.guardians.iter().map(|it| [it.name.clone(), word(it.step)]);
+    if progress.guardians.is_empty() { Vec::new() } else { table(["GUARDIAN", "LAST STEP"], rows) }
+}
+
 fn wait(phone: &mut Client, output: Output, id: OperationId) -> Result<()> {
     let approvals = output.count_bar("Guardians who approve", 0);
-    let mut restored = None;
+    let (mut restored, mut was_whole) = (None, false);
     phone.wait_until(output, |phone| {
         if let OperationState::Done(_) = operations::state(phone, id)? {
             return Ok(Ok(()));
@@ -121,6 +137,9 @@ fn wait(phone: &mut Client, output: Output, id: OperationId) -> Result<()> {
             let bar = restored.get_or_insert_with(|| output.bytes_bar("Restoring", 0));
             bar.set_length(progress.expected_bytes.max(progress.restored_bytes));
             bar.set_position(progress.restored_bytes);
+            if progress.whole && !std::mem::replace(&mut was_whole, true) {
+                bar.suspend(|| output.hint(READ_HINT));
+            }
         } else {
             approvals.set_length(progress.threshold as u64);
             approvals.set_position(progress.approvals as u64);

@@ -215,6 +215,10 @@ fn report(phone: &mut Client, notice: Option<Event>) -> Result<Report> {
             let line = status::yeses_needed(&code);
             return Ok(Report::new(json!({ "event": "yeses_needed", "code": code })).line(line));
         }
+        Some(Event::RecoveryWhole) => {
+            let line = "the recovery has all the data: read it with --restored";
+            return Ok(Report::new(json!({ "event": "recovery_whole" })).line(line));
+        }
         Some(Event::DeletionWaits) => {
             let line =
                 "this identity is to be DELETED: `kinfold status` says when, and how to keep it";

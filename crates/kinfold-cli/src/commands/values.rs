@@ -99,7 +99,7 @@ pub fn read_each<T>(
 pub fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
     match scope {
         Scope::History => extend_history(phone, key, Vec::new()),
-        Scope::Latest | Scope::Settled => phone.get(key.clone(), scope),
+        Scope::Latest | Scope::Settled | Scope::Restored => phone.get(key.clone(), scope),
     }
 }
 

@@ -164,3 +164,29 @@ fn a_phone_that_was_replaced_does_not_say_that_it_has_recovered() {
     world.until("first", &["status"], |now| now["own"]["phase"] == "removed").unwrap();
     world.fails(Kind::Refused, "first", &["recover"]);
 }
+
+#[test]
+fn a_whole_recovery_exports_everything_before_it_is_done() {
+    let mut world = World::founded(1);
+    let sample = world.save_sample();
+    world.kill_each(&GUARDIANS);
+    world.destroy(OWNER).unwrap();
+    let request = world.ask_to_recover("new", GUARDIANS[0]).unwrap();
+    GUARDIANS[..3].iter().for_each(|guardian| drop(world.approve(guardian, &request).unwrap()));
+    world.fails(Kind::Busy, "new", &["list", "--restored"]);
+    // The new phone sleeps through the agreement, so no guardian has its base yet.
+    for name in GUARDIANS[..3].repeat(4).into_iter().chain(["new"]) {
+        world.ok(name, &["sync"]);
+    }
+    let progress = world.ok("new", &["recover"])["progress"].take();
+    assert_eq!(
+        (&progress["whole"], &progress["guardians"][0]["step"]),
+        (&json!(true), &json!("closed"))
+    );
+    let out = world.home("out");
+    world.ok("new", &["export", "--restored", str(&out)]);
+    kinfold_cli::cluster::compare_folders(&sample, &out, &world.home("new")).unwrap();
+    world.ok("new", &["get", "--restored", "notes/1.txt"]);
+    world.fails(Kind::Busy, "new", &["get", "notes/1.txt"]);
+    world.fails(Kind::Busy, "new", &["put", "note", "early"]);
+}

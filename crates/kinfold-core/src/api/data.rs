@@ -41,6 +41,8 @@ pub enum Scope {
     /// Every put whose body is still held, replaced and deleted ones too, latest first. A
     /// compaction ends it. This is how to undo what a thief wrote.
     History,
+    /// As `Latest`, but it already answers once a recovery is [whole](crate::RecoveryProgress::whole).
+    Restored,
 }
 
 /// How safe a save is.

@@ -191,6 +191,8 @@ pub enum Event {
     /// The removal of this device of the own identity has been asked for. If that is this very
     /// phone, warn its owner: a thief may be the one who asks.
     Leaving(PeerKey),
+    /// This phone's recovery is [whole](crate::RecoveryProgress::whole). It comes again after each opening.
+    RecoveryWhole,
 }
 
 /// Counts since a node was opened, and its present size.

@@ -114,11 +114,46 @@ pub struct RecoveryProgress {
     pub expected_bytes: u64,
     /// Whether it stands still until the link is unmetered.
     pub large_values_wait: bool,
+    /// Whether all acknowledged data is here, so that [`Scope::Restored`] reads it. Saves still wait.
+    pub whole: bool,
+    /// How far each guardian has come, once this phone has the roster.
+    pub guardians: Vec<GuardianProgress>,
+}
+
+/// One guardian's part in a recovery.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GuardianProgress {
+    /// Its phone.
+    pub phone: PeerKey,
+    /// Its name.
+    pub name: String,
+    /// The last step that this phone has heard of.
+    pub step: RecoveryStep,
+}
+
+/// What a guardian does for a recovery, in order. Each step needs its phone to wake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RecoveryStep {
+    /// Nothing yet. A yes that the waiting period holds back looks the same.
+    None,
+    /// It has said no.
+    Declined,
+    /// It has said yes.
+    Yes,
+    /// It has voted for the recovery.
+    Voted,
+    /// It has signed its share of the commit.
+    Closed,
+    /// It holds the new phone's base, which is its last step.
+    HoldsBase,
 }
 
 impl fmt::Display for RecoveryProgress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        if self.committed {
+        if self.whole {
+            f.write_str("all is restored, and guardians must wake once more to confirm it")
+        } else if self.committed {
             write!(f, "{} of about {} bytes restored", self.restored_bytes, self.expected_bytes)?;
             f.write_str(if self.large_values_wait {
                 "; the rest waits for an unmetered link"

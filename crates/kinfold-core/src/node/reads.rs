@@ -26,7 +26,7 @@ impl Node {
     /// The values of `key`, the preferred one first. Empty if it has none.
     pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
-        self.reading(|node, journal| {
+        self.reading_in(scope, |node, journal, scope| {
             let newest = node.owner().newest(journal, key)?;
             node.owner().reduce(journal, key, newest, scope, usize::MAX)
         })
@@ -42,7 +42,7 @@ impl Node {
         scope: Scope,
     ) -> Result<Vec<Entry>> {
         check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
-        self.reading(|node, journal| {
+        self.reading_in(scope, |node, journal, scope| {
             node.owner().entries(journal, context, prefix, after, count, scope)
         })
     }
@@ -54,17 +54,19 @@ impl Node {
 
     /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
     pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
-        self.reading(|node, journal| node.owner().contexts_in(journal, scope))
+        self.reading_in(scope, |node, journal, scope| node.owner().contexts_in(journal, scope))
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
     pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
-        self.reading(|node, journal| node.owner().chunk(journal, &version.save, index))
+        self.reading_in(Scope::Restored, |node, journal, _| {
+            node.owner().chunk(journal, &version.save, index)
+        })
     }
 
     /// A whole value.
     pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
-        self.reading(|node, journal| node.owner().value(journal, version))
+        self.reading_in(Scope::Restored, |node, journal, _| node.owner().value(journal, version))
     }
 
     /// How safe a save is. Within one log, saves are acknowledged in order.
@@ -118,6 +120,23 @@ impl Node {
             node.home.note_use(journal)?;
             read(node, journal)
         })
+    }
+
+    /// The same in `scope`. [`Scope::Restored`] only says when it may answer, so `read` gets
+    /// [`Scope::Latest`] in its place.
+    fn reading_in<T>(
+        &mut self,
+        scope: Scope,
+        read: impl FnOnce(&mut Self, &mut Journal, Scope) -> Result<T>,
+    ) -> Result<T> {
+        let (id, is_early) = (self.home.own()?, scope == Scope::Restored);
+        let scope = if is_early { Scope::Latest } else { scope };
+        let is_whole = self.home.requested_seat(id).is_some()
+            && self.with(id, |node, journal| node.owner().review_whole(journal))?;
+        match is_early && is_whole {
+            true => self.with(id, |node, journal| read(node, journal, scope)),
+            false => self.reading(|node, journal| read(node, journal, scope)),
+        }
     }
 
     /// A read that shows none of the owner's data.

@@ -2,9 +2,13 @@
 
 use super::home::record::{Intent, Record};
 use super::{Home, Node};
+use crate::journal::{Journal, Poll};
+use crate::proposal::ProposalId;
 use crate::roster::Epoch;
+use crate::statement::{Kind, Section};
 use crate::{
-    Busy, Error, JournalId, OperationId, PeerKey, RecoveryLink, Request, Result, Role, SeatKey,
+    Busy, Error, GuardianProgress, JournalId, OperationId, PeerKey, RecoveryLink, RecoveryStep,
+    Request, Result, Role, SeatKey,
 };
 
 impl Node {
@@ -117,6 +121,53 @@ impl Node {
 }
 
 impl Home {
+    /// How far each guardian has come with `request`. Until the commit, its proposal in `poll` is `id`.
+    pub(super) fn guardians_progress(
+        &mut self,
+        journal: &Journal,
+        request: &Request,
+        poll: &Poll,
+        id: Option<ProposalId>,
+    ) -> Result<Vec<GuardianProgress>> {
+        let device = journal.epoch.device(request.seat.key);
+        let (id, closings) = match device.and_then(|device| device.joined.checked_sub(1)) {
+            Some(closed) => (
+                Some(journal.winner(&mut self.rows, closed)?.id()),
+                journal.statements(&mut self.rows, Section::of(closed), Kind::Closing)?,
+            ),
+            None => (id, poll.closings.clone()),
+        };
+        let mut steps = Vec::new();
+        for (guardian, stance) in journal.stances(&mut self.rows)? {
+            let answers =
+                stance.requests.iter().filter(|(it, _)| it == request).flat_map(|it| it.1);
+            let step = |yes| if yes { RecoveryStep::Yes } else { RecoveryStep::Declined };
+            steps.extend(answers.map(|yes| (guardian, step(yes))));
+        }
+        for (guardian, vote) in &poll.votes {
+            let is_for =
+                [vote.promise, vote.accept].iter().flatten().any(|it| Some(it.proposal) == id);
+            steps.extend(is_for.then_some((*guardian, RecoveryStep::Voted)));
+        }
+        for said in closings {
+            let is_for = said.closing().is_some_and(|closing| Some(closing.proposal) == id);
+            steps.extend(is_for.then_some((said.author, RecoveryStep::Closed)));
+        }
+        let is_own = |seat| device.is_some_and(|device| device.number == seat);
+        let bases = Vec::from_iter(journal.branches().filter(|(_, it)| is_own(it.tip.log.seat)));
+        let mut guardians = Vec::new();
+        for (seat, cover) in journal.epoch.circle.guardians.iter().zip(&journal.root.covers) {
+            let step = match bases.iter().any(|(base, _)| cover.has(*base)) {
+                true => Some(RecoveryStep::HoldsBase),
+                false => steps.iter().filter(|(by, _)| *by == seat.key).map(|it| it.1).max(),
+            };
+            let (name, step) =
+                (self.card_of(journal, seat)?.name, step.unwrap_or(RecoveryStep::None));
+            guardians.push(GuardianProgress { phone: seat.phone(), name, step });
+        }
+        Ok(guardians)
+    }
+
     /// The seat that this phone's open request asks for in journal `id`.
     pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
         self.keeper.own().request_for(id).map(|request| request.seat.key)

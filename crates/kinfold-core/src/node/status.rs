@@ -126,7 +126,10 @@ impl Node {
 
     /// How far this phone's recovery has come.
     pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
-        self.with(self.home.own()?, |node, journal| node.home.progress(journal, node.net.metered))
+        self.with(self.home.own()?, |node, journal| {
+            node.owner().review_whole(journal)?;
+            node.home.progress(journal, node.net.metered)
+        })
     }
 
     /// The first epoch without the device seat with `number`, and the motion that began it.
@@ -310,6 +313,7 @@ impl Home {
         let Some(Intent::Recover { request, threshold, expected_bytes }) = intent else {
             return Err(Error::NotFound("this phone is not recovering".into()));
         };
+        let (request, expected_bytes) = (&request.clone(), *expected_bytes);
         let (poll, threshold) = (journal.poll(&mut self.rows)?, usize::from(*threshold));
         let own = poll
             .proposals
@@ -324,7 +328,9 @@ impl Home {
             committed,
             large_values_wait: is_metered && !journal.root.local.waiting.is_empty(),
             restored_bytes: journal.root.bytes,
-            expected_bytes: journal.root.bytes.max(*expected_bytes),
+            expected_bytes: journal.root.bytes.max(expected_bytes),
+            whole: committed && self.whole_seat == Some(request.seat.key),
+            guardians: self.guardians_progress(journal, request, &poll, id)?,
         })
     }
 }

@@ -51,6 +51,7 @@ mod upkeep;
 mod waits;
 mod wakes;
 mod watchers;
+mod whole;
 mod windows;
 mod world;
 mod years;

@@ -96,10 +96,15 @@ pub(super) fn report_held(turn: &mut Turn<'_>) -> Result<(), DiskError> {
 
 /// The digests of each key's settled values.
 pub(crate) fn values(node: &mut Node) -> Result<BTreeMap<String, Vec<String>>> {
+    values_in(node, Scope::Settled)
+}
+
+/// The same in any scope.
+pub(crate) fn values_in(node: &mut Node, scope: Scope) -> Result<BTreeMap<String, Vec<String>>> {
     let mut values = BTreeMap::<String, Vec<String>>::new();
     loop {
         let after = values.last_key_value().map(|(name, _)| name.as_str());
-        let page = node.list("", "", after, PAGE_KEYS, Scope::Settled)?;
+        let page = node.list("", "", after, PAGE_KEYS, scope)?;
         let last = page.len() < PAGE_KEYS;
         for entry in page {
             let digests = entry.versions.iter().map(|version| digest(node, version));

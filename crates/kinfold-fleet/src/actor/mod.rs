@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use kinfold_core::{self as core, DiskError, Error, JournalId, Node};
 
 use self::data::Saves;
-pub(crate) use self::data::values;
+pub(crate) use self::data::{values, values_in};
 use self::guardian::Approvals;
 use self::letter::Body;
 pub use self::letter::Letter;

@@ -512,6 +512,9 @@ impl<'a> Trial<'a> {
             self.durable.note_roster(&status, self.world.now_us());
             self.waits().dropped(phone, &status)?;
         }
+        if self.recovery.whole((phone, &disk), self.journal, &self.ledger, &self.durable)? {
+            self.record("read_when_whole", phone, format_args!(""));
+        }
         let mut open = self.ledger.0.values_mut().filter(|entry| entry.outcome.is_none());
         let probe = open.find(|entry| entry.phone == phone && entry.is_probe());
         let Some(probe) = probe else { return Ok(()) };
@@ -588,6 +591,9 @@ impl<'a> Trial<'a> {
             Event::View { line, .. } => ("recovered", line),
             Event::Commit { prior, commit, .. } => {
                 let is_new = self.one_commit.applied(*prior, *commit)?;
+                if is_new {
+                    self.recovery.committed(*prior, &self.ledger);
+                }
                 let kind = if is_new { "commit" } else { "commit_copy" };
                 self.record(kind, phone, format_args!("{prior:?} to {commit:?}"));
                 // The first to have it may be a phone that shows no roster.

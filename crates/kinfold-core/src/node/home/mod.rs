@@ -39,6 +39,8 @@ pub(super) struct Home {
     pub index_unsynced: bool,
     /// Whether this device's objections stand against a compaction or a deletion.
     pub is_objecting: bool,
+    /// The seat whose recovery was whole when this device last looked.
+    pub whole_seat: Option<crate::SeatKey>,
     pub events: Vec<Event>,
     /// Each [`Event::Held`] that waits for a commit.
     pub held: Vec<Event>,

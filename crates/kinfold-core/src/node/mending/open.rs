@@ -107,6 +107,7 @@ impl Node {
                 due: BTreeSet::new(),
                 index_unsynced: false,
                 is_objecting: false,
+                whole_seat: None,
                 events: Vec::new(),
                 held: Vec::new(),
                 wants: Default::default(),

@@ -6,6 +6,7 @@ mod keys;
 pub(super) mod operations;
 pub(super) mod space;
 pub(super) mod values;
+mod whole;
 
 pub(super) use self::completeness::Marks;
 pub(super) use self::values::astray::{astray_key, is_drafted};
@@ -79,6 +80,7 @@ impl Owner<'_> {
                 }
             }
             self.note_request(journal, &device)?;
+            self.review_whole(journal)?;
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
             if self.home.keeper.record(journal.id)?.device.ready {

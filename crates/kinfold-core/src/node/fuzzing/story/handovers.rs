@@ -139,6 +139,8 @@ fn a_recovery_that_holds_facts_which_do_not_open_waits_for_the_handovers() -> Re
     assert!(stage.node(NEW_PHONE).status(id)?.unreadable_facts > 0);
     let read = stage.reads(NEW_PHONE, "first");
     assert!(matches!(read, Err(Error::Busy(Busy::Recovering(_)))), "{read:?}");
+    let early = stage.node(NEW_PHONE).get(&"first".into(), Scope::Restored);
+    assert!(matches!(early, Err(Error::Busy(Busy::Recovering(_)))), "{early:?}");
 
     stage.wake(&[NEW_PHONE, RELAY])?;
     assert!(stage.reads(NEW_PHONE, "first")? && stage.reads(NEW_PHONE, "second")?);

@@ -51,14 +51,7 @@ impl Owner<'_> {
             self.reader(journal).has_refused |= is_ready;
             return Err(self.home.inactive(journal, phase, self.heard.is_metered)?);
         }
-        self.index_waiting(journal)?;
-        if self.reader(journal).key_check == KeyCheck::Due
-            || !self.reader(journal).has_all_shown
-            || !journal.root.local.indexed.covers(&journal.root.settled)
-        {
-            self.gather_keys(journal)?;
-            self.index(journal)?;
-        }
+        self.open_all(journal)?;
         // Facts that wait for their key only leave it as far back as one that has not fetched them.
         if !self.has_indexed_all_shown(journal)? {
             self.reader(journal).has_refused = true;
@@ -73,6 +66,19 @@ impl Owner<'_> {
             self.note_orphaned(journal)?;
         }
         self.home.bind_view(journal)
+    }
+
+    /// Brings the keys and the index as far as they can come, ahead of a read.
+    pub(in crate::node::owner) fn open_all(&mut self, journal: &mut Journal) -> Result<()> {
+        self.index_waiting(journal)?;
+        if self.reader(journal).key_check == KeyCheck::Due
+            || !self.reader(journal).has_all_shown
+            || !journal.root.local.indexed.covers(&journal.root.settled)
+        {
+            self.gather_keys(journal)?;
+            self.index(journal)?;
+        }
+        Ok(())
     }
 
     /// Tells the app when reads that were refused work again, also those of values that stay the same.
