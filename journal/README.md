@@ -11,6 +11,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [A device's index: packed pages, filled by merging](index-pages.md)
 - [An interrupted save leaves nothing behind](interrupted-saves.md)
 - [A guardian with a long history](long-history.md)
+- [How a write names its device's lost saves](naming-lost-saves.md)
 - [Saves from a seat that was already lost](orphans.md)
 - [Receipts: across a rotation, and before their facts](receipts.md)
 - [The reducer: state that is read, not applied](reducer.md)
