@@ -156,7 +156,7 @@ fn statements() {
         Body::Proof {
             device: AUTHOR,
             nonce: HASH,
-            digest: Hash([7; 32]),
+            digest: Some(Hash([7; 32])),
             share: dealt().1,
             seal: seat().seal,
             holds: crate::statement::Holds {

@@ -79,7 +79,8 @@ pub(crate) enum Body {
     Proof {
         device: SeatKey,
         nonce: Hash,
-        digest: Hash,
+        /// There is none while it lacks some of the challenge's facts.
+        digest: Option<Hash>,
         share: Partial,
         seal: SealKey,
         holds: Holds,

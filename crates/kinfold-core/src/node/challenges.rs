@@ -78,7 +78,7 @@ impl Home {
             Some(last) => last.unanswered,
             None => self.unanswered_before_upgrade(journal)?,
         };
-        let has_met = self.proved(journal, seat)? == Some(challenged);
+        let has_met = self.answered(journal, seat)? == Some(challenged);
         let Some(since_s) = time_of(&unanswered, seat).filter(|_| !has_met) else { return Ok(0) };
         let is_void = self.is_void(journal)?;
         let until_s = if is_void { challenged.steady_s } else { self.listened_until_s(journal)? };
@@ -170,7 +170,7 @@ impl Node {
         }
         let last = self.home.setting(journal)?;
         let since_s = last.and_then(|last| time_of(&last.reported, seat));
-        let proved = self.home.proved(journal, seat)?.zip(since_s);
+        let proved = self.home.answered(journal, seat)?.zip(since_s);
         Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
             || self.home.has_disowned(journal, seat)?
             || self.is_silent(journal, seat)?)
@@ -181,7 +181,7 @@ impl Node {
         let until_s = self.home.listened_until_s(journal)?;
         let is_old = |at: Moment| until_s.saturating_sub(at.steady_s) > GRACE_S;
         Ok(self.home.device(journal).is_some()
-            && (self.home.proved(journal, seat)?.is_some_and(is_old)
+            && (self.home.answered(journal, seat)?.is_some_and(is_old)
                 || self.home.has_ignored_challenges(journal, seat)?))
     }
 }

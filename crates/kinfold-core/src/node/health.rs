@@ -72,8 +72,7 @@ impl Node {
                 }
             }
             ages_s.sort_unstable();
-            let full = left.clone().filter(|(_, it)| it.trouble == Some(Trouble::Full)).count();
-            let lacks_room = full > 0 && left.clone().count() - full < threshold;
+            let lacks_room = node.lacks_room(journal, left.clone().map(|(seat, _)| seat.key))?;
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
             let recoverable = match node.net.phase(&node.home, journal)? {
@@ -88,6 +87,23 @@ impl Node {
             };
             Ok(Health { recoverable, evidence_age_s, margin, lacks_room, threshold, guardians })
         })
+    }
+
+    /// Whether too few of the guardians that are `left` take new saves, and room would mend that.
+    fn lacks_room(
+        &mut self,
+        journal: &Journal,
+        left: impl Iterator<Item = SeatKey>,
+    ) -> Result<bool> {
+        let (mut full, mut taking) = (0, 0);
+        for seat in left {
+            if self.home.is_full(journal, seat)? {
+                full += 1;
+            } else if !self.home.has_ignored_challenges(journal, seat)? {
+                taking += 1;
+            }
+        }
+        Ok((taking + 1..=taking + full).contains(&journal.epoch.quorum()))
     }
 }
 
@@ -167,6 +183,20 @@ impl Home {
         Ok(proved.iter().find(|(by, _)| *by == seat).map(|(_, at)| *at))
     }
 
+    /// When this device made the last challenge that a guardian answered, with or without its facts.
+    pub(super) fn answered(&self, journal: &Journal, seat: SeatKey) -> Result<Option<Moment>> {
+        let device = &self.keeper.record(journal.id)?.device;
+        let mut times = device.lacked.iter().chain(&device.proved);
+        Ok(times.find(|(by, _)| *by == seat).map(|(_, at)| *at))
+    }
+
+    /// The wall time of `then`, or an earlier one if its age shows that the clock was ahead.
+    pub(super) fn dated_s(&self, then: Moment) -> u64 {
+        let by_age_s = self.now.wall_s.saturating_sub(self.age_s(then));
+        // The two clocks do not begin their seconds together.
+        if then.wall_s.saturating_sub(by_age_s) > 1 { by_age_s } else { then.wall_s }
+    }
+
     /// How long ago `then` was, by the clock that makes it older. Steady time misses what a reboot
     /// took, and the wall clock may have been set.
     pub(super) fn age_s(&self, then: Moment) -> u64 {
@@ -174,7 +204,9 @@ impl Home {
     }
 
     /// A guardian's answers to the challenges that it has not met yet. Returns whether none is left.
-    pub(super) fn prove(&mut self, journal: &mut Journal) -> Result<bool> {
+    ///
+    /// Once it has fetched all that it can, it answers even those whose facts it lacks.
+    pub(super) fn prove(&mut self, journal: &mut Journal, has_drained: bool) -> Result<bool> {
         let challenges =
             journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Challenge);
         // A challenge may be older than a compaction, and its answer changes with the release.
@@ -187,20 +219,21 @@ impl Home {
         let mut all = true;
         for challenge in journal.statements(&mut self.rows, Section::STANDING, Kind::Challenge)? {
             let Body::Challenge { nonce, facts } = challenge.body else { continue };
-            let Some(digest) = self.sample(journal, me.1, nonce, &facts)? else {
-                all = false;
-                continue;
-            };
-            let (device, share) = (challenge.author, share.sign(NAMESPACE, &nonce.0));
+            let (device, digest) = (challenge.author, self.sample(journal, me.1, nonce, &facts)?);
             let Some(number) = journal.epoch.device(device).map(|it| it.number) else { continue };
-            let seal = self.give_seal_key(journal, number, nonce)?;
-
-            // What it held when it first answered is enough, since that was after the challenge.
             let said = journal.statement(&mut self.rows, proof_slot(me.1, device))?;
-            let holds = match said.as_ref().map(|said| &said.body) {
+            // What it held when it first answered is enough, since that was after the challenge.
+            let named = match said.as_ref().map(|said| &said.body) {
                 Some(Body::Proof { nonce: met, holds, .. }) if *met == nonce => Some(holds.clone()),
-                _ => self.holds(journal)?,
+                _ => None,
             };
+            all &= digest.is_some();
+            if digest.is_none() && (named.is_some() || !has_drained) {
+                continue;
+            }
+            let share = share.sign(NAMESPACE, &nonce.0);
+            let seal = self.give_seal_key(journal, number, nonce)?;
+            let holds = if named.is_some() { named } else { self.holds(journal)? };
             let Some(holds) = holds else {
                 all = false;
                 continue;
@@ -244,25 +277,44 @@ impl Home {
         if nonce.0[secret.clone()] != self.nonce(journal, at).0[secret] {
             return Ok(());
         }
-        proved.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
-        let (guardians, mut shares) = (&journal.epoch.circle.guardians, Vec::new());
+        let mut lacked = record.device.lacked.clone();
+        for times in [&mut proved, &mut lacked] {
+            times.retain(|(seat, _)| journal.epoch.circle.guardian(*seat).is_some());
+        }
+        let (guardians, mut shares, mut lacking) =
+            (&journal.epoch.circle.guardians, Vec::new(), Vec::new());
         for (index, seat) in guardians.iter().enumerate() {
-            if !proved.contains(&(seat.key, at))
-                && let Some(proof) =
-                    journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?
-                && let Body::Proof { digest, share, .. } | Body::BareProof { digest, share, .. } =
-                    proof.body
-                && self.sample(journal, seat.key, nonce, &facts)? == Some(digest)
-            {
-                shares.push((index, share));
+            if proved.contains(&(seat.key, at)) {
+                continue;
+            }
+            let proof = journal.statement(&mut self.rows, proof_slot(seat.key, device.seat.key))?;
+            match proof.map(|it| it.body) {
+                Some(
+                    Body::Proof { digest: Some(digest), share, .. }
+                    | Body::BareProof { digest, share, .. },
+                ) if self.sample(journal, seat.key, nonce, &facts)? == Some(digest) => {
+                    shares.push((index, share));
+                }
+                Some(Body::Proof { digest: None, nonce: met, share, .. })
+                    if met == nonce && !lacked.contains(&(seat.key, at)) =>
+                {
+                    shares.push((index, share));
+                    lacking.push(index);
+                }
+                _ => {}
             }
         }
         for index in group.signers(NAMESPACE, &nonce.0, &shares) {
-            proved.retain(|(by, _)| *by != guardians[index].key);
-            proved.push((guardians[index].key, at));
+            let seat = guardians[index].key;
+            lacked.retain(|(by, _)| *by != seat);
+            let times = if lacking.contains(&index) { &mut lacked } else { &mut proved };
+            times.retain(|(by, _)| *by != seat);
+            times.push((seat, at));
         }
-        if proved != self.keeper.record(journal.id)?.device.proved {
-            self.keeper.record_mut(journal.id)?.device.proved = proved;
+        let before = &self.keeper.record(journal.id)?.device;
+        if proved != before.proved || lacked != before.lacked {
+            let record = &mut self.keeper.record_mut(journal.id)?.device;
+            (record.proved, record.lacked) = (proved, lacked);
         }
         Ok(())
     }

@@ -1,7 +1,6 @@
 //! Why an owner should not count on a seat: what its phone reports, and what it leaves unanswered.
 
 use super::Node;
-use super::guardian::room::IsFull;
 use super::home::record::Intent;
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Slot, Stance};
@@ -34,7 +33,7 @@ impl Node {
                 ),
                 trouble,
                 leaving: role == Role::Device && leaving.contains(&seat.phone()),
-                proved_s: self.home.proved(journal, seat.key)?.map(|at| at.wall_s),
+                proved_s: self.home.proved(journal, seat.key)?.map(|at| self.home.dated_s(at)),
             });
         }
         Ok(members)
@@ -102,7 +101,7 @@ impl Node {
         let until_s = stance.and_then(|stance| stance.resigned_until_s);
         let left = until_s.is_some_and(|until_s| until_s <= self.home.now.wall_s);
         let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
-        let is_full = journal.letter(&mut self.home.rows, seat, None)? == Some(IsFull(true));
+        let is_full = self.home.is_full(journal, seat)?;
         let trouble = silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned));
         Ok(trouble.or(is_full.then_some(Trouble::Full)))
     }

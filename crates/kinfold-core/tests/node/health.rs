@@ -372,3 +372,69 @@ fn a_device_is_leaving_from_when_its_removal_is_asked_for() {
     world.run();
     assert_eq!(leaving(&mut world, OWNER).0, []);
 }
+
+#[test]
+fn guardians_that_lack_a_photo_on_a_metered_link_are_neither_silent_nor_proved() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.put(OWNER, "photo", &bytes(1, 200_000));
+    world.run();
+    world.only(&[]);
+    for phone in [5, 6] {
+        world.peers[phone].metered = true;
+        world.restart(phone);
+    }
+    for _ in 0..32 {
+        sleep(&mut world, DAY_S + 60);
+        world.wake(&[OWNER, 2, 3, 5, 6, OWNER]);
+    }
+    assert_eq!(each_trouble(&mut world), [None, None, Some(Trouble::Silent), None, None]);
+    let health = health(&mut world);
+    assert_eq!((health.margin, health.recoverable), (Margin::Reduced, None));
+    assert_eq!(fresh_proofs(&mut world), 2);
+    let complete = world.call(OWNER, |node| Ok(node.complete_as_of())).unwrap();
+    assert!(complete.unwrap().age_s < 3600);
+}
+
+#[test]
+fn guardians_that_have_long_been_full_still_count_as_full() {
+    const FULL: Option<Trouble> = Some(Trouble::Full);
+    let mut world = World::new(2);
+    let fill = |world: &mut World, phones: &[usize], name| {
+        phones.iter().for_each(|phone| set_room(world, *phone, 400_000));
+        world.put(OWNER, name, &bytes(1, 1_000_000));
+        world.wake(&[OWNER, 2, 3, 4, 5, 6, OWNER]);
+    };
+    fill(&mut world, &[2, 3], "first");
+    for _ in 0..10 {
+        sleep(&mut world, DAY_S + 60);
+        world.wake(&[OWNER, 2, 3, 4, 5, 6, OWNER]);
+    }
+    assert_eq!(each_trouble(&mut world), [FULL, FULL, None, None, None]);
+    assert!(!health(&mut world).lacks_room);
+    fill(&mut world, &[4], "second");
+    assert!(health(&mut world).lacks_room);
+
+    let journal = world.journal;
+    world.call(2, |node| node.resign(journal)).unwrap();
+    world.wake(&[2, OWNER]);
+    assert_eq!(each_trouble(&mut world), [Some(Trouble::Resigned), FULL, FULL, None, None]);
+    assert!(health(&mut world).lacks_room);
+}
+
+#[test]
+fn a_clock_that_was_ahead_dates_no_proof_and_no_completeness_in_the_future() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.peers[OWNER].clock_s = 30 * DAY_S as i64;
+    world.wake(&[OWNER, 2, 3, 4, 5, 6, OWNER]);
+    let answered_s = 1_800_000_000 + world.now_ms() / 1000;
+    world.peers[OWNER].clock_s = 0;
+    for days in [0, 31] {
+        sleep(&mut world, days * DAY_S);
+        let complete = world.call(OWNER, |node| Ok(node.complete_as_of())).unwrap();
+        assert!(complete.unwrap().wall_s <= answered_s);
+        let guardians = health(&mut world).guardians;
+        assert!(guardians.iter().all(|it| it.proved_s.unwrap() <= answered_s));
+    }
+}

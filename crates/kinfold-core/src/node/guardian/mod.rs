@@ -8,14 +8,14 @@ mod key_shares;
 mod leave;
 mod pending;
 mod receipts;
-pub(super) mod room;
+mod room;
 mod stance;
 mod vote;
 mod waits;
 
 use crate::journal::Journal;
-use crate::node::Home;
 use crate::node::home::heard::Heard;
+use crate::node::{Home, upgrade};
 use crate::{Result, Role};
 
 /// A phone as a guardian or friend, for the length of one call.
@@ -31,6 +31,7 @@ impl Guardian<'_> {
         if journal.root.chain == 0 || record.retired || record.role == Role::Device {
             return Ok(());
         }
+        upgrade::deals::note_old(self, journal)?;
         // Each of these can complete a commit, after which there is more to do.
         loop {
             let chain = journal.root.chain;
@@ -52,7 +53,7 @@ impl Guardian<'_> {
         let decided = self.decided(journal)?;
         self.give_key_shares(journal, decided.as_ref())?;
         self.give_receipts(journal, decided.as_ref())?;
-        if !self.home.prove(journal)? && self.heard.has_drained {
+        if !self.home.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
             self.give_bare_seal_keys(journal)?;
         }
         Ok(())

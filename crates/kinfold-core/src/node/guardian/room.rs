@@ -4,16 +4,24 @@ use serde::{Deserialize, Serialize};
 
 use super::Guardian;
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::statement::{Letter, Topic};
-use crate::{Result, Role};
+use crate::{Result, Role, SeatKey};
 
 /// Whether its author turns facts away for lack of room.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::node) struct IsFull(pub bool);
+struct IsFull(bool);
 
 impl Letter for IsFull {
     const TOPIC: Topic = Topic(5);
     const AUTHORS: &[Role] = &[Role::Guardian];
+}
+
+impl Home {
+    /// Whether the guardian in `seat` last said that it is full.
+    pub(in crate::node) fn is_full(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+        Ok(journal.letter(&mut self.rows, seat, None)? == Some(IsFull(true)))
+    }
 }
 
 impl Guardian<'_> {
@@ -21,10 +29,10 @@ impl Guardian<'_> {
     pub(in crate::node) fn report_room(&mut self, journal: &mut Journal) -> Result<()> {
         let seat = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         if let Some((_, seat)) = seat
-            && let Some(now) = self.heard.offers_fit.map(|fit| IsFull(!fit))
-            && journal.letter(&mut self.home.rows, seat, None)?.unwrap_or(IsFull(false)) != now
+            && let Some(is_full) = self.heard.offers_fit.map(|fit| !fit)
+            && self.home.is_full(journal, seat)? != is_full
         {
-            self.home.say(journal, seat, 0, now.body())?;
+            self.home.say(journal, seat, 0, IsFull(is_full).body())?;
         }
         Ok(())
     }

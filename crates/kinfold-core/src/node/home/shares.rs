@@ -108,21 +108,25 @@ impl Home {
     /// Whether this guardian holds too few handovers of a deal that it has yet to take over, or too few
     /// of those that lead to keys which are in no wrap.
     pub(in crate::node) fn lacks_handovers(&mut self, journal: &Journal) -> Result<bool> {
-        let (taken_over, last) =
-            (self.keeper.record(journal.id)?.guardian.taken_over, journal.epoch.dealt);
-        if taken_over >= last && last <= WRAPPED_KEYS_MAX {
+        let (is_awaited, last) = (self.awaits_handovers(journal)?, journal.epoch.dealt);
+        if !is_awaited && last <= WRAPPED_KEYS_MAX {
             return Ok(false);
         }
         let (mut before, mut is_needed) = (0, false);
         for (dealt, handed) in journal.handovers(&mut self.rows)? {
-            is_needed |=
-                first_wrapped(before, dealt) > before + 1 || (dealt == last && taken_over < last);
+            is_needed |= first_wrapped(before, dealt) > before + 1 || (dealt == last && is_awaited);
             if is_needed && !handed.is_quorum {
                 return Ok(true);
             }
             before = dealt;
         }
         Ok(false)
+    }
+
+    /// Whether this guardian has yet to take the last deal over, and may count on its handovers.
+    fn awaits_handovers(&self, journal: &Journal) -> Result<bool> {
+        let guardian = &self.keeper.record(journal.id)?.guardian;
+        Ok(guardian.taken_over.max(guardian.old_deals_up_to) < journal.epoch.dealt)
     }
 
     /// The handovers for this guardian's proof to name. Once it has held a quorum of a deal's, its vault
@@ -133,9 +137,8 @@ impl Home {
     ) -> Result<Vec<Handed>> {
         let mut named = Vec::new();
         for (dealt, mut handed) in journal.handovers(&mut self.rows)? {
-            let guardian = &self.keeper.record(journal.id)?.guardian;
-            let is_noted = guardian.handed.contains(&dealt);
-            let is_awaited = dealt == journal.epoch.dealt && guardian.taken_over < dealt;
+            let is_noted = self.keeper.record(journal.id)?.guardian.handed.contains(&dealt);
+            let is_awaited = dealt == journal.epoch.dealt && self.awaits_handovers(journal)?;
             if handed.is_quorum && !is_noted {
                 self.keeper.record_mut(journal.id)?.guardian.handed.push(dealt);
             }

@@ -9,7 +9,8 @@ impl Node {
     /// none on a phone that is no device, is catching up, or has had too few proofs. Ask after a flush.
     pub fn complete_as_of(&self) -> Option<Completeness> {
         let (at, lacks_large_values) = self.last_complete()?;
-        Some(Completeness { wall_s: at.wall_s, age_s: self.home.age_s(at), lacks_large_values })
+        let (wall_s, age_s) = (self.home.dated_s(at), self.home.age_s(at));
+        Some(Completeness { wall_s, age_s, lacks_large_values })
     }
 
     /// Challenges the guardians as soon as a peer has answered.

@@ -233,6 +233,28 @@ fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<
 }
 
 #[test]
+fn an_upgraded_guardian_needs_no_handovers_of_the_deal_that_it_finds_but_of_the_next() -> Result<()>
+{
+    let mut stage = Stage::with_a_stripped_wrap()?;
+    let (id, guardian) = (stage.story.journal, GUARDIANS[2]);
+    for is_old in [true, false] {
+        stage.drop_handovers(guardian)?;
+        stage.wipe_relay();
+        let record = &mut stage.node(guardian).home.keeper.record_mut(id)?.guardian;
+        record.taken_over = 0;
+        record.may_find_old_deals |= is_old;
+        stage.wake(&[guardian, RELAY])?;
+        let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
+        assert_eq!(taken_over > 0, is_old);
+        if is_old {
+            stage.rounds(2)?;
+            stage.deal_and_keep(TABLET, false)?;
+        }
+    }
+    Ok(())
+}
+
+#[test]
 fn a_recovery_waits_for_an_earlier_deals_handovers_that_its_guardians_never_had() -> Result<()> {
     let mut stage = Stage::with_a_stripped_wrap()?;
     let id = stage.story.journal;
