@@ -54,6 +54,22 @@ before. Any quorum of handovers has such a guardian if that deal was taken over,
 **Left.** 0.7.0 did not write down whether its guardians held the handovers. Its deals are covered once a quorum of upgraded guardians has
 held them, which each notes with its first proof.
 
+## What tests on the real programs found
+
+| Wrong | Cause | Now |
+| --- | --- | --- |
+| A deal that committed under 0.6.0 or 0.5.0 was never taken over, if its leavers never upgraded. | The take-over asked for handovers that nobody owed. | An upgraded guardian needs none for a deal that is committed or open at its first full fetch. |
+| Metered and full guardians turned `silent` after 7 days, and `complete_as_of` stood still. | A guardian that lacked a sampled fact gave no answer. | It answers without the digest. Only a digest counts toward `recoverable`. |
+| `lacks_room` missed a guardian that was full and also silent or resigned. | It counted troubles, and each guardian shows one. | It counts what the guardians have said of their room. |
+| A guardian with a full disk looked well. | The failed write took all knowledge of it along. | The driver leaves an empty file, and the next wake says `full` before its facts come. |
+| `complete_as_of.wall_s` could lie in the future. | It was the challenge's wall time. | It is at most now less the age. So is `proved_s`. |
+
+Nothing in a deal or a closing names its release, so only the guardian's own upgrade can mark a deal as old. Asking for handovers only once one
+is held was weighed and dropped: guardians who stay give theirs late, and a relay could end the wait by withholding all. The price is that a guardian
+who upgrades during a new deal takes that one over as 0.7.0 did. The model checks do not cover upgraded guardians.
+
+A disk with no room even for one statement still cannot say `full`. That guardian answers no challenge either, and turns `silent`.
+
 ## Checks
 
 - The model has 24,412, 92,328 and 98,328 states for a commit, a deal, and a deal with a stolen guardian. Dropping any one of its 8 conditions fails it within 7 steps.

@@ -29,6 +29,8 @@ pub(super) struct Upkeep {
     is_scrubbing: bool,
     /// The journals whose duties have left a step for the next flush.
     pub unfinished: BTreeSet<JournalId>,
+    /// The journals that have not held all that is offered since the disk was found full.
+    pub may_not_fit: BTreeSet<JournalId>,
 }
 
 impl Node {
@@ -42,6 +44,12 @@ impl Node {
         self.home.totals.scrubbed_s = self.home.now.wall_s.saturating_sub(owed_s);
         self.home.totals.scrub_from = rest.unwrap_or_default();
         Ok(self.home.totals.scrub_from.is_empty())
+    }
+
+    /// Notes that an earlier opening failed with [`DiskError::Full`](crate::DiskError::Full), which it
+    /// could not write down. A guardian then tells each owner whose saves it lacks.
+    pub fn note_full_disk(&mut self) {
+        self.home.upkeep.may_not_fit.extend(self.home.journals());
     }
 
     pub(super) fn set_upkeep(&mut self, online: bool) {

@@ -438,3 +438,20 @@ fn a_clock_that_was_ahead_dates_no_proof_and_no_completeness_in_the_future() {
         assert!(guardians.iter().all(|it| it.proved_s.unwrap() <= answered_s));
     }
 }
+
+#[test]
+fn a_guardian_whose_disk_was_full_says_so_before_it_fetches_and_takes_that_back_with_room() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    world.only(&[]);
+    // A metered link keeps the photo away, as a disk without room for it would.
+    for (metered, trouble) in [(true, Some(Trouble::Full)), (false, None)] {
+        world.peers[2].metered = metered;
+        world.restart(2);
+        world.peers[2].node.as_mut().unwrap().note_full_disk();
+        world.wake(&[2, OWNER]);
+        assert_eq!(each_trouble(&mut world), [trouble, None, None, None, None]);
+    }
+}

@@ -241,6 +241,9 @@ impl Driver {
             let deliver = move |delivery| inbox.send(Input::Network(delivery));
             let credentials = live.credentials.clone();
             live.network = Some(Network::start(&self.settings, credentials, &self.switch, deliver));
+            if self.home.take_full_disk() {
+                live.node.note_full_disk();
+            }
             live.node.set_online(true);
         }
     }
@@ -266,6 +269,9 @@ impl Driver {
     fn fail(&mut self, error: DiskError) {
         if self.node.as_ref().is_ok_and(|live| live.opened.elapsed() > REOPEN_MAX) {
             self.backoff = Duration::ZERO;
+        }
+        if error == DiskError::Full {
+            self.home.note_full_disk();
         }
         tracing::error!(%error, retry_ms = self.backoff.as_millis(), "reopening the disk");
         self.node = Err(Down { error: error.clone(), retry: Instant::now() + self.backoff });

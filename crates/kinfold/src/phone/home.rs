@@ -1,5 +1,6 @@
 //! A phone's folder, and what else outlives the reopening of its node.
 
+use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,6 +21,9 @@ use crate::{Hook, RelayList, Result};
 
 /// The newest signed relay list, in the home folder.
 pub const LIST_FILE: &str = "relays.toml";
+/// An empty file, which a full disk still has room for. It is there from a write that found no room
+/// until the phone is next online.
+const FULL_FILE: &str = "was-full";
 /// An opening waits this long for the home. One that was cancelled, or a phone that was dropped, holds it
 /// until its thread has finished with the disk.
 const LOCK_WAIT: Duration = Duration::from_secs(3);
@@ -75,6 +79,18 @@ impl Home {
     /// The node was opened again after a disk error.
     pub fn reopened(&mut self) {
         self.notices.send(Notice::Missed).ok();
+    }
+
+    /// A write found no room. The note outlives this process.
+    pub fn note_full_disk(&self) {
+        if let Err(error) = fs::File::create(self.folder.join(FULL_FILE)) {
+            tracing::warn!(%error, "the full disk was not noted");
+        }
+    }
+
+    /// Whether a write has found no room since this was last asked.
+    pub fn take_full_disk(&self) -> bool {
+        fs::remove_file(self.folder.join(FULL_FILE)).is_ok()
     }
 
     /// A newer relay list was adopted.

@@ -28,8 +28,15 @@ impl Guardian<'_> {
     /// Says that it is full, or takes that back once it holds what its peers offer.
     pub(in crate::node) fn report_room(&mut self, journal: &mut Journal) -> Result<()> {
         let seat = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let doubted = &mut self.home.upkeep.may_not_fit;
+        if self.heard.offers_fit == Some(true) {
+            doubted.remove(&journal.id);
+        }
+        // It speaks before the facts come, since a write that fails takes all of its batch along.
+        let may_fail = doubted.contains(&journal.id) && !self.heard.lacking.is_empty();
         if let Some((_, seat)) = seat
-            && let Some(is_full) = self.heard.offers_fit.map(|fit| !fit)
+            && let Some(is_full) =
+                self.heard.offers_fit.map(|fit| !fit).or(may_fail.then_some(true))
             && self.home.is_full(journal, seat)? != is_full
         {
             self.home.say(journal, seat, 0, IsFull(is_full).body())?;
