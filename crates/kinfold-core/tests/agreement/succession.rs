@@ -118,9 +118,12 @@ impl Copies {
             seen.iter().find_map(|it| if let Fact::Mark(all) = it { Some(*all) } else { None });
         let mark = mark.or(self.has(Trap::NoWait).then_some(0))?;
         let new = state.current(held) & if self.has(Trap::MarkIgnored) { !0 } else { !mark };
-        let is_outdated = values(seen) & !state.gone(held) == 0 && !self.has(Trap::NeverReplaces);
-        let replaces = is_outdated || (new != 0 && self.has(Trap::AlwaysReplaces));
-        Some(Fact::Write(new, if replaces { values(seen) } else { 0 }))
+        let replaced = match self.0 {
+            Some(Trap::AlwaysReplaces) if new != 0 => !0,
+            Some(Trap::NeverReplaces) => 0,
+            _ => state.gone(held),
+        };
+        Some(Fact::Write(new, values(seen) & replaced))
     }
 }
 

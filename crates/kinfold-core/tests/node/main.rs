@@ -43,6 +43,7 @@ mod sign_in;
 mod space;
 mod stale;
 mod succession;
+mod successors_copies;
 mod tokens;
 mod transcripts;
 mod turns;

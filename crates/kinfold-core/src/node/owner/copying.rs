@@ -1,41 +1,46 @@
 //! Copying the values of a former identity into its successor (R20).
 //!
 //! A copy is an ordinary fact with the original's date. A device that has copied all that it holds
-//! then writes a *mark* with its place in each log of the former journal. So another device copies only what lies
+//! then writes a *mark* with its heads of the former journal. So another device copies only what lies
 //! beyond the marks, and never brings back what the owner has since replaced or deleted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use super::values::body::{Mutation, Value};
+use super::values::body::{Mutation, UNDATED, Value};
 use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
 use super::values::write::Lost;
 use super::{Owner, OwnerState};
 use crate::ids::{decode, encode};
-use crate::journal::{Journal, Place};
-use crate::limits::{CHUNK_BYTES, COPIED_HISTORY_MAX, COPIED_VALUES_MAX};
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
 use crate::node::Home;
 use crate::node::home::heard::Heard;
 use crate::proposal::Span;
-use crate::{Entry, Head, JournalId, Key, Lane, LogId, Result, SaveState, Scope, Version};
+use crate::{Entry, Head, JournalId, Key, Lane, Result, SaveState, Scope, Version};
 
 const MARKS: &str = "kinfold:copied";
-/// How many keys are listed at a time.
+/// A mark names this many facts below its tips at most, for a device that does not hold those tips.
+const LOWER_HEADS_MAX: usize = 512;
+/// How many keys, or versions of one, are listed at a time.
 const PAGE_KEYS: usize = 4096;
 /// A step takes no further key once it has written this much. The store holds it in memory.
 const STEP_BYTES: u64 = 4 << 20;
 
-/// How far devices have copied each log of the former journal.
+/// Facts of the former journal up to which a device has copied their logs. A position would not do,
+/// since a log may have forked (R2).
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub(in crate::node) struct Copied(BTreeMap<LogId, u64>);
+pub(in crate::node) struct Copied(BTreeSet<Head>);
 
 /// One pass over the former journal, in steps that are each committed.
 pub(in crate::node) struct Pass {
     /// What the device keeps in memory is of one journal, so the former one has its own.
     reading: OwnerState,
     copied: Copied,
+    /// The facts held here that those marks cover, once the first step has looked.
+    covered: Option<Cut>,
     /// The stream for copies that replace their key's values. Those above it follow nothing, so
     /// that a copy there stands beside the key's other values.
     stream: u32,
@@ -58,6 +63,13 @@ enum Stage {
     Notes,
 }
 
+/// Which journal a value is in.
+#[derive(Clone, Copy)]
+enum Side {
+    Former,
+    Successor,
+}
+
 /// One step of a pass.
 struct Copying<'a, 'b> {
     owner: &'a mut Owner<'b>,
@@ -67,12 +79,9 @@ struct Copying<'a, 'b> {
 }
 
 impl Copied {
+    /// Whether a mark names this very fact. A device's own mark names each tip that it has copied.
     pub fn has(&self, head: &Head) -> bool {
-        self.0.get(&head.log).is_some_and(|seq| *seq >= head.seq)
-    }
-
-    fn raise(&mut self, log: LogId, seq: u64) {
-        self.0.entry(log).and_modify(|last| *last = seq.max(*last)).or_insert(seq);
+        self.0.contains(head)
     }
 
     /// Whether that is all that this phone holds of the `former` journal.
@@ -92,9 +101,9 @@ impl Owner<'_> {
         let (prefix, mut copied) = (former.to_string(), None);
         for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
             for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
-                let Copied(logs) = decode(&self.value(successor, mark)?).unwrap_or_default();
-                let all: &mut Copied = copied.get_or_insert_default();
-                logs.into_iter().for_each(|(log, seq)| all.raise(log, seq));
+                let Copied(heads) = decode(&self.value(successor, mark)?).unwrap_or_default();
+                let Copied(all) = copied.get_or_insert_default();
+                all.extend(heads);
             }
         }
         Ok(copied)
@@ -114,6 +123,7 @@ impl Owner<'_> {
         Ok(Pass {
             reading: OwnerState::new(),
             copied,
+            covered: None,
             stream: self.home.keeper.record(successor)?.device.stream,
             tips: BTreeMap::new(),
             last_log: None,
@@ -148,6 +158,9 @@ impl Copying<'_, '_> {
             owner.write_mutation(successor, &mark, Lane::Main, Value::Deleted, Lost::Keep)?;
             owner.seal(successor)?;
         }
+        if self.pass.covered.is_none() {
+            self.pass.covered = Some(self.find_covered()?);
+        }
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
             let Some(Entry { key, versions, .. }) = self.next_entry()? else {
@@ -156,8 +169,12 @@ impl Copying<'_, '_> {
             match self.pass.stage {
                 Stage::Notes => self.copy_note(&key, versions)?,
                 _ if key.context.starts_with(RESERVED) => {}
-                Stage::Deletes => self.copy_delete(&key)?,
-                Stage::Values => self.copy_values(&key, versions)?,
+                Stage::Values => self.copy_key(&key, &versions)?,
+                Stage::Deletes => {
+                    if self.read(|owner, former| latest(owner, former, &key))?.is_empty() {
+                        self.copy_key(&key, &[])?;
+                    }
+                }
             }
         }
         Ok(false)
@@ -186,14 +203,51 @@ impl Copying<'_, '_> {
         Ok(self.pass.page.pop_front())
     }
 
+    fn find_covered(&mut self) -> Result<Cut> {
+        let (former, rows, mut covered) =
+            (&*self.former, &mut self.owner.home.rows, Cut::default());
+        for head in &self.pass.copied.0 {
+            let Some(place) = former.find(rows, head)? else { continue };
+            // The start of a fork lies in another branch of the same log.
+            let below = former.closure(rows, place)?.ancestors;
+            let is_in_log = |it: &Place| former.root.branches[it.branch].tip.log == head.log;
+            below.places().filter(is_in_log).for_each(|it| _ = covered.raise(it));
+        }
+        Ok(covered)
+    }
+
+    fn is_covered(&mut self, save: &Head) -> Result<bool> {
+        let Some(covered) = self.pass.covered.as_ref().filter(|it| it.places().next().is_some())
+        else {
+            return Ok(false);
+        };
+        Ok(self.former.find(&mut self.owner.home.rows, save)?.is_some_and(|it| covered.has(it)))
+    }
+
     fn write_mark(&mut self, mark: &Key) -> Result<()> {
-        let mut copied = self.pass.copied.clone();
         // Another device may open what this one cannot, such as the other side of a halted journal.
         let unreadable = self.read(|owner, former| owner.unreadable(former))?;
-        for Place { branch, seq } in self.former.root.local.indexed.places() {
-            let seq = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
-            copied.raise(self.former.root.branches[branch].tip.log, seq);
+        let (former, rows) = (&*self.former, &mut self.owner.home.rows);
+        let (mut tips, mut lower) = (Vec::new(), Vec::new());
+        for Place { branch, seq } in former.root.local.indexed.places() {
+            let top = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
+            let start = former.root.branches[branch].start;
+            let settled = former.root.settled.get(branch).clamp(start, top.max(start));
+            // Another device most likely holds a log up to its settled part, or to a fact near its tip.
+            let depths =
+                (1..=LOWER_HEADS_MAX as u64).map(|depth| (depth, top.saturating_sub(depth)));
+            let below = [(0, settled)].into_iter().chain(depths).filter(|(_, seq)| *seq > start);
+            lower.extend(below.map(|(depth, seq)| (depth, Place { branch, seq })));
+            tips.extend((top > start).then_some(Place { branch, seq: top }));
         }
+        lower.sort_by_key(|(depth, _)| *depth);
+        tips.extend(lower.into_iter().take(LOWER_HEADS_MAX).map(|(_, place)| place));
+        let heads = tips.into_iter().map(|place| former.head_at(rows, place));
+        let mut copied = Copied(heads.collect::<Result<_>>()?);
+        // This mark replaces the device's last, which may have named what its data folder has lost.
+        let lacked = former.not_held(rows, &Vec::from_iter(self.pass.copied.0.iter().copied()))?;
+        let last_of_logs = BTreeMap::from_iter(lacked.into_iter().map(|head| (head.log, head)));
+        copied.0.extend(last_of_logs.into_values());
         // It follows every copy. In the main lane, later saves would wait for the large ones.
         let (now_s, copies) =
             (self.owner.home.now.wall_s, self.pass.tips.values().copied().collect());
@@ -206,49 +260,75 @@ impl Copying<'_, '_> {
         )
     }
 
-    /// Deletes a key whose values are all copies of ones that the former journal has deleted.
-    fn copy_delete(&mut self, key: &Key) -> Result<()> {
-        if self.former_versions(key, Scope::Latest)?.is_empty()
-            && let held = versions(self.owner, self.successor, key, Scope::Latest)?
-            && !held.is_empty()
-            && self.are_outdated(key, &held, &[])?
-        {
-            let (parents, now_s) = (self.parents_to_replace(&held)?, self.owner.home.now.wall_s);
-            self.write((self.pass.stream, Lane::Main), key, Value::Deleted, now_s, parents)?;
-            self.pass.count += 1;
-        }
-        Ok(())
-    }
-
-    /// Copies those of a key's `current` values that the successor has never had.
-    fn copy_values(&mut self, key: &Key, current: Vec<Version>) -> Result<()> {
-        let mut new = Vec::from_iter(current.iter().filter(|it| !self.pass.copied.has(&it.save)));
-        if new.is_empty() {
-            return Ok(());
-        }
-        for earlier in versions(self.owner, self.successor, key, Scope::History)? {
-            if let Some(index) = self.original_of(&earlier, new.iter().copied())? {
-                new.remove(index);
+    /// Brings a key in line with its `current` values in the former journal, if that has any write
+    /// of it beyond the marks.
+    fn copy_key(&mut self, key: &Key, current: &[Version]) -> Result<()> {
+        let mut values = Vec::new();
+        for version in current {
+            if !self.is_covered(&version.save)? {
+                values.push((Side::Former, version));
             }
         }
-        let held = versions(self.owner, self.successor, key, Scope::Latest)?;
-        let replacing = match !new.is_empty() && self.are_outdated(key, &held, &current)? {
-            true => Some((new.remove(0), self.parents_to_replace(&held)?)),
-            false => None,
+        if values.is_empty() && !self.has_uncovered_write(key)? {
+            return Ok(());
+        }
+        for index in (0..values.len()).rev() {
+            if self.is_in_history(Side::Successor, key, values[index])? {
+                values.remove(index);
+            }
+        }
+        let (held, mut kept) = (latest(self.owner, self.successor, key)?, Vec::new());
+        for version in &held {
+            let copy = (Side::Successor, version);
+            if self.has_twin(Side::Former, current, copy)?
+                || !self.is_in_history(Side::Former, key, copy)?
+            {
+                kept.push(copy);
+            }
+        }
+        // To name an orphan would settle it (R11).
+        let has_orphan = held.iter().any(|it| it.state == SaveState::Orphaned);
+        let is_outdated = kept.len() < held.len() && !has_orphan;
+        self.pass.count += values.len().max(is_outdated.into()) as u64;
+        if is_outdated {
+            // A write replaces all of a key's values or none, so those that stay are saved again.
+            let is_preferred = kept.first().is_some_and(|(_, it)| it.save == held[0].save);
+            let place = if is_preferred { 0 } else { values.len() };
+            values.splice(place..place, kept);
+        }
+        match is_outdated || (held.is_empty() && !values.is_empty()) {
+            true => self.replace(key, &held, &values),
+            false => self.add_beside(key, &values).map(drop),
+        }
+    }
+
+    fn has_uncovered_write(&mut self, key: &Key) -> Result<bool> {
+        let newest = self.read(|owner, former| owner.newest(former, key))?;
+        Ok(newest
+            .iter()
+            .any(|write| !self.pass.covered.as_ref().is_some_and(|it| it.has(write.place))))
+    }
+
+    /// Gives `key` these `values` in place of those `held`. The first is preferred.
+    fn replace(&mut self, key: &Key, held: &[Version], values: &[(Side, &Version)]) -> Result<()> {
+        let (mut parents, stream) = (self.parents_to_replace(held)?, self.pass.stream);
+        let Some((preferred, others)) = values.split_first() else {
+            let now_s = self.owner.home.now.wall_s;
+            return self.write((stream, Lane::Main), key, Value::Deleted, now_s, parents);
         };
-        let mut below = Vec::new();
-        for (index, version) in new.into_iter().enumerate().rev() {
+        // It stays preferred, since it follows all that the others do.
+        parents.extend(self.add_beside(key, others)?);
+        self.copy(stream, key, *preferred, parents).map(drop)
+    }
+
+    /// Adds `values` in logs that follow nothing. Returns the facts that come before them there.
+    fn add_beside(&mut self, key: &Key, values: &[(Side, &Version)]) -> Result<Vec<Head>> {
+        let mut below = BTreeMap::new();
+        for (index, value) in values.iter().enumerate().rev() {
             let stream = self.pass.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32;
-            let before = self.copy(stream, key, version, Vec::new())?;
-            below.retain(|(earlier, _)| *earlier != stream);
-            below.extend(before.map(|head| (stream, head)));
+            below.insert(stream, self.copy(stream, key, *value, Vec::new())?);
         }
-        if let Some((preferred, mut parents)) = replacing {
-            // It stays preferred, since it follows all that the others do.
-            parents.extend(below.into_iter().map(|(_, head)| head));
-            self.copy(self.pass.stream, key, preferred, parents)?;
-        }
-        Ok(())
+        Ok(below.into_values().flatten().collect())
     }
 
     /// Copies another phone's note of a ward. Its revocations would be delivered once this phone
@@ -256,7 +336,7 @@ impl Copying<'_, '_> {
     fn copy_note(&mut self, key: &Key, current: Vec<Version>) -> Result<()> {
         let is_own = key.name.ends_with(&self.owner.home.card()?.contact.key.to_string());
         if !is_own
-            && !self.pass.copied.has(&current[0].save)
+            && !self.is_covered(&current[0].save)?
             && self.owner.newest(self.successor, key)?.is_empty()
             && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, &current[0]))?)
         {
@@ -267,43 +347,41 @@ impl Copying<'_, '_> {
         Ok(())
     }
 
-    /// Whether each of the successor's `held` values is a copy of one that is no longer `current`.
-    fn are_outdated(&mut self, key: &Key, held: &[Version], current: &[Version]) -> Result<bool> {
-        if held.is_empty() {
-            return Ok(true);
-        }
-        let history = self.former_versions(key, Scope::History)?;
-        for version in held {
-            // To name an orphan would settle it (R11).
-            if version.state == SaveState::Orphaned
-                || self.original_of(version, current)?.is_some()
-                || self.original_of(version, &history)?.is_none()
-            {
-                return Ok(false);
+    /// Whether the history of `key` on that `side` has a twin of `value`.
+    fn is_in_history(&mut self, side: Side, key: &Key, value: (Side, &Version)) -> Result<bool> {
+        let mut after = None;
+        loop {
+            let page = self.read_on(side, |owner, journal| {
+                let newest = owner.newest(journal, key)?;
+                let puts = owner.earlier_puts(journal, key, newest, after.as_ref(), PAGE_KEYS)?;
+                owner.versions(journal, puts)
+            })?;
+            let is_found = self.has_twin(side, &page, value)?;
+            if is_found || page.len() < PAGE_KEYS {
+                return Ok(is_found);
             }
+            after = page.last().map(|last| last.save);
         }
-        Ok(true)
     }
 
-    /// Which of some values of the former journal has the date and the bytes of `copy`.
-    fn original_of<'v>(
+    /// Whether one of some `versions` on that `side` has the date and the bytes of `value`.
+    fn has_twin(
         &mut self,
-        copy: &Version,
-        among: impl IntoIterator<Item = &'v Version>,
-    ) -> Result<Option<usize>> {
-        for (index, it) in among.into_iter().enumerate() {
-            let mut is_same =
-                it.bytes == copy.bytes && it.saved_s.is_none_or(|at| Some(at) == copy.saved_s);
-            for chunk in 0..chunks(it) {
-                is_same = is_same
-                    && self.former_chunk(it, chunk)?
-                        == self.owner.chunk(self.successor, &copy.save, chunk)?.unwrap_or_default();
+        side: Side,
+        versions: &[Version],
+        value: (Side, &Version),
+    ) -> Result<bool> {
+        for version in versions {
+            let mut is_same = (version.bytes, version.saved_s) == (value.1.bytes, value.1.saved_s);
+            for index in 0..chunks(version) {
+                is_same =
+                    is_same && self.chunk((side, version), index)? == self.chunk(value, index)?;
             }
             if is_same {
-                return Ok(Some(index));
+                return Ok(true);
             }
         }
-        Ok(None)
+        Ok(false)
     }
 
     fn parents_to_replace(&mut self, held: &[Version]) -> Result<Vec<Head>> {
@@ -315,15 +393,15 @@ impl Copying<'_, '_> {
         &mut self,
         stream: u32,
         key: &Key,
-        version: &Version,
+        (side, version): (Side, &Version),
         parents: Vec<Head>,
     ) -> Result<Option<Head>> {
-        let saved_s = version.saved_s.unwrap_or(self.owner.home.now.wall_s);
+        let saved_s = version.saved_s.unwrap_or(UNDATED);
         let is_large = chunks(version) > 1;
         let log = (stream, if is_large { Lane::Bulk } else { Lane::Main });
         let (mut spans, mut whole) = (Vec::new(), Vec::new());
         for index in 0..chunks(version) {
-            whole = self.former_chunk(version, index)?;
+            whole = self.chunk((side, version), index)?;
             if is_large {
                 let parents = if index == 0 { parents.clone() } else { Vec::new() };
                 Span::extend(&mut spans, self.write_fact(log, true, &whole, parents)?.seq);
@@ -335,7 +413,6 @@ impl Copying<'_, '_> {
         };
         let before = self.pass.tips.get(&log).copied();
         self.write(log, key, value, saved_s, parents)?;
-        self.pass.count += 1;
         Ok(before)
     }
 
@@ -370,14 +447,20 @@ impl Copying<'_, '_> {
         Ok(head)
     }
 
-    fn former_versions(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
-        self.read(|owner, former| versions(owner, former, key, scope))
+    fn chunk(&mut self, (side, version): (Side, &Version), index: u64) -> Result<Vec<u8>> {
+        let chunk = self.read_on(side, |owner, journal| owner.chunk(journal, &version.save, index));
+        Ok(chunk?.unwrap_or_default())
     }
 
-    fn former_chunk(&mut self, version: &Version, index: u64) -> Result<Vec<u8>> {
-        Ok(self
-            .read(|owner, former| owner.chunk(former, &version.save, index))?
-            .unwrap_or_default())
+    fn read_on<T>(
+        &mut self,
+        side: Side,
+        read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T,
+    ) -> T {
+        match side {
+            Side::Former => self.read(read),
+            Side::Successor => read(self.owner, self.successor),
+        }
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {
@@ -390,14 +473,9 @@ fn reader_of<'a>(former: &Journal, home: &'a mut Home, state: &'a mut OwnerState
     Owner { home, heard: Heard { journal: former.id, ..Heard::default() }, state }
 }
 
-fn versions(
-    owner: &mut Owner<'_>,
-    journal: &Journal,
-    key: &Key,
-    scope: Scope,
-) -> Result<Vec<Version>> {
+fn latest(owner: &mut Owner<'_>, journal: &Journal, key: &Key) -> Result<Vec<Version>> {
     let newest = owner.newest(journal, key)?;
-    owner.reduce(journal, key, newest, scope, COPIED_HISTORY_MAX)
+    owner.reduce(journal, key, newest, Scope::Latest, 0)
 }
 
 fn chunks(version: &Version) -> u64 {

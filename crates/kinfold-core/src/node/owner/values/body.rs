@@ -44,6 +44,9 @@ pub(in crate::node::owner) struct Mutation<'a> {
 /// seat had left, and that would settle a thief's writes too, or they went with its data folder.
 pub(in crate::node::owner) type Dismissed = Vec<(LogId, u64)>;
 
+/// Stands for the clock in a copy of a write that has none.
+pub(in crate::node::owner) const UNDATED: u64 = u64::MAX;
+
 /// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
 pub(in crate::node::owner) const DISMISSED_MAX: usize = 64;
 
@@ -135,7 +138,8 @@ impl<'a> Mutation<'a> {
         }
         let (saved_s, rest) = postcard::take_from_bytes(rest).ok()?;
         let (dismissed, original) = decode_end(rest)?;
-        Some(Self { saved_s: Some(saved_s), dismissed, original, ..mutation })
+        let saved_s = (saved_s != UNDATED).then_some(saved_s);
+        Some(Self { saved_s, dismissed, original, ..mutation })
     }
 }
 
