@@ -42,7 +42,8 @@ The first try said so once the reserve was at zero, and the test still failed at
 
 ## Upgrade
 
-Acceptances that an earlier release had admitted have no date. They still count, since their owner has let them in already.
+Acceptances that an earlier release had admitted have no date, so their 30 days begin at the upgrade. At first they never expired, and a queued operation lost its date with the data folder.
+A tester (a model) showed both. The vault now keeps the date beside the operation.
 
 ## Checks
 

@@ -335,7 +335,7 @@ BUGS: dict[str, list[Edit]] = {
     "acceptance-never-expires": [
         Edit(
             "node/operations.rs",
-            "node.home.check_dates(journal, intent.seats(), INVITATION_DAYS)?;",
+            "node.home.check_dates(journal, intent.seats())?;",
             "",
         )
     ],

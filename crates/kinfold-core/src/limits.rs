@@ -110,6 +110,8 @@ pub const SEAL_CHALLENGES_MAX: usize = 3;
 /// The newest seal keys that a guardian keeps for each device, at about 40 bytes of its vault each.
 /// The extra one is for a challenge that overtakes the device's proposal.
 pub const SEAL_KEYS_MAX: usize = SEAL_CHALLENGES_MAX + 1;
+/// While a guardian change is open, both numbers are higher by this: two weeks of challenges.
+pub const SEAL_KEYS_FOR_A_DEAL: usize = 16;
 /// The most data keys that a deal wraps. They take 33 bytes each, in a proposal of half a statement.
 pub const WRAPPED_KEYS_MAX: u64 = 11_800;
 /// How many epochs after a deal guardians stop approving by themselves, so that the keys still fit.

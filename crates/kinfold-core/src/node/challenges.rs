@@ -133,20 +133,31 @@ impl Home {
         Ok(report.is_none_or(|report| report.version < version).then_some(version))
     }
 
-    /// Whether the phone in `seat` has said that the seat is lost, and has given no proof since.
+    /// On a device: whether the phone in `seat` has said that the seat is lost, and has met no
+    /// challenge since.
     pub(in crate::node) fn has_disowned(
         &mut self,
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<bool> {
-        Ok(self.unreported_version(journal, seat)?.is_none())
+        if !self.is_reported_lost(journal, seat)? {
+            return Ok(false);
+        }
+        let since_s = self.setting(journal)?.and_then(|last| time_of(&last.reported, seat));
+        let proved = self.answered(journal, seat)?.zip(since_s);
+        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
+            || self.unreported_version(journal, seat)?.is_none())
     }
 
     fn setting(&self, journal: &Journal) -> Result<Option<Setting>> {
         Ok(self.keeper.record(journal.id)?.device.setting.clone())
     }
 
-    fn is_reported_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
+    pub(in crate::node) fn is_reported_lost(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+    ) -> Result<bool> {
         Ok(journal.item(&mut self.rows, report_slot(seat))?.is_some())
     }
 }
@@ -165,15 +176,8 @@ impl Node {
     /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
     /// A copy of a vault makes that report, and the original may go on.
     pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        if !self.home.is_reported_lost(journal, seat)? {
-            return Ok(false);
-        }
-        let last = self.home.setting(journal)?;
-        let since_s = last.and_then(|last| time_of(&last.reported, seat));
-        let proved = self.home.answered(journal, seat)?.zip(since_s);
-        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
-            || self.home.has_disowned(journal, seat)?
-            || self.is_silent(journal, seat)?)
+        Ok(self.home.has_disowned(journal, seat)?
+            || (self.home.is_reported_lost(journal, seat)? && self.is_silent(journal, seat)?))
     }
 
     /// Only a device challenges, so only a device can tell.

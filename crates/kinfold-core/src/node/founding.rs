@@ -9,7 +9,6 @@ use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::crypto::{DataKey, Signature};
 use crate::journal::{Journal, Verdict};
-use crate::limits::INVITATION_DAYS;
 use crate::roster::Genesis;
 use crate::statement::{Kind, Section};
 use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role, SeatKey};
@@ -52,7 +51,7 @@ impl Node {
                 seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
             }
             let circle = node.circle(journal, holders)?;
-            node.home.check_dates(journal, seats.iter().chain(circle.seats()), INVITATION_DAYS)?;
+            node.home.check_dates(journal, seats.iter().chain(circle.seats()))?;
             circle.check(seats.iter()).map_err(Error::Invalid)?;
             let (deal, secret) =
                 node.owner().deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;

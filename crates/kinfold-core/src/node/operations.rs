@@ -5,7 +5,7 @@ use super::home::record::Intent;
 use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
 use crate::journal::Waiting;
-use crate::limits::{DEVICES_MAX, INVITATION_DAYS, OPERATIONS_MAX};
+use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Result, Role, Space,
 };
@@ -85,7 +85,8 @@ impl Node {
                 }
                 Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
             };
-            node.home.check_dates(journal, intent.seats(), INVITATION_DAYS)?;
+            node.home.check_dates(journal, intent.seats())?;
+            node.home.note_dates(journal, &intent)?;
             // A device that it has yet to hear of may be the very one that was stolen.
             let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));

@@ -18,13 +18,13 @@ const SOUND: &str = "a deal wins at once, with a fresh key";
 const PASSES_OVER: &str = "a deal wins without a guardian who never wakes";
 
 const WEEK: u8 = 2;
-const ROUNDS_MAX: u8 = 7;
+const ROUNDS_MAX: u8 = 5;
 
 #[derive(Clone, Copy)]
 struct Rules {
     awaits_seal_key: bool,
-    /// While a deal waits, the device's challenges ask for no further keys.
-    keeps_round: bool,
+    /// While a deal is open, the guardian keeps its keys, and the device goes on trusting them.
+    keeps_keys: bool,
     /// The device fetches when its week is over, and so does the approver.
     device_fetches: bool,
     approver_fetches: bool,
@@ -33,7 +33,7 @@ struct Rules {
 
 const PRODUCTION: Rules = Rules {
     awaits_seal_key: true,
-    keeps_round: true,
+    keeps_keys: true,
     device_fetches: true,
     approver_fetches: true,
     allows_approval: Readiness::allows_approval,
@@ -57,6 +57,8 @@ struct State {
     days_max: u8,
     /// The round of seal keys that the device's last challenge asks for.
     round: u8,
+    /// How many of the rounds have asked that the old keys be kept.
+    kept: u8,
     /// The rounds whose keys the guardian keeps, and whether it has kept that of the proposal.
     keys: Vec<u8>,
     has_opened: bool,
@@ -72,7 +74,12 @@ struct State {
 enum Action {
     Day,
     Challenge,
-    Wake { gets_proposal: bool, is_delivered: bool },
+    Wake {
+        gets_proposal: bool,
+        is_delivered: bool,
+    },
+    /// As a metered guardian of 0.6.0 did, or any does after a flood of challenges.
+    DropKeys,
     Fetch,
     Step,
 }
@@ -86,7 +93,7 @@ fn no_deal_wins_with_a_dead_or_old_share_of_a_guardian_who_woke_that_week() {
 fn each_condition_of_the_seal_key_is_needed() {
     refute(Rules { awaits_seal_key: false, ..PRODUCTION }, NO_OLD_KEY);
     refute(Rules { awaits_seal_key: false, ..PRODUCTION }, NOT_EARLY);
-    refute(Rules { keeps_round: false, ..PRODUCTION }, NO_OLD_KEY);
+    refute(Rules { keeps_keys: false, ..PRODUCTION }, NO_OLD_KEY);
     refute(Rules { device_fetches: false, ..PRODUCTION }, NO_OLD_KEY);
 }
 
@@ -109,7 +116,13 @@ impl Model for Rules {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         if !matches!(state.deal, Deal::Won(_)) {
-            actions.extend([Action::Day, Action::Challenge, Action::Fetch, Action::Step]);
+            actions.extend([
+                Action::Day,
+                Action::Challenge,
+                Action::DropKeys,
+                Action::Fetch,
+                Action::Step,
+            ]);
             let wake = |(gets_proposal, is_delivered)| Action::Wake { gets_proposal, is_delivered };
             actions.extend(iproduct!([false, true], [false, true]).map(wake));
         }
@@ -120,8 +133,12 @@ impl Model for Rules {
         match action {
             Action::Day if state.deal == Deal::Unasked => {}
             Action::Day => next.days = WEEK.min(state.days + 1),
-            Action::Challenge if self.keeps_round && state.deal == Deal::AwaitsKey => {}
-            Action::Challenge => next.round = ROUNDS_MAX.min(state.round + 1),
+            Action::Challenge if state.round == ROUNDS_MAX => {}
+            Action::Challenge => {
+                next.round += 1;
+                next.kept += u8::from(self.keeps_keys && state.deal != Deal::Unasked);
+            }
+            Action::DropKeys => next.keys.clear(),
             Action::Wake { gets_proposal, is_delivered } => next.wake(gets_proposal, is_delivered),
             Action::Fetch => next.fetch(),
             Action::Step => self.step(&mut next),
@@ -153,7 +170,8 @@ impl Rules {
         if is_over && if is_approver { self.approver_fetches } else { self.device_fetches } {
             state.fetch();
         }
-        let key = state.key[1].filter(|key| usize::from(state.round - key) < SEAL_CHALLENGES_MAX);
+        let trusted = SEAL_CHALLENGES_MAX + usize::from(state.kept);
+        let key = state.key[1].filter(|key| usize::from(state.round - key) < trusted);
         let readiness = Readiness {
             has_refusal: state.is_ready[1] == Some(false),
             has_silence: state.is_ready[1].is_none(),
@@ -184,7 +202,8 @@ impl State {
         }
         if self.keys.last() != Some(&self.round) {
             self.keys.push(self.round);
-            self.keys.drain(..self.keys.len().saturating_sub(SEAL_KEYS_MAX));
+            self.keys
+                .drain(..self.keys.len().saturating_sub(SEAL_KEYS_MAX + usize::from(self.kept)));
         }
         if is_delivered {
             self.key[0] = Some(self.round);

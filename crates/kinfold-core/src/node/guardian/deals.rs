@@ -25,7 +25,7 @@ impl Guardian<'_> {
         let mut has_silence = false;
         for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
             has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
-                && !self.home.has_disowned(journal, seat.key)?;
+                && !self.home.is_reported_lost(journal, seat.key)?;
         }
         let readiness = Readiness {
             has_refusal: poll.left_without_share(id).next().is_some(),

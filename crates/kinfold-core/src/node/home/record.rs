@@ -37,6 +37,7 @@ pub(in crate::node) struct Record {
     /// The relays of its own list that a token named first, beside another.
     pub also_shared: Vec<PeerKey>,
     /// On a holder: the ward's mailboxes that its own list has had too, since the last signed list.
+    /// On a device: its first mailboxes, until it has named others.
     pub listed: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
@@ -200,6 +201,10 @@ pub(in crate::node) struct DeviceRecord {
     pub revoking: Revoking,
     /// The first note of a removed device whose turn it is in the next wake.
     pub next_note: u64,
+    /// The date of the invitation behind each seat that an open operation would give.
+    pub invited: Vec<(SeatKey, Moment)>,
+    /// When this device began to keep such dates. What an earlier release admitted counts from then.
+    pub dates_since: Option<Moment>,
 }
 
 /// A device's part in ending waits (R17, R18). A wait is named by the epoch that it began.

@@ -1,7 +1,7 @@
 //! The keys that a guardian's share of a deal is sealed to.
 //!
 //! A seat's own key never changes, so an old copy of the vault could open all that is sealed to it.
-//! A guardian therefore makes a new seal key for each round of challenges that it answers, and the device
+//! A guardian therefore makes a new seal key for each challenge that it answers, and the device
 //! seals its next deal to that. A copy from before the answer lacks it.
 
 use serde::{Deserialize, Serialize};
@@ -10,7 +10,7 @@ use super::record::Intent;
 use crate::crypto::{SealKey, SigningSecret};
 use crate::eligibility::Aside;
 use crate::journal::Journal;
-use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_MAX};
+use crate::limits::{SEAL_CHALLENGES_MAX, SEAL_KEYS_FOR_A_DEAL, SEAL_KEYS_MAX};
 use crate::node::Home;
 use crate::roster::{Deal, Seat};
 use crate::statement::{Body, Slot};
@@ -18,6 +18,8 @@ use crate::{Hash, JournalId, OperationState, Result};
 
 /// A challenge's nonce starts with this many bytes that name its round. A guardian gives one key a round.
 pub(in crate::node) const ROUND_BYTES: usize = size_of::<u32>();
+/// The bit of a round which says that a deal is open.
+const KEEP: u8 = 1;
 
 /// The secret of a seal key that a guardian has given to a device.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,8 +51,10 @@ impl Home {
 
         let (deals, mut kept) = (self.deals_in_use(journal)?, Vec::new());
         for (index, given) in all.iter().enumerate() {
+            let last = all.iter().rfind(|last| last.device == given.device).unwrap_or(given);
+            let most = SEAL_KEYS_MAX + extra_keys(last.challenge);
             let later = all[index..].iter().filter(|later| later.device == given.device).count();
-            if (journal.epoch.has_device(given.device) && later <= SEAL_KEYS_MAX)
+            if (journal.epoch.has_device(given.device) && later <= most)
                 || given.proposed >= Some(journal.epoch.number)
                 || deals.iter().any(|(deal, index)| given.opens(journal.id, deal, *index))
             {
@@ -72,26 +76,21 @@ impl Home {
         }
     }
 
-    /// Makes `nonce` that of a challenge which asks for seal keys. While a deal waits, it asks for the
-    /// same ones as the last, or the first to come could be too old by the time that the last has.
+    /// Makes `nonce` that of a challenge which asks for new seal keys. While a deal is open, it also
+    /// asks that the old ones be kept, or the first to come could be gone by the time that the last has.
     pub(in crate::node) fn ask_for_seal_keys(
         &mut self,
         journal: &Journal,
         nonce: &mut Hash,
     ) -> Result<()> {
-        let waits = self.keeper.own().open.first().is_some_and(|first| {
+        let is_open = self.keeper.own().open.first().is_some_and(|first| {
             matches!(first.intent, Intent::Deal(_))
                 && !matches!(first.state, OperationState::Committed(_))
-                && first.proposed.is_none_or(|(epoch, _)| epoch < journal.epoch.number)
         });
+        nonce.0[0] = nonce.0[0] & !KEEP | if is_open { KEEP } else { 0 };
         let rounds = &mut self.keeper.record_mut(journal.id)?.device.challenges;
-        match rounds.first().filter(|_| waits) {
-            Some(last) => nonce.0[..ROUND_BYTES].copy_from_slice(&last.to_le_bytes()),
-            None => {
-                rounds.truncate(SEAL_CHALLENGES_MAX - 1);
-                rounds.insert(0, round(*nonce));
-            }
-        }
+        rounds.insert(0, round(*nonce));
+        rounds.truncate(SEAL_CHALLENGES_MAX + extra_keys(round(*nonce)));
         Ok(())
     }
 
@@ -156,6 +155,10 @@ impl Given {
     fn opens(&self, journal: JournalId, deal: &Deal, index: usize) -> bool {
         super::shares::open_with(&self.secret, journal, deal, index).is_some()
     }
+}
+
+fn extra_keys(round: u32) -> usize {
+    if round & u32::from(KEEP) == 0 { 0 } else { SEAL_KEYS_FOR_A_DEAL }
 }
 
 fn round(nonce: Hash) -> u32 {

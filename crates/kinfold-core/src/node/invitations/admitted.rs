@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::decode;
 use crate::journal::Journal;
-use crate::limits::{HOLDERS_MAX, INVITATION_DAYS};
-use crate::node::home::record::Moment;
+use crate::limits::{HOLDERS_MAX, INVITATION_DAYS, REVOKING_DAYS};
+use crate::node::home::record::{Intent, Moment};
 use crate::node::{DAY_S, Home};
 use crate::roster::Seat;
 use crate::rows::{RowKey, Table, missing};
@@ -43,16 +43,17 @@ impl Home {
                 true => steady_s,
                 false => self.steady_s().saturating_sub(self.now.wall_s.saturating_sub(wall_s)),
             };
-        let terms = Some((terms.clone(), Moment { wall_s, steady_s }));
+        let date = Moment { wall_s, steady_s };
+        let terms = Some((terms.clone(), date));
         let admitted = Admitted { accepted: accepted.clone(), terms };
-        if self.is_older(&admitted, INVITATION_DAYS) {
+        if self.is_older(date, INVITATION_DAYS) {
             return Err(Error::Refused(format!(
                 "this acceptance answers an invitation that is over {INVITATION_DAYS} days old, or a \
                  clock is wrong: make a new invitation here"
             )));
         }
         if self.all_admitted(journal)?.len() >= ADMITTED_MAX
-            && self.forget_older(journal, INVITATION_DAYS, |_| true)?.is_empty()
+            && self.forget_expired(journal, |_| true)?.is_empty()
         {
             return Err(Error::Refused(format!(
                 "{ADMITTED_MAX} acceptances already wait for a seat"
@@ -89,35 +90,33 @@ impl Home {
         found.map(read).transpose()
     }
 
-    /// Fails if any of `seats` comes from an invitation that is over `days` old, and forgets those.
+    /// Fails if any of `seats` comes from an invitation that has expired, and forgets those.
     pub(in crate::node) fn check_dates<'a>(
         &mut self,
         journal: &Journal,
         seats: impl Iterator<Item = &'a Seat> + Clone,
-        days: u8,
     ) -> Result<()> {
-        let names = self.forget_older(journal, days, |seat| seats.clone().any(|it| it == seat))?;
+        let names = self.forget_expired(journal, |seat| seats.clone().any(|it| it == seat))?;
         if names.is_empty() {
             return Ok(());
         }
         Err(Error::Refused(format!(
-            "{} accepted an invitation that is over {days} days old now, and must accept a new one \
+            "{} accepted an invitation that is over {INVITATION_DAYS} days old now, and must accept a new one \
              to be admitted again",
             names.join(" and ")
         )))
     }
 
     /// Returns the names of the acceptances that it forgot.
-    fn forget_older(
+    fn forget_expired(
         &mut self,
         journal: &Journal,
-        days: u8,
         is_meant: impl Fn(&Seat) -> bool,
     ) -> Result<Vec<String>> {
         let mut names = Vec::new();
         for admitted in self.all_admitted(journal)? {
-            let seat = &admitted.accepted.seat;
-            if is_meant(seat) && self.is_older(&admitted, days) {
+            let (seat, date) = (&admitted.accepted.seat, self.date_of(journal, &admitted)?);
+            if is_meant(seat) && self.is_older(date, INVITATION_DAYS) {
                 self.rows.delete(&row(journal, seat.phone()))?;
                 names.push(format!("{:?}", self.first_card(journal.id, seat).name));
             }
@@ -125,8 +124,61 @@ impl Home {
         Ok(names)
     }
 
-    fn is_older(&self, admitted: &Admitted, days: u8) -> bool {
-        admitted.terms.as_ref().is_some_and(|(_, at)| self.age_s(*at) > u64::from(days) * DAY_S)
+    /// Keeps the dates of the seats that `intent` would give in the vault, where the operation is.
+    pub(in crate::node) fn note_dates(&mut self, journal: &Journal, intent: &Intent) -> Result<()> {
+        let mut dates = self.keeper.record(journal.id)?.device.invited.clone();
+        let open = || self.keeper.own().open.iter().flat_map(|it| it.intent.seats());
+        dates.retain(|(key, _)| open().any(|seat| seat.key == *key));
+        for seat in intent.seats() {
+            let admitted = self.admitted(journal, seat.phone())?;
+            if let Some(admitted) = admitted.filter(|it| it.accepted.seat == *seat) {
+                dates.push((seat.key, self.date_of(journal, &admitted)?));
+            }
+        }
+        self.keeper.record_mut(journal.id)?.device.invited = dates;
+        Ok(())
+    }
+
+    /// Fails if `intent` would give a seat so late that its revocation is no longer sent in each wake.
+    pub(in crate::node) fn check_not_late(
+        &mut self,
+        journal: &Journal,
+        intent: &Intent,
+    ) -> Result<()> {
+        let own = self.card()?.contact.key;
+        for seat in intent.seats() {
+            let mut dates = self.keeper.record(journal.id)?.device.invited.iter();
+            let date = match dates.find(|(key, _)| *key == seat.key) {
+                Some((_, date)) => *date,
+                None => self.dates_since(journal)?,
+            };
+            let is_new = seat.phone() != own && !journal.was_seated(&mut self.rows, seat.key)?;
+            if is_new && self.is_older(date, REVOKING_DAYS) {
+                return Err(Error::Invalid(format!(
+                    "{:?} accepted an invitation that is over {REVOKING_DAYS} days old now, and \
+                     must accept a new one",
+                    self.first_card(journal.id, seat).name
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// The date that stands in for those that earlier releases did not keep. The first call sets it.
+    pub(in crate::node) fn dates_since(&mut self, journal: &Journal) -> Result<Moment> {
+        if let Some(since) = self.keeper.record(journal.id)?.device.dates_since {
+            return Ok(since);
+        }
+        let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
+        Ok(*self.keeper.record_mut(journal.id)?.device.dates_since.insert(now))
+    }
+
+    fn date_of(&mut self, journal: &Journal, admitted: &Admitted) -> Result<Moment> {
+        admitted.terms.as_ref().map_or_else(|| self.dates_since(journal), |(_, date)| Ok(*date))
+    }
+
+    fn is_older(&self, date: Moment, days: u8) -> bool {
+        self.age_s(date) > u64::from(days) * DAY_S
     }
 
     /// The phone that signed `terms` for `role`, if it may offer that.

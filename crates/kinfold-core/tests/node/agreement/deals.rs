@@ -54,11 +54,14 @@ fn a_sleeper_holds_a_deal_up_for_a_week_at_each_step_whatever_the_clocks_say() {
 #[test]
 fn guardians_who_wake_days_apart_all_get_shares_that_their_old_vaults_do_not_open() {
     let mut world = World::new(2);
-    let old = [5, 6].map(|guardian| copy_of(&world, guardian));
+    let mut old = Vec::from([5, 6].map(|guardian| copy_of(&world, guardian)));
     outdate_the_others(&mut world, &AWAKE[..4]);
     let change = change_guardians(&mut world, &GUARDIANS, &[]);
     world.only(&AWAKE);
-    for _ in 0..6 {
+    for day in 0..6 {
+        if day == 5 {
+            old.extend([2, 3, 4].map(|guardian| copy_of(&world, guardian)));
+        }
         wake_after(&mut world, DAY_S, &AWAKE[..4]);
         assert!(is_queued(&world, change));
     }
@@ -146,4 +149,20 @@ fn a_deal_waits_neither_for_a_lost_seat_nor_for_a_guardian_that_cannot_catch_up(
     assert!(world.done(OWNER, change));
     let new = copy_of(&world, 5);
     assert!(opens_a_share(&mut world, &new) && !opens_a_share(&mut world, &old));
+}
+
+#[test]
+fn a_deal_does_not_wait_for_a_guardian_that_is_put_back_from_before_its_seat() {
+    let mut world = World::unfounded(2, |_| {});
+    let backup = copy_of(&world, 6);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world.peers[6].disk.restore_everything(&backup);
+    world.restart(6);
+    outdate_the_others(&mut world, &ROSTER);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&[2, 3, 4]);
+    world.run();
+    assert!(world.done(OWNER, change));
 }

@@ -267,3 +267,21 @@ fn a_deal_whose_share_a_staying_guardian_cannot_open_is_refused_and_can_be_made_
     assert!(stage.reads(NEW_PHONE, "note")?);
     Ok(())
 }
+
+#[test]
+fn an_acceptance_that_an_earlier_release_admitted_expires_too() -> Result<()> {
+    for days in [0, 31] {
+        let mut stage = Stage::founded()?;
+        let (id, invitation) =
+            (stage.story.journal, stage.node(OWNER).invite(crate::Role::Device)?);
+        let accepted = stage.node(NEW_PHONE).accept(&invitation)?.accepted;
+        let phone = accepted.seat.phone();
+        stage.node(OWNER).with(id, |node, journal| {
+            node.home.rows.put(&journal.key(Table::Admitted).bytes(&phone.0), &accepted)
+        })?;
+        stage.sleep(days * crate::node::DAY_S);
+        stage.wake(&[OWNER])?;
+        assert_eq!(stage.node(OWNER).propose(Operation::AddDevice(phone)).is_ok(), days == 0);
+    }
+    Ok(())
+}

@@ -7,7 +7,7 @@ mod stalled;
 mod stuck_base;
 
 use crate::journal::{Journal, Poll, Starter};
-use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX, REVOKING_DAYS};
+use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::seats::check_not_holder;
 use crate::node::{Home, Owner};
@@ -49,6 +49,7 @@ impl Owner<'_> {
         journal: &mut Journal,
         may_sign: bool,
     ) -> Result<()> {
+        self.home.dates_since(journal)?;
         self.put_urgent_first();
         while let Some(operation) = self.home.keeper.own().open.first().cloned() {
             match &operation.intent {
@@ -273,7 +274,7 @@ impl Owner<'_> {
         let change = match self.change(journal, &intent) {
             Ok(Some(change)) => Ok(change),
             Ok(None) => return Ok(()),
-            Err(Error::Invalid(why) | Error::Refused(why)) => Err(why),
+            Err(Error::Invalid(why)) => Err(why),
             Err(error) => return Err(error),
         };
         let prior = journal.epoch.state;
@@ -403,8 +404,7 @@ impl Owner<'_> {
     /// The change that `intent` means on the current state, or `None` while a key is missing.
     fn change(&mut self, journal: &Journal, intent: &Intent) -> Result<Option<Change>> {
         check(journal, intent).map_err(Error::Invalid)?;
-        // The revocation of a seat that is proposed any later would no longer be sent in each wake.
-        self.home.check_dates(journal, intent.seats(), REVOKING_DAYS)?;
+        self.home.check_not_late(journal, intent)?;
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
             Intent::CancelCompactions => Some(Change::CancelCompactions),
