@@ -18,7 +18,7 @@ These were argued, unless they have numbers.
 | How do a key's concurrent values survive, when one device writes them all? | Each further value goes to a log of its own, which follows nothing. The preferred one follows all that those do, so it stays first. | One after the other: the next compaction would destroy all but the last. Under new names: apps would not find them. |
 | How does a second device know what is copied? | A mark with a position for each log, saved after all copies. | Looking in the successor's history alone: it lacks what the founder had replaced, so that would come back. |
 | How does it know which copy its own edit replaces? | By the date and the bytes, against the former journal's history. | A field that names the original: the one that facts have is read as a position in the same journal. A note for each copy doubles the facts. |
-| How does it replace just those? | It replaces all of a key's values, or none. | A write's list of dismissed writes counts only for logs that have ended. Parents add up along a log, so they cannot differ by key. |
+| How does it replace just those? | It replaces all of a key's values, or none. Those that stay are saved again. | A write's list of dismissed writes counts only for logs that have ended. Parents add up along a log, so they cannot differ by key. |
 | When does it copy? | Unasked once, as it joins. Later only when asked. | Always: a thief with a former seat could write into the successor for ever. |
 | Whose invitation may a working device accept? | One that a present device of its identity has signed. | Any that names the identity: a stranger's invitation would be handed all the data. |
 | Where is the claim? | In the genesis, encoded as a variant of its own, so other geneses keep their bytes. | |
@@ -32,6 +32,19 @@ These were argued, unless they have numbers.
 | It copied what ordinary reads show. | Saves behind a damaged one show only after a quorum has answered, which a lost one never does. | It copies what stale reads show. |
 
 With the development build on a shared machine, one run each: 100 values of 2.4 MB took 1.2 s, and 100,000 of 200 bytes took 1.7 s and 31 MiB. The phone answers no other call meanwhile.
+
+## What is left behind in the former journal
+
+The first build let `status`, `wait` and `sync` look at the successor alone. Scripts on the real program then showed six wrong answers or traps.
+
+| What happened | Now | Not built, and why |
+| --- | --- | --- |
+| A cancel was set aside unsent, and the identity was deleted while each `sync` succeeded. | `succeed` refuses. If the cancel is set aside anyway, the device still objects, and a late one fails `sync`. | Refusing `accept` too: without a quorum the cancel never commits, so that device could never join. |
+| `abandon --former` gave up acknowledged values for pending copies. | It waits until the marks are acknowledged. | Waiting until nothing is pending: a busy app never gets there. |
+| `wait` ended on a device whose saves had not fitted, or were lost before it copied. | They count as pending or lost in the successor. | Counting all uncopied facts: a thief with a former seat could hold up `wait` for ever. |
+| A founder that had lost its draft's folder waited for its own mark. | The founder waits for none. | Copying again unasked, which would take in a thief's later saves. |
+| No device could join once the founder had abandoned the former identity. | The claim is a reserved value of the successor. | Keeping it in the vault, which a recovered phone lacks. |
+| A dropped draft left a summary without its rows, which read as damage. | The summary goes too. | |
 
 ## The checks
 

@@ -435,6 +435,12 @@ class WithGuardians(OnePhone):
         self.assertNotEqual(copy.save, save)
         await acknowledge(self.phones, self.owner, copy.save)
         self.assertEqual(await self.owner.value(NOTE, Scope.SETTLED), b"pending")
+
+        async def is_safe() -> bool:
+            kept = await self.owner.former_journal()
+            return kept is not None and not kept.awaits_guardians
+
+        await take_turns(self.phones, is_safe)
         await self.owner.abandon_former()
         self.assertIsNone(await self.owner.former_journal())
 

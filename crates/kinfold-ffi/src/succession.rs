@@ -22,6 +22,8 @@ pub struct FormerJournal {
     pub identity: IdentityId,
     /// This phone holds saves of it that no device is known to have copied.
     pub has_uncopied: bool,
+    /// All is copied, but the successor's guardians have yet to acknowledge the copies.
+    pub awaits_guardians: bool,
 }
 
 /// What a phone knows of the identity that an invitation claims to succeed.
@@ -40,7 +42,7 @@ pub struct Succession {
 impl Phone {
     /// Makes a new identity as a draft, with a copy of each value of this phone's present one.
     /// On a phone that keeps a former identity already, it copies what has not been copied yet.
-    /// Unless `partial`, it is refused if this phone knows of a save that it lacks.
+    /// Unless `partial`, it is refused if this phone knows of a save that it lacks, or has an open cancel.
     #[uniffi::method(default(partial = false))]
     pub async fn succeed(&self, partial: bool) -> Result<Succeeded> {
         Ok(self.0.succeed(partial).await?)
@@ -52,7 +54,7 @@ impl Phone {
     }
 
     /// Gives up the former identity, once its successor is founded. Unless `partial`, all that this
-    /// phone holds of it must have been copied.
+    /// phone holds of it must have been copied, and the copies acknowledged.
     #[uniffi::method(default(partial = false))]
     pub async fn abandon_former(&self, partial: bool) -> Result<()> {
         Ok(self.0.abandon_former(partial).await?)

@@ -9,7 +9,7 @@ use crate::output::{Report, counted};
 
 #[derive(clap::Args)]
 pub struct Succeed {
-    /// Copy what this phone has, even if it knows of saves that it lacks
+    /// Copy what this phone has, even if it knows of saves that it lacks or has an open cancel
     #[arg(long)]
     partial: bool,
 }
@@ -34,7 +34,7 @@ pub struct Abandon {
     /// Give up the identity that this phone's own succeeds
     #[arg(long)]
     former: bool,
-    /// Do that even if it has saves that are not copied
+    /// Do that even if it has saves that are not copied, or copies that are not acknowledged
     #[arg(long, requires = "former")]
     partial: bool,
 }
@@ -61,6 +61,9 @@ impl Abandon {
 pub fn describe(former: FormerJournal) -> String {
     let next = match former.has_uncopied {
         true => "which may have saves that are not copied: see `kinfold succeed`",
+        false if former.awaits_guardians => {
+            "all copied, and kept until the copies are acknowledged"
+        }
         false => "all copied: `kinfold abandon --former` gives it up",
     };
     format!("former    identity {:.12}, {next}", former.identity)

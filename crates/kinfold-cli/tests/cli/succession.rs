@@ -32,6 +32,7 @@ fn an_owner_with_two_guardians_left_founds_a_successor_with_all_her_data() {
     world.ok(OWNER, &["found"]);
     assert_eq!(world.value(OWNER, "note"), b"pending");
     world.ok(OWNER, &["delete", "note", "--wait"]);
+    world.ok(OWNER, &["wait"]);
     world.ok(OWNER, &["abandon", "--former"]);
     assert!(world.ok(OWNER, &["status"])["former"].is_null());
     world.assert_exports(OWNER, &sample);

@@ -36,6 +36,8 @@ pub struct FormerJournal {
     pub identity: IdentityId,
     /// This phone holds facts of it that no device is known to have copied.
     pub has_uncopied: bool,
+    /// All is copied, but the successor's guardians have yet to acknowledge the copies.
+    pub awaits_guardians: bool,
 }
 
 /// What a phone knows of the identity that an invitation claims to succeed.

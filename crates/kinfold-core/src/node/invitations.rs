@@ -19,7 +19,7 @@ impl Node {
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         invitation.mailboxes = self.home.mailboxes_to_name(id);
-        invitation.claim = self.claim(id)?;
+        invitation.claim = self.claim_for(id, role)?;
         let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
         let own = self.home.card()?.contact;

@@ -6,6 +6,7 @@ mod dates;
 mod deletion;
 mod dialling;
 mod duties;
+mod former;
 mod founding;
 #[cfg(any(test, feature = "fuzzing"))]
 pub mod fuzzing;
@@ -116,7 +117,7 @@ impl Node {
         loop {
             if let Some(id) = self.home.due.pop_first() {
                 self.tend(id)?;
-                self.copy_if_owed(id)?;
+                self.tend_succession(id)?;
             } else if let Some(timer) = self.home.timers.pop(self.home.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;
                 self.fire(timer)?;

@@ -83,6 +83,7 @@ impl Node {
                 )?,
             })
         })
+        .and_then(|status| self.with_backlog(status))
     }
 
     /// This replica's view. A later one never shows less, whatever happens to the data folder.

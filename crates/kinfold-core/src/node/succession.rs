@@ -1,18 +1,24 @@
 //! A successor, for an identity that has lost its quorum or whose journal has halted (R20).
 //!
-//! The phone takes a new identity for its own, and copies the values there. It signs nothing more
-//! as a device of the former one, and ends nothing there, so live guardians still recover its owner.
+//! The phone takes a new identity for its own, and copies the values there. As a device of the former
+//! one it signs only its objections, and ends nothing, so live guardians still recover its owner.
 
 use super::home::record::Former;
 use super::owner::OwnerState;
+use super::owner::values::body::Value;
+use super::owner::values::write::Lost;
 use super::{Home, Node};
+use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Section};
 use crate::token::Claim;
 use crate::{
-    Busy, Error, Event, FormerIdentity, FormerJournal, Head, Invitation, JournalId, Phase, Result,
+    Busy, Error, Event, FormerIdentity, Head, Invitation, JournalId, Key, Lane, Phase, Result,
     Role, Scope, Succeeded, Succession,
 };
+
+/// Where a successor keeps its founder's claim.
+const CLAIMS: &str = "kinfold:succeeds";
 
 /// What a device must hold before it copies.
 #[derive(Clone, Copy, PartialEq)]
@@ -28,7 +34,7 @@ impl Node {
     /// Makes a new identity as a draft, with a copy of each value of this phone's present one. On a
     /// phone that keeps a former identity already, it copies what has not been copied yet.
     ///
-    /// Unless `partial`, it is refused if this phone knows of a fact that it lacks.
+    /// Unless `partial`, it is refused if this phone knows of a fact that it lacks, or has an open cancel.
     pub fn succeed(&mut self, partial: bool) -> Result<Succeeded> {
         let own = self.home.own()?;
         if self.home.former().is_some() {
@@ -37,6 +43,11 @@ impl Node {
         }
         self.with(own, |node, journal| {
             node.check_may_succeed(journal)?;
+            if !partial && node.home.open_cancel().is_some() {
+                let why = "this phone's cancel is not committed, and a successor's device cannot \
+                           commit it: sync until it is done, or use `partial` to leave it open";
+                return Err(Error::Refused(why.into()));
+            }
             node.review_former(journal, partial)
         })?;
         let made = self.in_place_of_own(|node| {
@@ -51,22 +62,8 @@ impl Node {
         })
     }
 
-    /// The journal of the identity that this phone's own succeeds, until it is abandoned.
-    pub fn former_journal(&mut self) -> Result<Option<FormerJournal>> {
-        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
-        let copied = match self
-            .inspecting(|node, own| node.owner().copied_from(own, journal, Scope::Latest))
-        {
-            Err(error @ Error::Disk(_)) => return Err(error),
-            copied => copied.ok().flatten(),
-        };
-        let is_covered =
-            self.with(journal, |_, it| Ok(copied.is_some_and(|all| all.covers(it))))?;
-        Ok(Some(FormerJournal { journal, identity: claimed.identity, has_uncopied: !is_covered }))
-    }
-
     /// Gives up the former identity, once its successor is founded. Unless `partial`, all that this
-    /// phone holds of it must have been copied.
+    /// phone holds of it must have been copied, and the copies acknowledged.
     pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
         let none = || Error::NotFound("this phone keeps no former identity".into());
         let former = self.former_journal()?.ok_or_else(none)?;
@@ -76,6 +73,8 @@ impl Node {
         } else if former.has_uncopied && !partial {
             "the former identity has saves that are not copied: `succeed` copies them, and \
              `partial` gives them up"
+        } else if former.awaits_guardians && !partial {
+            "the copies are not acknowledged yet: sync until they are, or use `partial` to risk them"
         } else {
             self.home.keeper.own_mut().former = None;
             self.home.keeper.record_mut(former.journal)?.retire();
@@ -120,17 +119,64 @@ impl Node {
         if is_successor { self.in_place_of_own(accept) } else { accept(self) }
     }
 
-    /// For an invitation to journal `id`: the claim that it succeeds this phone's former identity.
-    pub(super) fn claim(&mut self, id: JournalId) -> Result<Option<Claim>> {
+    /// For an invitation to this phone's journal `id`: the claim that it succeeds another identity.
+    pub(super) fn claim_for(&mut self, id: JournalId, role: Role) -> Result<Option<Claim>> {
+        match self.claim(id)? {
+            // A device of the former identity cannot join without one.
+            None if role == Role::Device => if_readable(self.kept_claim()).map(Option::flatten),
+            claim => Ok(claim),
+        }
+    }
+
+    fn kept_claim(&mut self) -> Result<Option<Claim>> {
+        self.inspecting(|node, own| {
+            let kept = node.owner().entries(own, CLAIMS, "", None, 1, Scope::Latest)?;
+            let Some(version) = kept.iter().flat_map(|it| &it.versions).next() else {
+                return Ok(None);
+            };
+            Ok(decode(&node.owner().value(own, version)?))
+        })
+    }
+
+    /// Saves this phone's claim in the successor unless that has one, for any device to hand on.
+    fn keep_claim(&mut self, id: JournalId) -> Result<()> {
+        let (None, Some(claim)) = (self.kept_claim()?, self.claim(id)?) else { return Ok(()) };
+        let (key, claim) = (Key::new(CLAIMS, claim.former.identity.to_string()), encode(&claim));
+        self.with(id, |node, own| {
+            node.owner().write_mutation(own, &key, Lane::Main, Value::Whole(&claim), Lost::Keep)?;
+            node.owner().seal(own)
+        })
+    }
+
+    /// A claim by this phone's own seat in the former identity.
+    fn claim(&mut self, id: JournalId) -> Result<Option<Claim>> {
         let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
         let device = self.with(journal, |node, journal| Ok(node.home.device(journal)))?;
         let secret = device.map(|it| self.home.keeper.secret(it.seat.key)).transpose()?;
         Ok(secret.map(|secret| Claim::new(claimed, id, secret)))
     }
 
+    /// What a phone with a former identity does after its duties in the `tended` journal.
+    pub(super) fn tend_succession(&mut self, tended: JournalId) -> Result<()> {
+        if !self.home.is_former(tended) {
+            return self.copy_if_owed(tended);
+        }
+        // It may have been set aside before it had said its no. It fetches before it signs (R15).
+        if !self.heard(tended).has_fetched || self.home.is_repairing(tended) {
+            return Ok(());
+        }
+        self.with(tended, |node, former| match node.net.phase(&node.home, former)? {
+            Phase::Active => {
+                node.owner().review_consenting(former)?;
+                node.owner().say_objections(former)
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// A device that has joined a successor adds what only it holds, as soon as it can. It does so
     /// unasked only once, since a thief may go on saving in the former journal.
-    pub(super) fn copy_if_owed(&mut self, tended: JournalId) -> Result<()> {
+    fn copy_if_owed(&mut self, tended: JournalId) -> Result<()> {
         let is_owed = self.home.former().is_some_and(|former| former.owes_copy);
         // Before a fetch it may not know that it has lost the seat with which it would save.
         if !is_owed || self.home.own_journal() != Some(tended) || !self.heard(tended).has_fetched {
@@ -138,7 +184,7 @@ impl Node {
         }
         match self.copy_former(Demand::Mark) {
             Err(error @ Error::Disk(_)) => Err(error),
-            // `former_journal` says that some are not copied.
+            // Its own saves go on counting as pending, and `succeed` tries again.
             Err(Error::Full { .. } | Error::NotFound(_)) => {
                 self.home.settle_copy();
                 Ok(())
@@ -202,6 +248,8 @@ impl Node {
 
     fn drop_successor(&mut self, id: JournalId) -> Result<()> {
         self.leave_own("the successor could not be made")?;
+        // It wrote only copies, so none is a lost save.
+        self.home.keeper.record_mut(id)?.device = Default::default();
         self.with(id, |node, journal| {
             match node.home.is_repairing(id) || journal.root.number == 0 {
                 true => Ok(()),
@@ -234,14 +282,18 @@ impl Node {
                 node.owner().writer(own)?;
                 node.owner().check_shows_replaced(own)?;
                 let copied = node.owner().copied_from(own, id, Scope::Latest)?;
-                if copied.is_none() && own.root.chain > 0 && demand != Demand::Nothing {
-                    return Err(Error::Busy(Busy::CatchingUp));
+                let is_founder = node.home.device(own).is_some_and(|it| it.number == 0);
+                if copied.is_none() && !is_founder && demand != Demand::Nothing {
+                    let why = "the first device's copies have not all arrived: sync, run `succeed` \
+                               on that device if it has lost them, or use `partial` if it is gone";
+                    return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
                 node.owner().begin_pass(own.id, copied.unwrap_or_default())
             })
         })?;
         let own = self.home.own()?;
+        self.keep_claim(own)?;
         while !self.with(id, |node, former| {
             node.with(own, |node, own| node.owner().copy_some(former, own, &mut pass))
         })? {
@@ -294,6 +346,10 @@ impl Home {
         self.keeper.own().former.as_ref()
     }
 
+    pub(super) fn is_former(&self, id: JournalId) -> bool {
+        self.former().is_some_and(|former| former.journal == id)
+    }
+
     fn settle_copy(&mut self) {
         self.keeper.own_mut().former.iter_mut().for_each(|former| former.owes_copy = false);
     }
@@ -305,6 +361,14 @@ impl Claim {
         self.former.identity == former.epoch.identity
             && former.epoch.device(self.seat).is_some()
             && self.is_genuine(successor)
+    }
+}
+
+/// What a read gave, or `None` if the phone cannot read just now.
+pub(super) fn if_readable<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error @ Error::Disk(_)) => Err(error),
+        read => Ok(read.ok()),
     }
 }
 

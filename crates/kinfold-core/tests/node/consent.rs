@@ -91,7 +91,7 @@ fn marks(question: &Question) -> Vec<(&str, [bool; 4])> {
     question.devices.iter().map(|it| (it.name.as_str(), marks(it))).collect()
 }
 
-fn causes(world: &mut World, phone: usize) -> Vec<Cause> {
+pub fn causes(world: &mut World, phone: usize) -> Vec<Cause> {
     world.only(&[]);
     world.wake(&[phone]);
     let outcome = world.call(phone, |node| Ok(node.outcome())).unwrap();

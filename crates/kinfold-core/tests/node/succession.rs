@@ -3,6 +3,7 @@
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
 
+use crate::consent::{agree, causes};
 use crate::world::*;
 
 /// The guardians who are left, and the successor's.
@@ -228,6 +229,10 @@ fn a_copy_of_several_steps_that_is_cut_short_is_taken_back() {
             break;
         }
         assert!(world.counters(OWNER).held_bytes < held_bytes + 1000);
+        world.restart(OWNER);
+        for journal in world.call(OWNER, |node| Ok(node.journals())).unwrap() {
+            assert_eq!(world.call(OWNER, |node| node.status(journal)).unwrap().lost_facts, 0);
+        }
     }
 }
 
@@ -381,4 +386,138 @@ fn values_that_do_not_fit_leave_the_phone_as_it_was() {
     assert!(world.counters(OWNER).held_bytes < held_bytes + 1000);
     delete(&mut world, OWNER, "one");
     assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 1);
+}
+
+/// The owner's deletion is agreed and its wait is over. Nobody is online.
+fn about_to_be_deleted() -> World {
+    let mut world = World::new(1);
+    agree(&mut world, OWNER, Operation::Delete);
+    for _ in 0..31 {
+        world.only(&[]);
+        world.pass(24 * 3600);
+        world.only(&[OWNER, LEFT[0]]);
+    }
+    world.approve_all(&LEFT[..1]);
+    world.run();
+    world.only(&[]);
+    world
+}
+
+#[test]
+fn a_cancel_that_is_set_aside_is_still_said_and_fails_each_wake_if_it_is_late() {
+    for canceller in [OWNER, SECOND] {
+        let mut world = about_to_be_deleted();
+        world.only(&[SECOND]);
+        world.only(&[]);
+        world.propose(canceller, Operation::CancelDeletion);
+        if canceller == OWNER {
+            let refusal = succeed(&mut world, OWNER);
+            assert!(matches!(refusal, Err(Error::Refused(it)) if it.contains("cancel")));
+        }
+        world.call(OWNER, |node| node.succeed(true)).unwrap();
+        let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+        world.call(SECOND, |node| node.accept(&invitation)).unwrap();
+        assert!(causes(&mut world, canceller).contains(&Cause::LateCancel));
+
+        world.only(&GUARDIANS);
+        world.approve_all(&GUARDIANS);
+        world.run_for(60_000);
+        assert_eq!(world.status(LEFT[1]).phase, Phase::Active);
+    }
+}
+
+#[test]
+fn the_former_identity_is_kept_until_the_copies_are_acknowledged() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"safe");
+    world.run();
+    world.only(&[]);
+    succeed(&mut world, OWNER).unwrap();
+    let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
+    let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+    world.call(OWNER, |node| node.found(&[], &holders)).unwrap();
+    let refusal = world.call(OWNER, |node| node.abandon_former(false));
+    assert!(matches!(refusal, Err(Error::Refused(it)) if it.contains("acknowledged")));
+    meet(&mut world, &[]);
+    world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+}
+
+#[test]
+fn own_saves_that_do_not_fit_in_the_successor_stay_pending() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 1 << 20);
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 600_000));
+    world.put(SECOND, "photo", &bytes(2, 600_000));
+    succeed(&mut world, OWNER).unwrap();
+    found(&mut world, &[SECOND]);
+    assert!(latest(&mut world, SECOND, "photo").is_empty());
+    assert!(world.status(SECOND).pending_facts > 0);
+    world.call(SECOND, |node| node.abandon_former(true)).unwrap();
+    assert_eq!(world.status(SECOND).pending_facts, 0);
+}
+
+#[test]
+fn a_save_that_goes_with_a_data_folder_is_reported_as_lost_unless_it_was_copied() {
+    for is_copied in [false, true] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.put(SECOND, "note", b"only here");
+        succeed(&mut world, OWNER).unwrap();
+        let keys = world.enlist(OWNER, Role::Device, &[SECOND]);
+        let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
+        let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
+        world.call(OWNER, |node| node.found(&keys, &holders)).unwrap();
+        world.journal = world.own(OWNER).unwrap();
+        if is_copied {
+            meet(&mut world, &[SECOND]);
+            world.only(&[]);
+        }
+        world.peers[SECOND].disk.wipe();
+        world.restart(SECOND);
+        meet(&mut world, &[SECOND]);
+        let status = world.status(SECOND);
+        assert_eq!((status.pending_facts, status.lost_facts), (0, u64::from(!is_copied)));
+    }
+}
+
+#[test]
+fn a_founder_that_has_lost_its_copies_counts_them_as_pending_and_copies_again() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"safe");
+    world.run();
+    world.only(&[]);
+    world.put(SECOND, "list", b"only here");
+    succeed(&mut world, OWNER).unwrap();
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    world.wake(&[OWNER]);
+    found(&mut world, &[SECOND]);
+    assert!([OWNER, SECOND].iter().all(|it| world.status(*it).pending_facts > 0));
+    let refusal = succeed(&mut world, SECOND);
+    assert!(matches!(refusal, Err(Error::Refused(it)) if it.contains("first device")));
+    succeed(&mut world, OWNER).unwrap();
+    meet(&mut world, &[SECOND]);
+    assert_eq!(world.settled(SECOND, "note"), [b"safe"]);
+    assert_eq!(world.settled(OWNER, "list"), [b"only here"]);
+    assert_eq!([OWNER, SECOND].map(|it| world.status(it).pending_facts), [0, 0]);
+}
+
+#[test]
+fn a_device_joins_after_the_founder_has_abandoned_the_former_identity_or_was_recovered() {
+    for inviter in [OWNER, SPARE[4]] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.put(SECOND, "note", b"only here");
+        succeed(&mut world, OWNER).unwrap();
+        found(&mut world, &[]);
+        world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+        if inviter != OWNER {
+            world.recover(inviter, &NEXT[2..]);
+            meet(&mut world, &[inviter]);
+        }
+        let second = world.enlist(inviter, Role::Device, &[SECOND])[0];
+        world.propose(inviter, Operation::AddDevice(second));
+        meet(&mut world, &[SECOND, SPARE[4]]);
+        assert_eq!(world.settled(inviter, "note"), [b"only here"]);
+    }
 }

@@ -68,8 +68,11 @@ impl Guardian<'_> {
     /// Drops every fact and statement of the journal.
     pub(in crate::node) fn keep_only_commits(&mut self, journal: &mut Journal) -> Result<()> {
         let (old, new) = (journal.root.number, self.home.totals.allocate());
-        let rebuilt = Journal::rebuild(&mut self.home.rows, old, new, Kept::COMMITS)?;
-        *journal = rebuilt.unwrap_or_else(|| Journal::empty(journal.id));
+        match Journal::rebuild(&mut self.home.rows, old, new, Kept::COMMITS)? {
+            Some(rebuilt) => *journal = rebuilt,
+            // Without a genesis no row is left, so no summary may name one.
+            None => journal.set_aside(&mut self.home.rows)?,
+        }
         Ok(())
     }
 

@@ -18,6 +18,8 @@ impl Node {
                 self.owner().doubt_index(journal)?;
                 journal.recount_room(&mut self.home.rows, &self.home.config.limits)?;
             }
+        } else if self.home.is_former(journal.id) {
+            self.review_missing(journal, was_behind)?;
         }
         if !has_caught_up {
             return Ok(());

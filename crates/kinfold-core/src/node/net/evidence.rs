@@ -62,7 +62,9 @@ pub(in crate::node) struct PeerEvidence {
 impl Net {
     pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
         let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
-        let followed = followed.filter(|id| home.former().is_none_or(|it| it.journal != **id));
+        // A former journal may have no peer left, so it counts only while a cancel has to go out.
+        let followed =
+            followed.filter(|id| !home.is_former(**id) || home.open_cancel_in(**id).is_some());
         let contact = |key| Contact { key, address: self.address_of(home, key) };
         judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
     }
@@ -244,10 +246,10 @@ impl Net {
         if home.own_journal() != Some(id) {
             self.keep_wards_peers(home, (id, topic), &mut peers);
         }
-        if home.own_journal() == Some(id) {
+        if home.own_journal() == Some(id) || home.is_former(id) {
             // Guardians look for a cancel or an objection only in the mailboxes that they share, and
             // one that follows another list may share just one.
-            if home.is_objecting || home.open_cancel().is_some() {
+            if home.is_objecting || home.open_cancel_in(id).is_some() {
                 let shared = self.shared_mailboxes(home, id, topic).surely;
                 if !shared.iter().all(|mailbox| peers.contains(&(*mailbox, Standing::Level))) {
                     peers.retain(|(_, standing)| *standing != Standing::Level);

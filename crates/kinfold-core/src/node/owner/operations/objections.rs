@@ -9,7 +9,7 @@ use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::{Home, Owner};
 use crate::proposal::Proposal;
 use crate::statement::{Body, Kind, Slot};
-use crate::{Hash, OperationId, OperationState, Result};
+use crate::{Hash, JournalId, OperationId, OperationState, Result};
 
 /// A device's statement also has a failed check and a cancel.
 const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
@@ -167,6 +167,11 @@ impl Owner<'_> {
     pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
         self.home.is_objecting =
             self.home.device(journal).is_some() && self.opposes_destruction(journal)?;
+        self.say_objections(journal)
+    }
+
+    /// The part of that which a device also does in its former identity (R20).
+    pub(in crate::node) fn say_objections(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(device) = self.home.device(journal) else { return Ok(()) };
         let (named, seat) = (self.own_objections(journal)?, device.seat.key);
         let said =
@@ -184,7 +189,7 @@ impl Owner<'_> {
     /// Its cancel, a compaction that has failed its check, and what its owner has objected to.
     fn own_objections(&self, journal: &Journal) -> Result<Vec<Hash>> {
         let name = |it: &OpenOperation| Opposition::name_of_cancel(it.first_epoch(), it.nonce);
-        let mut named = Vec::from_iter(self.home.open_cancel().map(name));
+        let mut named = Vec::from_iter(self.home.open_cancel_in(journal.id).map(name));
         let failed = journal.root.compactions.waiting.iter().find(|it| it.check == Check::Failed);
         named.extend(failed.map(Waiting::id));
         named.extend(&self.home.keeper.record(journal.id)?.device.objections);
@@ -196,8 +201,16 @@ impl Owner<'_> {
 impl Home {
     /// The owner's last cancel, unless that has won.
     pub(in crate::node) fn open_cancel(&self) -> Option<&OpenOperation> {
-        let mut open = self.keeper.own().open.iter();
-        open.rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
+        self.open_cancel_in(self.own_journal()?)
+    }
+
+    /// The same for journal `id`, which may be that of a former identity.
+    pub(in crate::node) fn open_cancel_in(&self, id: JournalId) -> Option<&OpenOperation> {
+        let open = match self.former().filter(|former| former.journal == id) {
+            Some(former) => &former.open,
+            None => self.own_journal().filter(|own| *own == id).map(|_| &self.keeper.own().open)?,
+        };
+        open.iter().rfind(|it| matches!(it.intent, Intent::CancelCompactions) && !has_won(it))
     }
 }
 

@@ -23,9 +23,7 @@ impl Home {
 
     /// Whether this device has an open cancel that its own consent, or guardians' approvals, may outrun.
     pub(in crate::node) fn is_cancel_late(&self, id: JournalId) -> bool {
-        self.consenting(id).signed_up_to.is_some()
-            && self.own_journal() == Some(id)
-            && self.open_cancel().is_some()
+        self.consenting(id).signed_up_to.is_some() && self.open_cancel_in(id).is_some()
     }
 
     pub(super) fn consenting(&self, id: JournalId) -> Consenting {
@@ -155,8 +153,9 @@ impl Owner<'_> {
     }
 
     /// Follows its final deletion from epoch to epoch, and forgets the consents that are spent.
-    fn review_consenting(&mut self, journal: &Journal) -> Result<()> {
-        let (number, is_cancelling) = (journal.epoch.number, self.home.open_cancel().is_some());
+    pub(in crate::node) fn review_consenting(&mut self, journal: &Journal) -> Result<()> {
+        let (number, is_cancelling) =
+            (journal.epoch.number, self.home.open_cancel_in(journal.id).is_some());
         let wanted = self.home.consenting(journal.id).final_operation;
         let open = self.home.keeper.own().open.iter().find(|it| Some(it.id) == wanted);
         let proposed_in = open.and_then(|it| it.proposed).map(|(epoch, _)| epoch);

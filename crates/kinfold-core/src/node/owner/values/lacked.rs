@@ -18,8 +18,18 @@ pub(in crate::node) struct Lacked {
 
 impl Owner<'_> {
     pub(in crate::node) fn count_lacked(&mut self, journal: &Journal) -> Result<Lacked> {
+        let tips = self.home.keeper.record(journal.id)?.device.saves().copied().collect();
+        self.count_lacked_up_to(journal, tips)
+    }
+
+    /// Those in the logs that end at `tips`.
+    pub(in crate::node) fn count_lacked_up_to(
+        &mut self,
+        journal: &Journal,
+        tips: Vec<Head>,
+    ) -> Result<Lacked> {
         let mut counts = Lacked::default();
-        for tip in Vec::from_iter(self.home.keeper.record(journal.id)?.device.saves().copied()) {
+        for tip in tips {
             let (parked, is_pending) = self.parked_facts(journal, tip.log)?;
             let (record, landmarks) =
                 (self.home.keeper.record(journal.id)?, self.home.keeper.landmarks(journal.id));

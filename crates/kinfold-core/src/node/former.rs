@@ -1,0 +1,68 @@
+//! What of a former identity is not yet safe in its successor (R20).
+
+use super::Node;
+use super::home::record::Former;
+use super::owner::copying::Copied;
+use super::succession::if_readable;
+use crate::journal::Journal;
+use crate::{FormerJournal, JournalId, LogId, Result, Scope, Status};
+
+impl Node {
+    /// The journal of the identity that this phone's own succeeds, until it is abandoned.
+    pub fn former_journal(&mut self) -> Result<Option<FormerJournal>> {
+        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
+        let mut covers = |scope| -> Result<bool> {
+            let copied = self.marks(journal, scope)?.flatten();
+            self.with(journal, |_, former| Ok(copied.is_some_and(|all| all.covers(former))))
+        };
+        let is_copied = covers(Scope::Latest)?;
+        Ok(Some(FormerJournal {
+            journal,
+            identity: claimed.identity,
+            has_uncopied: !is_copied,
+            awaits_guardians: is_copied && !covers(Scope::Settled)?,
+        }))
+    }
+
+    /// Adds to a successor's `status` what this phone has yet to copy there, or has lost before it could.
+    pub(super) fn with_backlog(&mut self, mut status: Status) -> Result<Status> {
+        let is_own = self.home.own_journal() == Some(status.journal);
+        let Some(&Former { journal: id, owes_copy, .. }) = self.home.former().filter(|_| is_own)
+        else {
+            return Ok(status);
+        };
+        let marks = self.marks(id, Scope::Latest)?;
+        let has_all_marks = marks.is_some() && !status.large_values_wait;
+        let owes_all = owes_copy || matches!(marks, Some(None));
+        let copied = marks.flatten().unwrap_or_default();
+        self.with(id, |node, former| {
+            let record = node.home.keeper.record(id)?;
+            let own = Vec::from_iter(record.device.saves().filter(|it| !copied.has(it)).copied());
+            // Until it has asked its peers, one of them may have a save or its copy.
+            let is_sure = has_all_marks && !record.behind && !record.device.unsure;
+            // What others save later may be a thief's, so nobody waits for that.
+            let is_owed = |log| owes_all || own.iter().any(|it| it.log == log);
+            status.pending_facts += count_uncopied(former, &copied, is_owed).max(owes_all.into());
+            let lacked = node.owner().count_lacked_up_to(former, own)?;
+            if is_sure {
+                status.lost_facts += lacked.missing;
+                status.lost_tips.extend(lacked.lost_tips);
+            } else {
+                status.pending_facts += lacked.missing;
+            }
+            Ok(status)
+        })
+    }
+
+    /// What the successor's marks say of the `former` journal, if this phone can read them.
+    fn marks(&mut self, former: JournalId, scope: Scope) -> Result<Option<Option<Copied>>> {
+        if_readable(self.inspecting(|node, own| node.owner().copied_from(own, former, scope)))
+    }
+}
+
+/// The pending facts of each uncopied log that `is_owed` picks, and at least one for each.
+fn count_uncopied(former: &Journal, copied: &Copied, is_owed: impl Fn(LogId) -> bool) -> u64 {
+    let held = former.branches().filter(|(tip, it)| tip.seq > it.start);
+    let owed = held.filter(|(_, it)| is_owed(it.tip.log) && !copied.has(&it.tip));
+    owed.map(|(tip, it)| (tip.seq - former.root.settled.get(tip.branch).max(it.start)).max(1)).sum()
+}
