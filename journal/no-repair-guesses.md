@@ -71,7 +71,10 @@ The rescue and the legend had 890 lines. The second copy, the border and the par
 - An orphan replaces nothing, so until it is kept its key shows the earlier value first. `status` counts it, and `wait` fails.
 - Say that a parked write had replaced another device's pending value, which this device lost too, and that a second gap keeps the write parked. If that value
   returns after the write was kept, both show. Nothing is lost.
-- Saves that were pending at the upgrade have one copy. Writing the second then could stop a phone with a full disk.
+- Saves that were pending at the upgrade have one copy until the first wake, since opening must need no room. Then the first 4 MiB of each log get a second. More could stop a phone with little room from sending them.
+- `export-stale`, and reads on a phone that has parked orphans, need the catalog's map, which takes room. On a full disk they fail if it has not been made yet. Leaving the map uncommitted did not help:
+  any other small change commits it too. Keeping it in memory would cost what the rescue's plan did.
+- If the lost run was the only one to order a parked put and a parked delete in different logs, both are listed, and `orphans --keep` goes by their clocks.
 - A large value of 0.6.0 or earlier does not name its parents in its first chunk. So its chunks are held though it is an orphan, and count twice once it is kept.
   Holding them back would need a look ahead over the whole value in each step of a repair.
 - A copy that 0.7.0 made twice still counts twice until its key is written. Letting a compaction take the hidden one would also drop what only it dismisses.
@@ -83,6 +86,10 @@ The rescue and the legend had 890 lines. The second copy, the border and the par
 - The legend looked needed only for copies. It also told a new key which parked runs were its phone's own. The second copy now shows that.
 - The first version found the second copies to drop by reading the first of each log. That met damage as the phone opened. It also read through all the rows whose
   deletion was still in the store's log, 25 MiB in an idle wake. A small row now says where each log's copies start.
+- Lacking second copies were written once, and only if the store named them among the lost rows. It cannot always name those, and runs also come back from peers, even after they were reported
+  as lost. Now any repair or old folder starts a check, and a position for each log says how far that has come.
+- A parked write seemed to need only the parents named in its own branch. But a run leaves out what its log already descends from, and a mended run lies in a branch of its own.
+  So a deleted value came back as an orphan. `parked/descent.rs` now follows the parents of all parked runs.
 - The first planted bug wrote no second copy, and 100 seeds missed it: the checker excuses the loss of a last copy. `second_copies.rs` checks that the copy exists, and
   the planted bug now leaves it unused.
 - Leaving orphans out of the count looked harmless to the older tests. One failed, since an orphan that used not to fit now did.

@@ -189,6 +189,9 @@ pub struct Status {
     /// On a device: settled facts wait for their data key. Until a sync brings it, reads may be
     /// outdated and saves are busy.
     pub keys_wait: bool,
+    /// On a device: damage has parked saves of its own. Reads leave them out until a sync has
+    /// brought what they follow, or has shown that they are orphans.
+    pub parked_saves_wait: bool,
     pub bytes: u64,
     pub members: Vec<Member>,
     /// On a device: other devices have saved large values that wait for an unmetered link.

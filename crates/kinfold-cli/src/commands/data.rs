@@ -31,7 +31,8 @@ pub fn why_outdated(phone: &mut Client) -> Result<Option<&'static str>> {
         kinfold::Phase::Removed => "this phone was removed before it had the keys to some saves",
         _ => "new saves wait for a sync to bring their keys",
     };
-    Ok(large.or(status.keys_wait.then_some(keys)))
+    let parked = status.parked_saves_wait.then_some("saves behind damage wait for a sync");
+    Ok(large.or(status.keys_wait.then_some(keys)).or(parked))
 }
 
 pub fn hint_if_outdated(phone: &mut Client, globals: &Globals) -> Result<()> {
@@ -170,7 +171,10 @@ impl Delete {
         let mut phone = globals.phone()?;
         let key = self.writing.context.key(self.key);
         let replaces = self.replacing.saves(&mut phone, &key)?;
-        versions(&mut phone, &key, Scope::Latest)?;
+        // A plain delete also replaces a parked save, which no read shows yet.
+        if replaces.is_some() || !journal_of(&mut phone, None)?.parked_saves_wait {
+            versions(&mut phone, &key, Scope::Latest)?;
+        }
         let save = phone.delete(key.clone(), replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
     }

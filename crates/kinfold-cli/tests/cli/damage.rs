@@ -7,7 +7,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use kinfold::{Phone, PhoneOptions};
-use kinfold_cli::cluster::OWNER;
+use kinfold_cli::Kind;
+use kinfold_cli::cluster::{GUARDIANS, OWNER};
 use serde_json::{Value, json};
 
 use crate::support::{PROGRAM, World, str};
@@ -93,6 +94,26 @@ fn the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept()
     assert_eq!(world.ok(OWNER, &["orphans", "--keep"])["keys"], 2_100);
     assert_eq!(world.ok(OWNER, &["orphans"]), json!({ "orphans": [] }));
     assert_eq!(world.ok(OWNER, &["list"])["keys"].as_array().unwrap().len(), 2_100);
+}
+
+#[test]
+fn a_save_that_is_parked_and_no_orphan_yet_fails_an_export_and_can_be_deleted() {
+    let mut world = World::founded(1);
+    world.ok(OWNER, &["wait"]);
+    world.kill(OWNER).unwrap();
+    world.kill_each(&GUARDIANS);
+    let store = world.home(OWNER).join("data/store-tree");
+    assert!(world.plain(OWNER, &["put", "film"], &vec![7; 2 << 20]).status.success());
+    let middle = fs::metadata(&store).unwrap().len() / 2;
+    assert!(world.plain(OWNER, &["put", "photo"], &vec![8; 100_000]).status.success());
+    File::options().write(true).open(&store).unwrap().write_all_at(b"rot", middle).unwrap();
+    assert!(world.ok(OWNER, &["scrub"])["damage"].is_string());
+    world.run(OWNER, &["sync"]).ok();
+
+    let export = world.dir.path().join("export");
+    let why = world.fails(Kind::Busy, OWNER, &["export", str(&export)]);
+    assert!(why.contains("saves behind damage"), "{why}");
+    world.ok(OWNER, &["delete", "photo"]);
 }
 
 /// Runs `starts` on a guardian once for each page of its store, with a bit flipped in that page.

@@ -194,8 +194,10 @@ fn a_save_behind_a_lost_one_is_an_orphan_that_replaces_nothing_until_it_is_kept(
     world.only(&[OWNER]);
     assert_eq!(states(&mut world), [SaveState::Lost, SaveState::Pending]);
     assert_eq!(counts(&mut world, OWNER), (2, 0, 1), "the note and the marker are pending");
+    assert!(world.status(OWNER).parked_saves_wait);
     world.only(&ROSTER);
     assert_eq!(states(&mut world), [SaveState::Lost, SaveState::Orphaned]);
+    assert!(!world.status(OWNER).parked_saves_wait);
     assert_eq!(counts(&mut world, OWNER), (0, 1, 1));
     assert_eq!(latest(&mut world, OWNER, "note"), [&b"concurrent"[..], b"mine"]);
     assert_eq!(world.settled(SECOND, "note"), [b"concurrent"]);

@@ -13,44 +13,59 @@ use crate::fact::Run;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Place, Segment};
 use crate::rows::{Dirty, RowKey, Table};
-use crate::{Head, JournalId, KeyRange, Lane, LogId, Result};
+use crate::{Head, JournalId, Lane, LogId, Result};
 
 /// Up to this many copies are deleted one by one, which spares the store a checkpoint.
 const SINGLE_DELETES_MAX: usize = 256;
+/// An earlier release wrote no second copies. This much of each log that it left pending gets them,
+/// so that a phone with little room can still send the rest.
+const UPGRADE_BYTES_MAX: u64 = 4 << 20;
+/// As a checked position: this device has signed all that comes later, and so has copied it.
+const ALL: u64 = u64::MAX;
 
 /// The row before a journal's second copies. With it, no wake reads one in order to find it.
 #[derive(Default, Serialize, Deserialize)]
 struct Contents {
     /// By log: the first position at which one may end.
     logs: BTreeMap<LogId, u64>,
-    /// Whether some may be lacking.
-    is_doubted: bool,
+    /// By log: the position up to which none is lacking.
+    checked: BTreeMap<LogId, u64>,
+    /// Whether the store has ever been repaired, made again or put back.
+    was_doubted: bool,
 }
 
 impl Home {
     /// Writes the second copy of a run that this device has signed.
     pub(in crate::node) fn write_second_copy(&mut self, id: JournalId, run: &Run) -> Result<()> {
-        if run.log.lane == Lane::Bulk {
-            return Ok(());
+        match run.log.lane {
+            Lane::Main => self.write_copy(id, run, run.first == 1),
+            Lane::Bulk => Ok(()),
         }
+    }
+
+    /// A log that `is_new` has nothing to check.
+    fn write_copy(&mut self, id: JournalId, run: &Run, is_new: bool) -> Result<()> {
         let mut contents = self.contents(id)?;
         if contents.logs.get(&run.log).is_none_or(|first| run.last() < *first) {
             contents.logs.insert(run.log, run.last());
+            contents.checked.extend(is_new.then_some((run.log, ALL)));
             self.rows.put(&journal_key(id), &contents)?;
         }
         self.rows.put_sealed(&RowKey::of_second_copy(id, run.log, run.last()), &encode(run))
     }
 
-    /// Drops the second copies of settled runs, and writes those again that may have been lost.
-    pub(in crate::node) fn tend_second_copies(&mut self, journal: &Journal) -> Result<()> {
+    /// Drops the second copies of settled runs, and writes those that are lacking. Those of an
+    /// earlier release wait until the device `has_drained` a peer, so that opening needs no room.
+    pub(in crate::node) fn tend_second_copies(
+        &mut self,
+        journal: &Journal,
+        has_drained: bool,
+    ) -> Result<()> {
         let (id, dirty) = (journal.id, self.rows.dirty);
         let mut contents = self.contents(id)?;
-        let (renews, before) =
-            (contents.is_doubted && !self.keeper.record(id)?.behind, contents.logs.clone());
+        let before = contents.logs.clone();
         for (&log, &first) in &before {
-            let own = journal.branches().filter(|(_, branch)| branch.tip.log == log);
-            let next =
-                own.map(|(tip, _)| journal.root.settled.get(tip.branch)).max().unwrap_or(0) + 1;
+            let next = settled(journal, log) + 1;
             if first < next {
                 let rest = RowKey::of_second_copy(id, log, next);
                 self.delete_copies(&RowKey::of_second_copy(id, log, first), &rest)?;
@@ -60,12 +75,11 @@ impl Home {
                 };
             }
         }
-        if renews || contents.logs != before {
-            contents.is_doubted &= !renews;
+        if contents.logs != before {
             self.rows.put(&journal_key(id), &contents)?;
         }
-        if renews {
-            self.write_lacking_copies(journal)?;
+        if (contents.was_doubted || has_drained) && !self.keeper.record(id)?.behind {
+            self.write_lacking_copies(journal, contents)?;
         }
         // A crash costs only doing this again.
         if dirty < self.rows.dirty {
@@ -86,31 +100,25 @@ impl Home {
 
     /// Has the second copies made afresh, since runs may have been deleted on purpose.
     pub(in crate::node) fn renew_second_copies(&mut self, id: JournalId) -> Result<()> {
-        let Contents { logs, is_doubted } = self.contents(id)?;
-        if logs.is_empty() && !is_doubted {
+        let Contents { logs, was_doubted, .. } = self.contents(id)?;
+        if logs.is_empty() && !was_doubted {
             return Ok(());
         }
         self.drop_second_copies(id, None)?;
         self.doubt_second_copies(id)
     }
 
-    /// After a salvage that has `lost` some rows: parks each second copy of journal `id` whose first
+    /// After a salvage: parks each second copy of journal `id` whose first
     /// is under none of its `prefixes`. The repair then takes it in like any other row.
     pub(in crate::node) fn mend_from_second_copies(
         &mut self,
         id: JournalId,
         prefixes: &[u64],
-        lost: &[KeyRange],
     ) -> Result<()> {
         let (table, mut branches) = (journal_key(id), Vec::new());
         for &number in prefixes {
             branches.extend(Journal::logs_under(&mut self.rows, number)?);
         }
-        let is_hit = lost.iter().any(|range| table.starts_any_of(range));
-        let was_doubted = self
-            .rows
-            .first_bytes(&table, &table.clone().next())?
-            .is_some_and(|(_, row)| decode::<Contents>(&row).is_none_or(|it| it.is_doubted));
         let (mut from, mut number, mut logs) = (table.clone(), None, BTreeMap::new());
         while let Some((row, ())) = self.rows.scan(&from, &table.clone().end(), 1)?.pop() {
             from = row.clone().next();
@@ -127,13 +135,14 @@ impl Home {
                 self.rows.put(&first, &Segment::unplaced(id, run))?;
             }
         }
-        self.rows.put(&table, &Contents { logs, is_doubted: is_hit || was_doubted })?;
+        self.rows.put(&table, &Contents { logs, checked: BTreeMap::new(), was_doubted: true })?;
         number.map_or(Ok(()), |number| self.park(id, number))
     }
 
-    /// Has those that are lacking written again, once the device has caught up.
+    /// Has those that are lacking written again, once the device has caught up and as their runs return.
     pub(in crate::node) fn doubt_second_copies(&mut self, id: JournalId) -> Result<()> {
-        let contents = Contents { is_doubted: true, ..self.contents(id)? };
+        let contents =
+            Contents { logs: self.contents(id)?.logs, checked: BTreeMap::new(), was_doubted: true };
         self.rows.put(&journal_key(id), &contents)
     }
 
@@ -156,22 +165,39 @@ impl Home {
         Ok(plain.and_then(|plain| decode(&plain)).filter(Run::is_well_formed))
     }
 
-    fn write_lacking_copies(&mut self, journal: &Journal) -> Result<()> {
-        let written = self.keeper.record(journal.id)?.device.written.clone();
+    /// Checks each pending run once, as soon as the journal holds it below a head that the vault remembers.
+    fn write_lacking_copies(&mut self, journal: &Journal, contents: Contents) -> Result<()> {
+        let Contents { mut checked, was_doubted, .. } = contents;
+        let (before, written) =
+            (checked.clone(), self.keeper.record(journal.id)?.device.written.clone());
         for head in written.iter().filter(|head| head.log.lane == Lane::Main) {
+            let done = checked.get(&head.log).copied().unwrap_or(0);
+            if head.seq <= done.max(settled(journal, head.log)) {
+                continue;
+            }
             let Some(tip) = journal.find(&mut self.rows, head)? else { continue };
-            let start = journal.root.branches[tip.branch].start;
-            let mut seq = journal.root.settled.get(tip.branch).max(start) + 1;
-            while seq <= tip.seq {
+            let mut seq = journal.root.settled.get(tip.branch).max(done);
+            seq = seq.max(journal.root.branches[tip.branch].start) + 1;
+            let mut room_bytes = if was_doubted { u64::MAX } else { UPGRADE_BYTES_MAX };
+            while seq <= tip.seq && room_bytes > 0 {
                 let run = journal.segment(&mut self.rows, Place { seq, ..tip })?.run;
                 let row = RowKey::of_second_copy(journal.id, run.log, run.last());
-                if self.rows.first_bytes(&row, &row.clone().next())?.is_none() {
-                    self.write_second_copy(journal.id, &run)?;
+                // A peer may have sent several runs as one.
+                if self.open_second_copy(&row)?.is_none_or(|copy| copy.first > run.first) {
+                    self.write_copy(journal.id, &run, false)?;
+                    room_bytes = room_bytes.saturating_sub(run.weight_bytes());
                 }
                 seq = run.last() + 1;
             }
+            let is_last = written.iter().all(|it| it.log != head.log || it.seq <= head.seq);
+            checked.insert(head.log, if is_last { ALL } else { head.seq });
         }
-        Ok(())
+        if checked == before {
+            return Ok(());
+        }
+        checked.retain(|log, _| written.iter().any(|head| head.log == *log));
+        let contents = Contents { checked, ..self.contents(journal.id)? };
+        self.rows.put(&journal_key(journal.id), &contents)
     }
 
     fn delete_copies(&mut self, from: &RowKey, to: &RowKey) -> Result<bool> {
@@ -195,6 +221,12 @@ impl RowKey {
     pub(crate) fn of_second_copy(id: JournalId, log: LogId, last: u64) -> Self {
         log_key(id, log).number(last)
     }
+}
+
+/// The last settled position of `log`.
+fn settled(journal: &Journal, log: LogId) -> u64 {
+    let own = journal.branches().filter(|(_, branch)| branch.tip.log == log);
+    own.map(|(tip, _)| journal.root.settled.get(tip.branch)).max().unwrap_or(0)
 }
 
 /// Where a journal's second copies start, with their [`Contents`].

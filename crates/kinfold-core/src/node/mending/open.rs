@@ -229,6 +229,7 @@ impl Node {
     pub(in crate::node) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
         if self.home.own_journal() == Some(journal.id) {
             self.owner().renew_notes()?;
+            self.home.doubt_second_copies(journal.id)?;
         }
         let record = self.home.keeper.record_mut(journal.id)?;
         record.behind = true;

@@ -52,7 +52,8 @@ impl Node {
         }
         self.with(id, |node, journal| {
             node.owner().tend_parked_writes(journal)?;
-            node.home.tend_second_copies(journal)?;
+            let has_drained = node.heard(id).has_drained;
+            node.home.tend_second_copies(journal, has_drained)?;
             match node.owner().save_astray(journal) {
                 Err(error @ Error::Disk(_)) => Err(error),
                 // If it cannot save just now, a later wake does it.

@@ -108,7 +108,7 @@ impl Node {
         if let Some(own) = self.home.own_journal() {
             let mut prefixes = self.home.parked(own)?;
             prefixes.extend(sound.iter().filter(|(_, id)| **id == own).map(|(number, _)| *number));
-            self.home.mend_from_second_copies(own, &prefixes, lost.unwrap_or_default())?;
+            self.home.mend_from_second_copies(own, &prefixes)?;
         }
         self.home.totals.repairs.clear();
         hit.into_iter().chain(emptied).for_each(|id| self.home.list_repair(id));

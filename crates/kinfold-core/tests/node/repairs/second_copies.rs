@@ -69,3 +69,104 @@ fn a_save_takes_one_commit_and_a_large_value_no_second_copy() {
     world.put(OWNER, "film", &bytes(1, 200_000));
     assert_eq!((world.counters(OWNER).store_commits - before, second_copies(&world)), (2, 1));
 }
+
+#[test]
+fn a_second_copy_is_written_again_though_the_store_cannot_say_what_it_lost() {
+    let (mut world, saves) = three_pending();
+    // The row in which a move lists what it has left out. Without it, any row may be missing.
+    let (disk, cut) = (&world.peers[OWNER].disk, [0, 0, 0, 0, 0, 41, 0]);
+    let mut store = disk.store();
+    store.put(&cut, &[0]).and_then(|()| store.commit()).unwrap();
+    disk.rot(disk.snapshot().rows().position(|(key, _)| key == cut).unwrap() as u64).unwrap();
+    hit_one(&mut world, SECOND_COPIES, 0);
+    world.only(&[OWNER]);
+    assert_eq!(second_copies(&world), 3);
+    wipe_relay(&mut world);
+    hit_one(&mut world, RUNS, 0);
+    world.only(&ROSTER);
+    assert!(saves.into_iter().all(|save| world.acked(OWNER, save)));
+}
+
+#[test]
+fn pending_runs_that_come_back_get_second_copies_even_after_they_were_reported_as_lost() {
+    for is_late in [false, true] {
+        let (mut world, _) = three_pending();
+        world.only(&[OWNER, 2]);
+        world.only(&[]);
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        if is_late {
+            wipe_relay(&mut world);
+            world.only(&[OWNER, 3]);
+            world.run_for(60_000);
+            assert_eq!(counts(&mut world, OWNER), (0, 0, 3));
+        }
+        world.only(&[OWNER, 2]);
+        world.run_for(60_000);
+        world.only(&[]);
+        hit_one(&mut world, RUNS, 0);
+        assert_eq!(latest(&mut world, OWNER, "one"), [b"one"], "it needs no peer");
+    }
+}
+
+#[test]
+fn pending_runs_of_a_release_without_second_copies_get_them_in_the_first_wake() {
+    let (mut world, _) = three_pending();
+    let mut store = world.peers[OWNER].disk.store();
+    store.delete(&[0, 0, 0, 0, 0, SECOND_COPIES], &[0, 0, 0, 0, 0, SECOND_COPIES + 1]).unwrap();
+    store.commit().unwrap();
+    world.restart(OWNER);
+    assert_eq!(second_copies(&world), 0, "opening needs no room");
+    world.only(&[OWNER]);
+    world.run_for(60_000);
+    assert_eq!(second_copies(&world), 3);
+}
+
+/// Saves large values, then a small one that names them, and so gives the next none to name.
+fn large_values_and_a_run_that_names_them() -> (World, usize) {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for (seed, key) in (1..).zip(["first", "secret", "other"]) {
+        world.put(OWNER, key, &bytes(seed, 70_000));
+    }
+    let naming = runs(&world, OWNER);
+    world.put(OWNER, "other", b"small");
+    (world, naming)
+}
+
+fn assert_secret_is_deleted(world: &mut World) {
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    let orphans = world.call(OWNER, |node| node.orphans_of(&"secret".into())).unwrap();
+    assert_eq!(Vec::from_iter(orphans.iter().map(|it| it.bytes)), [None]);
+    assert!(latest(world, OWNER, "secret").is_empty());
+}
+
+/// The place among the rows of runs of the first that is large.
+fn first_chunk(world: &World) -> usize {
+    let rows = world.peers[OWNER].disk.snapshot();
+    let mut runs = rows.rows().filter(|(key, _)| is_in(key, RUNS));
+    runs.position(|(_, row)| row.len() > 60_000).unwrap()
+}
+
+#[test]
+fn a_parked_delete_hides_its_value_though_the_run_that_orders_them_was_mended() {
+    let (mut world, naming) = large_values_and_a_run_that_names_them();
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    let chunk = first_chunk(&world);
+    hit_one(&mut world, RUNS, chunk);
+    assert_secret_is_deleted(&mut world);
+    hit_one(&mut world, RUNS, naming - 1);
+    assert_secret_is_deleted(&mut world);
+}
+
+#[test]
+fn a_parked_delete_hides_its_value_though_it_follows_that_only_through_an_earlier_log() {
+    let (mut world, naming) = large_values_and_a_run_that_names_them();
+    hit_one(&mut world, RUNS, naming);
+    world.put(OWNER, "note", b"in a new log");
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    let chunk = first_chunk(&world);
+    hit_one(&mut world, RUNS, chunk);
+    assert_secret_is_deleted(&mut world);
+}

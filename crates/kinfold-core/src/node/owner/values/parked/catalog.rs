@@ -3,10 +3,11 @@
 //! One row lists the parked branches. The rest is a map like the index, with the last write of each
 //! key in each of those branches. So neither making nor reading it takes memory for each write.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::descent::Descent;
 use super::is_whole;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Segment, Spans};
@@ -23,6 +24,8 @@ use crate::{Head, JournalId, Key, LogId, Result};
 #[derive(Serialize, Deserialize)]
 pub(super) struct Catalog {
     pub branches: Vec<ParkedBranch>,
+    /// Whether the map has been made. It takes room for each write, so it waits until it is needed.
+    pub is_listed: bool,
     /// Set if a write was left out: how far the keys and those logs had come. It is made again if that changes.
     retry: Option<(u64, Option<u64>, u64)>,
     /// Whether a write was left out because its key was lacking.
@@ -104,7 +107,15 @@ impl Owner<'_> {
         let stored = self.home.rows.first_sealed(&row, &row.clone().next(), true)?;
         match stored.map(|(_, it)| decode::<Catalog>(&it).ok_or_else(unreadable)).transpose()? {
             Some(it) if it.retry.is_none_or(|then| then == it.progress(journal)) => Ok(Some(it)),
-            _ => self.make_catalog(journal).map(Some),
+            stale => self.make_catalog(journal, stale.is_some()).map(Some),
+        }
+    }
+
+    /// The catalog with its map.
+    pub(super) fn listed_catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
+        match self.catalog(journal)? {
+            Some(it) if !it.is_listed => self.make_catalog(journal, true).map(Some),
+            catalog => Ok(catalog),
         }
     }
 
@@ -137,24 +148,28 @@ impl Owner<'_> {
         Ok(writes)
     }
 
-    fn make_catalog(&mut self, journal: &Journal) -> Result<Catalog> {
+    fn make_catalog(&mut self, journal: &Journal, is_listed: bool) -> Result<Catalog> {
         self.home.forget_parked_writes(journal.id)?;
-        let mut branches = Vec::new();
+        let (mut starts, mut branches, mut descent) = (Vec::new(), Vec::new(), Descent::default());
         for number in self.home.parked(journal.id)? {
-            for (log, start) in Journal::logs_under(&mut self.home.rows, number)? {
-                let (mut from, mut facts) = (start.clone(), Vec::<Span>::new());
-                while let Some(Segment { run, .. }) = self.next_run(&start, &mut from)? {
-                    (run.first..=run.last()).for_each(|seq| Span::extend(&mut facts, seq));
-                }
-                let start = start.into();
-                branches.push(ParkedBranch { log, start, facts: facts.into_iter().collect() });
+            starts.extend(Journal::logs_under(&mut self.home.rows, number)?);
+        }
+        let logs = BTreeSet::from_iter(starts.iter().map(|(log, _)| *log));
+        for (log, start) in starts {
+            let (mut from, mut facts) = (start.clone(), Vec::<Span>::new());
+            while let Some(Segment { run, .. }) = self.next_run(&start, &mut from)? {
+                (run.first..=run.last()).for_each(|seq| Span::extend(&mut facts, seq));
+                descent.add(&run, &logs);
             }
+            let start = start.into();
+            branches.push(ParkedBranch { log, start, facts: facts.into_iter().collect() });
         }
         let rest = Some(Key::new("", ""));
-        let mut catalog = Catalog { branches, retry: None, lacks_keys: false, rest, orphaned: 0 };
+        let mut catalog =
+            Catalog { branches, is_listed, retry: None, lacks_keys: false, rest, orphaned: 0 };
         let mut map = Loader::new(map_key(journal.id), catalog_key(journal.id).bytes(&[1]));
-        for branch in 0..catalog.branches.len() {
-            self.list_branch(journal, &mut catalog, branch, &mut map)?;
+        for branch in (0..catalog.branches.len()).filter(|_| is_listed) {
+            self.list_branch(journal, &mut catalog, branch, &descent, &mut map)?;
         }
         map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
         self.store_catalog(journal.id, &catalog).map(|()| catalog)
@@ -165,22 +180,20 @@ impl Owner<'_> {
         journal: &Journal,
         catalog: &mut Catalog,
         branch: usize,
+        descent: &Descent,
         map: &mut Loader,
     ) -> Result<()> {
         let start = RowKey::from(&catalog.branches[branch].start[..]);
-        let (mut from, mut named) = (start.clone(), BTreeMap::new());
+        let is_own = self.is_own_log(journal, catalog.branches[branch].log)?;
+        // Another phone's write may be lost too, so it stands in for none of this one's.
+        let mut same_side = BTreeSet::new();
+        for log in catalog.branches.iter().map(|it| it.log) {
+            same_side.extend((self.is_own_log(journal, log)? == is_own).then_some(log));
+        }
+        let mut from = start.clone();
         while let Some(Segment { run, index }) = self.next_run(&start, &mut from)? {
-            for parent in &run.parents {
-                // Another phone's write may be lost too, so it stands in for none of this one's.
-                if catalog.branches.iter().any(|it| it.log == parent.log)
-                    && self.is_own_log(journal, parent.log)? == self.is_own_log(journal, run.log)?
-                {
-                    named
-                        .entry(parent.log)
-                        .and_modify(|it| *it = parent.seq.max(*it))
-                        .or_insert(parent.seq);
-                }
-            }
+            let mut named = descent.below(run.log, run.first);
+            named.retain(|log, _| same_side.contains(log));
             for ((seq, body), fact) in (run.first..).zip(&run.bodies).zip(index.ids) {
                 let Some((envelope, _)) = Envelope::split(body.bytes()).filter(|it| !it.0.chunk)
                 else {

@@ -5,6 +5,7 @@
 //! [orphans] once it knows that no quorum had them.
 
 mod catalog;
+mod descent;
 mod orphans;
 mod parts;
 

@@ -24,7 +24,8 @@ const CLEARED_KEYS_MAX: usize = 4096;
 impl Owner<'_> {
     /// Saves the markers that are due, tells the app of new orphans, and notes when none is left.
     pub(in crate::node) fn tend_parked_writes(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(mut catalog) = self.own_catalog(journal)? else { return Ok(()) };
+        let catalog = self.own_catalog(journal)?;
+        let Some(mut catalog) = catalog.filter(|it| it.is_listed) else { return Ok(()) };
         let (before, mut orphaned) = ((catalog.orphaned, catalog.rest.clone()), 0);
         for log in catalog.branches.iter().map(|branch| branch.log) {
             match self.parked_state(journal, log)? {
@@ -133,7 +134,7 @@ impl Owner<'_> {
         count: usize,
     ) -> Result<Vec<(Key, Vec<ParkedWrite>)>> {
         let (mut found, first) = (Vec::new(), Key::new("", ""));
-        if self.catalog(journal)?.is_none() {
+        if self.listed_catalog(journal)?.is_none() {
             return Ok(found);
         }
         let Key { context, name } = after.unwrap_or(&first);
@@ -184,15 +185,24 @@ impl Owner<'_> {
         }
     }
 
-    /// The catalog, once this device has caught up and asked its peers for what it lacks.
+    /// The catalog, once this device has caught up and asked its peers for what it lacks. Until it has
+    /// orphans or has drained a peer it needs no map, so a full disk still serves reads.
     pub(super) fn own_catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
         let has_asked =
             self.home.keeper.record(journal.id).is_ok_and(|it| !it.behind && !it.device.unsure);
         if has_asked
             && self.home.own_journal() == Some(journal.id)
             && !self.home.is_repairing(journal.id)
+            && let Some(catalog) = self.catalog(journal)?
         {
-            return self.catalog(journal);
+            for branch in catalog.branches.iter().filter(|_| !catalog.is_listed) {
+                if self.heard.has_drained
+                    || self.parked_state(journal, branch.log)? == Some(SaveState::Orphaned)
+                {
+                    return self.listed_catalog(journal);
+                }
+            }
+            return Ok(Some(catalog));
         }
         Ok(None)
     }
