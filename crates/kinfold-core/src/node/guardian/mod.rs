@@ -14,8 +14,8 @@ mod vote;
 mod waits;
 
 use crate::journal::Journal;
+use crate::node::Home;
 use crate::node::home::heard::Heard;
-use crate::node::{Home, upgrade};
 use crate::{Result, Role};
 
 /// A phone as a guardian or friend, for the length of one call.
@@ -31,7 +31,6 @@ impl Guardian<'_> {
         if journal.root.chain == 0 || record.retired || record.role == Role::Device {
             return Ok(());
         }
-        upgrade::deals::note_old(self, journal)?;
         // Each of these can complete a commit, after which there is more to do.
         loop {
             let chain = journal.root.chain;

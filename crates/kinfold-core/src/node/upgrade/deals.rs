@@ -1,16 +1,18 @@
 //! The guardian changes that began under an earlier release, whose leavers may never give handovers.
 
-use crate::Result;
 use crate::journal::Journal;
 use crate::node::Guardian;
 use crate::proposal::Change;
+use crate::{Result, Role};
 
 /// Nothing in a deal names its release. So each one counts as old that is committed or open by the end
 /// of a guardian's first full fetch after the upgrade.
 pub(in crate::node) fn note_old(guardian: &mut Guardian, journal: &Journal) -> Result<()> {
     let home = &mut *guardian.home;
-    let noted = &home.keeper.record(journal.id)?.guardian;
-    if !noted.may_find_old_deals {
+    let record = home.keeper.record(journal.id)?;
+    let noted = &record.guardian;
+    let has_roster = guardian.heard.has_fetched && journal.root.chain > 0;
+    if !noted.may_find_old_deals || !has_roster || record.role == Role::Device {
         return Ok(());
     }
     let proposals = journal.poll(&mut home.rows)?.proposals;
