@@ -31,8 +31,6 @@ pub const INDEX_SPILLS_MAX: usize = 16;
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// A successor keeps this many concurrent values of one key side by side. Any more go to its history.
 pub const COPIED_VALUES_MAX: usize = 8;
-/// How far back in a key's history a device looks for a copy's original. Past that, it keeps both.
-pub const COPIED_HISTORY_MAX: usize = 4096;
 /// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.
 pub const PARCEL_PAGE_BYTES_FULL: usize = 1 << 20;
 /// The longest page of a parcel that is read from a file. The first holds a whole vault.

@@ -4,7 +4,7 @@ use kinfold_core::*;
 
 use crate::world::*;
 
-const NEXT: [usize; 5] = [GUARDIANS[0], GUARDIANS[1], SPARE[0], SPARE[1], SPARE[2]];
+const NEXT: [usize; 5] = [SPARE[0], SPARE[1], SPARE[2], SPARE[3], SPARE[4]];
 
 /// The tests have no relay, so the second device never gets the founder's last saves in the former journal.
 fn succeed(world: &mut World) {
@@ -18,7 +18,7 @@ fn join(world: &mut World) {
     let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
     world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
     for device in [OWNER, SECOND, OWNER] {
-        world.only(&[&NEXT[1..], &[device]].concat());
+        world.only(&[&NEXT[..], &[device]].concat());
         world.run_for(60_000);
     }
 }
@@ -113,4 +113,21 @@ fn a_copy_is_replaced_however_far_back_its_original_is() {
     succeed(&mut world);
     join(&mut world);
     assert_eq!(world.settled(OWNER, "busy"), [4100u32.to_be_bytes()]);
+}
+
+#[test]
+#[should_panic(expected = "a deleted value is back")]
+fn known_issue_a_deleted_value_that_no_mark_names_stays_gone() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(OWNER, "gone", b"pending");
+    world.only(&[OWNER, GUARDIANS[0]]);
+    world.only(&[SECOND, GUARDIANS[0]]);
+    world.only(&[]);
+    delete(&mut world, OWNER, "gone");
+    let puts = |node: &mut Node| (0..600).try_for_each(|_| node.put(&"busy".into(), b"").map(drop));
+    world.call(OWNER, puts).unwrap();
+    succeed(&mut world);
+    join(&mut world);
+    assert!(world.settled(OWNER, "gone").is_empty(), "a deleted value is back");
 }
