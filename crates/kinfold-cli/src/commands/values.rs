@@ -204,6 +204,9 @@ pub fn wait_for(
                 format!("this phone is catching up, with {pending} pending so far")
             }
             None => format!("{pending} saved here, and pending until `kinfold found`"),
+            Some(_) if phone.former_journal()?.is_some_and(|it| it.has_uncopied) => format!(
+                "{pending} pending, and the former identity has saves that are not copied: see `kinfold succeed`"
+            ),
             Some(_) => format!(
                 "{pending} saved here and pending; {} of the {} guardians needed hold all",
                 status.members.iter().filter(|m| m.receipted_facts == Some(status.facts)).count(),
