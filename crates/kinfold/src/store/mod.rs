@@ -376,6 +376,10 @@ impl Store for FileStore {
             store.log.check(&store.sectors)?;
             if !store.is_merged {
                 store.tree.copy_border(&store.folder)?;
+                // No read of rows meets the list of the blocks in use, and the next checkpoint needs it.
+                if let Some(list) = &store.tree.header.space {
+                    store.tree.blocks.read(list)?;
+                }
             }
             store.settle()
         })

@@ -77,6 +77,23 @@ fn a_recheck_mends_the_header_and_the_log_and_has_pages_read_again() {
 }
 
 #[test]
+fn no_checkpoint_meets_damage_that_a_scrub_has_missed() {
+    let mut blocks = 2..3;
+    while let Some(block) = blocks.next() {
+        let dir = tempdir().unwrap();
+        let (tree, (store, mut rows)) = (dir.path().join("store-tree"), filled(dir.path()));
+        drop(store);
+        blocks.end = crate::length(&tree) / 4096;
+        flip_bit(&tree, block * 4096 * 8);
+        let mut store = open(dir.path());
+        if store.recheck().and_then(|()| read_all(&mut store)).is_err() {
+            store.salvage().and_then(|_| store.recheck()).unwrap();
+        }
+        assert_eq!(commit(&mut store, &mut rows, 2, LARGE_BYTES), Ok(()), "block {block}");
+    }
+}
+
+#[test]
 fn a_copy_of_the_header_that_stayed_old_is_written_at_the_next_opening() {
     for old in [0, 4096] {
         let dir = tempdir().unwrap();
