@@ -37,3 +37,4 @@ The replacements are in `tools/cases/`. In each, guardians who stay slept throug
 | --- | --- |
 | `agreement/promoted-friend-leaves-early`, `agreement/reseated-guardian-erases-old-seat`, `seats/wait-skipped-by-stale-guardian` | Those guardians wake once before any yes. Triggers and demands are the same. |
 | `upgrades/unready-on-other-relay-is-missed` | It was an expected failure, and passes unchanged. Its second program is that of 0.6.0. |
+| `seats/unseated-phone-cannot-drop-copy` | Only its control changes, for another rule: a seated guardian that resigns now keeps its copy until it is replaced, so the control passes `--drop`. |
