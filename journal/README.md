@@ -31,6 +31,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Naming a journal, and taking a seat in it](names-and-seats.md)
 - [A yes fits one deal](one-yes-one-deal.md)
 - [When recovered data opens](opening-recovered-data.md)
+- [Reading once a recovery is whole](reading-when-whole.md)
 - [A removal goes first](removal-first.md)
 - [A guardian's stolen phone](revocations.md)
 - [Sealing each deal to keys that older copies lack](seal-keys.md)

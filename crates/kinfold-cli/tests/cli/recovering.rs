@@ -179,10 +179,12 @@ fn a_whole_recovery_exports_everything_before_it_is_done() {
         world.ok(name, &["sync"]);
     }
     let progress = world.ok("new", &["recover"])["progress"].take();
-    assert_eq!(
-        (&progress["whole"], &progress["guardians"][0]["step"]),
-        (&json!(true), &json!("closed"))
-    );
+    assert_eq!(progress["whole"], true);
+    // The roster is in the order of its keys, which are random.
+    for (name, step) in GUARDIANS.into_iter().zip(["closed", "closed", "closed", "none", "none"]) {
+        let mut guardians = progress["guardians"].as_array().unwrap().iter();
+        assert_eq!(guardians.find(|it| it["name"] == name).unwrap()["step"], json!(step));
+    }
     let out = world.home("out");
     world.ok("new", &["export", "--restored", str(&out)]);
     kinfold_cli::cluster::compare_folders(&sample, &out, &world.home("new")).unwrap();
