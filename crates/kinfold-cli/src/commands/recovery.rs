@@ -108,7 +108,9 @@ impl Recover {
             .hint_if(progress.whole, READ_HINT)
             .hint_if(
                 progress.large_values_wait,
-                format!("About {left} are left: sync without --metered."),
+                format!(
+                    "About {left} are left: run `sync` by itself, or `serve` without --metered."
+                ),
             )
             .hint_if(phone.is_alone(), "Run `kinfold recover --wait` to go on."))
     }

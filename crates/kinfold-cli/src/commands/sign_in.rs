@@ -1,7 +1,9 @@
 //! `sign` and `keys`.
 
+use std::fs::{File, TryLockError};
 use std::io::Write;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use kinfold::{Contact, IdentityId, JournalId, KeyState, LookUpOptions, LookedUp, Proxy};
 use serde_json::json;
@@ -51,6 +53,8 @@ impl Keys {
     pub fn run(self, globals: &Globals) -> Result<()> {
         let mut options = LookUpOptions::new(self.relays);
         (options.proxy, options.at_most) = (self.proxy, globals.timeout.unwrap_or(options.at_most));
+        // Or a slow run would put an older state over a newer one.
+        let _turn = self.state.as_deref().map(|it| take_turn(it, options.at_most)).transpose()?;
         let earlier = self.state.as_deref().map(read_state).transpose()?.flatten();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let look_up = kinfold::look_up(self.journal, self.identity, earlier.as_ref(), &options);
@@ -73,6 +77,24 @@ impl Keys {
     }
 }
 
+/// Waits until no other run uses the state at `path`, which is replaced and so cannot hold the lock.
+fn take_turn(path: &Path, at_most: Duration) -> Result<File> {
+    let (lock_path, start) = (path.with_added_extension("lock"), Instant::now());
+    let lock = File::create(&lock_path).at(&lock_path)?;
+    loop {
+        match lock.try_lock() {
+            Ok(()) => return Ok(lock),
+            Err(TryLockError::Error(error)) => return Err(error).at(&lock_path),
+            Err(TryLockError::WouldBlock) if start.elapsed() < at_most => {
+                std::thread::sleep(Duration::from_millis(20));
+            }
+            Err(TryLockError::WouldBlock) => {
+                return Err(Kind::Busy.because(format!("another run uses {}", path.display())));
+            }
+        }
+    }
+}
+
 fn read_state(path: &Path) -> Result<Option<KeyState>> {
     if !path.try_exists().at(path)? {
         return Ok(None);
@@ -88,5 +110,5 @@ fn write_state(path: &Path, state: &KeyState) -> std::io::Result<()> {
     writeln!(file, "{state}")?;
     file.as_file().sync_all()?;
     file.persist(&path)?;
-    std::fs::File::open(folder)?.sync_all()
+    File::open(folder)?.sync_all()
 }

@@ -32,6 +32,12 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     assert_eq!(set["keys"][0]["kid"], part(0)["kid"]);
     assert!(set["current"] == true && !world.home("server").exists());
 
+    let other_run = std::fs::File::create(world.home("state.lock")).unwrap();
+    other_run.lock().unwrap();
+    let why = world.fails(Kind::Busy, "server", &[&keys[..], &["--timeout", "1s"]].concat());
+    assert!(why.contains("another run"), "{why}");
+    other_run.unlock().unwrap();
+
     let relay = world.relays().remove(0);
     world.kill(&relay).unwrap();
     let output = world.plain("server", &keys, b"");
