@@ -27,6 +27,8 @@ SIZES = (0, 100, 40_000, 70_000, 3 << 20)
 WAIT_DAYS, SERVED_DAYS = 30, 20
 # Before it, no phone could move, and waits went by the wall clock, which this check cannot set.
 FIRST_WITH_MOVES_AND_UPTIME = [0, 6, 0]
+# Earlier relays confirm an upload up to a second before they sync it.
+FIRST_WITH_DURABLE_UPLOADS = [0, 7, 0]
 
 
 def main() -> int:
@@ -134,7 +136,10 @@ class Upgrade:
 
     def _update(self, program: str) -> None:
         """With the relay down, each phone can show only what it has kept itself."""
-        self.world.relays[0].kill()
+        if self.world.version < FIRST_WITH_DURABLE_UPLOADS:
+            self.world.relays[0].terminate()
+        else:
+            self.world.relays[0].kill()
         self.world.install(program)
         for move in self.moves:
             self.unmet += move.finish()
