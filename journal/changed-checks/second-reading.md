@@ -58,3 +58,9 @@ CI checks only that each still fits the source. These seven lie where a rule or 
 | `discard-drops-a-value` | `edits` | 212 |
 
 Seed 181 of `edits` failed with no bug planted. Its trace fits `known_issue_a_save_from_a_disk_snapshot_is_not_taken_for_a_lost_one`.
+
+## The later fixes
+
+Another model that wrote none of them read the changes from cad49d3 to 98cfcc4, without running them. It found two checks weaker with no recorded reason, and both are strict again:
+the model of deals had fallen from 7 rounds to 5, and the test of an operation that slept for 60 days had lost its case with an intact folder.
+It judged the rest as strict as before, or weaker only as a rule demands. No check now upgrades a relay of 0.6.0 or 0.5.0 after a crash.

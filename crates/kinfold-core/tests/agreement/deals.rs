@@ -18,7 +18,7 @@ const SOUND: &str = "a deal wins at once, with a fresh key";
 const PASSES_OVER: &str = "a deal wins without a guardian who never wakes";
 
 const WEEK: u8 = 2;
-const ROUNDS_MAX: u8 = 5;
+const ROUNDS_MAX: u8 = 7;
 
 #[derive(Clone, Copy)]
 struct Rules {

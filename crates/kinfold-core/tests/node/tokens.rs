@@ -126,17 +126,24 @@ fn an_operation_uses_no_acceptance_that_has_expired_since_it_was_admitted() {
 }
 
 #[test]
-fn an_operation_that_slept_in_the_queue_for_60_days_seats_nobody_though_its_folder_is_lost() {
-    let mut world = World::new(2);
-    world.only(&[]);
-    let device = world.enlist(OWNER, Role::Device, &[NEW])[0];
-    let addition = world.propose(OWNER, Operation::AddDevice(device));
-    world.peers[OWNER].disk.wipe();
-    world.restart(OWNER);
-    world.pass(61 * DAY_S);
-    world.only(&ROSTER);
-    let state = world.operation(OWNER, addition);
-    assert!(matches!(&state, OperationState::Refused(why) if why.contains("60 days")), "{state:?}");
+fn an_operation_that_slept_in_the_queue_for_60_days_seats_nobody() {
+    for loses_folder in [false, true] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        let device = world.enlist(OWNER, Role::Device, &[NEW])[0];
+        let addition = world.propose(OWNER, Operation::AddDevice(device));
+        if loses_folder {
+            world.peers[OWNER].disk.wipe();
+            world.restart(OWNER);
+        }
+        world.pass(61 * DAY_S);
+        world.only(&ROSTER);
+        let state = world.operation(OWNER, addition);
+        assert!(
+            matches!(&state, OperationState::Refused(why) if why.contains("60 days")),
+            "{state:?}"
+        );
+    }
 }
 
 #[test]
