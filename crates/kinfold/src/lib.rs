@@ -19,6 +19,9 @@
 //! # Ok(phone.close().await?) }
 //! ```
 
+// Relays share `net` and `store` with phones. The full build finds what neither uses.
+#![cfg_attr(not(feature = "relay"), allow(dead_code, unused_imports))]
+
 mod drive;
 mod driver;
 mod files;
@@ -27,6 +30,7 @@ mod hook;
 mod look_up;
 mod net;
 mod phone;
+#[cfg(feature = "relay")]
 mod relay;
 mod relay_list;
 pub mod store;
@@ -40,6 +44,7 @@ pub use kinfold_core::*;
 pub use look_up::{LookUpOptions, look_up};
 pub use net::{Listener, Proxy, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
+#[cfg(feature = "relay")]
 pub use relay::{Admission, Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};
 

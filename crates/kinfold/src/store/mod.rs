@@ -19,6 +19,7 @@
 mod blocks;
 mod border;
 mod changes;
+#[cfg(feature = "relay")]
 mod depot;
 mod header;
 mod import;
@@ -40,7 +41,9 @@ use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
+#[cfg(feature = "relay")]
 pub(crate) use self::depot::open_noted_mailboxes;
+#[cfg(feature = "relay")]
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;
