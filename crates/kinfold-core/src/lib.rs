@@ -45,7 +45,7 @@ mod wire;
 
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
-pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
+pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
 pub use looks::{same_code, same_name};
@@ -56,8 +56,9 @@ pub use node::liar;
 pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
-    Bin, Blocking, Depot, DialRank, Mailboxes, PassTerms, PhonePush, PushBudget, PushReason,
-    RelayNode, Stint, StoreDepot, TEND_MS, Turns, Visit, Waking,
+    Bin, Blocking, CELL_WAIT_MS, Cell, Cells, Committed, Depot, DialRank, Draft, Edit, HeadVersion,
+    Mailboxes, Opened, PassTerms, PhonePush, PushBudget, PushReason, RecordSwap, RelayNode, Stint,
+    StoreDepot, Swap, TEND_MS, Term, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

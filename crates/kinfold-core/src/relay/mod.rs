@@ -6,6 +6,7 @@
 
 mod absence;
 mod cache;
+mod cells;
 mod depot;
 mod forgetting;
 mod idle;
@@ -30,6 +31,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
+pub use self::cells::{
+    CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap, Term,
+};
 pub use self::depot::{Bin, Depot, Stint, StoreDepot};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
