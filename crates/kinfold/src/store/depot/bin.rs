@@ -9,14 +9,10 @@ use std::sync::Arc;
 use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor};
 use serde::{Deserialize, Serialize};
 
-use super::Shared;
 use super::head::Head;
-use super::index::Commit;
+use super::shelf::{Change, Shelf};
 use crate::store::page::{Page, encode, malformed, put_bytes};
 
-/// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
-/// have rows rewritten more often: see journal/relay-store.md.
-const LAYERS_MAX: usize = 6;
 /// A log's facts leave the head once it has this much of them, because a comparison or a receipt
 /// reads the whole head and needs none.
 const FACTS_BYTES_FULL: usize = 16 << 10;
@@ -28,11 +24,9 @@ const LEAF_BYTES_FULL: usize = 128 << 10;
 /// Keys that agree in this many bytes are of one table.
 const TABLE_BYTES: usize = 6;
 
-pub(super) struct OpenBin {
-    depot: Arc<Shared>,
+pub(crate) struct OpenBin<S: Shelf> {
+    shelf: S,
     bin: Bin,
-    /// The last commit's state, or 0.
-    state: u32,
     head: Head,
     /// The length of each of the head's layers on disk.
     layer_bytes: Vec<usize>,
@@ -57,25 +51,29 @@ struct Leaf {
     place: Option<u32>,
 }
 
-impl OpenBin {
-    pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<Self, DiskError> {
-        let (state, held_bytes, layers) = depot.read_head(bin)?;
-        let layer_bytes = Vec::from_iter(layers.iter().map(Vec::len));
+impl<S: Shelf> OpenBin<S> {
+    /// The bin whose last commit left it with `held_bytes` and a head of these `layers`.
+    pub fn open(
+        shelf: S,
+        bin: Bin,
+        held_bytes: u64,
+        layers: &[impl AsRef<[u8]>],
+    ) -> Result<Self, DiskError> {
+        let layer_bytes = Vec::from_iter(layers.iter().map(|layer| layer.as_ref().len()));
         let (mut head, mut leaves) =
             (Head::with_room(layer_bytes.iter().sum()), Vec::<Leaf>::new());
-        for (index, layer) in layers.into_iter().enumerate() {
-            let mut rest = &layer[..];
+        for (index, layer) in layers.iter().map(AsRef::as_ref).enumerate() {
+            let mut rest = layer;
             if index == 0 {
                 (leaves, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
             }
             let start = layer.len() - rest.len();
-            head.add_layer(&layer, start).ok_or_else(malformed)?;
+            head.add_layer(layer, start).ok_or_else(malformed)?;
         }
         number(&mut leaves);
         Ok(Self {
-            depot,
+            shelf,
             bin,
-            state,
             head,
             layer_bytes,
             leaves,
@@ -97,7 +95,12 @@ impl OpenBin {
         if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
             return Ok(page.clone());
         }
-        let page = Arc::new(Page::parse(self.depot.read_leaf(self.bin, self.state, place)?)?);
+        let log = self.bin.log_of(&self.leaves[index].first);
+        let later = self.leaves[index + 1..]
+            .iter()
+            .take_while(|leaf| log.is_some_and(|log| leaf.first.starts_with(log)))
+            .filter_map(|leaf| Some((leaf.place?, leaf.held_bytes)));
+        let page = Arc::new(Page::parse(self.shelf.read_leaf(place, later)?)?);
         self.leaf_read = Some((place, page.clone()));
         Ok(page)
     }
@@ -120,7 +123,7 @@ impl OpenBin {
     }
 
     fn hold(&mut self, held_bytes: u64) {
-        self.depot.count(std::mem::replace(&mut self.held_bytes, held_bytes), held_bytes);
+        self.shelf.count(std::mem::replace(&mut self.held_bytes, held_bytes), held_bytes);
     }
 
     /// Moves rows from a large head into new leaves, and returns those in order.
@@ -175,25 +178,25 @@ impl OpenBin {
         pages
     }
 
-    /// How many layers the next commit leaves as they are. When there are too many, the newest ones
-    /// join, back to one that is larger than all of those together. So a row is seldom rewritten.
+    /// How many layers the next commit leaves as they are.
     fn layers_to_keep(&self) -> usize {
         let (layers, sealed) = (&self.layer_bytes, self.leaves.iter().map(|leaf| leaf.held_bytes));
         let head_bytes = (self.held_bytes - sealed.sum::<u64>()) as usize;
         let is_mostly_gone =
             layers.iter().sum::<usize>() > 2 * head_bytes + 64 * self.leaves.len() + 4096;
-        if self.has_new_leaves || is_mostly_gone {
-            return 0;
-        }
-        if layers.len() < LAYERS_MAX {
-            return layers.len();
-        }
-        let is_larger = |kept: &usize| layers[kept - 1] > layers[*kept..].iter().sum();
-        (1..LAYERS_MAX - 1).rev().find(is_larger).unwrap_or(0)
+        if self.has_new_leaves || is_mostly_gone { 0 } else { S::layers_to_keep(layers) }
+    }
+
+    /// The layer that goes on top of the first `kept`.
+    fn write_layer(&mut self, kept: usize) -> Vec<u8> {
+        let mut layer = if kept == 0 { encode(&self.leaves) } else { Vec::new() };
+        self.head.write_layer(kept, &mut layer);
+        self.layer_bytes.splice(kept.., [layer.len()]);
+        layer
     }
 }
 
-impl Store for OpenBin {
+impl<S: Shelf> Store for OpenBin<S> {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         if self.leaves.get(self.leaf_from(key)).is_none_or(|leaf| key < &leaf.first[..]) {
             return Ok(self.head.get(key).map(Vec::from));
@@ -281,10 +284,11 @@ impl Store for OpenBin {
             return Ok(());
         }
         let mut pieces = self.seal();
-        let kept = self.layers_to_keep();
-        let mut layer = if kept == 0 { encode(&self.leaves) } else { Vec::new() };
-        self.head.write_layer(kept, &mut layer);
-        self.layer_bytes.splice(kept.., [layer.len()]);
+        let mut layer = self.write_layer(self.layers_to_keep());
+        if self.layer_bytes[1..].iter().sum::<usize>() > S::TAIL_BYTES_MAX {
+            layer = self.write_layer(0);
+        }
+        let kept = (self.layer_bytes.len() - 1) as u8;
         pieces.push(layer);
         let leaves = std::mem::take(&mut self.has_new_leaves)
             .then(|| self.leaves.iter().map(|leaf| leaf.place).collect());
@@ -292,12 +296,9 @@ impl Store for OpenBin {
             number(&mut self.leaves);
             self.leaf_read = None;
         }
-        let commit =
-            Commit { after: self.state, held_bytes: self.held_bytes, leaves, kept: kept as u8 };
-        // After a failure the disk has another state than this, so nothing more can be committed.
         let is_empty = self.leaves.is_empty() && self.head.rows(&[]).next().is_none();
-        self.state = u32::MAX;
-        self.state = self.depot.commit(self.bin, commit, if is_empty { &[] } else { &pieces })?;
+        let pieces = if is_empty { Vec::new() } else { pieces };
+        self.shelf.commit(Change { held_bytes: self.held_bytes, leaves, kept, pieces })?;
         if is_empty {
             (self.head, self.layer_bytes) = Default::default();
         }
@@ -311,7 +312,7 @@ impl Store for OpenBin {
     }
 }
 
-impl Drop for OpenBin {
+impl<S: Shelf> Drop for OpenBin<S> {
     fn drop(&mut self) {
         self.hold(self.committed_bytes);
     }

@@ -18,10 +18,12 @@ mod bin;
 mod cleaning;
 mod head;
 mod index;
+mod logged;
 mod migrate;
 mod purge;
 mod reserve;
 mod segments;
+mod shelf;
 mod snapshot;
 mod stint;
 
@@ -33,12 +35,14 @@ use std::sync::{Arc, OnceLock};
 use kinfold_core::{Bin, Depot, DiskError, JournalId, Stint, Store};
 use parking_lot::Mutex;
 
-use self::bin::OpenBin;
+pub(crate) use self::bin::OpenBin;
 use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
+use self::logged::Logged;
 pub use self::migrate::open_mailboxes;
 pub(crate) use self::migrate::open_noted_mailboxes;
 use self::purge::Purge;
 use self::segments::{Segment, Segments};
+pub(crate) use self::shelf::{Change, Shelf};
 use self::snapshot::{Saved, Snapshot};
 use super::sectors::Sectors;
 use crate::folder::{Folder, unless_full};
@@ -110,7 +114,7 @@ impl FileDepot {
 
 impl Depot for FileDepot {
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
-        Ok(Box::new(OpenBin::open(self.shared.clone(), bin)?))
+        Ok(Box::new(Logged::open(self.shared.clone(), bin)?))
     }
 
     fn stint(&self) -> Stint {

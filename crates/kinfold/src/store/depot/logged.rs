@@ -1,0 +1,61 @@
+//! The [`Shelf`] of a bin whose pieces are in a folder's log.
+
+use std::sync::Arc;
+
+use kinfold_core::{Bin, DiskError};
+
+use super::index::Commit;
+use super::{Change, OpenBin, Shared, Shelf};
+
+/// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
+/// have rows rewritten more often: see journal/relay-store.md.
+const LAYERS_MAX: usize = 6;
+
+pub(super) struct Logged {
+    depot: Arc<Shared>,
+    bin: Bin,
+    /// The last commit's state, or 0.
+    state: u32,
+}
+
+impl Logged {
+    pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<OpenBin<Self>, DiskError> {
+        let (state, held_bytes, layers) = depot.read_head(bin)?;
+        OpenBin::open(Self { depot, bin, state }, bin, held_bytes, &layers)
+    }
+}
+
+impl Shelf for Logged {
+    const TAIL_BYTES_MAX: usize = usize::MAX;
+
+    /// When there are too many, the newest ones join, back to one that is larger than all of those
+    /// together. So a row is seldom rewritten.
+    fn layers_to_keep(layers: &[usize]) -> usize {
+        if layers.len() < LAYERS_MAX {
+            return layers.len();
+        }
+        let is_larger = |kept: &usize| layers[kept - 1] > layers[*kept..].iter().sum();
+        (1..LAYERS_MAX - 1).rev().find(is_larger).unwrap_or(0)
+    }
+
+    fn read_leaf(
+        &mut self,
+        place: u32,
+        _: impl Iterator<Item = (u32, u64)>,
+    ) -> Result<Vec<u8>, DiskError> {
+        self.depot.read_leaf(self.bin, self.state, place)
+    }
+
+    fn commit(&mut self, change: Change) -> Result<(), DiskError> {
+        let Change { held_bytes, leaves, kept, pieces } = change;
+        // After a failure the disk has another state than this, so nothing more can be committed.
+        let after = std::mem::replace(&mut self.state, u32::MAX);
+        let commit = Commit { after, held_bytes, leaves, kept };
+        self.state = self.depot.commit(self.bin, commit, &pieces)?;
+        Ok(())
+    }
+
+    fn count(&self, before: u64, after: u64) {
+        self.depot.count(before, after);
+    }
+}

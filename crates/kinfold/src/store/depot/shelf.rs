@@ -1,0 +1,41 @@
+//! Where the pieces of one open bin live: in a folder's log, or in a database.
+//!
+//! A shelf knows a bin only as numbered leaves and a stack of layers. What they hold is the business of
+//! [`OpenBin`](super::OpenBin).
+
+use kinfold_core::DiskError;
+
+pub(crate) trait Shelf: Send {
+    /// The layers above the first take no more than this. A commit that would pass it joins them all.
+    const TAIL_BYTES_MAX: usize;
+
+    /// How many of the layers with these lengths the next commit leaves as they are.
+    fn layers_to_keep(layer_bytes: &[usize]) -> usize;
+
+    /// One of the last commit's leaves. `later` has the place and size of those that are likely to be
+    /// wanted next, in order.
+    fn read_leaf(
+        &mut self,
+        place: u32,
+        later: impl Iterator<Item = (u32, u64)>,
+    ) -> Result<Vec<u8>, DiskError>;
+
+    /// Applies `change` on top of the last commit. After a failure, no later one counts.
+    fn commit(&mut self, change: Change) -> Result<(), DiskError>;
+
+    /// Notes that the bin's rows, committed or not, went from `before` to `after` bytes.
+    fn count(&self, before: u64, after: u64);
+}
+
+/// One commit of a bin.
+pub(crate) struct Change {
+    /// The keys and values of all its rows.
+    pub held_bytes: u64,
+    /// If the leaves changed: for each, which of the earlier ones it is, unless it is new. No layer
+    /// stays then.
+    pub leaves: Option<Vec<Option<u32>>>,
+    /// How many layers stay.
+    pub kept: u8,
+    /// The new leaves, and then one layer. With none, the bin is empty.
+    pub pieces: Vec<Vec<u8>>,
+}
