@@ -84,6 +84,8 @@ pub(crate) enum Table {
     Turns = 30,
     /// Number 0, in a mailbox that has started again: the heads of what was acknowledged by then.
     Forgotten = 31,
+    /// Number 0, in a mailbox: its objects, and the facts whose bodies those have lost.
+    Objects = 38,
     /// Number 0, by journal id and local number: rows that a repair could not place yet.
     Parked = 40,
     /// Number 0: a move has left rows out of the store.
