@@ -149,6 +149,8 @@ pub const EPOCH_PROPOSALS_MAX: usize =
 pub const LATE_CLOSINGS_MAX: usize = 4;
 /// The most recovery requests that one guardian passes on, with the one that began the generation.
 pub const REQUESTS_MAX: usize = 16;
+/// The longest FCM token or Web Push endpoint. A longer one is refused.
+pub const PUSH_TOKEN_BYTES_MAX: usize = 2048;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.
 pub const PUSH_NOTES_MAX: usize = 1 << 18;
