@@ -94,8 +94,5 @@ pub fn amend(code: &str) -> String {
         (WRITE, &[WRITE, WRITE_OR_CANCEL].concat()),
         (NEXT, &[NEXT, NEXT_OR_AGAIN].concat()),
     ];
-    changes.into_iter().fold(code.to_owned(), |code, (old, new)| {
-        assert!(code.matches(old).count() == 1, "UniFFI's Kotlin has changed at: {old}");
-        code.replace(old, new)
-    })
+    crate::replace_each(code, &changes)
 }

@@ -1,7 +1,9 @@
 //! Makes the variants of enums and errors visible to type checkers, small calls quicker, and
 //! cancelled ones safe.
 
-use regex_lite::{Captures, Regex};
+use regex_lite::Captures;
+
+use crate::pattern;
 
 const INTERFACE: &str = "# Public interface members begin here.";
 
@@ -58,8 +60,4 @@ fn type_errors(code: &str) -> String {
     };
     let code = pattern(both).replace_all(code, hide_first);
     code.replace("def __init__(self):", "def __init__(self) -> None:")
-}
-
-fn pattern(text: &str) -> Regex {
-    Regex::new(text).expect("the pattern is a constant")
 }

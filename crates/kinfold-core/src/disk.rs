@@ -98,6 +98,10 @@ pub trait Vault: Send {
     fn is_file(&self) -> bool {
         false
     }
+
+    /// Lets go of its file locks until the next [`load`](Self::load). Another process may use the
+    /// vault meanwhile.
+    fn unlock(&mut self) {}
 }
 
 /// What a vault holds when it is opened.

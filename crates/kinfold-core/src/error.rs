@@ -65,4 +65,7 @@ pub enum Busy {
         "this phone's vault was put back from a copy, so it needs a new seat; until then its data can only be exported as stale"
     )]
     SeatLost,
+    /// The app has suspended it.
+    #[error("the phone is suspended: resume it first")]
+    Suspended,
 }

@@ -56,6 +56,8 @@ pub enum WaitingFor {
     Keys,
     /// A new seat, because its vault was put back from a copy.
     Seat,
+    /// The app to call `resume`.
+    Resume,
 }
 
 impl KinfoldError {
@@ -78,6 +80,7 @@ impl From<Error> for KinfoldError {
                     Busy::CatchingUp => WaitingFor::Journal,
                     Busy::Keys => WaitingFor::Keys,
                     Busy::SeatLost => WaitingFor::Seat,
+                    Busy::Suspended => WaitingFor::Resume,
                 };
                 Self::Busy { waiting_for, reason }
             }

@@ -51,6 +51,9 @@ pub struct PhoneOptions {
     /// An HTTP proxy that carries every dial: `http://[user:password@]host:port`. See `set_proxy`.
     #[uniffi(default = None)]
     pub proxy: Option<String>,
+    /// How long `open_phone` and `resume` wait for another process to let go of `home`: 3 s.
+    #[uniffi(default = None)]
+    pub lock_wait: Option<Duration>,
 }
 
 /// Opens the phone in `options.home`, or makes a new one if the vault is empty.
@@ -67,6 +70,7 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     library.config.relays = options.relays;
     library.config.limits = options.limits.map(Into::into).unwrap_or_default();
     library.simulated_sleep_s = options.simulated_sleep_s;
+    library.lock_wait = options.lock_wait.unwrap_or(library.lock_wait);
     library.operator = options.operator_key;
     library.proxy = options.proxy.as_deref().map(str::parse).transpose()?;
     library.vault = choose(&library.home, options.vault_key, vault)?;
@@ -103,6 +107,18 @@ impl Phone {
     /// Cuts every connection at once. Saves and reads go on working.
     pub async fn disconnect(&self) -> Result<()> {
         Ok(self.0.disconnect().await?)
+    }
+
+    /// Goes offline, and lets go of every file lock, so that the app can be suspended and an
+    /// extension can open the home. Calls throw `Busy` until `resume`. Watchers and waits go on then.
+    pub async fn suspend(&self) -> Result<()> {
+        Ok(self.0.suspend().await?)
+    }
+
+    /// Takes the home back after `suspend`, and stays offline. Watchers get `Missed`. If another
+    /// process still has the home after `lock_wait`, it throws `InUse` and the phone stays suspended.
+    pub async fn resume(&self) -> Result<()> {
+        Ok(self.0.resume().await?)
     }
 
     /// Syncs until there is nothing left to do, or for `at_most`: one background wake.

@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use crate::drive::Drive;
 
 /// How often an opening that waits tries the lock.
-const LOCK_POLL: Duration = Duration::from_millis(10);
+pub(crate) const LOCK_POLL: Duration = Duration::from_millis(10);
 
 /// A folder, locked until this is dropped or the process dies.
 pub(crate) struct Folder {
@@ -43,17 +43,26 @@ impl Folder {
 
     fn lock(path: PathBuf, lock: File, patience: Duration) -> Result<Self, DiskError> {
         let start = Instant::now();
+        let folder = Self { drive: Arc::new(Drive::new(path.clone())), path, lock };
         loop {
-            match flock(&lock, FlockOperation::NonBlockingLockExclusive) {
-                Ok(()) => {
-                    return Ok(Self { drive: Arc::new(Drive::new(path.clone())), path, lock });
-                }
-                Err(Errno::WOULDBLOCK) if start.elapsed() < patience => {
+            match folder.relock() {
+                Err(DiskError::InUse(_)) if start.elapsed() < patience => {
                     std::thread::sleep(LOCK_POLL)
                 }
-                Err(Errno::WOULDBLOCK) => return Err(DiskError::InUse(path.display().to_string())),
-                Err(error) => return Err(io::Error::from(error)).at(&path),
+                locked => return locked.map(|()| folder),
             }
+        }
+    }
+
+    /// Lets another process have the folder. Its files are not to be used until [`Self::relock`].
+    pub(crate) fn unlock(&self) {
+        let _ = flock(&self.lock, FlockOperation::Unlock);
+    }
+
+    pub(crate) fn relock(&self) -> Result<(), DiskError> {
+        match flock(&self.lock, FlockOperation::NonBlockingLockExclusive) {
+            Err(Errno::WOULDBLOCK) => Err(DiskError::InUse(self.path.display().to_string())),
+            locked => locked.map_err(io::Error::from).at(&self.path),
         }
     }
 
@@ -99,7 +108,7 @@ impl Folder {
 impl Drop for Folder {
     fn drop(&mut self) {
         // Closing is not enough: a child that another thread is spawning shares the descriptor.
-        let _ = flock(&self.lock, FlockOperation::Unlock);
+        self.unlock();
     }
 }
 

@@ -72,6 +72,7 @@ impl Handle {
                 clock,
                 node: Ok(live),
                 openings: 1,
+                suspensions: 0,
                 backoff: Duration::ZERO,
                 waiters: Waiters::default(),
                 connected,

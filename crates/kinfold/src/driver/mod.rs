@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use kinfold_core::{Contact, DiskError, Node, PeerKey, Time};
+use kinfold_core::{Busy, Contact, DiskError, Node, PeerKey, Time};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -59,13 +59,15 @@ type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
 pub struct Driver {
     /// The key of the node that was opened last.
     key: Arc<Mutex<PeerKey>>,
-    home: Home,
+    pub home: Home,
     settings: Settings,
     inbox: Inbox,
     clock: Clock,
     node: std::result::Result<Live, Down>,
     /// How many times a node was opened.
     pub openings: u64,
+    /// How many times the app has suspended the phone.
+    pub suspensions: u64,
     backoff: Duration,
     answers: Vec<Answer>,
     pub waiters: Waiters,
@@ -76,10 +78,10 @@ pub struct Driver {
     metered: bool,
 }
 
-/// A node that failed, until it is opened again.
-struct Down {
-    error: DiskError,
-    retry: Instant,
+/// Why no node is open.
+enum Down {
+    Failed { error: DiskError, retry: Instant },
+    Suspended,
 }
 
 impl Driver {
@@ -93,8 +95,26 @@ impl Driver {
     pub fn node_amid_move(&mut self) -> Result<&mut Node> {
         match &mut self.node {
             Ok(live) => Ok(&mut live.node),
-            Err(down) => Err(down.error.clone().into()),
+            Err(Down::Failed { error, .. }) => Err(error.clone().into()),
+            Err(Down::Suspended) => Err(Error::Busy(Busy::Suspended)),
         }
+    }
+
+    /// Closes the node, and lets go of the home even if that fails.
+    pub fn suspend(&mut self) -> Result<()> {
+        self.flush();
+        self.suspensions += 1;
+        let node = std::mem::replace(&mut self.node, Err(Down::Suspended));
+        let closed = node.map_or(Ok(()), Live::close);
+        self.home.unlock();
+        closed
+    }
+
+    /// Tries once to open a suspended node.
+    pub fn resume(&mut self) -> Result<()> {
+        let Err(Down::Suspended) = self.node else { return Ok(()) };
+        self.home.relock()?;
+        self.reopen(false).inspect_err(|_| self.home.unlock())
     }
 
     /// Lets the node be online until `switch` is cancelled.
@@ -117,7 +137,7 @@ impl Driver {
     pub fn reopen_if_spent(&mut self) {
         if self.node.as_ref().is_ok_and(|live| live.node.is_spent()) {
             let error = DiskError::Failed("a move has replaced the vault".into());
-            self.node = Err(Down { error, retry: Instant::now() });
+            self.node = Err(Down::Failed { error, retry: Instant::now() });
             self.reopen_if_due();
         }
     }
@@ -154,7 +174,11 @@ impl Driver {
         loop {
             self.flush();
             if stopping {
-                return self.node.map_err(|down| down.error)?.close();
+                return match self.node {
+                    Ok(live) => live.close(),
+                    Err(Down::Failed { error, .. }) => Err(error.into()),
+                    Err(Down::Suspended) => Ok(()),
+                };
             }
             let mut next = inbox::next(inputs, self.deadline());
             self.reopen_if_due();
@@ -218,7 +242,10 @@ impl Driver {
         if !ended.is_empty() {
             let was_up = self.node.is_ok();
             self.flush();
-            let failure = self.node.as_ref().err().filter(|_| was_up).map(|down| &down.error);
+            let failure = match &self.node {
+                Err(Down::Failed { error, .. }) if was_up => Some(error),
+                _ => None,
+            };
             ended.into_iter().for_each(|answer| answer(failure));
         }
     }
@@ -251,7 +278,8 @@ impl Driver {
     fn deadline(&self) -> Option<Instant> {
         let node = match &self.node {
             Ok(live) => live.node.next_timer().and_then(|at_ms| self.clock.instant(at_ms)),
-            Err(down) => Some(down.retry),
+            Err(Down::Failed { retry, .. }) => Some(*retry),
+            Err(Down::Suspended) => None,
         };
         node.into_iter().chain(self.waiters.deadline()).min()
     }
@@ -274,7 +302,8 @@ impl Driver {
             self.home.note_full_disk();
         }
         tracing::error!(%error, retry_ms = self.backoff.as_millis(), "reopening the disk");
-        self.node = Err(Down { error: error.clone(), retry: Instant::now() + self.backoff });
+        self.node =
+            Err(Down::Failed { error: error.clone(), retry: Instant::now() + self.backoff });
         self.backoff = (self.backoff * 2).clamp(REOPEN_MIN, REOPEN_MAX);
         // A wake that went on would fetch the same facts again and again, and never say why.
         if !is_repairable(&error) {
@@ -284,28 +313,34 @@ impl Driver {
     }
 
     fn reopen_if_due(&mut self) {
-        let Err(down) = &self.node else { return };
-        if Instant::now() < down.retry {
+        let Err(Down::Failed { error, retry }) = &self.node else { return };
+        if Instant::now() < *retry {
             return;
         }
-        let repair = is_repairable(&down.error);
-        match open(&mut self.home, &self.settings, &self.clock, repair) {
-            Ok(mut live) => {
-                live.node.set_metered(self.metered);
-                *self.key.lock() = live.credentials.key;
-                self.node = Ok(live);
-                self.openings += 1;
-                self.waiters.recheck();
-                self.home.reopened();
-            }
+        match self.reopen(is_repairable(error)) {
+            Ok(()) => {}
             Err(Error::Disk(error)) => self.fail(error),
             Err(error) => self.fail(DiskError::Failed(error.to_string())),
         }
+    }
+
+    fn reopen(&mut self, repair: bool) -> Result<()> {
+        let mut live = open(&mut self.home, &self.settings, &self.clock, repair)?;
+        live.node.set_metered(self.metered);
+        *self.key.lock() = live.credentials.key;
+        self.node = Ok(live);
+        self.openings += 1;
+        self.waiters.recheck();
+        self.home.reopened();
+        Ok(())
     }
 }
 
 /// Opens a node, and repairs its store if that turns out to be damaged.
 fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
+    if let Some(list) = home.kept_list() {
+        settings.directory.adopt(&list);
+    }
     let (relays, is_list_signed) =
         (settings.directory.relays().to_vec(), settings.directory.is_signed());
     match home.open(Start {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::{Config, DiskError, Event, Node, Vault, VaultContents};
+use kinfold_core::{Config, DiskError, Event, Node, PeerKey, Vault, VaultContents};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
@@ -20,19 +20,19 @@ use crate::vault::FileVault;
 use crate::{Hook, RelayList, Result};
 
 /// The newest signed relay list, in the home folder.
-pub const LIST_FILE: &str = "relays.toml";
+const LIST_FILE: &str = "relays.toml";
 /// An empty file, which a full disk still has room for. It is there from a write that found no room
 /// until the phone is next online.
 const FULL_FILE: &str = "was-full";
-/// An opening waits this long for the home. One that was cancelled, or a phone that was dropped, holds it
-/// until its thread has finished with the disk.
-const LOCK_WAIT: Duration = Duration::from_secs(3);
 
 pub struct Home {
     /// An absolute path, since the working directory may change.
     pub folder: PathBuf,
-    /// Held from the first opening on, also while the node is down.
+    /// Held from the first opening on, also while the node is down, but not while it is suspended.
     pub lock: Option<Folder>,
+    pub lock_wait: Duration,
+    /// The key that signs relay lists.
+    pub operator: Option<PeerKey>,
     pub config: Config,
     pub cache_bytes: usize,
     pub vault: Option<AppVault>,
@@ -48,7 +48,7 @@ impl Home {
         match &self.lock {
             // If the home has gone, a new phone must not take this one's place unasked.
             Some(locked) => check_name(&self.folder, locked.lock_file())?,
-            None => self.lock = Some(Folder::open_bare(&self.folder, LOCK_WAIT)?),
+            None => self.lock = Some(Folder::open_bare(&self.folder, self.lock_wait)?),
         }
         let open_vault = || -> Result<_, DiskError> {
             Ok(Fenced::new(match &self.vault {
@@ -66,6 +66,16 @@ impl Home {
         let node = Node::open_phone(Box::new(store), vault, config, seed, now, repair)?;
         let credentials = Credentials::new(node.peer_secret()?);
         Ok((node, credentials))
+    }
+
+    /// Lets go of the locks that outlast a closed node.
+    pub fn unlock(&mut self) {
+        self.vault.iter().for_each(|app| app.vault.lock().unlock());
+        self.lock.iter().for_each(Folder::unlock);
+    }
+
+    pub fn relock(&self) -> Result<(), DiskError> {
+        self.lock.iter().try_for_each(Folder::relock)
     }
 
     /// An event has been flushed, and the frames of that flush have not left.
@@ -91,6 +101,11 @@ impl Home {
     /// Whether a write has found no room since this was last asked.
     pub fn take_full_disk(&self) -> bool {
         fs::remove_file(self.folder.join(FULL_FILE)).is_ok()
+    }
+
+    /// A missing or damaged list is no error: relays hand it over again.
+    pub fn kept_list(&self) -> Option<RelayList> {
+        RelayList::load(&self.folder.join(LIST_FILE), self.operator?).ok()
     }
 
     /// A newer relay list was adopted.

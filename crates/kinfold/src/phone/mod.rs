@@ -10,6 +10,7 @@ mod people;
 mod put;
 mod stale;
 mod succession;
+mod suspension;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -19,8 +20,8 @@ use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
 pub use self::events::{Events, Notice};
+use self::home::AppVault;
 pub(crate) use self::home::Home;
-use self::home::{AppVault, LIST_FILE};
 pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;
@@ -28,7 +29,7 @@ use crate::driver::Handle;
 use crate::folder::At;
 use crate::net::{Bounds, Directory, Meter, Settings};
 use crate::relay_list::check_relays;
-use crate::{Listener, Proxy, RelayList, Result, SyncReport, Traffic};
+use crate::{Listener, Proxy, Result, SyncReport, Traffic};
 
 /// An open phone. Clones share it, and dropping the last one closes it.
 ///
@@ -54,10 +55,6 @@ impl Phone {
             config.spare_relays.clone_from(&config.relays);
         }
         let directory = Directory::new(std::mem::take(&mut config.relays), operator);
-        // A missing or damaged list is no error: relays hand it over again.
-        if let Some(Ok(list)) = operator.map(|key| RelayList::load(&home.join(LIST_FILE), key)) {
-            directory.adopt(&list);
-        }
         let bound = listener.as_ref().map(Listener::address).filter(|at| !at.ip().is_unspecified());
         config.address = config.address.or(bound.map(|address| address.to_string()));
         let settings = Settings {
@@ -72,6 +69,8 @@ impl Phone {
             vault: options.vault.map(|vault| AppVault::new(vault, &home)),
             folder: home,
             lock: None,
+            lock_wait: options.lock_wait,
+            operator,
             config,
             cache_bytes: options.cache_bytes,
             on_event: options.on_event,

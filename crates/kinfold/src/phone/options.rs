@@ -1,6 +1,7 @@
 //! How a phone is opened.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use kinfold_core::{Config, Event, PeerKey, Vault};
 
@@ -23,6 +24,9 @@ pub struct PhoneOptions {
     /// The key that signs relay lists. A signed list that a relay hands over replaces
     /// `config.relays`, now and at later opens.
     pub operator: Option<PeerKey>,
+    /// How long opening and resuming wait for another process to let go of the home: 3 s. An opening
+    /// that was cancelled, or a phone that was dropped, also holds it until its last write is done.
+    pub lock_wait: Duration,
     /// Added to the wall clock.
     pub clock_offset_s: i64,
     /// Only for an app's tests: the phone acts as if the machine had slept this much longer, so
@@ -45,6 +49,7 @@ impl PhoneOptions {
             proxy: None,
             online: true,
             operator: None,
+            lock_wait: Duration::from_secs(3),
             clock_offset_s: 0,
             simulated_sleep_s: 0,
             cache_bytes: 1 << 20,

@@ -140,6 +140,7 @@ impl Vault for FileVault {
     /// `Copied`.
     fn load(&mut self) -> Result<VaultContents, DiskError> {
         self.found = None;
+        self.folder.relock()?;
         let (mut found, slot) = self.read()?;
         let Some(mut slot) = slot else {
             self.found = Some(found);
@@ -191,6 +192,11 @@ impl Vault for FileVault {
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
         self.found = Some(self.finish(halves, named, serial)?);
         self.note_converted()
+    }
+
+    fn unlock(&mut self) {
+        self.found = None;
+        self.folder.unlock();
     }
 
     fn tells_copies(&mut self) -> Result<bool, DiskError> {

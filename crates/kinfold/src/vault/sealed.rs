@@ -140,6 +140,10 @@ impl Vault for SealedVault {
     fn is_file(&self) -> bool {
         true
     }
+
+    fn unlock(&mut self) {
+        self.file = None;
+    }
 }
 
 fn blob_of(contents: &VaultContents) -> Option<&[u8]> {

@@ -11,5 +11,6 @@ mod relays;
 mod room;
 mod saves;
 mod sign_in;
+mod suspension;
 mod waits;
 mod wakes;
