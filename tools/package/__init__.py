@@ -1,0 +1,1 @@
+"""Builds the library for phones: an Android archive, and a Swift package."""
