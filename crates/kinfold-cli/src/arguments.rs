@@ -10,7 +10,7 @@ use clap::{CommandFactory, Parser, Subcommand};
 use crate::cluster::{demo, up};
 use crate::commands::{
     care, chain, data, folders, list, moving, operations, orphans, passes, people, recovery, relay,
-    requests, running, sign_in, space, stale, status, succession,
+    requests, running, service, sign_in, space, stale, status, succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -204,6 +204,9 @@ pub enum Command {
     /// Sign or check the list of relays that phones follow
     #[command(subcommand)]
     RelayList(relay::List),
+    /// Set up, watch, grow and back up the cells of a service
+    #[command(subcommand)]
+    Service(service::Service),
     /// Run, simulate and measure many phones from a script
     #[command(subcommand)]
     Fleet(kinfold_fleet::command::Command),
@@ -284,6 +287,7 @@ impl Command {
             Self::Pass(command) => command.run(globals),
             Self::Ban(command) => command.run(globals),
             Self::RelayList(command) => command.run(),
+            Self::Service(command) => command.run(globals),
         };
         globals.output.show(report?).map(succeed)
     }

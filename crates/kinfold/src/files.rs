@@ -40,7 +40,7 @@ pub(crate) fn entropy() -> Result<[u8; 32]> {
     Ok(bytes)
 }
 
-/// Reads a file of settings. An error is one line, which quotes the line at fault.
+/// Reads a file of settings. An error is one line, which quotes the line at fault unless that may hold a password.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
@@ -48,7 +48,10 @@ pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
         let place = span.and_then(|span| text.get(..span.start)).map(|before| {
             let index = before.matches('\n').count();
             let line = text.lines().nth(index).unwrap_or_default().trim();
-            format!(", line {} `{line:.60}`", index + 1)
+            match line.contains("password") || (line.contains("://") && line.contains('@')) {
+                true => format!(", line {}", index + 1),
+                false => format!(", line {} `{line:.60}`", index + 1),
+            }
         });
         let why = error.message().trim().replace('\n', " ");
         Error::Invalid(format!("{}{}: {why}", path.display(), place.unwrap_or_default()))
@@ -81,7 +84,7 @@ pub(crate) fn resolve(path: &Path) -> PathBuf {
     resolved
 }
 
-fn read_text(path: &Path) -> Result<String> {
+pub(crate) fn read_text(path: &Path) -> Result<String> {
     let mut text = String::new();
     File::open(path)
         .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text))

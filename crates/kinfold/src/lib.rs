@@ -33,6 +33,8 @@ mod phone;
 #[cfg(feature = "relay")]
 mod relay;
 mod relay_list;
+#[cfg(feature = "relay")]
+pub mod service;
 pub mod store;
 pub mod vault;
 
@@ -47,6 +49,8 @@ pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 #[cfg(feature = "relay")]
 pub use relay::{Admission, Relay, RelayOptions, UrgentMail};
 pub use relay_list::{RELAYS_MAX, RelayList};
+#[cfg(feature = "relay")]
+pub use service::ServiceOptions;
 
 /// Runs the manual's Rust example.
 #[cfg(doctest)]

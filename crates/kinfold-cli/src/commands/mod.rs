@@ -15,6 +15,7 @@ pub mod recovery;
 pub mod relay;
 pub mod requests;
 pub mod running;
+pub mod service;
 pub mod sign_in;
 pub mod space;
 pub mod stale;

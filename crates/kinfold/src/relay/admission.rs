@@ -43,7 +43,7 @@ impl RelayOptions {
     }
 
     /// The key whose passes the relay requires, if it does.
-    pub(super) fn pass_issuer(&self) -> Result<Option<PeerKey>> {
+    pub(crate) fn pass_issuer(&self) -> Result<Option<PeerKey>> {
         let is_local = self.listen.ip().to_canonical().is_loopback() && !self.proxy_protocol;
         match (self.admission, self.operator) {
             (Some(Admission::Open), _) => Ok(None),

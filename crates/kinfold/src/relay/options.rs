@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::net::{Bounds, Entry};
 use crate::relay_list::check_relays;
-use crate::{Admission, Error, Hook, Result, UrgentMail, files};
+use crate::{Admission, Error, Hook, Result, ServiceOptions, UrgentMail, files};
 
 /// The settings of one [`Relay::start`](crate::Relay::start). Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +56,8 @@ pub struct RelayOptions {
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
     pub limits: Limits,
+    /// The cells in which it keeps its mailboxes, as one of a service's relays, in place of `data`: none.
+    pub service: Option<ServiceOptions>,
     /// How to have phones woken: not at all.
     pub urgent_mail: Option<UrgentMail>,
     /// Gets the key of each phone to wake, within the budget of `urgent_mail` or else the default.
@@ -98,6 +100,7 @@ impl RelayOptions {
         if let Some(mail) = &self.urgent_mail {
             mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
+        self.service.as_ref().map_or(Ok(()), ServiceOptions::check)?;
         check_relays(&self.relays)
     }
 
@@ -108,6 +111,7 @@ impl RelayOptions {
             relay_list: self.relay_list.map(|path| folder.join(path)),
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
+            service: self.service.map(|service| service.within(folder)),
             urgent_mail: self.urgent_mail.map(|mut mail| {
                 // A bare name is looked for in `PATH`.
                 if let Some(program) = mail.command.first_mut().filter(|it| it.contains('/')) {
@@ -140,6 +144,7 @@ impl Default for RelayOptions {
             proxy_protocol: false,
             disk_threads_max: cores.min(4) * 16,
             limits: Limits::relay(),
+            service: None,
             urgent_mail: None,
             on_urgent_mail: None,
         }

@@ -42,12 +42,13 @@ use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
 #[cfg(feature = "relay")]
-pub(crate) use self::depot::open_noted_mailboxes;
+pub(crate) use self::depot::{BinName, Change, OpenBin, Shelf, open_noted_mailboxes};
 #[cfg(feature = "relay")]
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;
 use self::merge::Edit;
+pub(crate) use self::page::{encode, put_bytes, take_bytes};
 use self::sectors::Sectors;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};

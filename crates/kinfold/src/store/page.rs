@@ -74,7 +74,7 @@ impl<'a> Child<'a> {
     }
 }
 
-pub(super) fn encode(value: &impl Serialize) -> Vec<u8> {
+pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::new()).unwrap_or_default()
 }
 
@@ -88,7 +88,7 @@ pub(super) fn put_number(buffer: &mut Vec<u8>, mut number: usize) {
 }
 
 /// Appends `bytes` after their length.
-pub(super) fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+pub(crate) fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
     put_number(buffer, bytes.len());
     buffer.extend_from_slice(bytes);
 }
@@ -99,7 +99,7 @@ pub(super) fn take_number(rest: &mut &[u8]) -> Option<usize> {
     Some(number)
 }
 
-pub(super) fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+pub(crate) fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
     let length = take_number(rest)?;
     rest.split_off(..length)
 }

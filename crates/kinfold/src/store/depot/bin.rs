@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor};
+use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor, Wish};
 use serde::{Deserialize, Serialize};
 
 use super::head::Head;
@@ -49,6 +49,12 @@ struct Leaf {
     /// Which of the last commit's leaves it is, unless it is new.
     #[serde(skip)]
     place: Option<u32>,
+}
+
+impl Leaf {
+    fn placed(&self) -> Option<(u32, u64)> {
+        Some((self.place?, self.held_bytes))
+    }
 }
 
 impl<S: Shelf> OpenBin<S> {
@@ -99,7 +105,7 @@ impl<S: Shelf> OpenBin<S> {
         let later = self.leaves[index + 1..]
             .iter()
             .take_while(|leaf| log.is_some_and(|log| leaf.first.starts_with(log)))
-            .filter_map(|leaf| Some((leaf.place?, leaf.held_bytes)));
+            .filter_map(Leaf::placed);
         let page = Arc::new(Page::parse(self.shelf.read_leaf(place, later)?)?);
         self.leaf_read = Some((place, page.clone()));
         Ok(page)
@@ -241,6 +247,12 @@ impl<S: Shelf> Store for OpenBin<S> {
         self.leaves.is_empty()
     }
 
+    fn wish(&mut self, from: &[u8], to: &[u8]) -> Option<Wish> {
+        let leaves =
+            self.leaves[self.leaf_from(from)..].iter().take_while(|leaf| &leaf.first[..] < to);
+        self.shelf.wish(leaves.filter_map(Leaf::placed))
+    }
+
     fn memory_bytes(&self) -> usize {
         let listed = |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len();
         let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.weight_bytes());
@@ -281,7 +293,7 @@ impl<S: Shelf> Store for OpenBin<S> {
 
     fn commit(&mut self) -> Result<(), DiskError> {
         if !std::mem::take(&mut self.is_changed) {
-            return Ok(());
+            return self.shelf.commit(None);
         }
         let mut pieces = self.seal();
         let mut layer = self.write_layer(self.layers_to_keep());
@@ -298,7 +310,7 @@ impl<S: Shelf> Store for OpenBin<S> {
         }
         let is_empty = self.leaves.is_empty() && self.head.rows(&[]).next().is_none();
         let pieces = if is_empty { Vec::new() } else { pieces };
-        self.shelf.commit(Change { held_bytes: self.held_bytes, leaves, kept, pieces })?;
+        self.shelf.commit(Some(Change { held_bytes: self.held_bytes, leaves, kept, pieces }))?;
         if is_empty {
             (self.head, self.layer_bytes) = Default::default();
         }

@@ -17,7 +17,7 @@ pub(super) const SHARDS: usize = 256;
 
 /// A bin: whether it is a list of seats, and its journal or phone. Mailboxes sort first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct Name(pub bool, pub [u8; 32]);
+pub(crate) struct Name(pub bool, pub [u8; 32]);
 
 pub(super) type Shard = BTreeMap<Name, Entry>;
 

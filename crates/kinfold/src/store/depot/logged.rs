@@ -46,8 +46,8 @@ impl Shelf for Logged {
         self.depot.read_leaf(self.bin, self.state, place)
     }
 
-    fn commit(&mut self, change: Change) -> Result<(), DiskError> {
-        let Change { held_bytes, leaves, kept, pieces } = change;
+    fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError> {
+        let Some(Change { held_bytes, leaves, kept, pieces }) = change else { return Ok(()) };
         // After a failure the disk has another state than this, so nothing more can be committed.
         let after = std::mem::replace(&mut self.state, u32::MAX);
         let commit = Commit { after, held_bytes, leaves, kept };

@@ -36,6 +36,7 @@ use kinfold_core::{Bin, Depot, DiskError, JournalId, Stint, Store};
 use parking_lot::Mutex;
 
 pub(crate) use self::bin::OpenBin;
+pub(crate) use self::index::Name as BinName;
 use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
 use self::logged::Logged;
 pub use self::migrate::open_mailboxes;

@@ -3,7 +3,7 @@
 //! A shelf knows a bin only as numbered leaves and a stack of layers. What they hold is the business of
 //! [`OpenBin`](super::OpenBin).
 
-use kinfold_core::DiskError;
+use kinfold_core::{DiskError, Wish};
 
 pub(crate) trait Shelf: Send {
     /// The layers above the first take no more than this. A commit that would pass it joins them all.
@@ -20,8 +20,13 @@ pub(crate) trait Shelf: Send {
         later: impl Iterator<Item = (u32, u64)>,
     ) -> Result<Vec<u8>, DiskError>;
 
-    /// Applies `change` on top of the last commit. After a failure, no later one counts.
-    fn commit(&mut self, change: Change) -> Result<(), DiskError>;
+    /// What to fetch ahead of reading the first of these leaves, each with its place and size.
+    fn wish(&self, _leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
+        None
+    }
+
+    /// Applies `change`, if the rows have one, on top of the last commit. After a failure, no later one counts.
+    fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError>;
 
     /// Notes that the bin's rows, committed or not, went from `before` to `after` bytes.
     fn count(&self, before: u64, after: u64);

@@ -1,0 +1,140 @@
+//! A relay's connections to one cell: one for its commits, and a pool for reads.
+
+use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
+
+use kinfold_core::Term;
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::Semaphore;
+use tokio::time::timeout;
+use tokio_postgres::Row;
+use tokio_util::sync::CancellationToken;
+
+use super::copies::Copies;
+use super::news::Outbox;
+use super::primary::Primary;
+use super::session::{DEADLINE, Session, Values};
+use super::watch::Seen;
+use crate::{Error, Result};
+
+/// Connections for reads. Leaves take only some, so that a save never waits behind a backlog.
+const READERS: usize = 6;
+const LEAF_READERS: usize = 4;
+/// A commit has one more deadline's time for each so many bytes.
+const BYTES_PER_DEADLINE: usize = 8 << 20;
+
+pub const BARRIER: &str = "select barrier_1($1, $2, 0, 0)";
+
+pub struct CellLine {
+    pub copies: Copies,
+    /// Or why there is none. Calls then fail at once.
+    pub link: RwLock<Result<Arc<Link>>>,
+    /// Its row in the table `writers`, and the number of its last commit that was confirmed.
+    pub writer: i64,
+    pub confirmed: AtomicI64,
+    pub seen: Mutex<Seen>,
+    pub outbox: Outbox,
+    pub leaf_readers: Semaphore,
+}
+
+/// The connections to one primary, until a write or the watch fails.
+pub struct Link {
+    copy: usize,
+    writer: tokio::sync::Mutex<Option<Primary>>,
+    readers: Semaphore,
+    idle: Mutex<Vec<(Session, Term)>>,
+    failure: OnceLock<Error>,
+    failed: CancellationToken,
+}
+
+impl CellLine {
+    pub fn new(copies: Copies, writer: i64) -> Self {
+        let link = RwLock::new(Err(Error::Io(format!("cell {} has yet to answer", copies.cell))));
+        let (confirmed, seen, outbox) = Default::default();
+        let leaf_readers = Semaphore::new(LEAF_READERS);
+        Self { copies, link, writer, confirmed, seen, outbox, leaf_readers }
+    }
+
+    pub fn link(&self) -> Result<Arc<Link>> {
+        self.link.read().clone()
+    }
+
+    /// Asks the primary. A read that fails costs only its own connection, since it may just have been slow.
+    pub async fn read(&self, sql: &'static str, values: Values<'_>) -> Result<(Vec<Row>, Term)> {
+        let link = self.link()?;
+        let read = async {
+            let _place = link.readers.acquire().await;
+            let idle = link.idle.lock().pop();
+            let (mut session, term) = match idle {
+                Some(reader) => reader,
+                None => match Box::pin(self.copies.all[link.copy].reach(None)).await? {
+                    (session, Some(term)) => (session, term),
+                    (session, None) => return Err(session.fail("it has become a standby")),
+                },
+            };
+            let rows = session.rows(sql, values).await?;
+            link.idle.lock().push((session, term));
+            Ok((rows, term))
+        };
+        self.in_time(link.unless_failed(read)).await?
+    }
+
+    /// Calls a function that ends in a barrier, and returns once that is in two sites. Its first two values are
+    /// the writer and the commit's number, and `values` are the rest, of about `bytes` in all.
+    pub async fn write(
+        &self,
+        link: &Link,
+        sql: &'static str,
+        values: Values<'_>,
+        bytes: usize,
+    ) -> Result<(Row, Term)> {
+        self.with_writer(link, async |primary| {
+            let number = self.confirmed.load(SeqCst) + 1;
+            let first: Values = &[&self.writer, &number];
+            primary.session.socket.deadline = DEADLINE * (1 + bytes / BYTES_PER_DEADLINE) as u32;
+            let row = primary.write(sql, &[first, values].concat()).await?;
+            primary.session.socket.deadline = DEADLINE;
+            self.confirmed.store(number, SeqCst);
+            Ok((row, primary.term))
+        })
+        .await
+    }
+
+    /// An error of `work` ends the link, and so the wait of all who come after it.
+    pub async fn with_writer<T>(
+        &self,
+        link: &Link,
+        work: impl AsyncFnOnce(&mut Primary) -> Result<T>,
+    ) -> Result<T> {
+        let mut writer = link.writer.lock().await;
+        let mut primary = writer.take().ok_or_else(|| link.fail(Error::Closed))?;
+        let done =
+            link.unless_failed(work(&mut primary)).await.map_err(|error| link.fail(error))?;
+        *writer = Some(primary);
+        Ok(done)
+    }
+
+    pub async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+        let late = |_| Error::Io(format!("cell {} is slow to answer", self.copies.cell));
+        timeout(DEADLINE, work).await.map_err(late)
+    }
+}
+
+impl Link {
+    pub fn new(primary: Primary) -> Self {
+        let (idle, failure, failed) = Default::default();
+        let (copy, readers) = (primary.index, Semaphore::new(READERS));
+        Self { copy, writer: Some(primary).into(), readers, idle, failure, failed }
+    }
+
+    /// Ends it and all that waits for it, and returns the first reason.
+    pub fn fail(&self, error: Error) -> Error {
+        let first = self.failure.get_or_init(|| error).clone();
+        self.failed.cancel();
+        first
+    }
+
+    pub async fn unless_failed<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
+        self.failed.run_until_cancelled(work).await.unwrap_or_else(|| Err(self.fail(Error::Closed)))
+    }
+}

@@ -1,0 +1,73 @@
+//! The leaves that a relay has lately read or written. A leaf never changes, so none is ever out of date.
+
+use std::collections::{HashMap, VecDeque};
+
+use bytes::Bytes;
+use kinfold_core::JournalId;
+use parking_lot::Mutex;
+
+const SHARDS: usize = 8;
+
+/// A leaf's number is random, so that no two attempts to write one share a name.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct LeafName(pub JournalId, pub [u8; 8]);
+
+pub struct Leaves {
+    shards: [Mutex<Shard>; SHARDS],
+    shard_bytes_max: usize,
+}
+
+#[derive(Default)]
+struct Shard {
+    pages: HashMap<LeafName, Bytes>,
+    oldest_first: VecDeque<LeafName>,
+    bytes: usize,
+}
+
+impl LeafName {
+    pub fn to_bytes(self) -> Vec<u8> {
+        [&self.0.0[..], &self.1].concat()
+    }
+}
+
+impl Leaves {
+    pub fn new(bytes_max: usize) -> Self {
+        Self { shards: Default::default(), shard_bytes_max: bytes_max / SHARDS }
+    }
+
+    pub fn get(&self, name: LeafName) -> Option<Bytes> {
+        self.shard(name).lock().pages.get(&name).cloned()
+    }
+
+    pub fn keep(&self, name: LeafName, page: Bytes) {
+        let (mut shard, bytes) = (self.shard(name).lock(), page.len());
+        if shard.pages.insert(name, page).is_none() {
+            shard.oldest_first.push_back(name);
+            shard.bytes += bytes;
+        }
+        while shard.bytes > self.shard_bytes_max
+            && let Some(oldest) = shard.oldest_first.pop_front()
+        {
+            shard.bytes -= shard.pages.remove(&oldest).map_or(0, |page| page.len());
+        }
+    }
+
+    fn shard(&self, name: LeafName) -> &Mutex<Shard> {
+        &self.shards[usize::from(name.1[0]) % SHARDS]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_leaf_makes_room() {
+        let (leaves, name) = (Leaves::new(SHARDS * 20), |id| LeafName(JournalId([id; 32]), [0; 8]));
+        [1, 2, 2, 3].into_iter().for_each(|id| leaves.keep(name(id), vec![id; 10].into()));
+        assert_eq!(
+            [1, 2, 3].map(|id| leaves.get(name(id)).map(|it| it[0])),
+            [None, Some(2), Some(3)]
+        );
+    }
+}

@@ -1,0 +1,37 @@
+//! The store of a service: mailboxes in PostgreSQL, which any number of relays share.
+//!
+//! Journals fall into 1,024 *partitions*, each of which one *cell* serves. A cell is a primary and its standbys in
+//! other sites. The rules by which a relay uses this store are in the core, behind [`Cells`](kinfold_core::Cells).
+
+mod batch;
+mod cell;
+mod copies;
+mod draft;
+mod leaves;
+mod lists;
+mod news;
+mod operator;
+mod options;
+mod partitions;
+mod postgres;
+mod primary;
+mod reads;
+mod schema;
+mod session;
+mod watch;
+
+pub use self::lists::{Followed, List};
+pub use self::operator::{CellStatus, CopyStatus, ServiceOperator, ServiceStatus};
+pub use self::options::ServiceOptions;
+pub use self::postgres::Postgres;
+
+/// The key that all relays of a service share. A relay must not make one of its own.
+pub(crate) fn open_shared_key(
+    path: &std::path::Path,
+) -> crate::Result<kinfold_core::crypto::SigningSecret> {
+    if !path.exists() {
+        let why = "`kinfold service init` makes the service's key, and each relay needs a copy";
+        return Err(crate::Error::Invalid(format!("{} is missing: {why}", path.display())));
+    }
+    crate::open_key_file(path)
+}

@@ -1,0 +1,124 @@
+//! A file with all partitions, which can be restored to any number of cells.
+//!
+//! It is [`MAGIC`], the schema's version and the service's key, and then for each partition in turn its records and an
+//! empty one. A record is its length in 4 bytes, its checksum in 8, the number of its table, and rows in the binary
+//! form of `COPY`.
+
+use std::fs::File;
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::path::Path;
+
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use super::ServiceOperator;
+use super::held::{TABLES, Table, survey};
+use crate::files::cannot;
+use crate::service::partitions::PARTITIONS;
+use crate::service::schema;
+use crate::{Error, Result};
+
+const MAGIC: &[u8] = b"kinfold service backup\n";
+const SNAPSHOT: &str = "begin isolation level repeatable read read only;
+    set local idle_in_transaction_session_timeout = '10min'";
+
+impl ServiceOperator {
+    /// Writes every partition to a new file, each as it was at one moment. Returns the file's size.
+    pub async fn backup(&self, path: &Path) -> Result<u64> {
+        let failed = |error| cannot(format!("write {}", path.display()))(error);
+        if path.exists() {
+            return Err(Error::Invalid(format!("{} exists already", path.display())));
+        }
+        let whole_path = std::path::absolute(path).map_err(failed)?;
+        let folder = whole_path.parent().unwrap_or(path);
+        let file = tempfile::NamedTempFile::new_in(folder).map_err(failed)?;
+        let (mut cells, mut out) = (self.hold_cells().await?, BufWriter::new(file.as_file()));
+        out.write_all(&self.header()?).map_err(failed)?;
+        for (number, owner) in self.finish_moves(&mut cells).await?.into_iter().enumerate() {
+            let cell = &mut cells
+                [owner.ok_or_else(|| Error::Invalid(format!("no cell has partition {number}")))?];
+            cell.session().script(SNAPSHOT).await?;
+            for (index, table) in (0..).zip(TABLES) {
+                for rows in cell.list(table, number).await?.chunks(table.batch_rows) {
+                    let record = [&[index], &cell.dump(table, rows).await?[..]].concat();
+                    write_record(&mut out, number, &record).map_err(failed)?;
+                }
+            }
+            cell.session().script("commit").await?;
+            write_record(&mut out, number, &[]).map_err(failed)?;
+        }
+        out.into_inner().map_err(io::Error::from).and_then(File::sync_all).map_err(failed)?;
+        let file = file.persist_noclobber(path).map_err(|error| failed(error.into()))?;
+        File::open(folder)
+            .and_then(|it| it.sync_all())
+            .and_then(|()| Ok(file.metadata()?.len()))
+            .map_err(failed)
+    }
+
+    /// Replaces every partition with the file's, and gives it a new generation. It first reads the whole file, and
+    /// changes nothing if that is damaged.
+    pub async fn restore(&self, path: &Path) -> Result<()> {
+        let failed = |error: io::Error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
+                Error::Invalid(format!("{} is damaged or cut short", path.display()))
+            }
+            _ => cannot(format!("read {}", path.display()))(error),
+        };
+        let mut file = self.open_backup(path)?;
+        for number in 0..PARTITIONS {
+            while read_record(&mut file, number).map_err(failed)?.is_some() {}
+        }
+        self.init().await?;
+        let (mut cells, mut file) = (self.hold_cells().await?, self.open_backup(path)?);
+        self.finish_moves(&mut cells).await?;
+        for (number, rows) in survey(&mut cells).await?.into_iter().enumerate() {
+            let (index, moves) = rows.first().map_or((0, 0), |(index, part)| (*index, part.moves));
+            let cell = &mut cells[index];
+            cell.close(number, None).await?;
+            cell.empty(number).await?;
+            while let Some((table, dump)) = read_record(&mut file, number).map_err(failed)? {
+                cell.load(table, dump).await?;
+            }
+            cell.open(number, moves, None).await?;
+        }
+        Ok(())
+    }
+
+    fn header(&self) -> Result<Vec<u8>> {
+        Ok([MAGIC, &[schema::VERSION as u8], &self.key()?.0].concat())
+    }
+
+    fn open_backup(&self, path: &Path) -> Result<BufReader<File>> {
+        let (expected, mut header) = (self.header()?, Vec::new());
+        let file = File::open(path)
+            .and_then(|it| (&it).take(expected.len() as u64).read_to_end(&mut header).and(Ok(it)));
+        let file = file.map_err(cannot(format!("read {}", path.display())))?;
+        let why = match header.strip_prefix(MAGIC) {
+            _ if header == expected => return Ok(BufReader::new(file)),
+            Some([version, ..]) if i32::from(*version) != schema::VERSION => {
+                "needs a newer program"
+            }
+            Some([_, ..]) => "is the backup of a service with another key",
+            _ => "is no backup of a service",
+        };
+        Err(Error::Invalid(format!("{} {why}", path.display())))
+    }
+}
+
+fn write_record(out: &mut impl Write, partition: usize, record: &[u8]) -> io::Result<()> {
+    out.write_all(&u32::try_from(record.len()).map_err(io::Error::other)?.to_le_bytes())?;
+    out.write_all(&xxh3_64_with_seed(record, partition as u64).to_le_bytes())?;
+    out.write_all(record)
+}
+
+/// `None` at the end of the partition.
+fn read_record(file: &mut impl Read, partition: usize) -> io::Result<Option<(Table, Vec<u8>)>> {
+    let (mut length, mut checksum, mut record) = ([0; 4], [0; 8], Vec::new());
+    file.read_exact(&mut length)?;
+    file.read_exact(&mut checksum)?;
+    file.take(u32::from_le_bytes(length).into()).read_to_end(&mut record)?;
+    if xxh3_64_with_seed(&record, partition as u64) != u64::from_le_bytes(checksum) {
+        return Err(io::ErrorKind::InvalidData.into());
+    }
+    let Some((table, dump)) = record.split_first() else { return Ok(None) };
+    Ok(Some((*TABLES.get(usize::from(*table)).ok_or(io::ErrorKind::InvalidData)?, dump.into())))
+}

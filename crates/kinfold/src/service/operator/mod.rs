@@ -1,0 +1,83 @@
+//! What an operator does to a service's cells. Relays may run meanwhile, and a command that is killed can be run again.
+
+mod backup;
+mod founding;
+mod held;
+mod moving;
+mod status;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use kinfold_core::PeerKey;
+
+use self::held::Held;
+pub use self::status::{CellStatus, CopyStatus, ServiceStatus};
+use super::copies::Copies;
+use super::primary::Primary;
+use super::schema;
+use crate::{Error, RelayOptions, Result};
+
+/// How long a command waits for a cell to have a primary, which is longer than a failover takes.
+const PRIMARY_WAIT: Duration = Duration::from_secs(60);
+
+/// The operator's commands for one service.
+pub struct ServiceOperator {
+    cells: Vec<Copies>,
+    key_file: PathBuf,
+    needs_passes: bool,
+}
+
+impl ServiceOperator {
+    /// `options` are those of any of the service's relays.
+    pub fn new(options: &RelayOptions) -> Result<Self> {
+        let missing = || Error::Invalid("the settings have no `[service]`".into());
+        Ok(Self {
+            cells: Copies::of(options.service.as_ref().ok_or_else(missing)?, "kinfold operator")?,
+            key_file: options.key_file.clone(),
+            needs_passes: matches!(options.pass_issuer(), Ok(Some(_))),
+        })
+    }
+
+    /// Gives the partitions of one cell, or of all, a new generation. Do this after a cell was put back or failed
+    /// over by force, so that phones trust its mailboxes only once guardians have filled them again.
+    pub async fn renew(&self, cell: Option<&str>) -> Result<()> {
+        let only = cell.map(|name| self.index_of(name)).transpose()?;
+        for index in only.map_or(0..self.cells.len(), |index| index..index + 1) {
+            self.hold_cell(&self.cells[index]).await?.change(schema::RENEW).await?;
+        }
+        Ok(())
+    }
+
+    fn index_of(&self, name: &str) -> Result<usize> {
+        let unknown = || Error::NotFound(format!("`service.cells` has no cell named {name}"));
+        self.cells.iter().position(|copies| copies.cell == name).ok_or_else(unknown)
+    }
+
+    /// Always in one order, so that two commands cannot each wait for the other.
+    async fn hold_cells(&self) -> Result<Vec<Held>> {
+        let mut all = Vec::new();
+        for copies in &self.cells {
+            all.push(self.hold_cell(copies).await?);
+        }
+        Ok(all)
+    }
+
+    async fn hold_cell(&self, copies: &Copies) -> Result<Held> {
+        let (key, mut held) = (self.key()?, hold(copies).await?);
+        schema::require_cell(held.session(), key, &copies.cell).await.map(|()| held)
+    }
+
+    fn key(&self) -> Result<PeerKey> {
+        Ok(PeerKey(super::open_shared_key(&self.key_file)?.public()))
+    }
+}
+
+async fn hold(copies: &Copies) -> Result<Held> {
+    let start = Instant::now();
+    let go_on = |error| match error {
+        Error::Io(_) if start.elapsed() < PRIMARY_WAIT => Ok(()),
+        error => Err(error),
+    };
+    copies.seek(async |primary: Primary| Held::new(primary, &copies.cell).await, go_on).await
+}

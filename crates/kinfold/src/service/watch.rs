@@ -1,0 +1,191 @@
+//! The task that finds a cell's primary, keeps checking it, and carries its news.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::time::Duration;
+
+use kinfold_core::Cell;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::cell::{BARRIER, CellLine, Link};
+use super::partitions::{Claim, PARTITIONS};
+use super::postgres::Shared;
+use super::primary::Primary;
+use super::session::{Session, column};
+use super::{news, schema};
+use crate::{Error, Result};
+
+/// How often a relay writes a barrier of its own accord, and reads the cell's own row.
+const BEAT: Duration = Duration::from_secs(1);
+
+/// The lease is a lock of this session, so the server ends a session that has stopped beating. News need not
+/// be durable.
+const LISTEN: &str =
+    "set idle_session_timeout = '5s'; set synchronous_commit = off; listen kinfold";
+
+/// What a relay has last read about a cell.
+#[derive(Clone, Copy, Default)]
+pub struct Seen {
+    partitions_stamp: i64,
+    pub banned_stamp: i64,
+    pub admitted_stamp: i64,
+    held_bytes: i64,
+    pub mailboxes: i64,
+    relays: i64,
+    pub has_lease: bool,
+    /// The primary's wall clock in milliseconds, and when it was read.
+    pub clock: Option<(i64, Instant)>,
+}
+
+pub struct Watch<'a> {
+    pub store: &'a Arc<Shared>,
+    pub number: Cell,
+    pub cell: &'a CellLine,
+}
+
+impl Watch<'_> {
+    /// Never returns. `tell` hears the outcome of each attempt to reach the cell.
+    pub async fn run(&self, tell: impl Fn(Result<()>)) {
+        let name = &self.cell.copies.cell;
+        let note = |error: Error| {
+            let last = std::mem::replace(&mut *self.cell.link.write(), Err(error.clone()));
+            if last.err().as_ref() != Some(&error) {
+                tracing::error!(cell = name, %error, "the cell is out of reach");
+            }
+            tell(Err(error));
+        };
+        if let Err(error) = self.cell.copies.check().await {
+            tell(Err(error));
+        }
+        let go_on = |error| {
+            note(error);
+            Ok(())
+        };
+        while let Ok((link, session)) =
+            self.cell.copies.seek(async |it| self.begin(it).await, go_on).await
+        {
+            tracing::info!(primary = %session.socket.label, "the cell is in reach");
+            *self.cell.link.write() = Ok(link.clone());
+            self.store.hear(None);
+            tell(Ok(()));
+            let Err(error) = tokio::select! {
+                ended = link.unless_failed(self.listen(session)) => ended,
+                ended = self.beat(&link) => ended,
+            };
+            self.cell.seen.lock().has_lease = false;
+            note(link.fail(error));
+        }
+    }
+
+    async fn begin(&self, mut primary: Primary) -> Result<(Arc<Link>, Session)> {
+        let (cell, session) = (self.cell, &mut primary.session);
+        schema::migrate(session).await?;
+        schema::require_cell(session, self.store.key, &cell.copies.cell).await?;
+        self.sign_in(session).await?;
+        let (mut listening, _) = cell.copies.all[primary.index].reach(None).await?;
+        let link = Arc::new(Link::new(primary));
+        cell.write(&link, BARRIER, &[], 0).await?;
+        listening.script(LISTEN).await?;
+        self.look(&mut listening, false).await?;
+        Ok((link, listening))
+    }
+
+    /// A cell that lacks a commit which this relay has confirmed was put back, or failed over by force. It gets a
+    /// new generation before this relay serves it, as does one that was loaded from a dump.
+    async fn sign_in(&self, session: &mut Session) -> Result<()> {
+        let CellLine { writer, confirmed, copies, .. } = self.cell;
+        let sql = "select origin <> origin() or $2 > coalesce((select commits from writers where id = $1), 0)
+            from cell";
+        if session.value(sql, &[writer, &confirmed.load(SeqCst)]).await? {
+            session.script(schema::RENEW).await?;
+            tracing::warn!(
+                cell = copies.cell,
+                "the cell was put back, so it gets a new generation"
+            );
+        }
+        let sql = "with
+            new as (insert into writers (id) values ($1) on conflict do nothing),
+            old as (delete from writers where id not in (0, $1) and seen < now() - interval '30 days' returning *)
+            update writers set (held_bytes, mailboxes) = (
+                select writers.held_bytes + sum(old.held_bytes), writers.mailboxes + sum(old.mailboxes) from old
+            ) where id = 0 and exists(select from old)";
+        session.rows(sql, &[writer]).await.map(drop)
+    }
+
+    async fn beat(&self, link: &Link) -> Result<Infallible> {
+        loop {
+            let confirmed = self.cell.confirmed.load(SeqCst);
+            sleep(BEAT).await;
+            self.cell.with_writer(link, Primary::inspect).await?;
+            if confirmed == self.cell.confirmed.load(SeqCst) {
+                self.cell.write(link, BARRIER, &[], 0).await?;
+            }
+        }
+    }
+
+    async fn listen(&self, mut session: Session) -> Result<Infallible> {
+        let called = Arc::new(Notify::new());
+        let (store, call) = (self.store.clone(), called.clone());
+        session.socket.on_notification = Box::new(move |it| match news::decode(it.payload()) {
+            Some(heads) => store.hear(Some(&heads)),
+            None => call.notify_one(),
+        });
+        let (mut look_at, mut tell_at) = (Instant::now() + BEAT, Instant::now());
+        loop {
+            let has_news = async {
+                sleep_until(tell_at).await;
+                self.cell.outbox.bell.notified().await;
+            };
+            let wait = async {
+                Ok(tokio::select! {
+                    () = has_news => true,
+                    () = sleep_until(look_at) => false,
+                    () = called.notified() => false,
+                })
+            };
+            let Seen { relays, has_lease, .. } = *self.cell.seen.lock();
+            if session.socket.run(wait).await? {
+                let sql = "select from unnest($1::text[]) payload, pg_notify('kinfold', payload)";
+                session.rows(sql, &[&self.cell.outbox.take_payloads()]).await?;
+                tell_at = Instant::now() + news::GAP_PER_RELAY * relays as u32;
+            } else {
+                schema::refuse_newer(&mut session).await?;
+                self.look(&mut session, has_lease).await?;
+                look_at = Instant::now() + BEAT;
+            }
+        }
+    }
+
+    async fn look(&self, session: &mut Session, has_lease: bool) -> Result<()> {
+        let sql =
+            "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
+                case when $1 then true else pg_try_advisory_lock(fence() + 2) end,
+                (extract(epoch from clock_timestamp()) * 1000)::bigint
+            from cell, sums";
+        let row = session.row(sql, &[&has_lease]).await?;
+        let seen = Seen {
+            partitions_stamp: column(&row, 0)?,
+            banned_stamp: column(&row, 1)?,
+            admitted_stamp: column(&row, 2)?,
+            held_bytes: column(&row, 3)?,
+            mailboxes: column(&row, 4)?,
+            relays: column(&row, 5)?,
+            has_lease: column(&row, 6)?,
+            clock: Some((column(&row, 7)?, Instant::now())),
+        };
+        if seen.partitions_stamp != self.cell.seen.lock().partitions_stamp {
+            let mut claims = Vec::new();
+            for row in session.rows("select number, moves, generation from served", &[]).await? {
+                let (number, generation): (i32, i64) = (column(&row, 0)?, column(&row, 2)?);
+                let (number, generation) = (number as usize % PARTITIONS, generation as u64);
+                claims.push(Claim { number, moves: column(&row, 1)?, generation });
+            }
+            self.store.partitions.write().hear(self.number, claims);
+        }
+        let before = std::mem::replace(&mut *self.cell.seen.lock(), seen);
+        self.store.held_bytes.fetch_add(seen.held_bytes - before.held_bytes, Relaxed);
+        Ok(())
+    }
+}
