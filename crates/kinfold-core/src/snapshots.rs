@@ -97,6 +97,7 @@ fn messages() {
         Message::Refilling(crate::wire::OpenGaps {
             worst: Some(crate::wire::Gap::Lost),
             recent: Some(crate::wire::Gap::Downtime),
+            lacks_device: true,
         }),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
@@ -210,6 +211,7 @@ fn tokens() {
         contacts,
         card_key: None,
         mailboxes: Vec::new(),
+        home: Default::default(),
         terms: Some(terms.clone()),
         claim: None,
     };
@@ -342,6 +344,7 @@ fn link() -> RecoveryLink {
         contacts,
         card_key: None,
         mailboxes: Vec::new(),
+        home: Default::default(),
     }
 }
 

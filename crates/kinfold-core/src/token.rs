@@ -2,6 +2,7 @@
 
 mod claim;
 pub(crate) mod earlier;
+mod home;
 mod terms;
 
 use std::fmt;
@@ -10,6 +11,7 @@ use std::str::FromStr;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claim::Claim;
+pub(crate) use self::home::{Certainty, NamedHome, OperatorTag};
 pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
@@ -41,6 +43,7 @@ pub struct Invitation {
     pub(crate) contacts: Vec<Contact>,
     pub(crate) card_key: Option<CardKey>,
     pub(crate) mailboxes: Vec<Contact>,
+    pub(crate) home: NamedHome,
     /// An invitation of an earlier release has none, and cannot be accepted.
     pub(crate) terms: Option<Terms>,
     /// The identity that this one succeeds, while the inviter keeps that.
@@ -83,6 +86,7 @@ pub struct RecoveryLink {
     pub(crate) contacts: Vec<Contact>,
     pub(crate) card_key: Option<CardKey>,
     pub(crate) mailboxes: Vec<Contact>,
+    pub(crate) home: NamedHome,
 }
 
 /// A new phone's signed wish to become an identity's only device.

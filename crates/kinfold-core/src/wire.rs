@@ -141,6 +141,8 @@ pub(crate) struct OpenGaps {
     pub worst: Option<Gap>,
     /// The worst of those that began in the last 30 days. Only these fail a holder's wake.
     pub recent: Option<Gap>,
+    /// No device of the journal has asked since the mailbox was filled anew, so it may not be the home.
+    pub lacks_device: bool,
 }
 
 /// Why a mailbox may lack acknowledged facts or commits, the worst last.

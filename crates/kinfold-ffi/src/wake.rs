@@ -72,6 +72,8 @@ pub enum Cause {
     Metered,
     /// The mailbox may lack acknowledged facts, and too few guardians have filled it since.
     Refilling,
+    /// This phone does not know the journal's home, and no device of the journal has used this relay.
+    NotHome,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts

@@ -20,9 +20,12 @@ pub struct Config {
     /// them while none of its mailboxes can be reached.
     #[serde(skip)]
     pub spare_relays: Vec<Contact>,
-    /// Whether `relays` is a list that the operator has signed. No other makes a holder leave a ward's mailboxes.
+    /// Whether `relays` is a list that the operator has signed. No other moves a journal's home.
     #[serde(skip)]
     pub is_list_signed: bool,
+    /// The key that signs such lists.
+    #[serde(skip)]
+    pub operator: Option<PeerKey>,
     /// How many relays keep a mailbox for each journal: 2.
     pub mailboxes: usize,
     /// When to dial other phones.
@@ -41,6 +44,7 @@ impl Default for Config {
             relays: Vec::new(),
             spare_relays: Vec::new(),
             is_list_signed: false,
+            operator: None,
             mailboxes: 2,
             direct: Direct::Fallback,
             report_held: false,

@@ -62,6 +62,8 @@ pub enum Cause {
     Metered,
     /// The mailbox may lack acknowledged facts, and too few guardians have filled it since.
     Refilling,
+    /// This phone does not know the journal's home, and no device of the journal has used this relay.
+    NotHome,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,
     /// The peer named facts that it could not hand over. With no peer, this phone once held facts
@@ -114,6 +116,11 @@ impl fmt::Display for Shortfall {
             Cause::Refilling => {
                 write!(f, "{peer} is out of date until more of the journal's phones have synced")
             }
+            Cause::NotHome => write!(
+                f,
+                "no device of the journal's owner has used {peer}. If this lasts, ask the owner for \
+                 a new invitation, which names the right relays"
+            ),
             Cause::Unreachable => write!(f, "{peer} is unreachable"),
             Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),
             Cause::Unproven => write!(f, "{peer} has not shown that nothing is missing"),

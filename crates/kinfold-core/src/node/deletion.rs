@@ -49,6 +49,7 @@ impl Node {
         *record = Record {
             owner: std::mem::take(&mut record.owner),
             identity: Some(journal.epoch.identity),
+            home: std::mem::take(&mut record.home),
             mailboxes: std::mem::take(&mut record.mailboxes),
             noted: record.noted,
             chain: journal.root.chain,

@@ -39,9 +39,12 @@ impl Node {
     /// what they may read has changed. A relay with a new address is dialled there: its old machine
     /// may run on, but the other members have left it.
     pub fn set_relays(&mut self, relays: Vec<Contact>) {
+        // Whether a home is this operator's may show only in the list that ends here.
+        for id in self.home.journals() {
+            self.home.keep_home(id);
+        }
         self.home.config.is_list_signed = false;
         let before = std::mem::replace(&mut self.home.config.relays, relays);
-        self.net.note_retired(&mut self.home, &before);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
         let changed = |peer| lists(&before, peer) != lists(&self.home.config.relays, peer);
         let links = self.net.links.iter().filter(|(_, link)| changed(link.session.peer));

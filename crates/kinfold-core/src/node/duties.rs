@@ -65,7 +65,6 @@ impl Node {
         self.guardian(journal.id).keep_grounds(journal)?;
         if self.home.own_journal() == Some(journal.id) {
             let challenged = self.home.keeper.record(journal.id)?.device.challenged;
-            self.home.name_mailboxes(journal, may_sign)?;
             self.owner().serve_owner(journal, may_sign)?;
             self.deliver_revocations(journal)?;
             if self

@@ -18,7 +18,8 @@ impl Node {
         self.with(id, |node, journal| node.keep_cards(journal, false))?;
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
-        invitation.mailboxes = self.home.mailboxes_to_name(id);
+        self.home.keep_home(id);
+        (invitation.mailboxes, invitation.home) = self.home.mailboxes_to_name(id);
         invitation.claim = self.claim_for(id, role)?;
         let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
@@ -59,7 +60,7 @@ impl Node {
             &invitation.contacts,
             &invitation.card_key,
         )?;
-        self.net.learn_mailboxes(&mut self.home, id, &invitation.mailboxes)?;
+        self.net.learn_mailboxes(&mut self.home, id, (&invitation.mailboxes, &invitation.home))?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
         let (record, invited) = (self.home.keeper.record(id)?, Some((role, invitation.chain)));
         let own = self

@@ -24,6 +24,7 @@ impl Node {
             let mut contacts = node.home.contacts(journal)?;
             contacts.retain(|contact| epoch.circle.seats().any(|seat| seat.phone() == contact.key));
             let record = node.home.keeper.record(journal.id)?;
+            let (mailboxes, home) = node.home.mailboxes_to_name(journal.id);
             Ok(RecoveryLink {
                 journal: journal.id,
                 identity: epoch.identity,
@@ -33,7 +34,8 @@ impl Node {
                 bytes: journal.root.bytes,
                 contacts,
                 card_key: record.card_key.clone(),
-                mailboxes: node.home.mailboxes_to_name(journal.id),
+                mailboxes,
+                home,
             })
         })
     }
@@ -48,7 +50,11 @@ impl Node {
         }
         Self::check_mailboxes(&link.mailboxes)?;
         if self.home.keeper.own().request_for(link.journal).is_some() {
-            self.net.learn_mailboxes(&mut self.home, link.journal, &link.mailboxes)?;
+            self.net.learn_mailboxes(
+                &mut self.home,
+                link.journal,
+                (&link.mailboxes, &link.home),
+            )?;
         }
         let open = self.home.keeper.own().open.first().map(|operation| operation.id);
         if let Some((id, request)) = open.zip(self.home.keeper.own().request_for(link.journal))
@@ -95,7 +101,7 @@ impl Node {
             &link.contacts,
             &link.card_key,
         )?;
-        self.net.learn_mailboxes(&mut self.home, link.journal, &link.mailboxes)?;
+        self.net.learn_mailboxes(&mut self.home, link.journal, (&link.mailboxes, &link.home))?;
         self.home.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.home.keeper.secret(seat.key)?);

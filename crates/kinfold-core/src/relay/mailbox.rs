@@ -299,11 +299,14 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
-        if journal.root.chain > 0
-            && let gaps = caller.gaps(self.id, rows)?.to_tell()
-            && gaps.worst.is_some()
-        {
-            caller.session.send(self.id, &Message::Refilling(gaps));
+        if journal.root.chain > 0 {
+            let mut gaps = caller.gaps(self.id, rows)?;
+            if gaps.note_asker((journal, rows), caller.session.peer)? {
+                self.tell_of(&gaps);
+            }
+            if gaps.to_tell() != Default::default() {
+                caller.session.send(self.id, &Message::Refilling(gaps.to_tell()));
+            }
         }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
@@ -409,7 +412,7 @@ impl Mailbox {
         if chain == 0 && journal.root.chain > 0 {
             let mut gaps = Gaps::found(rows, relay, self.id, now)?;
             if std::mem::take(&mut self.is_old) {
-                gaps.begin(rows, Gap::Lost, now)?;
+                gaps.begin_anew(rows, now)?;
                 self.tell_of(&gaps);
             }
         }

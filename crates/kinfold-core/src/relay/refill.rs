@@ -29,6 +29,9 @@ pub(super) struct Gaps {
     listing: u64,
     has_moved: bool,
     open: BTreeMap<Gap, Refill>,
+    /// No device has asked since a phone filled it anew. This has a row of its own.
+    #[serde(skip)]
+    lacks_device: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,12 +57,13 @@ impl Gaps {
     pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let Listing { number: listing, has_moved, placing, .. } = relay.listing(id, 0, None);
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
-        let gaps = Self { stint: relay.stint(now), listing, has_moved, open: BTreeMap::new() };
+        let gaps = Self { stint: relay.stint(now), listing, has_moved, ..Self::default() };
         gaps.save(rows).map(|()| gaps)
     }
 
     pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
+        gaps.lacks_device = rows.get(&lacks_device_row())?.unwrap_or_default();
         let stint = relay.stint(now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let mut has_changed = before != stint;
@@ -92,7 +96,30 @@ impl Gaps {
         OpenGaps {
             worst: moved.or(self.open.keys().next_back().copied()),
             recent: moved.or(recent.map(|(gap, _)| *gap)),
+            lacks_device: self.lacks_device,
         }
+    }
+
+    /// Notes that the mailbox has just got the genesis of a journal that is not new.
+    pub fn begin_anew(&mut self, rows: &mut Rows, now: Time) -> Result<()> {
+        self.lacks_device = true;
+        rows.put(&lacks_device_row(), &true)?;
+        self.begin(rows, Gap::Lost, now)
+    }
+
+    /// Notes that `phone` asks. Returns whether that changes what there is to tell.
+    pub fn note_asker(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        phone: PeerKey,
+    ) -> Result<bool> {
+        let is_first =
+            self.lacks_device && journal.epoch.devices.iter().any(|it| it.seat.phone() == phone);
+        if is_first {
+            self.lacks_device = false;
+            rows.delete(&lacks_device_row())?;
+        }
+        Ok(is_first)
     }
 
     /// The witnesses so far must speak again, since they have left something out.
@@ -162,4 +189,8 @@ fn row() -> RowKey {
 
 fn placing_row() -> RowKey {
     RowKey::new(0, Table::Forgotten).bytes(b"placing")
+}
+
+fn lacks_device_row() -> RowKey {
+    RowKey::new(0, Table::Forgotten).bytes(b"no device")
 }

@@ -1,6 +1,6 @@
-//! Reading the tokens of earlier releases. Version 1 has no card key, and version 2 no terms.
+//! Reading the tokens of earlier releases. Version 1 has no card key, and version 2 no terms or home.
 
-use super::{Acceptance, Accepted, Invitation, RecoveryLink};
+use super::{Acceptance, Accepted, Invitation, NamedHome, RecoveryLink};
 use crate::Contact;
 use crate::cards::CardKey;
 use crate::ids::{decode, encode};
@@ -25,6 +25,7 @@ pub(crate) fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, 
         contacts,
         card_key,
         mailboxes,
+        home: NamedHome::default(),
         terms,
         claim,
     };
@@ -44,5 +45,5 @@ pub(super) fn acceptance(version: u8, bytes: &[u8]) -> Option<Acceptance> {
 }
 
 pub(super) fn link(version: u8, bytes: &[u8]) -> Option<RecoveryLink> {
-    decode(&[bytes, &no_cards(version)].concat())
+    decode(&[bytes, &no_cards(version), &encode(&NamedHome::default())].concat())
 }

@@ -75,6 +75,7 @@ fn revokes_after_new_relays(relays: usize, awake: &[usize], share_a_mailbox: boo
     let give = |world: &mut World, phone: usize, list: &[Contact]| {
         let config = &mut world.peers[phone].config;
         (config.relays, config.direct) = (list.to_vec(), Direct::Never);
+        config.is_list_signed = !list.is_empty();
         world.restart(phone);
     };
     (0..PHONES).for_each(|phone| give(&mut world, phone, &all[..2]));

@@ -51,6 +51,7 @@ impl Phone {
         let PhoneOptions { home, mut config, listener, operator, .. } = options;
         let home = std::path::absolute(&home).at(&home)?;
         check_relays(&config.relays)?;
+        config.operator = operator;
         if operator.is_some() {
             config.spare_relays.clone_from(&config.relays);
         }

@@ -43,6 +43,13 @@ async fn refill(owner: &Phone, guardians: &[Phone]) {
     assert_eq!(causes(&guardians[2]).await, []);
 }
 
+/// What went wrong at other relays, in a wake that has caught up with the journal's home.
+async fn excused(phone: &Phone) -> Vec<Cause> {
+    let report = phone.sync(PATIENCE).await.unwrap();
+    assert!(report.caught_up);
+    report.excused.iter().map(|it| it.cause).collect()
+}
+
 /// Starts the only relay again, requiring passes, and perhaps with no data.
 async fn restart(cluster: &mut Cluster, wipes: bool) {
     let mut options = cluster.relay_options(0);
@@ -131,7 +138,7 @@ async fn guardians_refill_wiped_and_new_relays_and_a_new_phone_recovers_with_no_
     assert_eq!(new.history(&"note".into(), None, 9).await.unwrap().len(), 2);
 
     let relay = move_to_new_relay(&cluster, 1, &new, false).await;
-    assert_eq!(causes(&new).await, [Cause::Refilling]);
+    assert_eq!(excused(&new).await, []);
     assert!(held_bytes(&relay).await > 0);
 }
 
@@ -143,7 +150,7 @@ async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_n
     acknowledge(&ann, &guardians).await;
     // An open relay gives no pass that others would take.
     let _relay = move_to_new_relay(&cluster, 1, &ann, true).await;
-    assert_eq!(causes(&ann).await, [Cause::NoPass]);
+    assert_eq!(excused(&ann).await, [Cause::NoPass]);
     ann.set_relays(cluster.contacts.clone()).await.unwrap();
 
     // The relay is wiped before any phone has woken.
@@ -153,10 +160,7 @@ async fn a_journal_from_before_passes_keeps_its_mailboxes_and_a_later_one_gets_n
     acknowledge(&ann, &guardians).await;
     for (index, knows_first, refusal) in [(2, true, None), (3, false, Some(Cause::NoPass))] {
         let relay = move_to_new_relay(&cluster, index, &guardians[index], knows_first).await;
-        // It keeps its ward's first relay, which vouches for the new one or makes up for it.
-        let report = guardians[index].sync(PATIENCE).await.unwrap();
-        let excused = Vec::from_iter(report.excused.iter().map(|it| it.cause));
-        assert_eq!((report.caught_up, excused), (true, Vec::from_iter(refusal)));
+        assert_eq!(excused(&guardians[index]).await, Vec::from_iter(refusal));
         assert_eq!(held_bytes(&relay).await > 0, knows_first);
     }
     let stranger = cluster.phone("stranger").await;

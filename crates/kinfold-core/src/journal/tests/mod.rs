@@ -135,6 +135,7 @@ impl People {
             contacts: Vec::new(),
             card_key: None,
             mailboxes: Vec::new(),
+            home: Default::default(),
         };
         Request::new(&link, seat(secret), secret)
     }

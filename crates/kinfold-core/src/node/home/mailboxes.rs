@@ -1,37 +1,59 @@
-//! The relays that keep a journal's mailboxes, by this phone's list and by the tokens that it has had.
+//! The relays that keep a journal's mailboxes: its home, those that tokens have added, and those of
+//! this phone's list.
 
 use super::Home;
-use crate::{Contact, JournalId, PeerKey, mailboxes};
+use crate::node::home::journal_home::JournalHome;
+use crate::token::{Certainty, NamedHome};
+use crate::{Contact, JournalId, PeerKey, Result, mailboxes};
 
 /// The most mailboxes that a token names, and that a phone keeps from tokens for one journal.
 pub(in crate::node) const MAILBOXES_MAX: usize = 4;
 
 impl Home {
-    /// The mailboxes of journal `id`: those of this phone's list, and those that a token named. The
-    /// ones that the members most likely share come first.
-    pub fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
-        let mut all = self.listed_mailboxes(id);
-        let named = self.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        let mut others: Vec<Contact> = Vec::new();
-        for relay in named {
-            let is_new = all.iter().chain(&others).all(|it| it.key != relay.key);
-            others.extend(is_new.then(|| relay.clone()));
+    /// The relays of the journal's home, as last [kept](Self::keep_home).
+    pub fn home_of(&self, id: JournalId) -> impl Iterator<Item = PeerKey> {
+        self.keeper.records().get(&id).into_iter().flat_map(|record| record.home.keys())
+    }
+
+    /// Notes in the vault what the present list makes of the journal's home. The phone stops dialling
+    /// the relays that the home has left.
+    pub fn keep_home(&mut self, id: JournalId) {
+        let home = self.present_home(id);
+        if self.keeper.record(id).is_ok_and(|it| it.home != home)
+            && let Ok(record) = self.keeper.record_mut(id)
+        {
+            for added in [&mut record.mailboxes, &mut record.reached] {
+                added.retain(|relay| home.has(relay.key) || !record.home.has(relay.key));
+            }
+            record.home = home;
         }
-        all.splice(..0, others);
-        all.sort_by_key(|relay| self.is_fallback(id, relay.key));
+    }
+
+    pub fn set_home(&mut self, id: JournalId, home: JournalHome) -> Result<()> {
+        let home = home.under_list(id, &self.config);
+        if home != self.keeper.record(id)?.home {
+            self.keeper.record_mut(id)?.home = home;
+        }
+        Ok(())
+    }
+
+    /// All mailboxes of journal `id`, the home's first.
+    pub fn mailboxes_of(&self, id: JournalId) -> Vec<Contact> {
+        let (home, listed) = (self.present_home(id), self.listed_mailboxes(id));
+        let added = self.keeper.records().get(&id).map_or(&[][..], |it| &it.mailboxes);
+        let mut all: Vec<Contact> = Vec::new();
+        for relay in home.mailboxes.iter().chain(added).chain(&listed) {
+            if all.iter().all(|it| it.key != relay.key) {
+                let newest = listed.iter().chain(added).find(|it| it.key == relay.key);
+                all.push(newest.unwrap_or(relay).clone());
+            }
+        }
         all
     }
 
-    pub fn is_fallback(&self, id: JournalId, relay: PeerKey) -> bool {
-        self.keeper
-            .records()
-            .get(&id)
-            .is_some_and(|it| it.fallbacks.contains(&relay) || it.delisted.contains(&relay))
-    }
-
-    /// The mailboxes for a token to name.
-    pub fn mailboxes_to_name(&self, id: JournalId) -> Vec<Contact> {
-        let mut all = self.mailboxes_of(id);
+    /// The mailboxes for a token to name, and the home among them.
+    pub fn mailboxes_to_name(&self, id: JournalId) -> (Vec<Contact>, NamedHome) {
+        let (mut all, home) = (self.mailboxes_of(id), self.present_home(id));
         // Those of earlier tokens may all be gone, so the last place is for one of this phone's list.
         let first = self.listed_mailboxes(id).into_iter().find(Contact::is_dialable);
         if let Some(at) = all.iter().position(|it| Some(it) == first.as_ref())
@@ -41,17 +63,32 @@ impl Home {
         }
         // Then the other addresses of the same relays, unless the first one has worked.
         if let Some(record) = self.keeper.records().get(&id) {
-            for relay in &record.mailboxes {
+            for relay in record.mailboxes.iter().chain(&home.mailboxes) {
                 let works = |it: &Contact| it.key == relay.key && record.reached.contains(it);
                 let is_spare = all.contains(relay) || all.iter().any(works);
                 all.extend((!is_spare).then(|| relay.clone()));
             }
         }
-        let dialable = all.into_iter().filter(Contact::is_dialable);
-        dialable.take(MAILBOXES_MAX).collect()
+        all.retain(Contact::is_dialable);
+        all.truncate(MAILBOXES_MAX);
+        let mailboxes = all
+            .iter()
+            .enumerate()
+            .take_while(|(at, it)| *at < home.mailboxes.len() && home.has(it.key));
+        let (mailboxes, JournalHome { certainty, operator, .. }) = (mailboxes.count() as u8, home);
+        (all, NamedHome { mailboxes, certainty, operator })
     }
 
     pub fn listed_mailboxes(&self, id: JournalId) -> Vec<Contact> {
         mailboxes(&id.0, &self.config.relays, self.config.mailboxes).into_iter().cloned().collect()
+    }
+
+    fn present_home(&self, id: JournalId) -> JournalHome {
+        let record = self.keeper.records().get(&id);
+        let mut home = record.map(|record| record.home.clone()).unwrap_or_default();
+        if record.is_some_and(|record| record.founding.is_some()) {
+            home.certainty = Certainty::Chosen;
+        }
+        home.under_list(id, &self.config)
     }
 }

@@ -2,6 +2,7 @@
 
 pub(super) mod binding;
 pub(super) mod heard;
+pub(super) mod journal_home;
 pub(super) mod mailboxes;
 pub(super) mod record;
 pub(super) mod seal_keys;

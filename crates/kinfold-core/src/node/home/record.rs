@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::crypto::Signature;
+use crate::node::home::journal_home::JournalHome;
 use crate::proposal::ProposalId;
 use crate::roster::{Circle, Epoch, Seat};
 use crate::statement::Statement;
@@ -26,19 +27,11 @@ pub(in crate::node) struct Record {
     pub owner: String,
     pub identity: Option<IdentityId>,
     pub contacts: Vec<Contact>,
+    pub home: JournalHome,
     /// The mailboxes that a token named, and that this phone would not dial otherwise.
     pub mailboxes: Vec<Contact>,
     /// Where each of their relays last gave it a link. No token pushes those out.
     pub reached: Vec<Contact>,
-    /// Those of them that tokens named only behind the shared ones, as their senders' own.
-    pub fallbacks: Vec<PeerKey>,
-    /// Those of them that this phone's operator has taken off the list, unless they have served since.
-    pub delisted: Vec<PeerKey>,
-    /// The relays of its own list that a token named first, beside another.
-    pub also_shared: Vec<PeerKey>,
-    /// On a holder: the ward's mailboxes that its own list has had too, since the last signed list.
-    /// On a device: its first mailboxes, until it has named others.
-    pub listed: Vec<Contact>,
     /// A phone that took its seat under 0.5.0 has none until a device hands it over.
     pub card_key: Option<CardKey>,
     /// A digest of the cards, its own too, that this record is in line with.
@@ -318,10 +311,7 @@ impl Record {
             contacts: Vec::new(),
             mailboxes: Vec::new(),
             reached: Vec::new(),
-            fallbacks: Vec::new(),
-            delisted: Vec::new(),
-            also_shared: Vec::new(),
-            listed: Vec::new(),
+            home: JournalHome::default(),
             card_key: None,
             cards: 0,
             seats: Vec::new(),
@@ -357,6 +347,7 @@ impl Record {
             contacts: self.contacts.clone(),
             card_key: self.card_key.clone(),
             mailboxes: Vec::new(),
+            home: Default::default(),
             terms: None,
             claim: None,
         }

@@ -147,6 +147,7 @@ impl Guardian {
             contacts: Vec::new(),
             card_key: None,
             mailboxes: Vec::new(),
+            home: Default::default(),
         };
         let mut stance = self.stance.clone();
         while stance.requests.len() < pen.pick([1, REQUESTS_MAX]) {

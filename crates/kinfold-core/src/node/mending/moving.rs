@@ -42,7 +42,7 @@ impl Node {
         self.seal_own()?;
         self.commit()?;
         let journals = self.home.journals().into_iter();
-        let mailboxes = journals.map(|id| (id, self.home.mailboxes_to_name(id))).collect();
+        let mailboxes = journals.map(|id| (id, self.home.mailboxes_to_name(id).0)).collect();
         self.home.keeper.freeze(*request, mailboxes, &mut self.home.rng)
     }
 
@@ -160,7 +160,7 @@ impl Node {
             self.home
                 .journals()
                 .into_iter()
-                .try_for_each(|id| self.net.learn_mailboxes(&mut self.home, id, &[]))?;
+                .try_for_each(|id| self.net.settle_in(&mut self.home, id))?;
         }
         Ok(())
     }

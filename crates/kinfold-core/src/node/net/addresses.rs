@@ -10,9 +10,8 @@
 use std::collections::BTreeSet;
 
 use super::Net;
-use super::outcome::Standing;
 use crate::node::Home;
-use crate::{Cause, Contact, JournalId, PeerKey};
+use crate::{Contact, PeerKey};
 
 /// How long a relay's own address may hang up before a token's is tried.
 const HANGING_UP_MS: u64 = 10_000;
@@ -62,35 +61,6 @@ impl Tries {
 }
 
 impl Net {
-    /// The relays that a token named for journal `id`, and that may yet be found at a second address.
-    /// A level peer excuses them, unless it is a mailbox only by this phone's own list: the other
-    /// members may never use that one.
-    pub(super) fn still_sought(
-        &self,
-        home: &Home,
-        id: JournalId,
-        peers: &[(PeerKey, Standing)],
-    ) -> Vec<(Option<PeerKey>, Cause)> {
-        let (Some(record), Some(topic)) = (home.keeper.records().get(&id), self.topics.get(&id))
-        else {
-            return Vec::new();
-        };
-        let is_named = |key: &PeerKey| record.mailboxes.iter().any(|it| it.key == *key);
-        let level = Vec::from_iter(peers.iter().filter(|(_, it)| *it == Standing::Level));
-        let excuses = |key| is_named(key) || !topic.mailboxes.contains(key);
-        // With no level peer, each mailbox is waited for and named anyway.
-        if level.is_empty() || level.iter().any(|(key, _)| excuses(key)) {
-            return Vec::new();
-        }
-        let is_sought = |key: &&PeerKey| {
-            let tries = self.peers.get(key).map(|state| &state.tries);
-            let mut later = self.addresses_of(home, **key).into_iter().skip(1);
-            is_named(key) && tries.is_some_and(|tries| later.any(|it| tries.is_open(it)))
-        };
-        let sought = topic.mailboxes.iter().filter(is_sought);
-        sought.map(|key| (Some(*key), Cause::Unreachable)).collect()
-    }
-
     pub(super) fn address_of(&self, home: &Home, peer: PeerKey) -> Option<String> {
         let (state, all) = (self.peers.get(&peer)?, self.addresses_of(home, peer));
         all.get(state.round.turn).or(all.first()).map(|address| address.to_string())
@@ -126,7 +96,8 @@ impl Net {
         let state = self.peers.get(&peer);
         let wanted = state.and_then(|state| state.address.as_deref());
         let asked = state.into_iter().flat_map(|state| &state.tries.asked).map(String::as_str);
-        let named = home.keeper.records().values().flat_map(|record| &record.mailboxes);
+        let records = home.keeper.records().values();
+        let named = records.flat_map(|it| it.mailboxes.iter().chain(&it.home.mailboxes));
         let mut all = Vec::new();
         for address in
             at(peer, self.own_relays(home)).chain(wanted).chain(at(peer, named)).chain(asked)

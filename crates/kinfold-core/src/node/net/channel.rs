@@ -28,7 +28,9 @@ pub(in crate::node) struct Channel {
     pub gap: Option<Gap>,
     /// The worst of its gaps that are under 30 days old.
     pub recent_gap: Option<Gap>,
-    /// What this phone has answered to that.
+    /// Only holders have asked that mailbox since it was filled anew.
+    pub lacks_device: bool,
+    /// What this phone has answered to its gaps.
     pub witnessed: Option<Witness>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
     pub denied_chain: u64,
@@ -141,6 +143,7 @@ impl Channel {
             trouble: None,
             gap: None,
             recent_gap: None,
+            lacks_device: false,
             witnessed: None,
             denied_chain: 0,
             has_long_been_empty: false,
@@ -177,7 +180,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.gap, self.recent_gap) = (None, None);
+        (self.gap, self.recent_gap, self.lacks_device) = (None, None, false);
         (self.is_disk_full, self.effort) = (false, Effort::default());
         self.ask_again();
     }

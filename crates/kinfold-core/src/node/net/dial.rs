@@ -76,16 +76,16 @@ impl Net {
             self.has_pending =
                 journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
         }
-        self.review_outages(home, journal)?;
         let topic = self.topics.entry(id).or_default();
         // A relay is forgotten when its link ends while no journal wants it.
         if topic.mailboxes.is_empty()
             || topic.mailboxes.iter().any(|key| !self.peers.contains_key(key))
         {
             topic.mailboxes.clear();
-            let mailboxes = self.mailboxes_to_dial(home, journal)?;
-            mailboxes.into_iter().for_each(|relay| self.add_mailbox(id, relay));
+            home.keep_home(id);
+            home.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
+        self.confirm_home(home, id)?;
         while let tried = &self.topics[&id].mailboxes
             && tried.iter().all(|mailbox| self.has_failed(*mailbox))
             && let Some(spare) = self.next_spare(home, id, tried)

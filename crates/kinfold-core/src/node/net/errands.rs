@@ -77,7 +77,10 @@ impl Net {
         noted.truncate(MAILBOXES_MAX);
         // A phone that came with other relays may know of the present ones only through its own journal.
         let record = home.own_journal().and_then(|id| home.keeper.records().get(&id));
-        let named = record.map_or(&[][..], |record| &record.mailboxes);
+        let named = record.into_iter().flat_map(|it| {
+            let unlisted = it.home.mailboxes.iter().filter(|it| !self.is_own_relay(home, it.key));
+            it.mailboxes.iter().chain(unlisted)
+        });
         let (config, own) = (&home.config, home.keeper.phone().public());
         let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
         let mut peers = BTreeSet::new();

@@ -194,12 +194,13 @@ impl Net {
             let Some(topic) = self.topics.get(&id) else { continue };
             let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
             let standing = self.standing(home, id, topic, channel);
+            let has_a_say = self.has_a_say(home, id, channel);
             let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
             if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
                 self.await_lost(home, id);
             }
             was_cut |= standing == Some(Standing::Working);
-            if let Some(standing) = standing.filter(|it| it.is_enough()) {
+            if let Some(standing) = standing.filter(|it| it.is_enough() && has_a_say) {
                 self.topics.entry(id).or_default().evidence.parted = Some((peer, standing));
             }
         }
@@ -242,18 +243,13 @@ impl Net {
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             standing => *standing != Standing::Failed(Cause::Unreachable),
         });
-        lacks.extend(self.still_sought(home, id, &peers));
-        if home.own_journal() != Some(id) {
-            self.keep_wards_peers(home, (id, topic), &mut peers);
-        }
+        self.keep_home_peers(home, (id, topic), &mut peers);
         if home.own_journal() == Some(id) || home.is_former(id) {
-            // Guardians look for a cancel or an objection only in the mailboxes that they share, and
-            // one that follows another list may share just one.
-            if home.is_objecting || home.open_cancel_in(id).is_some() {
-                let shared = self.shared_mailboxes(home, id, topic).surely;
-                if !shared.iter().all(|mailbox| peers.contains(&(*mailbox, Standing::Level))) {
-                    peers.retain(|(_, standing)| *standing != Standing::Level);
-                }
+            // A guardian may look for a cancel or an objection in any one mailbox of the home.
+            if (home.is_objecting || home.open_cancel_in(id).is_some())
+                && !home.home_of(id).all(|mailbox| peers.contains(&(mailbox, Standing::Level)))
+            {
+                peers.retain(|(_, standing)| *standing != Standing::Level);
             }
             lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
         }
@@ -266,7 +262,7 @@ impl Net {
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| it.is_enough()) {
             lacks.push((None, Cause::Missing));
         }
-        Findings { peers, lacks, mailboxes: [&topic.mailboxes, topic.outages.resting()].concat() }
+        Findings { peers, lacks, mailboxes: topic.mailboxes.clone() }
     }
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.

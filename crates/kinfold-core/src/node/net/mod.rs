@@ -13,6 +13,7 @@ mod dial;
 pub(super) mod errands;
 pub(super) mod evidence;
 mod give;
+mod homes;
 pub(super) mod link;
 mod outcome;
 mod pace;
@@ -24,8 +25,6 @@ mod search;
 mod serve;
 mod versions;
 mod waits;
-mod wards;
-mod whereabouts;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -75,8 +74,6 @@ pub(super) struct Topic {
     /// The former relays that each mailbox has named, which are only asked for a pass.
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
-    outages: wards::Outages,
-    whereabouts: Vec<whereabouts::Whereabouts>,
     pub evidence: evidence::TopicEvidence,
 }
 

@@ -7,8 +7,8 @@
 //! - A quorum of the guardians of the mailbox's last epoch. Each has taken their deal over, holds all
 //!   that it has vouched for, and has not closed that epoch. One of them is then in each quorum that
 //!   has acknowledged a fact since the deal, and no quorum can have ended the epoch.
-//! - A current mailbox that the other members use too.
-//! - For downtime, all the mailboxes that they may use, if none has lost anything. What went through
+//! - A current mailbox of the journal's home.
+//! - For downtime, all the mailboxes of the home, if none has lost anything. What went through
 //!   any of them is still on its disk.
 //!
 //! Devices close no gap, since a recovery replaces them all without their knowing.
@@ -38,7 +38,7 @@ impl Net {
 
 impl Channel {
     /// Whether it holds the journal, and has sent or named in this wake all that this phone may read.
-    fn has_shown_all(&self) -> bool {
+    pub(super) fn has_shown_all(&self) -> bool {
         matches!(self.state, State::Idle)
             && self.due.is_none()
             && match self.trouble {
@@ -81,22 +81,13 @@ impl Net {
         channel: &Channel,
         gap: fn(&Channel) -> Option<Gap>,
     ) -> bool {
-        if !channel.is_mailbox || topic.channels.iter().all(|it| gap(it).is_none()) {
-            return true;
-        }
-        let shared = self.shared_mailboxes(home, id, topic).possibly;
-        let is_shared = |it: &Channel| shared.contains(&it.reader.peer);
-        let has_shown_all = |mailbox: &PeerKey| {
-            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+        let has_shown_all = |mailbox: PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == mailbox);
             channels.any(|it| it.has_shown_all() && gap(it) < Some(Gap::Lost))
         };
         match gap(channel) {
-            // A spare, or a relay of this phone alone, does not make up for a gap in the shared ones.
-            None => {
-                is_shared(channel)
-                    || !topic.channels.iter().any(|it| is_shared(it) && gap(it).is_some())
-            }
-            Some(Gap::Downtime) => shared.iter().all(has_shown_all),
+            None => true,
+            Some(Gap::Downtime) => home.home_of(id).all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
         }
     }
@@ -111,6 +102,7 @@ impl Net {
         let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
         let is_news = channel.gap.is_none() && gaps.worst.is_some();
         (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
+        channel.lacks_device = gaps.lacks_device;
         if is_news {
             // Their last answers may be from before the gap, on links that have died since.
             let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
@@ -167,12 +159,11 @@ impl Net {
     }
 
     fn are_all_empty(&self, home: &Home, id: JournalId, topic: &Topic) -> bool {
-        let is_empty = |mailbox: &PeerKey| {
-            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == *mailbox);
+        let is_empty = |mailbox: PeerKey| {
+            let mut channels = topic.channels.iter().filter(|it| it.reader.peer == mailbox);
             channels.any(|it| it.trouble == Some(Cause::Denied) && it.denied_chain == 0)
         };
-        let shared = self.shared_mailboxes(home, id, topic).possibly;
-        !shared.is_empty() && shared.iter().all(is_empty)
+        home.home_of(id).next().is_some() && home.home_of(id).all(is_empty)
     }
 
     /// Notes that no peer has journal `id` yet.
@@ -250,9 +241,7 @@ impl Net {
             return Ok(());
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let mut shared = self.shared_mailboxes(home, id, topic).surely;
-        shared.retain(|key| topic.whereabouts.iter().all(|it| it.0.contains(key)));
-        let mut sources = topic.channels.iter().filter(|it| shared.contains(&it.reader.peer));
+        let mut sources = topic.channels.iter().filter(|it| self.has_a_say(home, id, it));
         let has_source = sources.any(|it| has_all(it) && self.is_current(home, id, topic, it));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox

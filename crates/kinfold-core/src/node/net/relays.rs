@@ -4,70 +4,50 @@
 //! given another list, so invitations and recovery links name the mailboxes too. And all relays of a
 //! signed list may be gone before a phone has heard of the next, so it keeps the app's as spares.
 
-use std::collections::BTreeSet;
-
-use super::{Net, Topic};
+use super::Net;
 use crate::node::Home;
+use crate::node::home::journal_home::JournalHome;
 use crate::node::home::mailboxes::MAILBOXES_MAX;
-use crate::node::home::record::Record;
-use crate::wire::Gap;
+use crate::token::NamedHome;
 use crate::{Contact, JournalId, LinkId, PeerKey, Result, Turns, mailboxes};
 
-/// Which of a phone's mailboxes for a journal the other members use. No spare is among them.
-pub(super) struct Shared {
-    pub surely: Vec<PeerKey>,
-    pub possibly: Vec<PeerKey>,
-}
-
 impl Net {
-    /// They use this phone's list, unless a token has named other relays, which have not said since that
-    /// the journal has moved. A record leaves out the token's relays that were listed too, so if it has
-    /// fewer than a full set, any listed one may be among them. A fallback counts only once all the
-    /// others have moved.
-    pub(super) fn shared_mailboxes(&self, home: &Home, id: JournalId, topic: &Topic) -> Shared {
-        let listed = Vec::from_iter(home.listed_mailboxes(id).iter().map(|relay| relay.key));
-        let has_moved = |key: &PeerKey| {
-            topic.channels.iter().any(|it| it.reader.peer == *key && it.gap == Some(Gap::Moved))
-        };
-        let named = home.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
-        let left = named
-            .clone()
-            .map(|it| it.key)
-            .filter(has_moved)
-            .filter(|it| !self.is_own_relay(home, *it));
-        let left = Vec::from_iter(left.filter(|key| !home.is_fallback(id, *key)));
-        let mut named = BTreeSet::from_iter(named.map(|it| it.key).filter(|key| !has_moved(key)));
-        if named.iter().chain(&listed).any(|key| !has_moved(key) && !home.is_fallback(id, *key)) {
-            named.retain(|key| !home.is_fallback(id, *key));
-        }
-        let others = Vec::from_iter(named.iter().copied().filter(|key| !listed.contains(key)));
-        let mut possibly = match others.len() < home.config.mailboxes {
-            true => [&others[..], &listed].concat(),
-            false => Vec::from_iter(named.iter().copied()),
-        };
-        possibly.extend(topic.whereabouts.iter().flat_map(|it| &it.0));
-        let surely = match others.is_empty() {
-            // The list that has moved the journal may be none that this phone follows.
-            true if !left.is_empty() => left,
-            true => listed,
-            false => {
-                let also =
-                    home.keeper.records().get(&id).into_iter().flat_map(|it| &it.also_shared);
-                named.extend(also.filter(|key| listed.contains(key) && !has_moved(key)));
-                Vec::from_iter(named)
-            }
-        };
-        Shared { surely, possibly }
-    }
-
-    /// Keeps those of a token's mailboxes that this phone would not dial anyway. Only later tokens
-    /// displace them: failed dials cannot tell a relay that is gone from an outage.
+    /// Takes in the mailboxes that a token has `named`, and its word on which are the home.
     pub(in crate::node) fn learn_mailboxes(
         &mut self,
         home: &mut Home,
         id: JournalId,
-        named: &[Contact],
+        (named, word): (&[Contact], &NamedHome),
     ) -> Result<()> {
+        home.keep_home(id);
+        let NamedHome { mailboxes, certainty, operator } = *word;
+        let mailboxes = Vec::from_iter(named.iter().take(mailboxes.into()).cloned());
+        let told = match mailboxes.is_empty() {
+            true => JournalHome::guess(named.iter().cloned()),
+            false => JournalHome { mailboxes, certainty, is_ours: false, operator },
+        };
+        if home.keeper.record(id)?.home.yields_to(&told) {
+            home.set_home(id, told)?;
+            self.pick_mailboxes_again(home, id);
+        }
+        self.add_mailboxes(home, id, named)
+    }
+
+    /// After a move, works out afresh which relays are this app's own.
+    pub(in crate::node) fn settle_in(&mut self, home: &mut Home, id: JournalId) -> Result<()> {
+        let came = home.keeper.record(id)?.home.clone();
+        home.set_home(id, JournalHome { is_ours: false, ..came })?;
+        self.add_mailboxes(home, id, &[])
+    }
+
+    fn pick_mailboxes_again(&mut self, home: &mut Home, id: JournalId) {
+        self.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
+        home.due.insert(id);
+    }
+
+    /// Keeps those of a token's mailboxes that this phone would not dial anyway. Only later tokens
+    /// displace them: failed dials cannot tell a relay that is gone from an outage.
+    fn add_mailboxes(&mut self, home: &mut Home, id: JournalId, named: &[Contact]) -> Result<()> {
         let (listed, record) = (home.listed_mailboxes(id), home.keeper.record(id)?);
         let mut kept: Vec<Contact> = Vec::new();
         // A token's address for a relay takes the place of an earlier token's.
@@ -82,29 +62,11 @@ impl Net {
         for relay in record.reached.iter().filter(|it| record.mailboxes.contains(it)) {
             kept.extend((!kept.contains(relay)).then(|| relay.clone()));
         }
-        // A token names the shared ones first. Once any token has, a relay stays among those.
-        let first = Vec::from_iter(named.iter().take(home.config.mailboxes).map(|it| it.key));
-        let was_first = |key: &PeerKey| {
-            !record.fallbacks.contains(key) && record.mailboxes.iter().any(|it| it.key == *key)
-        };
-        let is_listed = |key: &PeerKey| listed.iter().any(|it| it.key == *key);
-        let keys = kept.iter().map(|it| it.key);
-        let fallbacks: Vec<_> =
-            keys.filter(|key| !first.contains(key) && !was_first(key) && !is_listed(key)).collect();
-        let is_mixed = !first.iter().all(is_listed);
-        let also_shared =
-            Vec::from_iter(first.iter().copied().filter(|it| is_mixed && is_listed(it)));
-        if (&kept, &fallbacks, &also_shared)
-            != (&record.mailboxes, &record.fallbacks, &record.also_shared)
-        {
-            let record = home.keeper.record_mut(id)?;
-            record.delisted.retain(|key| kept.iter().any(|it| it.key == *key));
-            (record.mailboxes, record.fallbacks, record.also_shared) =
-                (kept, fallbacks, also_shared);
-            self.topics.get_mut(&id).into_iter().for_each(|topic| topic.mailboxes.clear());
-            home.due.insert(id);
+        if kept != record.mailboxes {
+            home.keeper.record_mut(id)?.mailboxes = kept;
+            self.pick_mailboxes_again(home, id);
         }
-        self.keep_mailboxes(home, id)
+        Ok(())
     }
 
     /// Notes where a relay that a token named has given a link. That takes the place of its own earlier
@@ -141,35 +103,6 @@ impl Net {
             home.keeper.record_mut(id)?.reached = reached;
         }
         Ok(())
-    }
-
-    /// Makes fallbacks of those of the tokens' relays that were on this phone's list `before`, and that
-    /// its operator has taken off. They may soon be stopped, and would then pass for shared mailboxes.
-    pub(in crate::node) fn note_retired(&mut self, home: &mut Home, before: &[Contact]) {
-        let follows_operator = !home.config.spare_relays.is_empty();
-        let retired = before.iter().map(|relay| relay.key);
-        let retired = retired.filter(|key| home.config.relays.iter().all(|it| it.key != *key));
-        for relay in Vec::from_iter(retired.filter(|_| follows_operator)) {
-            for id in home.journals() {
-                let names = |record: &Record| record.mailboxes.iter().any(|it| it.key == relay);
-                if home.keeper.record(id).is_ok_and(names)
-                    && !home.is_fallback(id, relay)
-                    && let Ok(record) = home.keeper.record_mut(id)
-                {
-                    record.delisted.push(relay);
-                }
-            }
-        }
-    }
-
-    /// Takes that back for a relay that has answered as the journal's mailbox all the same. The other
-    /// members may follow another list.
-    pub(super) fn note_serving(&mut self, home: &mut Home, id: JournalId, relay: PeerKey) {
-        if home.keeper.record(id).is_ok_and(|record| record.delisted.contains(&relay))
-            && let Ok(record) = home.keeper.record_mut(id)
-        {
-            record.delisted.retain(|key| *key != relay);
-        }
     }
 
     /// The spare to try next for journal `id`, whose mailboxes so far are `tried`.
@@ -213,6 +146,7 @@ impl Net {
     pub(super) fn is_relay_of(&self, home: &Home, id: JournalId, peer: PeerKey) -> bool {
         let named = home.keeper.records().get(&id).into_iter().flat_map(|it| &it.mailboxes);
         self.is_own_relay(home, peer)
+            || home.home_of(id).any(|key| key == peer)
             || named.chain(self.former_relays(id)).any(|relay| relay.key == peer)
     }
 

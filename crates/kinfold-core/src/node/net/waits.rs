@@ -7,7 +7,6 @@ use crate::node::Home;
 use crate::node::home::heard::{Heard, Step, Want};
 use crate::node::home::timers::Timer;
 use crate::sync::Push;
-use crate::wire::Gap;
 use crate::{Cause, JournalId, LinkId, LogId, PeerKey, Result, Role};
 
 /// How long a phone goes on waiting for what a lost peer had.
@@ -69,10 +68,7 @@ impl Net {
         let Some(topic @ Topic { waits, channels, .. }) = self.topics.get(&id) else {
             return Heard { journal: id, is_metered: self.metered, ..Heard::default() };
         };
-        let has_shared_mailbox = || {
-            let shared = self.shared_mailboxes(home, id, topic).surely;
-            waits.answered.iter().any(|mailbox| shared.contains(mailbox))
-        };
+        let has_shared_mailbox = || home.home_of(id).any(|it| waits.answered.contains(&it));
         let denials = channels.iter().filter(|it| it.trouble == Some(Cause::Denied));
         let questions = channels.iter().filter_map(|channel| match &channel.state {
             State::Fetching(question) => Some(question),
@@ -132,10 +128,6 @@ impl Net {
             }
         }
         Ok(())
-    }
-
-    pub(super) fn has_fetched(&self, id: JournalId) -> bool {
-        self.topics.get(&id).is_some_and(|topic| topic.waits.has_fetched)
     }
 
     /// Whether each mailbox in reach has said that it knows of no seat of this phone's.
@@ -207,11 +199,7 @@ impl Net {
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
         }
-        let serves = channel.as_ref().is_some_and(|it| it.gap != Some(Gap::Moved));
         let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
-        peer.filter(|_| serves)
-            .into_iter()
-            .for_each(|(relay, _)| self.note_serving(home, id, relay));
         let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(home, id, peer));
         let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
         let Some(waits) = self.topics.get_mut(&id).map(|topic| &mut topic.waits) else {

@@ -14,6 +14,7 @@ use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::decode;
 use crate::node::home::binding;
 use crate::node::home::binding::{Moving, OldRepair, Search, Stamp};
+use crate::node::home::journal_home::JournalHome;
 use crate::node::home::record::{self, Moment, Recall, Revoking};
 use crate::node::home::seal_keys::Given;
 use crate::proposal::ProposalId;
@@ -111,6 +112,7 @@ impl From<Record> for record::Record {
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
+            home: JournalHome::guess(old.mailboxes.clone()),
             mailboxes: old.mailboxes,
             card_key: old.card_key,
             cards: old.cards,

@@ -15,6 +15,7 @@ use crate::ids::decode;
 use crate::node::home::binding::eras::Reached;
 use crate::node::home::binding::landmarks::{self, RescuedLog};
 use crate::node::home::binding::{self, Asking, Moving, OldRepair, Search, Stamp};
+use crate::node::home::journal_home::JournalHome;
 use crate::node::home::record::{
     self, EarlierSeats, Grounds, Moment, OpenOperation, Recall, Revoking,
 };
@@ -198,15 +199,16 @@ impl From<Landmarks> for landmarks::Landmarks {
 
 impl From<Record> for record::Record {
     fn from(old: Record) -> Self {
+        let is_shared =
+            |it: &&Contact| !old.fallbacks.contains(&it.key) && !old.delisted.contains(&it.key);
+        let listed = old.also_shared.iter().map(|&key| Contact { key, address: None });
         Self {
+            home: JournalHome::guess(old.mailboxes.iter().filter(is_shared).cloned().chain(listed)),
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
             mailboxes: old.mailboxes,
             reached: old.reached,
-            fallbacks: old.fallbacks,
-            delisted: old.delisted,
-            also_shared: old.also_shared,
             card_key: old.card_key,
             cards: old.cards,
             seats: old.seats,

@@ -86,6 +86,7 @@ fn a_journal_from_before_passes_gets_one_from_the_relay_that_it_has_left() {
         for phone in ROSTER {
             let config = &mut world.peers[phone].config;
             config.relays.truncate(1);
+            config.is_list_signed = true;
             config.spare_relays = if is_in_app { left.clone() } else { config.relays.clone() };
         }
         forbid_direct_links(&mut world);

@@ -224,6 +224,7 @@ pub(super) fn leave_the_first_relay_alone(world: &mut World) {
 #[test]
 fn a_relay_that_a_list_has_left_alone_does_not_close_its_own_downtime() {
     let mut world = with_a_signed_list();
+    world.peers[SECOND].config.is_list_signed = true;
     leave_the_first_relay_alone(&mut world);
     tell_list(&world, RELAY, 2, &[RELAY]);
     assert_eq!(sync(&mut world, SECOND), [(Cause::Refilling, Some(RELAY))]);
@@ -237,8 +238,7 @@ fn a_relay_that_a_list_has_left_alone_does_not_close_its_own_downtime() {
 }
 
 #[test]
-#[should_panic(expected = "caught up without")]
-fn known_issue_a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_downtime() {
+fn a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_downtime() {
     let mut world = World::new(2);
     leave_the_first_relay_alone(&mut world);
     assert!(!sync(&mut world, SECOND).is_empty(), "caught up without the save");
@@ -385,15 +385,10 @@ fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
     let mut world = with_a_cancel_from_another_app(true);
     for phone in [OWNER, SECOND] {
         let list = world.peers[phone].config.relays.clone();
-        world.peers[SECOND].node.as_mut().unwrap().set_relays(list);
+        world.peers[SECOND].node.as_mut().unwrap().set_signed_relays(list);
     }
     set_shared_online(&mut world, false);
     assert_eq!(sync(&mut world, SECOND), []);
-    // Unless they go on serving the journal.
-    set_shared_online(&mut world, true);
-    assert_eq!(sync(&mut world, SECOND), []);
-    set_shared_online(&mut world, false);
-    assert!(!sync(&mut world, SECOND).is_empty());
 }
 
 #[test]

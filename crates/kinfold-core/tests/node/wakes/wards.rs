@@ -1,4 +1,4 @@
-//! A holder keeps its ward's mailboxes, and no other relay counts for that ward.
+//! Every member keeps a journal's home, and no other relay counts for that journal.
 
 use super::refills::*;
 use super::vouching::*;
@@ -99,34 +99,16 @@ fn nor_has_one_that_reaches_only_a_spare_which_still_carries_its_receipts() {
 }
 
 #[test]
-fn mailboxes_that_have_been_dead_for_30_days_are_reported_and_tried_daily() {
+fn no_other_relay_counts_however_long_the_home_has_been_dead() {
     let mut world = with_a_guardians_own_relay();
     set_shared_online(&mut world, false);
-    for days in [29, 2] {
+    for days in [29, 2, 400, 0] {
         assert_eq!(sync(&mut world, 6), UNREACHABLE);
         world.restart(6);
         world.pass(days * DAY_S);
     }
-    let dead = (1, vec![Cause::Unreachable; 2]);
-    assert_eq!(report(&mut world, 6), dead);
     set_shared_online(&mut world, true);
-    assert_eq!(report(&mut world, 6), dead);
-    world.pass(DAY_S);
     assert_eq!(report(&mut world, 6), (2, Vec::new()));
-    // Their next outage has 30 days of its own.
-    set_shared_online(&mut world, false);
-    assert_eq!(sync(&mut world, 6), UNREACHABLE);
-}
-
-#[test]
-fn days_on_which_no_peer_answers_do_not_count_against_them() {
-    let mut world = with_a_guardians_own_relay();
-    set_shared_online(&mut world, false);
-    world.set_online(THIRD, false);
-    sync(&mut world, 6);
-    world.pass(31 * DAY_S);
-    world.set_online(THIRD, true);
-    assert_eq!(sync(&mut world, 6), UNREACHABLE);
 }
 
 #[test]
@@ -181,41 +163,35 @@ fn set_others_online(world: &mut World, is_online: bool) {
 }
 
 #[test]
-fn relays_that_the_ward_has_left_do_not_speak_for_those_that_it_uses() {
+fn new_apps_do_not_move_the_home_for_devices_either() {
     let mut world = with_all_moved();
-    assert_eq!(report(&mut world, 2), (4, Vec::new()));
     set_others_online(&mut world, false);
-    world.restart(2);
-    let down = [THIRD, THIRD + 1].map(|relay| (Cause::Unreachable, Some(relay)));
-    assert_eq!(sync(&mut world, 2), down);
-}
-
-#[test]
-fn nor_do_they_make_a_wiped_one_current() {
-    let mut world = with_all_moved();
     save_without_the_second_device(&mut world);
-    for relay in [THIRD, THIRD + 1] {
-        world.peers[relay].disk.wipe();
-        world.restart(relay);
-    }
-    sync(&mut world, 6);
-    assert!(!sync(&mut world, SECOND).is_empty());
-}
-
-#[test]
-fn guardians_keep_the_mailboxes_that_their_ward_has_moved_to() {
-    let mut world = with_all_moved();
+    assert_eq!(report(&mut world, SECOND), (2, vec![Cause::Unreachable; 2]));
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    set_others_online(&mut world, true);
     set_shared_online(&mut world, false);
-    let gone = Contact { key: PeerKey([100; 32]), address: Some("gone:1".into()) };
-    set_apps(&mut world, &GUARDIANS, &[gone]);
-    let save = world.put(OWNER, "note", b"new");
+    [SECOND, 2]
+        .into_iter()
+        .for_each(|phone| assert!(sync(&mut world, phone).ends_with(&UNREACHABLE)));
+    let save = world.put(OWNER, "note", b"newer");
     world.only(&ROSTER);
-    assert!(world.acked(OWNER, save));
+    assert!(world.acked(OWNER, save), "their own relays still carry saves");
 }
 
-/// This is all that a thief's word can do as well.
 #[test]
-fn a_device_that_names_a_guardians_own_relay_does_not_make_it_enough() {
+fn nor_do_their_relays_make_a_wiped_home_current() {
+    let mut world = with_all_moved();
+    set_others_online(&mut world, false);
+    save_without_the_second_device(&mut world);
+    set_others_online(&mut world, true);
+    wipe_both(&mut world);
+    sync(&mut world, 6);
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+}
+
+#[test]
+fn a_device_that_uses_a_guardians_own_relay_does_not_make_it_enough() {
     let mut world = with_a_guardians_own_relay();
     let relays = world.peers[6].config.relays.clone();
     set_apps(&mut world, &[OWNER, SECOND], &relays);
@@ -226,36 +202,7 @@ fn a_device_that_names_a_guardians_own_relay_does_not_make_it_enough() {
 }
 
 #[test]
-fn mailboxes_that_a_guardian_cannot_dial_fail_its_wakes_for_30_days() {
-    let mut world = with_a_guardians_own_relay();
-    let relays = world.peers[6].config.relays.clone();
-    set_apps(&mut world, &[OWNER], &relays);
-    world.only(&ROSTER);
-    world.only(&[]);
-    for days in [29, 2] {
-        assert_eq!(sync(&mut world, 2), [(Cause::Unreachable, None)]);
-        world.restart(2);
-        world.pass(days * DAY_S);
-    }
-    assert_eq!(report(&mut world, 2).0, 2);
-}
-
-#[test]
-fn an_answer_between_two_failures_ends_the_outage() {
-    let mut world = with_a_guardians_own_relay();
-    for _ in 0..2 {
-        set_shared_online(&mut world, false);
-        assert_eq!(sync(&mut world, 6), UNREACHABLE);
-        set_shared_online(&mut world, true);
-        assert_eq!(sync(&mut world, 6), []);
-        world.restart(6);
-        world.pass(31 * DAY_S);
-    }
-}
-
-#[test]
-#[should_panic(expected = "caught up without its ward's mailboxes")]
-fn known_issue_two_failures_with_30_days_of_sleep_between_them_are_no_outage() {
+fn two_failures_with_30_days_of_sleep_between_them_are_no_outage() {
     let mut world = with_a_guardians_own_relay();
     for _ in 0..2 {
         set_shared_online(&mut world, false);
@@ -263,4 +210,51 @@ fn known_issue_two_failures_with_30_days_of_sleep_between_them_are_no_outage() {
         set_shared_online(&mut world, true);
         world.pass(31 * DAY_S);
     }
+}
+
+/// Has `phone` follow a list of `relays` that `operator` has signed.
+fn follow(world: &mut World, phone: usize, operator: u8, relays: &[Contact]) {
+    let config = &mut world.peers[phone].config;
+    (config.operator, config.is_list_signed) = (Some(PeerKey([operator; 32])), true);
+    set_apps(world, &[phone], relays);
+}
+
+#[test]
+fn only_the_list_of_the_homes_own_operator_moves_it() {
+    for (operator, left) in [(1, &[][..]), (2, &UNREACHABLE)] {
+        let (mut world, friend) = (with_another_app(&[SPARE[0]], 0), SPARE[0]);
+        let (first, later) = (world.peers[OWNER].config.relays.clone(), other_relays(&world));
+        follow(&mut world, OWNER, 1, &first);
+        // It never sees a list with the first relays.
+        world.enlist(OWNER, Role::Friend, &[friend]);
+        follow(&mut world, friend, operator, &later);
+        ROSTER.into_iter().for_each(|phone| follow(&mut world, phone, 1, &later));
+        set_shared_online(&mut world, false);
+        world.only(&ROSTER);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, friend), left);
+        // A phone that cannot follow that list hears of the move from a token.
+        world.enlist(OWNER, Role::Friend, &[friend]);
+        assert_eq!(sync(&mut world, friend), []);
+    }
+}
+
+/// An earlier release leaves the same in a vault as a list with no relays does.
+#[test]
+fn guardians_that_do_not_know_the_home_say_so_until_a_token_names_it() {
+    let mut world = with_another_app(&[], 0);
+    let others = other_relays(&world);
+    for guardian in GUARDIANS {
+        node(&mut world, guardian).set_signed_relays(Vec::new());
+        sync(&mut world, guardian);
+    }
+    set_apps(&mut world, &GUARDIANS, &others);
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&ROSTER);
+    world.only(&[]);
+    assert_eq!(sync(&mut world, 2), [THIRD, THIRD + 1].map(|it| (Cause::NotHome, Some(it))));
+    world.enlist(OWNER, Role::Guardian, &[2, 3, 4]);
+    world.wake(&[2, 3, 4, OWNER]);
+    assert!(world.acked(OWNER, save));
+    assert_eq!(sync(&mut world, 2), []);
 }

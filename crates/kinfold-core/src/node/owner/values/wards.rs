@@ -40,10 +40,11 @@ impl Owner<'_> {
             let record = self.home.keeper.record(id)?;
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
-            let mailboxes = self.home.mailboxes_to_name(id);
+            let (mailboxes, home) = self.home.mailboxes_to_name(id);
             let (seat, phone) = ((id, record.role), self.home.keeper.phone());
             let terms = Some(Terms::new(seat, Inviter::Predecessor, Offer::default(), phone));
-            let invitation = Invitation { mailboxes, terms, ..record.invitation(id, record.role) };
+            let invitation =
+                Invitation { mailboxes, home, terms, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
             let noted = self.note_digest(id, record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));

@@ -1,0 +1,58 @@
+//! Only the mailboxes of a journal's [home](crate::node::home::journal_home) say that a phone has caught up.
+
+use super::channel::Channel;
+use super::outcome::Standing;
+use super::{Net, Topic};
+use crate::node::Home;
+use crate::token::Certainty;
+use crate::wire::Gap;
+use crate::{Cause, JournalId, PeerKey, Result};
+
+impl Net {
+    /// Makes sure of a guessed home, once each of its mailboxes has shown that the members use it.
+    /// One that a single phone has filled is `Lost`, and one that only holders have lacks a device.
+    pub(super) fn confirm_home(&self, home: &mut Home, id: JournalId) -> Result<()> {
+        let guess = &home.keeper.record(id)?.home;
+        let is_in_use = |it: &Channel| it.has_shown_all() && it.gap < Some(Gap::Lost);
+        let confirms = |key| {
+            self.channels_of(id)
+                .any(|it| it.reader.peer == key && is_in_use(it) && !it.lacks_device)
+        };
+        if guess.certainty < Certainty::Sure
+            && !guess.mailboxes.is_empty()
+            && guess.keys().all(confirms)
+        {
+            home.keeper.record_mut(id)?.home.certainty = Certainty::Sure;
+        }
+        Ok(())
+    }
+
+    /// Leaves no relay level whose word does not count.
+    pub(super) fn keep_home_peers(
+        &self,
+        home: &Home,
+        (id, topic): (JournalId, &Topic),
+        peers: &mut Vec<(PeerKey, Standing)>,
+    ) {
+        peers.retain_mut(|(peer, standing)| {
+            let channel = topic.channels.iter().find(|it| it.reader.peer == *peer);
+            if !standing.is_enough() || channel.is_none_or(|it| self.has_a_say(home, id, it)) {
+                return true;
+            }
+            *standing = Standing::Failed(Cause::NotHome);
+            home.home_of(id).any(|guess| guess == *peer)
+        });
+    }
+
+    /// Whether the peer on `channel` is another member, or a mailbox whose word counts. No spare is.
+    pub(super) fn has_a_say(&self, home: &Home, id: JournalId, channel: &Channel) -> bool {
+        let (peer, Ok(record)) = (channel.reader.peer, home.keeper.record(id)) else {
+            return false;
+        };
+        let is_empty = channel.trouble == Some(Cause::Denied) && channel.denied_chain == 0;
+        let may_stand_in = || !is_empty && home.mailboxes_of(id).iter().any(|it| it.key == peer);
+        !channel.is_mailbox
+            || (record.home.counts(peer, !channel.lacks_device)
+                && (record.home.has(peer) || may_stand_in()))
+    }
+}
