@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use crate::generate::{Scenario, generate};
 use crate::script::{Script, ScriptError};
-use crate::{bench, history, run};
+use crate::{bench, history, run, sites};
 
 /// A `kinfold fleet` command.
 #[derive(Debug, clap::Subcommand)]
@@ -45,6 +45,13 @@ pub enum Command {
         /// The script, in JSON Lines
         script: PathBuf,
     },
+    /// Run a service in three sites on this machine, and print its contact
+    Sites(sites::command::Serve),
+    /// Make a site of that service fail, or bring it back
+    Site(sites::command::Strike),
+    /// Keep one server of a service
+    #[command(hide = true)]
+    Warden,
     /// Be a host of `fleet run`
     #[command(hide = true)]
     Host,
@@ -70,6 +77,9 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
             Ok(())
         }
         Command::Bench(options) => bench::run(&options),
+        Command::Sites(args) => args.run(),
+        Command::Site(args) => args.run(),
+        Command::Warden => sites::warden::serve(),
         Command::Host => run::host::serve(),
         Command::Relay => run::relays::serve(),
         Command::Generate { scenario, seed, settings } => {

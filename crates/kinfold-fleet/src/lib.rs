@@ -14,3 +14,4 @@ pub mod run;
 pub mod scale;
 pub mod script;
 pub mod sim;
+pub mod sites;

@@ -3,6 +3,8 @@
 use std::path::Path;
 use std::process::Command;
 
+use kinfold_fleet::history::{self, Event};
+
 use crate::support::{PROGRAM, succeed};
 
 /// Script seconds in a wall second, in a real run.
@@ -80,4 +82,29 @@ mod never_together {
 #[test]
 fn pushes_in_a_real_run() {
     check("pushed", "run", "2");
+}
+
+/// Relays 0 and 3 are in site 0, and the other two die first. So from 10 s to 110 s none is left.
+#[test]
+fn phones_that_do_not_listen_wait_for_a_site() {
+    let phones = ["a", "b", "c", "d", "e", "f"].map(|name| format!(r#"{{"phone": "{name}"}}"#));
+    let steps = r#"
+        {"identity": "ann", "devices": ["a"], "guardians": ["b", "c", "d", "e", "f"]}
+        {"at": 0, "do": "site", "index": 1, "state": "down"}
+        {"at": 0, "do": "site", "index": 2, "state": "down"}
+        {"at": 10, "do": "site", "index": 0, "state": "down"}
+        {"at": 60, "do": "put", "identity": "ann", "phone": "a", "key": "k", "bytes": 9}
+        {"at": 110, "do": "site", "index": 0, "state": "up"}
+        {"at": 110, "do": "site", "index": 0, "state": "cut"}
+        {"at": 500, "do": "end"}"#;
+    let scratch = tempfile::tempdir().unwrap();
+    std::fs::write(scratch.path().join("script"), phones.join("\n") + steps).unwrap();
+    for mode in ["sim", "run --speed 25 --dir fleet"] {
+        let words =
+            format!("fleet {mode} script --history out --relays 4 --mailboxes 4 --no-direct");
+        succeed(Command::new(PROGRAM).current_dir(&scratch).args(words.split(' ')));
+        let history = history::read(&scratch.path().join("out")).unwrap();
+        let acked = history.map(Result::unwrap).find(|it| matches!(it.event, Event::Acked { .. }));
+        assert!(acked.as_ref().is_some_and(|entry| entry.t >= 110.0), "{mode}: {acked:?}");
+    }
 }

@@ -5,7 +5,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::Scenario;
-use crate::script::{PhoneSpec, Window};
+use crate::script::{Call, PhoneSpec, Window};
 
 /// The Pareto exponent of value sizes: one in 16 is ten times the smallest.
 const SIZE_EXPONENT: f64 = 1.2;
@@ -33,6 +33,12 @@ impl<'a> Draw<'a> {
 
     pub fn pick(&mut self, items: &[usize]) -> Option<usize> {
         items.choose(&mut self.rng).copied()
+    }
+
+    pub fn photo(&mut self) -> Call {
+        let Scenario { photo_keys, photo_bytes: (least, most), .. } = *self.scenario;
+        let key = format!("photos/{}", self.count((1, photo_keys)));
+        Call::Put { key, bytes: self.rng.random_range(least..=most) }
     }
 
     /// A time in whole milliseconds, from `start` up to `end`.

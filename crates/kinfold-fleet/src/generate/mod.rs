@@ -11,10 +11,13 @@ use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
-pub use scenario::{Faults, Operations, Outage, Scenario};
+pub(crate) use scenario::merge;
+pub use scenario::{Faults, Operations, Outage, Scenario, SiteOutage};
 
 use self::draw::{Draw, whole_ms};
-use crate::script::{Action, Call, Fault, Identity, PhoneSpec, RelayState, Script, Step};
+use crate::script::{
+    Action, Call, Fault, Identity, PhoneSpec, RelayState, Script, SiteState, Step,
+};
 
 /// How often an act is drawn again when it falls on a phone that cannot act.
 const TRIES_MAX: usize = 100;
@@ -160,7 +163,8 @@ impl Generator<'_> {
     fn saves_and_reads(&mut self) -> anyhow::Result<()> {
         let scenario = self.scenario;
         let activity = WeightedIndex::new(self.people.iter().map(|_| self.draw.activity()))?;
-        for _ in 0..self.total(scenario.saves, self.people.len()) {
+        let saves = self.total(scenario.saves, self.people.len());
+        for count in 0..saves + self.total(scenario.photos, self.people.len()) {
             self.persist(|this| {
                 let person = activity.sample(&mut this.draw.rng);
                 let phone = this.draw.pick(&this.people[person].devices)?;
@@ -168,6 +172,10 @@ impl Generator<'_> {
                     true => this.draw.daytime(),
                     false => this.draw.awake(&this.script.phones[phone]),
                 };
+                if count >= saves {
+                    let photo = this.draw.photo();
+                    return this.call(at, person, phone, photo);
+                }
                 let key = this.draw.key();
                 let call = match this.draw.chance(scenario.delete_share) {
                     true => Call::Delete { key },
@@ -225,6 +233,14 @@ impl Generator<'_> {
                 if let Some(day) = day {
                     self.step(whole_ms(day * scenario.day_s), Action::Relays { state, index });
                 }
+            }
+        }
+        for &SiteOutage { index, down_day, up_day, cut } in &scenario.faults.sites {
+            let state = if cut { SiteState::Cut } else { SiteState::Down };
+            self.step(whole_ms(down_day * scenario.day_s), Action::Site { index, state });
+            if let Some(day) = up_day {
+                let state = SiteState::Up;
+                self.step(whole_ms(day * scenario.day_s), Action::Site { index, state });
             }
         }
     }
@@ -350,6 +366,21 @@ mod tests {
     }
 
     #[test]
+    fn a_scenario_has_its_photos_and_loses_its_sites() {
+        let outages = "[{index = 2, down_day = 0.25, up_day = 0.5, cut = true}]";
+        let script = script(&format!("identities = 20\nphotos = 3\nfaults.sites = {outages}"));
+        let photos = calls(&script).filter(|(_, call)| {
+            matches!(call, Call::Put { key, bytes: 0x10_0000.. } if key.starts_with("photos/"))
+        });
+        assert_eq!(photos.count(), 60);
+        let sites = script.steps.iter().filter_map(|step| match step.action {
+            Action::Site { index: 2, state } => Some((step.at, state)),
+            _ => None,
+        });
+        assert!(sites.eq([(21_600.0, SiteState::Cut), (43_200.0, SiteState::Up)]));
+    }
+
+    #[test]
     fn a_bad_scenario_names_its_field() {
         for (text, field) in [
             ("wake = 4", "wake"),
@@ -358,6 +389,8 @@ mod tests {
             ("delete_share = 2", "delete_share"),
             ("days = -1", "days"),
             ("friends = [0, 5]", "friends"),
+            ("photo_bytes = [2, 1]", "photo_bytes"),
+            ("faults.sites = [{index = 3, down_day = 0}]", "index"),
         ] {
             let error = Scenario::parse(text, &[]).and_then(|scenario| generate(&scenario));
             assert!(format!("{:#}", error.unwrap_err()).contains(&format!("`{field}`")), "{text}");

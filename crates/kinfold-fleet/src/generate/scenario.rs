@@ -6,6 +6,7 @@ use anyhow::{Context, ensure};
 use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX, VALUE_BYTES_MAX};
 use serde::Deserialize;
 
+use crate::relaying::SITES;
 use crate::script::Pushes;
 
 /// The most steps, and the most windows, in a generated script, which is built in memory.
@@ -51,6 +52,12 @@ pub struct Scenario {
     pub keys: u32,
     /// The smallest and largest value. Sizes between follow a Pareto law.
     pub value_bytes: (u64, u64),
+    /// Photos of the average identity, besides its saves.
+    pub photos: f64,
+    /// The smallest and largest photo. Sizes between are equally likely.
+    pub photo_bytes: (u64, u64),
+    /// The photos that an identity keeps. A further one replaces one of them.
+    pub photo_keys: usize,
     /// Reads of the average identity, by any member.
     pub reads: f64,
     /// Rotations, guardian changes and recoveries.
@@ -75,7 +82,7 @@ pub struct Operations {
     pub rival_share: f64,
 }
 
-/// Faults of the average phone in a day, and the relays' outages.
+/// Faults of the average phone in a day, and the servers' outages.
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
@@ -91,6 +98,23 @@ pub struct Faults {
     pub lose: f64,
     /// Relays that die.
     pub relays: Vec<Outage>,
+    /// Sites that die or are cut off.
+    pub sites: Vec<SiteOutage>,
+}
+
+/// The loss of a site.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteOutage {
+    /// Which site.
+    pub index: usize,
+    /// When, in days.
+    pub down_day: f64,
+    /// When it is back. Without it, never.
+    pub up_day: Option<f64>,
+    /// Whether it lives on, parted from the other sites.
+    #[serde(default)]
+    pub cut: bool,
 }
 
 /// The death of a relay.
@@ -129,6 +153,9 @@ impl Default for Scenario {
             delete_share: 0.05,
             keys: 1000,
             value_bytes: (100, 4 << 20),
+            photos: 0.0,
+            photo_bytes: (1 << 20, 4 << 20),
+            photo_keys: 10,
             reads: 2.0,
             operations: Operations::default(),
             faults: Faults::default(),
@@ -199,6 +226,7 @@ impl Scenario {
         let phones = self.identities as f64 * self.devices.1 as f64;
         for (name, rate, population) in [
             ("saves", self.saves, self.identities as f64),
+            ("photos", self.photos, self.identities as f64),
             ("reads", self.reads, self.identities as f64),
             ("wakes", self.wakes.max(1) as f64, phones),
             ("crash", faults.crash, phones),
@@ -221,13 +249,15 @@ impl Scenario {
             "`online_s` must give a wake 0.01 s or more"
         );
         ensure!(
-            self.keys > 0 && self.journals_held > 0,
-            "`keys` and `journals_held` must be above 0"
+            self.keys > 0 && self.photo_keys > 0 && self.journals_held > 0,
+            "`keys`, `photo_keys` and `journals_held` must be above 0"
         );
-        for outage in &faults.relays {
-            let up_day = outage.up_day.unwrap_or(outage.down_day);
+        ensure!(faults.sites.iter().all(|it| it.index < SITES), "a site's `index` is 0, 1 or 2");
+        let relays = faults.relays.iter().map(|it| (it.down_day, it.up_day));
+        let sites = faults.sites.iter().map(|it| (it.down_day, it.up_day));
+        for (down_day, up_day) in relays.chain(sites) {
             ensure!(
-                (0.0..=up_day).contains(&outage.down_day),
+                (0.0..=up_day.unwrap_or(down_day)).contains(&down_day),
                 "`down_day` must be from 0 to `up_day`"
             );
         }
@@ -241,7 +271,7 @@ impl Scenario {
     }
 
     fn check_sizes(&self) -> anyhow::Result<()> {
-        let Self { devices, guardians, friends, value_bytes, .. } = *self;
+        let Self { devices, guardians, friends, value_bytes, photo_bytes, .. } = *self;
         ensure!(
             1 <= devices.0 && devices.0 <= devices.1 && devices.1 <= DEVICES_MAX,
             "`devices` must be a range within 1 to {DEVICES_MAX}"
@@ -252,12 +282,12 @@ impl Scenario {
                 && guardians.saturating_add(friends.1) <= HOLDERS_MAX,
             "an identity needs 5 `guardians` or more, and at most {HOLDERS_MAX} with its `friends`"
         );
-        ensure!(
-            1 <= value_bytes.0
-                && value_bytes.0 <= value_bytes.1
-                && value_bytes.1 <= VALUE_BYTES_MAX,
-            "`value_bytes` must be a range within 1 to {VALUE_BYTES_MAX}"
-        );
+        for (name, (least, most)) in [("value_bytes", value_bytes), ("photo_bytes", photo_bytes)] {
+            ensure!(
+                1 <= least && least <= most && most <= VALUE_BYTES_MAX,
+                "`{name}` must be a range within 1 to {VALUE_BYTES_MAX}"
+            );
+        }
         let fewest = self.holder_phones_min();
         ensure!(
             self.identities >= fewest,
@@ -272,7 +302,8 @@ impl Scenario {
     }
 }
 
-fn merge(table: &mut toml::Table, settings: toml::Table) {
+/// Puts `settings` in `table`, and keeps what they leave out of any table within it.
+pub(crate) fn merge(table: &mut toml::Table, settings: toml::Table) {
     for (key, value) in settings {
         match (table.get_mut(&key), value) {
             (Some(toml::Value::Table(inner)), toml::Value::Table(value)) => merge(inner, value),

@@ -256,6 +256,7 @@ impl Plan {
         let limits = self.phone_limits();
         let phone = Config { direct: self.direct, limits, ..Config::default() };
         Settings {
+            direct: true,
             seed,
             relays: self.relays,
             phone,

@@ -69,11 +69,13 @@ pub fn raise_file_limit() -> io::Result<()> {
     Ok(setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?)
 }
 
-fn messages<T: DeserializeOwned>(input: impl BufRead) -> impl Iterator<Item = T> {
+/// The messages in `input`, until it ends.
+pub fn messages<T: DeserializeOwned>(input: impl BufRead) -> impl Iterator<Item = T> {
     input.lines().map_while(|line| serde_json::from_str(&line.ok()?).ok())
 }
 
-fn write(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
+/// Sends one message.
+pub fn write(output: &mut impl Write, message: &impl Serialize) -> io::Result<()> {
     let mut line = serde_json::to_vec(message)?;
     line.push(b'\n');
     output.write_all(&line)?;

@@ -51,6 +51,10 @@ impl Folder {
         self.path.join(RELAYS).join(index.to_string())
     }
 
+    pub fn service(&self) -> PathBuf {
+        self.path.join(RELAYS).join("service")
+    }
+
     pub fn host_history(&self, index: usize) -> PathBuf {
         self.path.join(HOSTS).join(format!("{index}.jsonl"))
     }

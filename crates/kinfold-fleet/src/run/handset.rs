@@ -27,8 +27,8 @@ const READY_POLL: Duration = Duration::from_millis(100);
 pub struct Site {
     /// Where their tasks run.
     pub runtime: Handle,
-    /// The port on which other phones reach them.
-    pub listener: Listener,
+    /// The port on which other phones reach them, if they listen.
+    pub listener: Option<Listener>,
     /// Their settings, apart from the name.
     pub config: Config,
     /// Takes a line of the history. A `held` line comes before any receipt for it leaves.
@@ -367,7 +367,7 @@ impl Task {
                 direct,
                 ..site.config.clone()
             },
-            listener: Some(site.listener.clone()),
+            listener: site.listener.clone(),
             online: false,
             clock_offset_s: self.clock_s as i64,
             on_event: Some(Hook::new(move |event| shared.note(event))),

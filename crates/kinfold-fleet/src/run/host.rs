@@ -42,6 +42,7 @@ pub enum Order {
 #[derive(Serialize, Deserialize)]
 pub struct Load {
     pub config: Config,
+    pub listens: bool,
     pub history: PathBuf,
     pub phones: Vec<Tenant>,
     /// In order of time.
@@ -99,9 +100,10 @@ pub fn serve() -> anyhow::Result<()> {
     let _entered = runtime.enter();
     let writer = Mutex::new(Writer::create(&load.history)?);
     let log = Arc::new(Log { clock: OnceLock::new(), writer });
+    let listen = || Listener::bind((Ipv4Addr::LOCALHOST, 0).into());
     let site = Arc::new(Site {
         runtime: runtime.handle().clone(),
-        listener: Listener::bind((Ipv4Addr::LOCALHOST, 0).into())?,
+        listener: load.listens.then(listen).transpose()?,
         config: load.config,
         record: Box::new({
             let log = log.clone();

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, bail};
 use kinfold::{Config, PeerKey};
 
+use super::Options;
 use super::child::Child;
 use super::clock::Clock;
 use super::folder::Folder;
@@ -38,13 +39,14 @@ pub struct Hosts<'a> {
 }
 
 impl<'a> Hosts<'a> {
-    /// Starts `count` hosts, and deals the phones out to them in turn.
+    /// Starts the hosts, and deals the phones out to them in turn.
     pub fn start(
         script: &'a Script,
         folder: &Folder,
         config: &Config,
-        count: usize,
+        options: &Options,
     ) -> anyhow::Result<Self> {
+        let count = usize::from(options.hosts);
         let names = script.phones.iter().map(|phone| phone.name.as_str());
         let host_of: HashMap<_, _> = names.zip((0..count).cycle()).collect();
         let (sender, reports) = channel();
@@ -65,6 +67,7 @@ impl<'a> Hosts<'a> {
             });
             child.send(&Order::Load(Load {
                 config: config.clone(),
+                listens: options.relaying.is_direct(),
                 history: folder.host_history(index),
                 phones: phones.collect(),
                 schedule: schedule(script, is_here),

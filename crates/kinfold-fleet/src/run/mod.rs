@@ -3,14 +3,15 @@
 //! The runner starts the relays and the hosts as child processes. Each host drives its share of the
 //! phones through the public library. The runner itself carries only what people pass by hand.
 
-mod child;
+pub(crate) mod child;
 mod clock;
-mod folder;
+pub(crate) mod folder;
 pub mod handset;
 pub(crate) mod host;
 mod hosts;
 mod pushes;
 pub(crate) mod relays;
+mod servers;
 pub mod usage;
 
 use std::path::{Path, PathBuf};
@@ -27,7 +28,7 @@ use self::clock::Clock;
 use self::folder::Folder;
 use self::hosts::Hosts;
 use self::pushes::PushService;
-use self::relays::Relays;
+use self::servers::Servers;
 use self::usage::Meter;
 use crate::history::{self, Writer};
 use crate::relaying::Relaying;
@@ -70,21 +71,21 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     let mut history = Writer::create(&options.history)?;
     let service = script.has_pushes().then(PushService::start).transpose()?;
     let mail = service.as_ref().map(|service| service.settings(options.speed));
-    let mut relays = Relays::start(&folder, options.relaying.relays.into(), mail)?;
+    let mut servers = servers::start(&folder, options.relaying, mail)?;
     let mailboxes = options.relaying.mailboxes.into();
-    let config = Config { relays: relays.contacts().to_vec(), mailboxes, ..Config::default() };
-    let mut hosts = Hosts::start(script, &folder, &config, options.hosts.into())?;
+    let config = Config { relays: servers.contacts()?, mailboxes, ..Config::default() };
+    let mut hosts = Hosts::start(script, &folder, &config, options)?;
 
     let bar = progress("identities set up", script.identities.len() as u64)?;
     hosts.set_up(&script.identities, |count| bar.inc(count as u64)).context("set-up failed")?;
     drop(bar);
 
-    relays.start_meters()?;
+    servers.start_meters()?;
     let meter = Meter::start()?;
-    play(script, Clock::starting_in(LEAD_IN, options.speed), &mut hosts, &mut relays, service)?;
+    play(script, Clock::starting_in(LEAD_IN, options.speed), &mut hosts, &mut *servers, service)?;
 
     let (mut stats, lag) = hosts.finish()?;
-    stats.extend(relays.finish()?);
+    stats.extend(servers.finish()?);
     stats.push(meter.read()?.event("runner".into()));
     let parts: Vec<_> = (0..options.hosts.into()).map(|host| folder.host_history(host)).collect();
     let last = merge(&parts, &mut history)?.max(script.end());
@@ -93,12 +94,12 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     Ok(lag)
 }
 
-/// Carries letters and pushes until the script ends, and does its `relays` lines on the way.
+/// Carries letters and pushes until the script ends, and does its `relays` and `site` lines on the way.
 fn play(
     script: &Script,
     clock: Clock,
     hosts: &mut Hosts,
-    relays: &mut Relays,
+    servers: &mut dyn Servers,
     service: Option<PushService>,
 ) -> anyhow::Result<()> {
     let bar = progress("script seconds", script.end() as u64)?;
@@ -114,7 +115,8 @@ fn play(
             bar.set_position(clock.now() as u64);
         }
         match step.action {
-            Action::Relays { state, index } => relays.set(state, index)?,
+            Action::Relays { state, index } => servers.set_relays(state, index)?,
+            Action::Site { index, state } => servers.set_site(index, state)?,
             Action::Pushes(changed) => pushes = changed,
             _ => {}
         }

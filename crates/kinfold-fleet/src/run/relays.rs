@@ -10,9 +10,11 @@ use tokio::net::TcpSocket;
 
 use super::child::{self, Child};
 use super::folder::{self, Folder};
+use super::servers::Servers;
 use super::usage::{Meter, Usage};
 use crate::history::Event;
-use crate::script::RelayState;
+use crate::relaying::site_of;
+use crate::script::{RelayState, SiteState};
 
 /// All relays of a run.
 pub struct Relays {
@@ -70,21 +72,21 @@ impl Relays {
             relays.contacts.push(Contact { key, address: Some(port.local_addr()?.to_string()) });
             relays.slots.push(Slot { home, port, process: None, used: Usage::default() });
         }
-        relays.set(RelayState::Up, None)?;
+        relays.set_relays(RelayState::Up, None)?;
         Ok(relays)
     }
+}
 
-    pub fn contacts(&self) -> &[Contact] {
-        &self.contacts
+impl Servers for Relays {
+    fn contacts(&self) -> anyhow::Result<Vec<Contact>> {
+        Ok(self.contacts.clone())
     }
 
-    /// Leaves all that they have used so far out of their `stats`.
-    pub fn start_meters(&mut self) -> anyhow::Result<()> {
+    fn start_meters(&mut self) -> anyhow::Result<()> {
         self.slots.iter_mut().try_for_each(|slot| slot.ask(&Order::StartMeter).map(drop))
     }
 
-    /// Does a `relays` line. An index past the last relay names none.
-    pub fn set(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
+    fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
         let slots = self.slots.iter_mut().enumerate();
         for (index, slot) in slots.filter(|(index, _)| only.is_none_or(|only| only == *index)) {
             if state != RelayState::Up {
@@ -100,9 +102,19 @@ impl Relays {
         Ok(())
     }
 
-    /// Kills them, and returns the `stats` of each, summed over its lives.
-    pub fn finish(mut self) -> anyhow::Result<Vec<Event>> {
-        self.set(RelayState::Down, None)?;
+    /// Separate relays never talk to each other, so a cut changes nothing.
+    fn set_site(&mut self, site: usize, state: SiteState) -> anyhow::Result<()> {
+        let state = match state {
+            SiteState::Down => RelayState::Down,
+            SiteState::Up => RelayState::Up,
+            SiteState::Cut => return Ok(()),
+        };
+        let mut here = (0..self.slots.len()).filter(|relay| site_of(*relay) == site);
+        here.try_for_each(|relay| self.set_relays(state, Some(relay)))
+    }
+
+    fn finish(&mut self) -> anyhow::Result<Vec<Event>> {
+        self.set_relays(RelayState::Down, None)?;
         let stats = |(index, slot): (usize, &Slot)| slot.used.event(format!("relay-{index}"));
         Ok(self.slots.iter().enumerate().map(stats).collect())
     }

@@ -91,6 +91,8 @@ pub enum Action {
     Fault { phone: String, fault: Fault },
     /// Relay `index`, or every relay, changes state.
     Relays { state: RelayState, index: Option<usize> },
+    /// Site `index` changes state.
+    Site { index: usize, state: SiteState },
     /// The push service changes. Before the first such step, it loses every push.
     Pushes(Pushes),
     /// The script ends.
@@ -185,6 +187,18 @@ pub enum RelayState {
     Wipe,
 }
 
+/// What a `site` line does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteState {
+    /// Every server in it dies, and keeps its disk.
+    Down,
+    /// It is parted from the other sites, while phones still reach it.
+    Cut,
+    /// Both of those end.
+    Up,
+}
+
 /// Why there is no script.
 #[derive(Debug, thiserror::Error)]
 pub enum ScriptError {
@@ -269,7 +283,7 @@ impl Action {
     pub fn phone(&self) -> Option<&str> {
         match self {
             Self::Call { phone, .. } | Self::Fault { phone, .. } => Some(phone),
-            Self::Relays { .. } | Self::Pushes(_) | Self::End => None,
+            Self::Relays { .. } | Self::Site { .. } | Self::Pushes(_) | Self::End => None,
         }
     }
 }

@@ -9,6 +9,7 @@ use super::fields::{Checked, Fields, Names, repeated};
 use super::{
     Action, Call, Fault, Identity, Line, PhoneSpec, Pushes, Script, ScriptError, Step, Window,
 };
+use crate::relaying::SITES;
 
 /// The latest time of a step, about 300 years, so that nanoseconds fit in 64 bits.
 const AT_MAX_S: f64 = 1e10;
@@ -156,6 +157,11 @@ impl Parser {
                 let (state, index) = (fields.required("state")?, fields.optional("index")?);
                 return Ok(Action::Relays { state, index });
             }
+            "site" => {
+                let (index, state) = (fields.required("index")?, fields.required("state")?);
+                let site = (index < SITES).then_some(Action::Site { index, state });
+                return site.ok_or_else(|| "`index` must be 0, 1 or 2".into());
+            }
             _ => return self.call(&verb, fields),
         };
         Ok(Action::Fault { phone: fields.name("phone", &self.phones)?, fault })
@@ -291,6 +297,9 @@ mod tests {
             (r#""key": "photo", "#, "", "line 10: `key` is missing"),
             (r#""at": 30,"#, r#""at": 3,"#, "line 11: `at` goes back"),
             (r#""delete""#, r#""erase""#, "line 14: `do`: \"erase\""),
+            (r#""delete""#, r#""site", "state": "cut""#, "line 14: `index` is missing"),
+            (r#""delete""#, r#""site", "index": 3, "state": "up""#, "line 14: `index` must be"),
+            (r#""delete""#, r#""site", "index": 0, "state": "wipe""#, "line 14: `state`"),
             (r#"{"at": 2100, "do": "end"}"#, "", "line 17: the last line must be"),
             (r#"{"at": 2100, "do": "end"}"#, r#"{"phone": "x"}"#, "line 18: declarations"),
             (r#"2060, "do": "read""#, r#"2060, "do": "end""#, "line 17: nothing may follow"),

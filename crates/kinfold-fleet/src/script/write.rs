@@ -70,6 +70,9 @@ fn action_fields(action: &Action) -> (&'static str, Fields) {
             let index = index.map(|index| ("index", json!(index)));
             (vec![("state", json!(state))], ("relays", Vec::from_iter(index)))
         }
+        Action::Site { index, state } => {
+            (vec![("index", json!(index))], ("site", vec![("state", json!(state))]))
+        }
         Action::Pushes(pushes) => {
             let fields = [
                 ("percent", pushes.percent.into()),

@@ -61,12 +61,14 @@ pub fn run(
     options: Options,
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
-    let Relaying { relays, mailboxes } = options.relaying;
+    let Relaying { relays, mailboxes, cells, .. } = options.relaying;
+    anyhow::ensure!(cells.is_none(), "`sim` has no service yet: leave out `--cells`");
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
     let settings = Settings {
         seed: options.seed,
         relays: relays.into(),
         phone,
+        direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),
         ..Settings::default()
     };

@@ -13,7 +13,8 @@ use kinfold_core::{Config, Contact, Counters, Hash, Node, PeerKey, PushBudget};
 use super::actors::{Actors, Report};
 use crate::actor::{Actor, Input, LOST};
 use crate::history::Event;
-use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, Step};
+use crate::relaying::site_of;
+use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, SiteState, Step};
 
 const RELAY_MBIT: f64 = 10_000.0;
 /// How long set-up waits for silence too. Phones with too few channels never stop taking turns.
@@ -34,6 +35,8 @@ pub(crate) struct Settings {
     pub(crate) relays: usize,
     /// Each phone's settings, but for its name, its address and the relays.
     pub(crate) phone: Config,
+    /// Whether phones have addresses, at which they can be dialled.
+    pub(crate) direct: bool,
     pub(crate) relay_limits: Limits,
     /// With one, relays ask for pushes.
     pub(crate) push_budget: Option<PushBudget>,
@@ -45,6 +48,7 @@ impl Default for Settings {
             seed: 0,
             relays: 2,
             phone: Config::default(),
+            direct: true,
             relay_limits: Limits::relay(),
             push_budget: None,
         }
@@ -59,7 +63,7 @@ impl<W: Weather> World<W> {
         settings.phone.relays.extend((phones.len()..).take(settings.relays).map(relay));
         let mut cluster = Cluster::new(Mode::Lifelike, START, weather, Actors::new(phones, rng));
         for (id, PhoneSpec { name, clock_s, mbit, rtt_ms, .. }) in phones.iter().enumerate() {
-            let (name, address) = (name.clone(), Some(address(id)));
+            let (name, address) = (name.clone(), settings.direct.then(|| address(id)));
             let mut host = Host::phone(Config { name, address, ..settings.phone.clone() });
             host.clock_s = *clock_s as i64;
             cluster.add_behind(host, *mbit, *rtt_ms);
@@ -143,6 +147,7 @@ impl<W: Weather> World<W> {
             }
             Action::Fault { phone, fault } => self.befall(self.apps.phones[phone], *fault),
             Action::Relays { state, index } => self.set_relays(*state, *index),
+            Action::Site { index, state } => self.set_site(*index, *state),
             Action::Pushes(_) | Action::End => {}
         }
     }
@@ -267,6 +272,17 @@ impl<W: Weather> World<W> {
             }
             self.peers[id].online = state != RelayState::Down;
             self.stir(id);
+        }
+    }
+
+    /// Separate relays never talk to each other, so a cut changes nothing for them.
+    fn set_site(&mut self, site: usize, state: SiteState) {
+        for relay in (0..self.settings.relays).filter(|relay| site_of(*relay) == site) {
+            match state {
+                SiteState::Down => self.set_relays(RelayState::Down, Some(relay)),
+                SiteState::Up => self.set_relays(RelayState::Up, Some(relay)),
+                SiteState::Cut => {}
+            }
         }
     }
 

@@ -1,0 +1,6 @@
+//! The service on its real programs. `./test-service` installs those, and runs these tests.
+
+#![cfg(test)]
+
+mod launcher;
+mod support;

@@ -1,0 +1,93 @@
+//! What a run asks of its servers, whether they are separate relays or a service.
+
+use kinfold::{Contact, UrgentMail};
+
+use super::folder::Folder;
+use super::relays::Relays;
+use crate::history::Event;
+use crate::relaying::{Relaying, SITES};
+use crate::script::{RelayState, SiteState};
+use crate::sites::{Plan, Server, Service, State};
+
+pub trait Servers {
+    /// The relays, as phones are told of them.
+    fn contacts(&self) -> anyhow::Result<Vec<Contact>>;
+    /// Leaves all that they have used so far out of their `stats`.
+    fn start_meters(&mut self) -> anyhow::Result<()>;
+    /// Does a `relays` line. An index past the last relay names none.
+    fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()>;
+    /// Does a `site` line.
+    fn set_site(&mut self, site: usize, state: SiteState) -> anyhow::Result<()>;
+    /// The `stats` of each, summed over its lives. It is the last call.
+    fn finish(&mut self) -> anyhow::Result<Vec<Event>>;
+}
+
+pub fn start(
+    folder: &Folder,
+    relaying: Relaying,
+    mail: Option<UrgentMail>,
+) -> anyhow::Result<Box<dyn Servers>> {
+    let relays = relaying.relays.into();
+    let Some(cells) = relaying.cells.filter(|_| relays > 0) else {
+        return Ok(Box::new(Relays::start(folder, relays, mail)?));
+    };
+    let mut plan = Plan::new(cells.into(), relays);
+    if let Some(mail) = mail {
+        plan.relay_settings.insert("urgent_mail".into(), toml::Value::try_from(mail)?);
+    }
+    let service = Service::start(&std::env::current_exe()?, &folder.service(), plan)?;
+    Ok(Box::new(Sites { service, running: [State::Up; SITES] }))
+}
+
+struct Sites {
+    service: Service,
+    /// How each site's living servers are: up, or cut off.
+    running: [State; SITES],
+}
+
+impl Servers for Sites {
+    fn contacts(&self) -> anyhow::Result<Vec<Contact>> {
+        Ok(vec![self.service.contact()?])
+    }
+
+    fn start_meters(&mut self) -> anyhow::Result<()> {
+        self.service.start_meters()
+    }
+
+    /// A service's relay keeps nothing, so a wipe only restarts it.
+    fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
+        let is_meant = |index| only.is_none_or(|only| only == index);
+        for (site, running) in self.running.into_iter().enumerate() {
+            let relays = self.service.servers(|it| {
+                it.site() == Some(site) && matches!(it, Server::Relay(index) if is_meant(index))
+            });
+            if state != RelayState::Up {
+                self.service.set(&relays, State::Down)?;
+            }
+            if state != RelayState::Down {
+                self.service.set(&relays, running)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn set_site(&mut self, site: usize, state: SiteState) -> anyhow::Result<()> {
+        let Self { service, running } = self;
+        running[site] = match state {
+            SiteState::Down => return service.set_site(site, State::Down),
+            SiteState::Cut => State::Cut,
+            SiteState::Up => State::Up,
+        };
+        let will_run = |server| state == SiteState::Up || service.state(server) != State::Down;
+        service.set(&service.servers(|it| it.site() == Some(site) && will_run(it)), running[site])
+    }
+
+    fn finish(&mut self) -> anyhow::Result<Vec<Event>> {
+        Ok(self
+            .service
+            .usage()?
+            .iter()
+            .map(|(server, used)| used.event(server.to_string()))
+            .collect())
+    }
+}

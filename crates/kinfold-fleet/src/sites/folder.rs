@@ -1,0 +1,62 @@
+//! A service's folder, and what it remembers from one start to the next.
+
+use std::fs::{self, DirBuilder, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+use super::secrets::Secrets;
+use super::{Layout, Server};
+
+/// It holds passwords, so the folder is for its owner alone.
+const MEMORY: &str = "service.json";
+
+/// A folder that this service alone uses.
+pub struct Folder {
+    path: PathBuf,
+    _lock: File,
+}
+
+/// What phones and disks depend on, and so never changes.
+#[derive(Serialize, Deserialize)]
+pub struct Memory {
+    pub layout: Layout,
+    pub secrets: Secrets,
+}
+
+impl Folder {
+    pub fn claim(path: &Path) -> anyhow::Result<Self> {
+        let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
+        let path = made.and_then(|()| path.canonicalize()).with_context(|| format!("{path:?}"))?;
+        let lock = File::open(&path)?;
+        lock.try_lock().with_context(|| format!("a service is running in {path:?}"))?;
+        Ok(Self { path, _lock: lock })
+    }
+
+    pub fn recall(&self) -> anyhow::Result<Option<Memory>> {
+        let path = self.path.join(MEMORY);
+        let read = || anyhow::Ok(serde_json::from_slice(&fs::read(&path)?)?);
+        path.exists().then(read).transpose().with_context(|| format!("cannot read {path:?}"))
+    }
+
+    pub fn remember(&self, memory: &Memory) -> anyhow::Result<()> {
+        fs::write(self.authority(), &memory.secrets.authority)?;
+        let file = tempfile::NamedTempFile::new_in(&self.path)?;
+        serde_json::to_writer_pretty(&file, memory)?;
+        Ok(file.persist(self.path.join(MEMORY))?.sync_all()?)
+    }
+
+    pub fn of(&self, server: Server) -> PathBuf {
+        self.path.join(server.to_string())
+    }
+
+    pub fn authority(&self) -> PathBuf {
+        self.path.join("ca.pem")
+    }
+
+    pub fn key_file(&self) -> PathBuf {
+        self.path.join("service.key")
+    }
+}

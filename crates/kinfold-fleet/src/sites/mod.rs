@@ -1,0 +1,232 @@
+//! A service in three sites, on one machine and on its real programs.
+//!
+//! Each site has an etcd, a copy of each cell, and some relays behind one **door**, its load
+//! balancer. The S3 server is in no site. `kinfold up`, `fleet run` and the tests all start it here.
+//!
+//! | Part | Job |
+//! | --- | --- |
+//! | `layout` | Names the servers, and gives each its addresses. |
+//! | `etcd`, `postgres`, `seaweed`, `relay` | Turn a layout into each server's `recipe`. They assume no loopback. |
+//! | `warden` | Runs, freezes, kills and measures one server. |
+//! | `network` | Carries or loses the packets between them. |
+//! | `launch` | Starts them in order. |
+
+pub(crate) mod command;
+mod etcd;
+mod family;
+mod folder;
+mod launch;
+mod layout;
+mod network;
+mod postgres;
+mod programs;
+mod recipe;
+mod relay;
+mod seaweed;
+mod secrets;
+pub(crate) mod warden;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use itertools::Itertools;
+use kinfold::{Contact, PeerKey};
+use parking_lot::Mutex;
+
+use self::folder::Folder;
+pub use self::layout::{Layout, Port, Server};
+use self::network::Network;
+pub use self::network::PhoneTraffic;
+pub use self::programs::check as check_programs;
+use self::recipe::Recipe;
+use self::relay::Routes;
+use self::secrets::Secrets;
+use self::warden::{Order, Warden};
+use crate::relaying::SITES;
+use crate::run::usage::Usage;
+
+/// What a service consists of.
+#[derive(Clone, Debug)]
+pub struct Plan {
+    /// The parts of its store.
+    pub cells: usize,
+    /// Its relays. With none, the databases are left empty.
+    pub relays: usize,
+    /// Whether it has an S3 server. Without one, large values stay in the cells.
+    pub bucket: bool,
+    /// Added to each relay's settings.
+    pub relay_settings: toml::Table,
+}
+
+/// How a server is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum State {
+    /// It runs, and all can reach it.
+    Up,
+    /// It was killed, and keeps its disk. Connections to it are reset.
+    Down,
+    /// It runs, but its packets to and from other sites vanish. Phones and the bucket are in reach.
+    Cut,
+    /// It is frozen, and all packets to it vanish.
+    Silent,
+}
+
+/// A running service. All its processes end when it is dropped, or when this process dies.
+pub struct Service {
+    kinfold: PathBuf,
+    layout: Layout,
+    secrets: Secrets,
+    relay_settings: toml::Table,
+    slots: Mutex<BTreeMap<Server, Slot>>,
+    network: Network,
+    folder: Folder,
+}
+
+/// One server, through all its deaths.
+struct Slot {
+    warden: Warden,
+    recipe: Recipe,
+    /// Only a relay has any.
+    routes: Routes,
+}
+
+impl Plan {
+    /// With a bucket, and the relays' usual settings.
+    pub fn new(cells: usize, relays: usize) -> Self {
+        Self { cells, relays, bucket: true, relay_settings: toml::Table::new() }
+    }
+}
+
+impl State {
+    fn is_running(self) -> bool {
+        matches!(self, Self::Up | Self::Cut)
+    }
+}
+
+impl Service {
+    /// What phones are given: the service's key, and the door of each site that has a relay.
+    pub fn contact(&self) -> anyhow::Result<Contact> {
+        let relays = self.servers(|it| matches!(it, Server::Relay(_)));
+        self.contact_through(&relays.into_iter().filter_map(Server::site).unique().collect_vec())
+    }
+
+    /// A contact that leads to these sites only.
+    pub fn contact_through(&self, sites: &[usize]) -> anyhow::Result<Contact> {
+        let key = PeerKey(kinfold::open_key_file(&self.folder.key_file())?.public());
+        let address = sites.iter().map(|site| self.layout.door(*site)).join("+");
+        Ok(Contact { key, address: Some(address) })
+    }
+
+    /// Where its servers listen.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// A server's folder. What it prints is in the file `log` there.
+    pub fn folder(&self, server: Server) -> PathBuf {
+        self.folder.of(server)
+    }
+
+    /// The servers that pass `test`.
+    pub fn servers(&self, test: impl Fn(Server) -> bool) -> Vec<Server> {
+        self.slots.lock().keys().copied().filter(|server| test(*server)).collect()
+    }
+
+    /// How a server was last set.
+    pub fn state(&self, server: Server) -> State {
+        self.network.state(server)
+    }
+
+    /// Changes some servers at once. One that is started is not ready yet when this returns.
+    pub fn set(&self, servers: &[Server], state: State) -> anyhow::Result<()> {
+        self.network.set(servers, state).context("cannot change the network")?;
+        if state.is_running() {
+            return self.each(servers, |server, slot| {
+                slot.recipe.write(&self.folder(server))?;
+                slot.warden.ask(&Order::Run(slot.recipe.clone(), self.folder(server))).map(drop)
+            });
+        }
+        self.tell(servers, &Order::Freeze)?;
+        if state == State::Down { self.tell(servers, &Order::Kill) } else { Ok(()) }
+    }
+
+    /// Changes every server of a site.
+    pub fn set_site(&self, site: usize, state: State) -> anyhow::Result<()> {
+        self.set(&self.servers(|server| server.site() == Some(site)), state)
+    }
+
+    /// The site of a cell's primary. A copy that is cut off does not count.
+    pub fn primary(&self, cell: usize) -> anyhow::Result<usize> {
+        let is_up = |&site: &usize| self.network.state(Server::Copy { cell, site }) == State::Up;
+        let ask = |site| self.query(cell, site, postgres::ADMIN, "SELECT pg_is_in_recovery()");
+        let found = (0..SITES).filter(is_up).find(|site| ask(*site).is_ok_and(|it| it == "f"));
+        found.with_context(|| format!("cell {cell} has no primary"))
+    }
+
+    /// Runs SQL as the superuser in the relays' database, on a cell's primary. Returns a line for
+    /// each row, with `|` between its values.
+    pub fn sql(&self, cell: usize, statement: &str) -> anyhow::Result<String> {
+        self.query(cell, self.primary(cell)?, postgres::RELAYS, statement)
+    }
+
+    /// What a relay answers at `path`, such as `metrics` or `health`.
+    pub fn ask_relay(&self, index: usize, path: &str) -> anyhow::Result<String> {
+        let url = format!("http://{}/{path}", self.layout.metrics(index));
+        Ok(http().get(url).call()?.body_mut().read_to_string()?)
+    }
+
+    /// Leaves all that was used so far out of [`Service::usage`] and [`Service::phone_traffic`].
+    pub fn start_meters(&self) -> anyhow::Result<()> {
+        self.network.start_meters();
+        self.tell(&self.servers(|_| true), &Order::StartMeter)
+    }
+
+    /// What each server has used, over all its lives.
+    pub fn usage(&self) -> anyhow::Result<Vec<(Server, Usage)>> {
+        self.each(&self.servers(|_| true), |server, slot| {
+            let usage = slot.warden.ask(&Order::Report)?.usage;
+            Ok((server, Usage { sent_bytes: self.network.sent_bytes(server), ..usage }))
+        })
+    }
+
+    /// What has come in through the doors.
+    pub fn phone_traffic(&self) -> PhoneTraffic {
+        self.network.phone_traffic()
+    }
+
+    fn query(&self, cell: usize, site: usize, name: &str, sql: &str) -> anyhow::Result<String> {
+        let address = self.layout.postgres(cell, site).inner;
+        postgres::query(address, &self.secrets, &self.folder.authority(), name, sql)
+    }
+
+    fn tell(&self, servers: &[Server], order: &Order) -> anyhow::Result<()> {
+        self.each(servers, |_, slot| slot.warden.ask(order).map(drop))
+    }
+
+    fn each<T, All: FromIterator<T>>(
+        &self,
+        servers: &[Server],
+        act: impl Fn(Server, &mut Slot) -> anyhow::Result<T>,
+    ) -> anyhow::Result<All> {
+        let mut slots = self.slots.lock();
+        let on_one = |&server: &Server| {
+            let slot = slots.get_mut(&server).context("there is no such server");
+            slot.and_then(|slot| act(server, slot)).context(server)
+        };
+        servers.iter().map(on_one).collect()
+    }
+}
+
+impl Drop for Service {
+    fn drop(&mut self) {
+        self.slots.get_mut().values_mut().for_each(|slot| slot.warden.dismiss());
+    }
+}
+
+/// A client for the service's own ports.
+fn http() -> ureq::Agent {
+    let config = ureq::Agent::config_builder().proxy(None);
+    config.timeout_global(Some(Duration::from_secs(10))).build().into()
+}

@@ -1,0 +1,46 @@
+//! SeaweedFS, which stands in for a provider's S3.
+
+use std::net::SocketAddr;
+
+use serde_json::json;
+
+use super::recipe::Recipe;
+use super::secrets::Secrets;
+use super::{Layout, http};
+
+/// The name of the bucket, and the id of the key that opens it.
+pub const NAME: &str = "kinfold";
+/// Its parts, in the order of their ports. Each has one for HTTP and then one for gRPC.
+const PARTS: [&str; 4] = ["s3", "filer", "master", "volume"];
+
+pub fn recipe(layout: &Layout, secrets: &Secrets) -> Recipe {
+    let ip = layout.bucket.ip();
+    let mut line = format!(
+        "weed server -dir=. -ip={ip} -ip.bind={ip} -master.telemetry=false
+         -master.volumeSizeLimitMB=1024 -volume.max=100 -volume.minFreeSpace=100MiB
+         -master.electionTimeout=1s -s3 -s3.config=s3.json -s3.port.iceberg=0
+         -filer.localSocket=filer.sock -s3.localSocket=s3.sock"
+    );
+    let mut litter = Vec::new();
+    for (part, port) in PARTS.into_iter().zip((layout.bucket.port()..).step_by(2)) {
+        let grpc = port + 1;
+        line += &format!(" -{part}.port={port} -{part}.port.grpc={grpc}");
+        litter.push(format!("/tmp/seaweedfs-{part}-grpc-{grpc}.sock").into());
+    }
+    let actions = ["Read", "Write", "List"].map(|action| format!("{action}:{NAME}"));
+    let keys = [json!({ "accessKey": NAME, "secretKey": secrets.bucket_secret })];
+    let users =
+        json!({ "identities": [{ "name": NAME, "credentials": keys, "actions": actions }] });
+    Recipe { litter, ..Recipe::new(&line, vec![("s3.json", users.to_string())]) }
+}
+
+/// Makes the bucket if there is none, and fails unless the server can store an object.
+pub fn prepare(layout: &Layout) -> anyhow::Result<()> {
+    let filer = SocketAddr::new(layout.bucket.ip(), layout.bucket.port() + 2);
+    let bucket = format!("http://{filer}/buckets/{NAME}/");
+    http().get(&bucket).call().or_else(|_| http().post(&bucket).send_empty())?;
+    let master = SocketAddr::new(filer.ip(), filer.port() + 2);
+    http().get(format!("http://{master}/dir/assign?collection={NAME}")).call()?;
+    http().get(format!("http://{}/healthz", layout.bucket)).call()?;
+    Ok(())
+}
