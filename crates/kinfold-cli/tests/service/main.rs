@@ -3,4 +3,5 @@
 #![cfg(test)]
 
 mod launcher;
+mod store;
 mod support;

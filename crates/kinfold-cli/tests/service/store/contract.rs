@@ -1,0 +1,160 @@
+//! What the core asks of `Cells`.
+
+use std::sync::mpsc;
+
+use kinfold::service::{Followed, List, Postgres};
+use kinfold::{Cells, DiskError, PeerKey, RecordSwap};
+
+use super::{Mailbox, Rows, connect, journal, start_cells};
+use crate::support::{Rig, until};
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn two_relays_share_two_cells() {
+    let rig = start_cells(2);
+    let stores = [0, 1].map(|relay| connect(&rig, relay));
+    a_mailbox_is_an_ordered_map(&rig, &stores);
+    of_two_swaps_one_wins_and_the_other_leaves_nothing(&rig, &stores);
+    a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(&rig, &stores);
+    seats_are_found_in_all_cells(&stores);
+    records_and_lists_are_shared(&stores);
+    a_commit_is_news_to_the_other(&stores);
+
+    let [first, second] = stores;
+    assert!([0, 1].into_iter().all(|cell| first.leads(cell) && !second.leads(cell)));
+    drop(first);
+    until("the lease to pass on", || (second.leads(0) && second.leads(1)).then_some(()));
+}
+
+fn a_mailbox_is_an_ordered_map(rig: &Rig, stores: &[Postgres; 2]) {
+    let (mut random, mut model) = (fastrand::Rng::with_seed(1), Rows::new());
+    let key = |number: u8| vec![1, 1, 1, 1, 1, number / 64, number];
+    for turn in 0..40 {
+        let mut mailbox = Mailbox::open(&stores[turn % 2], journal(1023)).unwrap();
+        assert!(mailbox.all().unwrap() == model, "turn {turn}");
+        for _ in 0..30 {
+            let (number, kind) = (random.u8(..250), random.u8(..));
+            match kind {
+                0 => {
+                    mailbox.forget();
+                    model.clear();
+                }
+                1..16 => {
+                    let gone = key(number)..key(number.saturating_add(4 * kind));
+                    mailbox.rows().delete(&gone.start, &gone.end).unwrap();
+                    model.retain(|key, _| !gone.contains(key));
+                }
+                _ => {
+                    let value = vec![kind; random.usize(..if kind < 60 { 90_000 } else { 600 })];
+                    mailbox.rows().put(&key(number), &value).unwrap();
+                    model.insert(key(number), value);
+                }
+            }
+            mailbox.rows().commit().unwrap();
+            assert!(random.bool() || mailbox.swap().unwrap());
+        }
+        assert!(mailbox.all().unwrap() == model && mailbox.swap().unwrap(), "turn {turn}");
+    }
+    let sums = |store: &Postgres| (store.mailbox_count().unwrap(), store.held_bytes() as usize);
+    let held_bytes = model.iter().map(|(key, value)| key.len() + value.len()).sum();
+    until("the sums", || stores.iter().all(|it| sums(it) == (1, held_bytes)).then_some(()));
+    assert_eq!(stores[0].next_mailbox(&[0, 1], None), Ok(Some(journal(1023))));
+    assert_eq!(stores[0].next_mailbox(&[0], None), Ok(None));
+
+    let mut mailbox = Mailbox::open(&stores[0], journal(1023)).unwrap();
+    mailbox.forget();
+    assert!(mailbox.swap().unwrap());
+    assert_eq!(
+        rig.sql(1, "select name from kinfold.heads union select name from kinfold.leaves").unwrap(),
+        ""
+    );
+    until("empty sums", || (sums(&stores[1]) == (0, 0)).then_some(()));
+}
+
+fn of_two_swaps_one_wins_and_the_other_leaves_nothing(rig: &Rig, stores: &[Postgres; 2]) {
+    let leaves = || rig.sql(0, "select count(*) from kinfold.leaves").unwrap();
+    // First with no head, and then with one.
+    for byte in [1, 2] {
+        let [mut winner, mut loser, mut reader] =
+            [0, 1, 1].map(|it| Mailbox::open(&stores[it], journal(1)).unwrap());
+        assert!(reader.swap().unwrap());
+        winner.fill(byte);
+        loser.opened.draft.seat(PeerKey([1; 32]), true).unwrap();
+        assert!(!loser.put(b"large value", &[0; 200_000]).unwrap() && !reader.swap().unwrap());
+        assert_eq!(leaves(), "3");
+        assert_eq!(stores[0].seats(PeerKey([1; 32]), journal(0), 9), Ok(Vec::new()));
+        assert!(Mailbox::open(&stores[1], journal(1)).unwrap().all() == winner.all());
+    }
+}
+
+fn a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(
+    rig: &Rig,
+    stores: &[Postgres; 2],
+) {
+    let open = |relay: usize| Mailbox::open(&stores[relay], journal(1)).unwrap();
+    let mut reader = open(1);
+    open(0).fill(3);
+    assert_eq!(reader.all().err(), Some(DiskError::Replaced));
+    assert!(open(1).all().unwrap().values().all(|value| value[0] == 3));
+
+    for damage in
+        ["update kinfold.leaves set page = set_byte(page, 99, 9)", "delete from kinfold.leaves"]
+    {
+        rig.sql(0, damage).unwrap();
+        assert!(matches!(open(1).all(), Err(DiskError::Damaged(_))), "{damage}");
+    }
+    rig.sql(0, "update kinfold.heads set tail = 'rot'").unwrap();
+    let mut damaged = open(1);
+    assert!(matches!(damaged.opened.rows, Err(DiskError::Damaged(_))));
+    damaged.forget();
+    assert!(damaged.swap().unwrap() && open(0).all().unwrap().is_empty());
+}
+
+fn seats_are_found_in_all_cells(stores: &[Postgres; 2]) {
+    let phone = PeerKey([2; 32]);
+    for (partition, is_seated) in [(3, true), (4, true), (900, true), (4, false), (900, true)] {
+        let mut mailbox = Mailbox::open(&stores[0], journal(partition)).unwrap();
+        mailbox.opened.draft.seat(phone, is_seated).unwrap();
+        let has_rows = mailbox.opened.version.count > 0;
+        assert!(if has_rows { mailbox.swap() } else { mailbox.put(b"row", b"") }.unwrap());
+    }
+    let all = [(journal(3), 1), (journal(900), 2)];
+    assert_eq!(stores[1].seats(phone, journal(3), 9).unwrap(), all);
+    assert_eq!(stores[1].seats(phone, journal(0), 1).unwrap(), all[..1]);
+    assert_eq!(stores[1].seats(phone, journal(4), 9).unwrap(), all[1..]);
+}
+
+fn records_and_lists_are_shared(stores: &[Postgres; 2]) {
+    let phones = [200, 9, 1].map(|byte| PeerKey([byte; 32]));
+    let swap = |store: &Postgres, changes: [(&str, &str); 3]| {
+        let swaps = phones.into_iter().zip(changes);
+        let swaps =
+            swaps.map(|(phone, (from, to))| RecordSwap { phone, from: from.into(), to: to.into() });
+        store.swap_records(&Vec::from_iter(swaps))
+    };
+    assert_eq!(swap(&stores[0], [("", "a"), ("", "b"), ("x", "c")]), [true, true, false].map(Ok));
+    assert_eq!(swap(&stores[1], [("", "d"), ("b", ""), ("", "e")]), [false, true, true].map(Ok));
+    assert_eq!(stores[0].records(&phones), ["a", "", "e"].map(|it| Ok(it.into())));
+    assert_eq!(stores[0].recorded_phones(0, None, 9).unwrap(), phones[2..]);
+
+    let ids = [journal(5), journal(800)];
+    for list in [List::Banned, List::Admitted] {
+        let mut followed = Followed::default();
+        assert_eq!(
+            [(); 2].map(|()| stores[0].set_listed(list, &ids, true).unwrap()),
+            [true, false]
+        );
+        until("the list", || stores[1].follow(list, &mut followed).filter(|it| *it == ids));
+        assert!(stores[0].set_listed(list, &ids[..1], false).unwrap());
+        until("a shorter list", || {
+            stores[1].follow(list, &mut followed).filter(|it| *it == ids[1..])
+        });
+    }
+}
+
+fn a_commit_is_news_to_the_other(stores: &[Postgres; 2]) {
+    let (tell, news) = mpsc::channel();
+    stores[1].on_news(move |heads| drop(tell.send(heads.map(Vec::from))));
+    assert!(Mailbox::open(&stores[0], journal(6)).unwrap().put(b"row", b"").unwrap());
+    until("news", || news.try_iter().flatten().flatten().find(|head| *head == (journal(6), 1)));
+}

@@ -1,0 +1,89 @@
+//! A relay confirms nothing that is in one site only, and believes no primary that has been replaced.
+
+use std::thread;
+
+use kinfold::{Cells, DiskError};
+use kinfold_fleet::sites::{Server, State};
+
+use super::{Mailbox, await_cells, connect, journal, start_cells};
+use crate::support::until;
+
+/// Cancels each wait for a standby, for longer than a relay waits for a commit.
+const CANCEL_WAITS: &str = "do $$ begin for turn in 1..400 loop
+        perform pg_cancel_backend(pid) from pg_stat_activity where wait_event = 'SyncRep';
+        perform pg_stat_clear_snapshot(), pg_sleep(0.01);
+    end loop; end $$";
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
+    let rig = start_cells(2);
+    let (store, primary) = (connect(&rig, 0), rig.primary(0).unwrap());
+    let standbys =
+        rig.servers(|it| matches!(it, Server::Copy { cell: 0, site } if site != primary));
+    for (partition, meanwhile) in [(0, CANCEL_WAITS), (1, "")] {
+        let [mut mailbox, mut repeat] =
+            [(); 2].map(|()| Mailbox::open(&store, journal(partition)).unwrap());
+        rig.set(&standbys, State::Cut).unwrap();
+        thread::scope(|scope| {
+            scope.spawn(|| rig.sql(0, meanwhile).unwrap());
+            assert!(matches!(mailbox.put(b"row", b"1"), Err(DiskError::Unavailable(_))));
+        });
+        assert!(Mailbox::open(&store, journal(1023)).unwrap().put(b"row", b"1").unwrap());
+
+        // Each try that wrote would hang, and keep one of the server's connections.
+        for _ in 0..30 {
+            assert!(store.commit(0, Vec::new()).is_err());
+            thread::sleep(std::time::Duration::from_millis(200));
+        }
+        let hanging = "select count(*) <= 1 from pg_stat_activity where wait_event = 'SyncRep' and usename = 'kinfold'";
+        assert_eq!(rig.sql(0, hanging).unwrap(), "t");
+
+        // Whether or not the first has taken effect, the row is written once.
+        rig.set(&standbys, State::Up).unwrap();
+        until("a commit", || store.commit(0, Vec::new()).ok());
+        repeat.put(b"row", b"1").unwrap();
+        assert_eq!(Mailbox::open(&store, journal(partition)).unwrap().opened.version.count, 1);
+        rig.await_copies(0).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewed() {
+    let rig = start_cells(1);
+    let old = rig.primary(0).unwrap();
+    let [inside, outside] = [old, (old + 1) % 3].map(|relay| connect(&rig, relay));
+    let mut stale = Mailbox::open(&inside, journal(0)).unwrap();
+    assert!(stale.put(b"first", b"").unwrap());
+
+    rig.set_site(old, State::Cut).unwrap();
+    let mut current = until("a new primary", || {
+        assert!(stale.swap().is_err());
+        Mailbox::open(&outside, journal(0)).ok()
+    });
+    assert!(inside.is_cut_off() && !outside.is_cut_off());
+    assert!(
+        current.opened.version == stale.opened.version && current.opened.term != stale.opened.term
+    );
+    assert!(current.put(b"second", b"").unwrap());
+    rig.set_site(old, State::Up).unwrap();
+    await_cells(&inside);
+    assert!(!stale.swap().unwrap() && current.swap().unwrap());
+
+    // What a forced failover leaves, and what a dump does that is loaded elsewhere.
+    for put_back in ["writers set commits = 0", "cell set origin = ''"] {
+        let before = Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation;
+        let login = |word| rig.sql(0, &format!("alter role kinfold {word}")).unwrap();
+        login("nologin");
+        rig.sql(0, "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'kinfold'").unwrap();
+        rig.sql(0, &format!("update kinfold.{put_back}")).unwrap();
+        until("both to notice", || {
+            [&inside, &outside].iter().all(|it| it.health().all(|it| it.1.is_err())).then_some(())
+        });
+        login("login");
+        [&inside, &outside].into_iter().for_each(await_cells);
+        assert_ne!(Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation, before);
+    }
+    assert!(!current.swap().unwrap() && !current.put(b"third", b"").unwrap());
+}
