@@ -117,6 +117,9 @@ pub(crate) enum Message {
     /// Ends an answer, and all talk of the journal on this link: this side does not know a message
     /// of the other's.
     NeedsUpgrade(Side),
+    /// Ends the link, before any journal is named: this relay is cut off from the rest of its service,
+    /// so try another address.
+    Elsewhere,
 }
 
 /// One end of a link, as the message that names it sees them.

@@ -35,6 +35,16 @@ impl Cache {
         lock(self.shard(id)).entry(id).or_insert_with(new).clone()
     }
 
+    /// The same, if it is loaded or in use.
+    pub fn find(&self, id: JournalId) -> Option<Shared> {
+        lock(self.shard(id)).get(&id).cloned()
+    }
+
+    /// All of those.
+    pub fn ids(&self) -> impl Iterator<Item = JournalId> {
+        self.shards.iter().flat_map(|shard| Vec::from_iter(lock(shard).keys().copied()))
+    }
+
     pub fn release(&self, id: JournalId, mailbox: Shared) {
         let mut shard = lock(self.shard(id));
         drop(mailbox);

@@ -26,7 +26,7 @@ pub type Cell = u16;
 /// failover has dropped a commit that could be read.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct HeadVersion {
-    /// That of [`Cells::stint`], as of the same read.
+    /// That of [`Cells::generation`], as of the same read.
     pub generation: u64,
     /// How many swaps have made the head. It is 0 if there is none.
     pub count: u64,
@@ -167,9 +167,16 @@ pub trait Cells: Send + Sync {
         false
     }
 
-    /// Its [`folder`](Stint::folder) is the **generation**, which changes when the store is wiped or restored,
-    /// and is at least as new as that of any head that has been opened. In a shared store the rest is constant.
-    fn stint(&self) -> Stint;
+    /// The stint that it is in. A shared store is never away while phones save, so it has only one.
+    fn stint(&self) -> Stint {
+        Stint::default()
+    }
+
+    /// It changes when the part of the store that has journal `id` is wiped or restored, and not when a
+    /// partition moves. It is at least as new as that of any head that has been opened.
+    fn generation(&self, _id: JournalId) -> u64 {
+        self.stint().folder
+    }
 
     /// The wall clock on which all its relays agree, in milliseconds, if it has one.
     fn clock_ms(&self, _now: Time) -> Option<u64> {

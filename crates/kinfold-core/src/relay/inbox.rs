@@ -1,9 +1,10 @@
 //! The news that mailboxes have for one link, until its visit sends it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
+use super::held::Held;
 use super::lock;
 use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
@@ -44,8 +45,8 @@ struct State {
     has_new_prompt: bool,
     /// The mailboxes whose refill has begun, moved on or ended.
     refills: BTreeMap<JournalId, OpenGaps>,
-    /// The sync that must end before the link's next frame leaves.
-    awaited_sync: u64,
+    /// The mailboxes that another relay has changed, and that the visit is to load.
+    stale: BTreeSet<JournalId>,
     idle_since_ms: Option<u64>,
     /// When the same phone made its next link.
     redialled_ms: Option<u64>,
@@ -122,13 +123,18 @@ impl Inbox {
         state.wake_if_sooner(before);
     }
 
-    pub fn await_sync(&self, number: u64) {
-        let mut state = lock(&self.0);
-        state.awaited_sync = state.awaited_sync.max(number);
+    pub fn note_stale(&self, id: JournalId) {
+        if lock(&self.0).stale.insert(id) {
+            self.wake();
+        }
     }
 
-    pub fn awaited_sync(&self) -> u64 {
-        lock(&self.0).awaited_sync
+    pub fn take_stale(&self) -> BTreeSet<JournalId> {
+        std::mem::take(&mut lock(&self.0).stale)
+    }
+
+    pub fn wake(&self) {
+        lock(&self.0).waker.iter().for_each(Waker::wake_by_ref);
     }
 
     pub fn note_redial(&self, now_ms: u64) {
@@ -150,11 +156,11 @@ impl Inbox {
     }
 
     /// Sends what is due. Pushes that are in no hurry leave with any other frame too.
-    pub fn deliver(&self, session: &mut Session, now_ms: u64) {
+    pub fn deliver(&self, session: &mut Session, held: &mut Held, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
         for (id, gaps) in std::mem::take(&mut state.refills) {
-            session.send(id, &Message::Refilling(gaps));
+            Message::Refilling(gaps).write(held.writer(session, id));
         }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {
@@ -170,22 +176,25 @@ impl Inbox {
         if receipts || is_due(state.pushes_ms) || !state.prompts.is_empty() {
             (state.pushes_ms, state.push_bytes) = (None, 0);
             for (id, push, access) in state.pushes.drain(..) {
-                session.writer(id).extend_from_slice(push.bytes(access));
+                held.writer(session, id).extend_from_slice(push.bytes(access));
             }
         }
         if receipts {
             state.receipts_ms = None;
             for ((id, _), push) in std::mem::take(&mut state.receipts) {
-                session.writer(id).extend_from_slice(push.bytes(Access::Full));
+                held.writer(session, id).extend_from_slice(push.bytes(Access::Full));
             }
         }
         if changes {
             for (id, (digest, _)) in state.changed.extract_if(.., |_, it| it.1 <= now_ms) {
-                session.send(id, &Message::Changed(digest));
+                if !held.is_refused(id) {
+                    Message::Changed(digest).write(held.writer(session, id));
+                }
             }
             state.changed_ms = state.changed.values().map(|(_, at_ms)| *at_ms).min();
         }
-        let due = Vec::from_iter(state.prompts.extract_if(.., |id, _| !session.is_sending(*id)));
+        let is_free = |id: &JournalId, _: &mut Prompt| !session.is_sending(*id) && !held.has(*id);
+        let due = Vec::from_iter(state.prompts.extract_if(.., is_free));
         for (id, prompt) in due {
             match prompt {
                 Prompt::Compare => session.send(id, &Message::Missed),

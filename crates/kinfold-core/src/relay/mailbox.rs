@@ -1,28 +1,30 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
+mod keeping;
+
 use std::sync::Arc;
 
-use super::cache::Cache;
+use self::keeping::{Effects, Outline};
+use super::checkout::{Checkout, Stake};
 use super::inbox::Prompt;
 use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
-use super::{Bin, Inbox, Mailboxes, Waking};
+use super::{Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
-use crate::rows::{Dirty, Rows};
+use crate::rows::Rows;
 use crate::sync::{
     Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, is_source, named_phones,
     on_beat, proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, Witness};
-use crate::{Counters, DiskError, Error, Head, JournalId, Pass, PeerKey, Result, Role, Time};
+use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Role, Time};
 
-/// A mailbox is committed at once when its rows in memory have grown by this much.
-const UNSAVED_BYTES_MAX: u64 = 1 << 20;
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
 const QUESTIONS_MAX: u8 = 2;
 
+#[derive(Default)]
 pub(super) struct Mailbox {
     id: JournalId,
     replica: Option<Box<Replica>>,
@@ -33,8 +35,16 @@ pub(super) struct Mailbox {
     pass: Option<Box<Pass>>,
     /// A phone has said, ahead of its genesis, that the journal is not new.
     is_old: bool,
-    /// The sync that covers all that phones have given it.
-    awaited_sync: u64,
+    /// The head that it last read, also once it is unloaded.
+    checkout: Option<Arc<Checkout>>,
+    /// The stake of its last change that phones can see, and that of the check for the last piece of work.
+    changed: Option<Arc<Stake>>,
+    checked: Option<Arc<Stake>>,
+    /// Its head is not the one from which its listeners were answered, and no commit has checked it.
+    is_unchecked: bool,
+    /// As it was last unloaded.
+    outline: Outline,
+    effects: Effects,
 }
 
 pub(super) struct Replica {
@@ -58,6 +68,8 @@ struct Listener {
     questions: u8,
     /// How much of the disk was in use when it was last told `full`.
     refused_at_bytes: Option<u64>,
+    /// It has yet to be told of a head that another relay has made.
+    is_behind: bool,
 }
 
 /// The link that a mailbox is serving.
@@ -87,61 +99,17 @@ impl Caller<'_> {
 
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
-        let (replica, listeners, is_in_line, pass, is_old, awaited_sync) = Default::default();
-        Self { id, replica, listeners, is_in_line, pass, is_old, awaited_sync }
-    }
-
-    pub fn is_loaded(&self) -> bool {
-        self.replica.is_some()
-    }
-
-    /// Whether any row can be read without the disk.
-    pub fn is_resident(&self) -> bool {
-        self.replica.as_ref().is_some_and(|replica| replica.rows.is_resident())
+        Self { id, ..Self::default() }
     }
 
     pub fn has_listeners(&self) -> bool {
         !self.listeners.is_empty()
     }
 
-    /// Runs `work` on the replica, which is read from the disk if need be.
-    pub fn with<T>(
-        &mut self,
-        relay: &Mailboxes,
-        work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
-    ) -> Result<T> {
-        let mut replica = match self.replica.take() {
-            Some(replica) => replica,
-            None => {
-                let mut rows = Rows::new(relay.depot.open(Bin::Mailbox(self.id))?);
-                let journal = Journal::load(&mut rows, self.id)?;
-                if !std::mem::replace(&mut self.is_in_line, true) {
-                    relay.cache.note_loaded(self.id);
-                }
-                let (offers, memory_bytes, saved_bytes, uses) = Default::default();
-                Box::new(Replica { journal, rows, offers, memory_bytes, saved_bytes, uses })
-            }
-        };
-        let bytes_before = replica.journal.total_bytes();
-        let result = relay.syncs.watch(work(self, &mut replica));
-        let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
-        journal.tally(rows);
-        *uses += 1;
-        if saved_bytes.is_none() && (journal.dirty || rows.dirty > Dirty::No) {
-            *saved_bytes = Some(bytes_before);
-            relay.note_unsaved(self.id);
-        }
-        let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
-        if is_large && result.is_ok() {
-            self.save(relay)?;
-        }
-        self.weigh(&relay.cache);
-        result
-    }
-
     /// Takes the messages of one frame.
     pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
-        self.with(caller.relay, |mailbox, replica| {
+        self.with(caller.relay, caller.now, |mailbox, replica| {
+            mailbox.effects.needs_check = true;
             let mut messages = messages.into_iter().peekable();
             while let Some(message) = messages.next() {
                 match message {
@@ -172,7 +140,10 @@ impl Mailbox {
 
     /// Writes the next page of the backlog of `caller`, unless it has since lost its access.
     pub fn send_page(&mut self, caller: &mut Caller) -> Result<()> {
-        self.with(caller.relay, |mailbox, Replica { journal, rows, .. }| {
+        self.with(caller.relay, caller.now, |mailbox, Replica { journal, rows, .. }| {
+            if mailbox.is_unchecked || mailbox.stake().is_some() {
+                caller.session.set_aside();
+            }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;
             let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
                 transfer.limit_to(access);
@@ -218,48 +189,11 @@ impl Mailbox {
         self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Give));
     }
 
-    /// Commits what has changed. A mailbox that turns out to be damaged is forgotten.
-    pub fn save_or_forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
-        match self.save(relay) {
-            Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
-            result => result,
-        }
-    }
-
-    /// Returns whether it is gone from memory. If not, it will be the next time, unless it is used.
-    pub fn unload_unless_used(&mut self, relay: &Mailboxes, now: Time) -> Result<bool> {
-        if self.replica.as_mut().is_some_and(|replica| std::mem::take(&mut replica.uses) > 2) {
-            return Ok(false);
-        }
-        self.save_or_forget(relay, now)?;
-        self.drop_replica(&relay.cache);
-        self.is_in_line = false;
-        Ok(true)
-    }
-
-    /// Drops all its rows, and has its listeners compare again.
-    pub fn forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
-        if let Some(Replica { journal, rows, .. }) = self.replica.as_deref_mut() {
-            let seated = journal.epoch.seats().map(|(_, seat)| seat.phone());
-            // If they cannot be read, each goes when its phone next asks for its list.
-            let proposed = proposed_phones(journal, rows).unwrap_or_default();
-            relay.unlist(self.id, seated.chain(proposed))?;
-        }
-        self.drop_replica(&relay.cache);
-        relay.syncs.watch(relay.depot.forget(Bin::Mailbox(self.id)).map_err(Error::from))?;
-        relay.syncs.note_write();
-        for listener in &mut self.listeners {
-            listener.reader.access = Access::None;
-        }
-        self.tell_all(&Journal::empty(self.id), now);
-        Ok(())
-    }
-
     fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: Ask) -> Result<()> {
         let (Replica { journal, rows, offers, .. }, relay, now) =
             (replica, caller.relay, caller.now);
         let listener = self.listener(journal, rows, caller)?;
-        (listener.is_live, listener.is_asked) = (ask.is_live, false);
+        (listener.is_live, listener.is_asked, listener.is_behind) = (ask.is_live, false, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
@@ -330,7 +264,9 @@ impl Mailbox {
         heads: &[Head],
     ) -> Result<()> {
         // With no pass the genesis that follows is refused, and a founder may bring it again as new.
-        self.is_old = journal.root.chain == 0 && !self.lacks_pass(journal, caller.relay);
+        if journal.root.chain == 0 {
+            self.is_old = !self.lacks_pass(journal, caller.relay);
+        }
         if self.listener(journal, rows, caller)?.reader.access == Access::Full
             && has_missed(journal, rows, heads)?
         {
@@ -340,13 +276,16 @@ impl Mailbox {
             if is_source(journal, caller.session.peer) {
                 forgetting::note_settled(rows, heads)?;
             }
-            self.await_sync(caller.relay);
+            self.await_commit();
         }
         Ok(())
     }
 
-    fn tell_of(&self, gaps: &Gaps) {
-        self.listeners.iter().for_each(|it| it.inbox.note_refill(self.id, gaps.to_tell()));
+    fn tell_of(&mut self, gaps: &Gaps) {
+        let (id, gaps) = (self.id, gaps.to_tell());
+        for Listener { inbox, .. } in &self.listeners {
+            self.effects.post(inbox, true, move |it| it.note_refill(id, gaps));
+        }
     }
 
     fn on_filled(
@@ -366,15 +305,9 @@ impl Mailbox {
         }
         // A crash is downtime again, so what closes only that need not wait for the disk.
         if before.worst > Some(Gap::Downtime) {
-            self.await_sync(caller.relay);
+            self.await_commit();
         }
         Ok(())
-    }
-
-    /// Holds back its listeners' frames until what it has stored is on the disk.
-    fn await_sync(&mut self, relay: &Mailboxes) {
-        self.awaited_sync = relay.note_unsaved(self.id);
-        self.listeners.iter().for_each(|it| it.inbox.await_sync(self.awaited_sync));
     }
 
     fn take(
@@ -406,18 +339,16 @@ impl Mailbox {
         };
         let taken = intake.take(goods)?;
         caller.counters.refused += taken.refused;
-        if let Some(pass) = self.pass.take_if(|_| journal.root.chain > 0) {
-            relay.passes.keep(rows, &pass)?;
-        }
         if chain == 0 && journal.root.chain > 0 {
+            self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
             let mut gaps = Gaps::found(rows, relay, self.id, now)?;
-            if std::mem::take(&mut self.is_old) {
+            if self.is_old {
                 gaps.begin_anew(rows, now)?;
                 self.tell_of(&gaps);
             }
         }
         if taken.has_stored || taken.has_stored_facts {
-            self.await_sync(relay);
+            self.await_commit();
         }
         let mut may_have_room = false;
         let held_bytes = relay.depot.held_bytes();
@@ -447,7 +378,10 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {
-            waking.note_news((journal, rows), &settled, caller.session.peer, now.monotonic_ms)?;
+            let (peer, now_ms) = (caller.session.peer, now.monotonic_ms);
+            let needs = waking.note_news((journal, rows), &settled, peer, now_ms)?;
+            self.effects.is_urgent |= needs.is_some();
+            self.effects.posts.extend(needs);
         }
         self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
         journal.compact(rows)?;
@@ -479,12 +413,13 @@ impl Mailbox {
             caller.counters.count(news);
             let named = named_phones(journal, rows, news)?;
             proposed.iter_mut().for_each(|proposed| proposed.extend(&named));
-            caller.relay.list(self.id, named)?;
-            caller.relay.unlist(self.id, unnamed_phones(journal, rows, news)?.into_iter())?;
+            self.seat(rows, named, true)?;
+            let unnamed = unnamed_phones(journal, rows, news)?;
+            self.seat(rows, unnamed, false)?;
         }
         for phone in proposed.into_iter().flatten() {
             if seatings_of(journal, rows, phone)?.is_none() {
-                caller.relay.unlist(self.id, [phone].into_iter())?;
+                self.seat(rows, [phone], false)?;
             }
         }
         let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
@@ -502,10 +437,11 @@ impl Mailbox {
             let waits =
                 (!*is_live && !push.overflows) || seat.is_some_and(|(role, _)| push.can_wait(role));
             let at_ms = if waits { on_beat(now_ms + UNHURRIED_MS) } else { now_ms };
+            let (id, push, effects) = (self.id, push.clone(), &mut self.effects);
             match reader.access {
                 Access::None => {}
                 _ if has_risen || (is_caller && has_committed) => {
-                    inbox.change(self.id, digest, now_ms);
+                    effects.post(inbox, true, move |it| it.change(id, digest, now_ms));
                 }
                 _ if is_caller => {}
                 Access::Full
@@ -513,11 +449,14 @@ impl Mailbox {
                         && let Some(slot) = push.receipt
                         && seat.is_some_and(|(role, _)| role != Role::Device) =>
                 {
-                    inbox.note_receipt(self.id, slot, (&push, digest), at_ms);
+                    effects.post(inbox, !waits, move |it| {
+                        it.note_receipt(id, slot, (&push, digest), at_ms)
+                    });
                 }
-                access if *is_live => inbox.push(self.id, (&push, digest), access, at_ms),
+                access if *is_live => effects
+                    .post(inbox, !waits, move |it| it.push(id, (&push, digest), access, at_ms)),
                 Access::Commits if push.bytes(Access::Commits).is_empty() => {}
-                _ => inbox.change(self.id, digest, at_ms),
+                _ => effects.post(inbox, !waits, move |it| it.change(id, digest, at_ms)),
             }
         }
         Ok(())
@@ -529,9 +468,10 @@ impl Mailbox {
     }
 
     /// Has every listener compare again.
-    fn tell_all(&self, journal: &Journal, now: Time) {
-        for listener in &self.listeners {
-            listener.inbox.change(self.id, journal.digest(), now.monotonic_ms);
+    fn tell_all(&mut self, journal: &Journal, now: Time) {
+        let (id, digest) = (self.id, journal.digest());
+        for Listener { inbox, .. } in &self.listeners {
+            self.effects.post(inbox, true, move |it| it.change(id, digest, now.monotonic_ms));
         }
     }
 
@@ -544,7 +484,6 @@ impl Mailbox {
         let known = self.listeners.iter().position(|it| Arc::ptr_eq(&it.inbox, caller.inbox));
         if known.is_none() {
             let reader = Reader::new(journal, rows, caller.session.peer)?;
-            caller.inbox.await_sync(self.awaited_sync);
             self.listeners.push(Listener {
                 inbox: caller.inbox.clone(),
                 reader,
@@ -553,32 +492,10 @@ impl Mailbox {
                 asked_at: (0, 0),
                 questions: 0,
                 refused_at_bytes: None,
+                is_behind: false,
             });
         }
         let last = self.listeners.len() - 1;
         Ok(&mut self.listeners[known.unwrap_or(last)])
-    }
-
-    fn save(&mut self, relay: &Mailboxes) -> Result<()> {
-        if let Some(Replica { journal, rows, saved_bytes, .. }) = self.replica.as_deref_mut()
-            && saved_bytes.take().is_some()
-        {
-            relay.syncs.watch(journal.save(rows).and_then(|()| rows.commit()))?;
-            self.weigh(&relay.cache);
-        }
-        Ok(())
-    }
-
-    fn weigh(&mut self, cache: &Cache) {
-        if let Some(replica) = &mut self.replica {
-            let bytes = replica.rows.memory_bytes()
-                + replica.journal.branch_memory_bytes()
-                + replica.offers.memory_bytes();
-            cache.charge(std::mem::replace(&mut replica.memory_bytes, bytes), bytes);
-        }
-    }
-
-    fn drop_replica(&mut self, cache: &Cache) {
-        cache.charge(self.replica.take().map_or(0, |replica| replica.memory_bytes), 0);
     }
 }

@@ -1,6 +1,6 @@
 //! Moving the mailboxes of a 0.5.0 relay, which had one store for all, into a depot.
 
-use super::{Bin, Mailboxes};
+use super::Mailboxes;
 use crate::journal::Journal;
 use crate::rows::{RowKey, Rows, Table};
 use crate::sync::proposed_phones;
@@ -25,15 +25,13 @@ impl Mailboxes {
         while let Some((key, number)) = old.scan::<u64>(&from, &to, 1)?.pop() {
             if let Ok(id) = key.after(&roots).try_into().map(JournalId) {
                 match self.copy(&mut old, id, [key.clone(), RowKey::journal(number)]) {
-                    Err(Error::Disk(DiskError::Damaged(_))) => {
-                        self.depot.forget(Bin::Mailbox(id))?
-                    }
+                    Err(Error::Disk(DiskError::Damaged(_))) => drop(self.emptied(id)?),
                     result => result?,
                 }
             }
             from = key.end();
         }
-        Ok(self.depot.sync()?)
+        Ok(self.depot.commit(0, Vec::new()).map(drop)?)
     }
 
     fn copy(&self, old: &mut Rows, id: JournalId, prefixes: [RowKey; 2]) -> Result<()> {
@@ -42,20 +40,28 @@ impl Mailboxes {
             Ok(None) => self.copy_rows(old, id, prefixes)?,
             Err(Error::Disk(DiskError::Damaged(_))) => {
                 // The half copy gives its room back before the next one is made.
-                self.depot.forget(Bin::Mailbox(id))?;
+                self.emptied(id)?;
                 self.depot.purge().and_then(|()| self.depot.tidy())?;
                 self.copy_rows(old, id, prefixes)?
             }
             Err(error) => return Err(error),
         };
         let seats = journal.epoch.seats().map(|(_, seat)| seat.phone());
-        self.list(id, seats.chain(proposed_phones(&journal, &mut rows)?).collect())
+        let mut phones = seats.chain(proposed_phones(&journal, &mut rows)?);
+        drop(rows);
+        let mut draft = self.opened(id)?.draft;
+        Ok(phones.try_for_each(|phone| draft.seat(phone, true))?)
+    }
+
+    fn emptied(&self, id: JournalId) -> Result<Rows> {
+        let mut draft = self.opened(id)?.draft;
+        Ok(Rows::new(draft.forget()?))
     }
 
     /// The mailbox, if the depot has all of it. The summary of a half copy has the old layout, so it
     /// reads as damaged.
     fn copied(&self, id: JournalId) -> Result<Option<(Journal, Rows)>> {
-        let mut rows = Rows::new(self.depot.open(Bin::Mailbox(id))?);
+        let mut rows = Rows::new(self.opened(id)?.rows?);
         let journal = Journal::load(&mut rows, id)?;
         Ok((journal.root.chain > 0).then_some((journal, rows)))
     }
@@ -66,8 +72,7 @@ impl Mailboxes {
         id: JournalId,
         prefixes: [RowKey; 2],
     ) -> Result<(Journal, Rows)> {
-        self.depot.forget(Bin::Mailbox(id))?;
-        let (mut rows, mut bytes) = (Rows::new(self.depot.open(Bin::Mailbox(id))?), 0);
+        let (mut rows, mut bytes) = (self.emptied(id)?, 0);
         for mut from in prefixes {
             let to = from.clone().end();
             while let Some((key, value)) = old.first_bytes(&from, &to)? {

@@ -5,35 +5,42 @@
 //! promise, it may be forgotten, and phones refill it.
 
 mod absence;
+mod ahead;
+mod alone;
 mod cache;
 mod cells;
+mod checkout;
+mod commits;
 mod depot;
 mod forgetting;
+mod held;
 mod idle;
 mod inbox;
 mod line;
 mod mailbox;
 mod members;
 mod migrate;
+mod news;
 mod node;
 mod offers;
 mod passes;
 mod refill;
 mod seats;
 mod sweep;
-mod syncs;
 #[cfg(test)]
 mod tests;
 mod visit;
 mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::cells::{
     CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap, Term,
 };
+use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Stint, StoreDepot};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
@@ -44,7 +51,7 @@ pub use self::visit::{Blocking, Visit};
 pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
-use crate::{Counters, JournalId, PeerKey, Result, Time};
+use crate::{Counters, DiskError, JournalId, PeerKey, Result, Time};
 
 /// How often a relay is tended. Writes that no phone waits for are synced only then.
 pub const TEND_MS: u64 = 1_000;
@@ -56,14 +63,15 @@ const SWEEP_LINKS: usize = 32;
 /// After an [`Error::Disk`](crate::Error::Disk), drop it with its visits and open it again.
 pub struct Mailboxes {
     limits: Limits,
-    depot: Box<dyn Depot>,
+    depot: Box<dyn Cells>,
     gate: Arc<Gate>,
     line: Arc<line::Line>,
     cache: cache::Cache,
     passes: passes::Passes,
-    seats: seats::Locks,
     sweep: Mutex<sweep::Sweep>,
-    syncs: syncs::Syncs,
+    commits: commits::Commits,
+    hearsay: Mutex<news::Hearsay>,
+    ticks: AtomicU64,
     /// Mailboxes that were locked when one of their links ended, and so still list it.
     deserted: Mutex<BTreeSet<JournalId>>,
     visits: Mutex<Visits>,
@@ -84,10 +92,20 @@ struct Visits {
 }
 
 impl Mailboxes {
-    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
-    /// `places` links are being worked for.
+    /// Mailboxes on the relay's own disk. The bounds are those of [`on`](Self::on).
     pub fn new(
         depot: Box<dyn Depot>,
+        limits: Limits,
+        cache_bytes: usize,
+        places: usize,
+    ) -> Arc<Self> {
+        Self::on(Box::new(alone::Alone::new(depot)), limits, cache_bytes, places)
+    }
+
+    /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
+    /// `places` links are being worked for.
+    pub fn on(
+        depot: Box<dyn Cells>,
         limits: Limits,
         cache_bytes: usize,
         places: usize,
@@ -100,9 +118,10 @@ impl Mailboxes {
             limits,
             depot,
             passes: Default::default(),
-            seats: Default::default(),
             sweep: Default::default(),
-            syncs: Default::default(),
+            commits: Default::default(),
+            hearsay: Default::default(),
+            ticks: Default::default(),
             deserted: Default::default(),
             visits: Default::default(),
             channels: Default::default(),
@@ -122,13 +141,16 @@ impl Mailboxes {
     pub fn tend(&self, now: Time) -> Result<()> {
         let deserted = std::mem::take(&mut *lock(&self.deserted));
         for id in deserted {
-            let mailbox = self.cache.mailbox(id);
-            lock(&mailbox).drop_ended_links();
-            self.cache.release(id, mailbox);
+            self.locked(id, Mailbox::drop_ended_links);
         }
-        self.sweep(now)?;
-        self.sync(now)?;
-        self.syncs.watch(self.depot.tidy().map_err(Into::into))
+        if self.depot.is_cut_off() {
+            lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
+        }
+        self.hear(&[]);
+        self.recheck(now);
+        unless_passing(self.sweep(now))?;
+        self.tend_cells(now)?;
+        unless_passing(self.commits.watch(self.depot.tidy().map_err(Into::into))).map(drop)
     }
 
     /// Whether the disk itself has no room, whatever the limits allow.
@@ -138,7 +160,7 @@ impl Mailboxes {
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
     pub fn wants_tending(&self) -> bool {
-        self.syncs.is_needed() || lock(&self.sweep).is_wanted
+        self.commits.is_needed() || lock(&self.sweep).is_wanted
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd
@@ -167,10 +189,20 @@ impl Mailboxes {
 
     /// Forgets a mailbox. Members that still use it refill it.
     pub fn forget(&self, id: JournalId, now: Time) -> Result<()> {
-        let mailbox = self.cache.mailbox(id);
-        let forgotten = lock(&mailbox).forget(self, now);
-        self.cache.release(id, mailbox);
-        forgotten
+        self.forget_if(id, now, |_, _| Ok(true)).map(drop)
+    }
+
+    /// Whether this relay sweeps the cell of journal `id`, and has its other duties.
+    pub fn leads(&self, id: JournalId) -> bool {
+        self.depot.leads(self.depot.cell_of(id))
+    }
+
+    fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {
+        self.depot.open(&[id]).pop().unwrap_or(Err(DiskError::Replaced))
+    }
+
+    fn tick(&self) -> checkout::Tick {
+        self.ticks.fetch_add(1, SeqCst) + 1
     }
 
     fn quota(&self) -> Quota<'_> {

@@ -94,7 +94,7 @@ impl RelayNode {
 
     /// Does all that is due, and returns what may leave.
     pub fn flush(&mut self) -> Result<Vec<Output>> {
-        let (mut outputs, mut awaits_sync, now) = (Vec::new(), false, self.now);
+        let (mut outputs, now) = (Vec::new(), self.now);
         while let Some(timer) = self.timers.pop(now.monotonic_ms) {
             match timer {
                 Some(link) => drop(lock(&self.ready).insert(link)),
@@ -105,7 +105,9 @@ impl RelayNode {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;
             outputs.extend(visit.take_frames(now).into_iter().map(|it| Output::Send(link, it)));
-            awaits_sync |= visit.awaits_sync();
+            for cell in self.mailboxes.take_due_cells(now) {
+                while self.mailboxes.commit(cell, now)? {}
+            }
             self.timers.cancel(Some(link));
             if visit.is_over() {
                 self.visits.remove(&link);
@@ -113,9 +115,6 @@ impl RelayNode {
             } else if let Some(at_ms) = visit.next_timer() {
                 self.timers.arm(Some(link), at_ms);
             }
-        }
-        if awaits_sync {
-            self.mailboxes.sync(now)?;
         }
         if let Some((waking, turns)) = &self.waking {
             outputs.extend(

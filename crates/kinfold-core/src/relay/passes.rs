@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
-use super::{Mailboxes, lock};
+use super::Mailboxes;
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
@@ -58,21 +58,13 @@ impl Mailboxes {
         let lifted = Vec::from_iter(banned.difference(&journals).copied());
         *banned = journals;
         drop(banned);
-        for id in lifted {
-            let mailbox = self.cache.mailbox(id);
-            lock(&mailbox).call_all();
-            self.cache.release(id, mailbox);
-        }
-        new.into_iter().try_for_each(|id| {
-            // Only a mailbox that is loaded knows the phones whose lists name it.
-            self.look_into(id, now, |_, _| Ok(()))?;
-            self.forget(id, now)
-        })
+        lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
+        new.into_iter().try_for_each(|id| self.forget(id, now))
     }
 
     /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.
     pub fn next_journal(&self, id: Option<JournalId>) -> Result<Option<JournalId>> {
-        Ok(self.depot.next_mailbox(id)?)
+        Ok(self.depot.next_mailbox(&self.depot.cells(), id)?)
     }
 }
 

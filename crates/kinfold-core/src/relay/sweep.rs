@@ -6,6 +6,7 @@
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
 
+use super::commits::unless_passing;
 use super::idle::Idle;
 use super::mailbox::Replica;
 use super::members::SILENT_S_CRAMPED;
@@ -16,7 +17,7 @@ use crate::limits::GRACE_S;
 use crate::rows::{Rows, missing};
 use crate::sync::{Access, Reader, chunks_to_send, note_needed, unwanted};
 use crate::wire::{Ask, Chunks};
-use crate::{DiskError, Error, Hash, JournalId, PeerKey, Result, Time};
+use crate::{Hash, JournalId, PeerKey, Result, Time};
 
 const DAY_S: u64 = 24 * 3600;
 const UNASKED_S_MAX: u64 = 90 * DAY_S;
@@ -118,10 +119,12 @@ impl Mailboxes {
             sweep.last = Some(JournalId(start.0));
         }
         drop(sweep);
+        let mut cells = self.depot.cells();
+        cells.retain(|cell| self.depot.leads(*cell) && !self.is_down(*cell));
         for looked in 1..=CRAMPED_MAILBOXES {
             let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
             let is_cramped = self.is_cramped() && rests_until_ms <= now.monotonic_ms;
-            let next = self.depot.next_mailbox(last)?;
+            let next = self.depot.next_mailbox(&cells, last)?;
             if let Some(id) = next {
                 self.sweep_one(id, now)?;
             }
@@ -140,27 +143,37 @@ impl Mailboxes {
         self.shrink(now)
     }
 
-    /// Runs `work` on a mailbox that no link need have open. One that is damaged is forgotten.
+    /// Runs `work` on a mailbox that no link need have open. There is no result if the mailbox is out
+    /// of reach, or is damaged and so is forgotten.
     pub(super) fn look_into<T>(
         &self,
         id: JournalId,
         now: Time,
         work: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<T>,
     ) -> Result<Option<T>> {
-        let shared = self.cache.mailbox(id);
-        let mut mailbox = lock(&shared);
-        let result = match mailbox.with(self, work) {
-            Err(Error::Disk(DiskError::Damaged(_))) => mailbox.forget(self, now).map(|()| None),
-            result => result.map(Some),
-        };
-        drop(mailbox);
-        self.cache.release(id, shared);
-        result
+        unless_passing(self.locked(id, |it| it.look(self, now, work))).map(Option::flatten)
+    }
+
+    /// Forgets the very head that `may_go` has looked at, and says whether it did.
+    pub(super) fn forget_if(
+        &self,
+        id: JournalId,
+        now: Time,
+        may_go: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<bool>,
+    ) -> Result<bool> {
+        self.locked(id, |mailbox| match unless_passing(mailbox.look(self, now, may_go))? {
+            Some(Some(true)) => mailbox.forget(self, now).map(|()| true),
+            _ => Ok(false),
+        })
     }
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
         let (has_moved, is_cramped) = (self.has_moved(id), self.is_cramped());
-        let is_unasked = self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
+        let is_forgotten = self.forget_if(id, now, |mailbox, Replica { journal, rows, .. }| {
+            // The ban's own swap may have been lost.
+            if self.passes.is_banned(id) {
+                return Ok(true);
+            }
             self.trim(journal, rows, now)?;
             if self.is_half_full() {
                 mailbox.ask_listeners(journal);
@@ -175,11 +188,7 @@ impl Mailboxes {
             };
             Ok(!mailbox.has_listeners() && Idle::seconds(rows, now)? > unasked_s_max)
         })?;
-        if is_unasked != Some(true) {
-            return Ok(());
-        }
-        self.forget(id, now)?;
-        if has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
+        if is_forgotten && has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
     }
 
     pub(super) fn trim(&self, journal: &mut Journal, rows: &mut Rows, now: Time) -> Result<()> {

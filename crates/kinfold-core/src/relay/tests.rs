@@ -154,9 +154,10 @@ fn a_second_link_is_not_shown_an_upload_before_it_is_synced() {
     let mut band = found(&mailboxes, 1);
     drop(visit(&mailboxes, &mut band.save(|_| 5)));
     let mut second = visit(&mailboxes, &mut band.fetch(0));
-    assert!(!second.take_frames(Time::at(NOW_S)).is_empty() && second.awaits_sync());
+    let mut sent_bytes = || second.take_frames(Time::at(NOW_S)).concat().len();
+    assert_eq!(sent_bytes(), 0);
     mailboxes.sync(Time::at(NOW_S)).unwrap();
-    assert!(!second.awaits_sync());
+    assert!(sent_bytes() > 0);
 }
 
 #[test]

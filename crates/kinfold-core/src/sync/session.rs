@@ -1,9 +1,13 @@
 //! One link's frames, credit and transfers. It holds no journal.
 
+mod aside;
+
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 
+pub(crate) use self::aside::Aside;
+use self::aside::Asides;
 use super::gate::{Permit, TURN_MS};
 use super::versions::{Mismatches, Sifted};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
@@ -43,6 +47,7 @@ pub(crate) struct Session {
     receiving: Receiving,
     line: VecDeque<Waiting>,
     permit: Permit,
+    asides: Asides,
 }
 
 #[derive(Default)]
@@ -72,7 +77,10 @@ struct Receiving {
     arrived: u64,
     /// What may be confirmed. It passes `arrived` by the part that has come of a slow frame.
     handled: u64,
+    /// What the last frame out has confirmed.
+    told: u64,
     confirm_ms: Option<u64>,
+    is_urged: bool,
     credit_bytes: usize,
     credit_bytes_max: usize,
     /// When the period began, and what had arrived by then.
@@ -121,6 +129,7 @@ impl Session {
             receiving,
             line,
             permit: Permit::None,
+            asides: Asides::default(),
         }
     }
 
@@ -180,11 +189,25 @@ impl Session {
 
     /// Notes that every frame so far has been handled, so that the next one out confirms them.
     pub fn note_handled(&mut self) {
-        self.receiving.handled = self.receiving.handled.max(self.receiving.arrived);
+        self.note_handled_to(None);
+    }
+
+    /// The same for the frames before the one that began at `offset`, if there is one.
+    pub fn note_handled_to(&mut self, offset: Option<u64>) {
+        let Receiving { arrived, handled, .. } = &mut self.receiving;
+        *handled = offset.unwrap_or(*arrived).max(*handled);
+    }
+
+    /// Where the next frame begins.
+    pub fn arrived_bytes(&self) -> u64 {
+        self.receiving.arrived
     }
 
     /// The frame to which to append whole messages about journal `id`.
     pub fn writer(&mut self, id: JournalId) -> &mut Vec<u8> {
+        if self.asides.open.is_some() {
+            return &mut self.asides.open.get_or_insert_default().bytes;
+        }
         if self.sending.open.len() >= FRAME_BYTES_FULL {
             self.seal();
         }
@@ -255,7 +278,7 @@ impl Session {
 
     /// Whether it has a backlog that has yet to pass the gate.
     pub fn wants_permit(&self) -> bool {
-        self.permit == Permit::None && !self.line.is_empty()
+        self.permit == Permit::None && self.first_ready().is_some()
     }
 
     /// Passes the gate, for a link whose turn in a relay's line has come.
@@ -270,12 +293,14 @@ impl Session {
 
     /// What the backlog is ready for, if anything.
     pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
-        let Some(id) = self.line.front().map(|waiting| waiting.id) else {
+        let Some(first) = self.first_ready() else {
             if self.sending.charged_bytes == 0 {
                 self.permit = Permit::None;
             }
             return None;
         };
+        self.line.rotate_left(first);
+        let id = self.line.front()?.id;
         let Sending { charged_bytes, credit_bytes, credit_bytes_max, .. } = self.sending;
         let has_credit = charged_bytes < credit_bytes.min(credit_bytes_max).max(1);
         if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.permit) {
@@ -305,17 +330,8 @@ impl Session {
         write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
     ) -> Result<Option<Transfer>, E> {
         let Some(mut waiting) = self.line.pop_front() else { return Ok(None) };
-        // A frame is of use only once it is whole, so small things do not share one with a page.
-        if self.sending.backlog <= self.sending.sent && self.sending.open.len() > Header::BYTES {
-            self.seal();
-        }
-        let out = self.writer(waiting.id);
-        // Room for a full frame and its last run, so that it never has to move.
-        out.reserve_exact((FRAME_BYTES_FULL + RUN_BYTES_FULL).saturating_sub(out.len()));
-        let is_done = write(&mut waiting.transfer, out)?;
-        self.sending.backlog = self.sending.end();
-        self.charge();
-        self.await_confirmation(Awaits::Soon, now_ms);
+        let is_done =
+            self.write_page(waiting.id, now_ms, |out| write(&mut waiting.transfer, out))?;
         if is_done {
             if self.line.is_empty() {
                 self.urge(now_ms);
@@ -360,7 +376,7 @@ impl Session {
         {
             self.await_confirmation(Awaits::Now, now_ms);
         }
-        if self.receiving.confirm_ms.is_some_and(|at_ms| at_ms <= now_ms) {
+        if self.confirm_ms().is_some_and(|at_ms| at_ms <= now_ms) {
             self.open_frame();
         }
         self.receiving.review_credit(self.gate.is_behind(now_ms), now_ms);
@@ -404,18 +420,58 @@ impl Session {
         full.front().map(|frame| confirmed.saturating_sub(frame.start) as usize)
     }
 
-    /// When a confirmation must leave.
+    /// When a confirmation must leave. One of only some frames waits a while for the rest, unless
+    /// the peer waits for it.
     pub fn confirm_ms(&self) -> Option<u64> {
+        let Receiving { arrived, handled, told, confirm_ms, is_urged, .. } = self.receiving;
+        let wait_ms = if handled >= arrived || is_urged { 0 } else { CONFIRM_MS };
+        confirm_ms.filter(|_| handled >= arrived || handled > told).map(|at_ms| at_ms + wait_ms)
+    }
+
+    /// When the peer expects all its frames to be confirmed.
+    pub fn expected_ms(&self) -> Option<u64> {
         self.receiving.confirm_ms
+    }
+
+    /// The place in line of the first transfer that may go on.
+    fn first_ready(&self) -> Option<usize> {
+        self.line.iter().position(|waiting| !self.asides.has(waiting.id))
+    }
+
+    /// Appends a page of backlog with `write`.
+    fn write_page<T>(
+        &mut self,
+        id: JournalId,
+        now_ms: u64,
+        write: impl FnOnce(&mut Vec<u8>) -> T,
+    ) -> T {
+        if let Some(aside) = &mut self.asides.open {
+            aside.is_page = true;
+            return write(&mut aside.bytes);
+        }
+        // A frame is of use only once it is whole, so small things do not share one with a page.
+        if self.sending.backlog <= self.sending.sent && self.sending.open.len() > Header::BYTES {
+            self.seal();
+        }
+        let out = self.writer(id);
+        // Room for a full frame and its last run, so that it never has to move.
+        out.reserve_exact((FRAME_BYTES_FULL + RUN_BYTES_FULL).saturating_sub(out.len()));
+        let written = write(out);
+        self.sending.backlog = self.sending.end();
+        self.charge();
+        self.await_confirmation(Awaits::Soon, now_ms);
+        written
     }
 
     /// The unconfirmed bytes that no credit covers.
     fn small_bytes(&self) -> u64 {
-        self.sending.end() - self.sending.confirmed.max(self.sending.backlog)
+        let sent = self.sending.end() - self.sending.confirmed.max(self.sending.backlog);
+        sent + self.asides.small_bytes as u64
     }
 
     fn charge(&mut self) {
-        let bytes = self.sending.backlog.saturating_sub(self.sending.confirmed) as usize;
+        let sent = self.sending.backlog.saturating_sub(self.sending.confirmed) as usize;
+        let bytes = sent + self.asides.page_bytes;
         self.gate.charge(std::mem::replace(&mut self.sending.charged_bytes, bytes), bytes);
     }
 
@@ -458,7 +514,8 @@ impl Session {
             sending.urged = sending.sent;
         }
         receiving.confirm_ms.take_if(|_| receiving.handled >= receiving.arrived);
-        sending.journal = None;
+        receiving.is_urged &= receiving.confirm_ms.is_some();
+        (receiving.told, sending.journal) = (receiving.handled, None);
         sending.sealed.push(frame);
     }
 }
@@ -478,6 +535,7 @@ impl Sending {
 impl Receiving {
     fn note(&mut self, bytes: usize, awaits: Awaits, now_ms: u64) {
         self.arrived += bytes as u64;
+        self.is_urged |= awaits == Awaits::Now;
         let due_ms = match awaits {
             Awaits::No => return,
             Awaits::Soon => on_beat(now_ms + CONFIRM_MS),

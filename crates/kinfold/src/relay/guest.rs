@@ -1,7 +1,8 @@
 //! The task that runs one connection's [`Visit`].
 //!
 //! It reads a frame, works on it and writes the answers, all on one thread unless the disk is
-//! needed. It reads nothing meanwhile, so what a phone sends ahead waits in the socket.
+//! needed. It reads nothing meanwhile, so what a phone sends ahead waits in the socket. Each cell
+//! commits on a thread of its own, and the guest goes on reading while it does.
 
 use std::io;
 use std::pin::pin;
@@ -9,25 +10,26 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Blocking, Visit};
+use kinfold_core::{Blocking, Cell, Visit};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::keeper::{Opening, Service, Stop};
 use crate::Result;
 use crate::net::{Connection, Reader, Received};
 
-/// How often a guest that waits for a sync looks whether the disk hangs.
-const HUNG_POLL: Duration = Duration::from_secs(1);
-
 struct Guest {
+    _watched: Watched,
     visit: Visit,
     service: Arc<Service>,
     /// After the visit, so that it is dropped last.
     opening: Arc<Opening>,
 }
 
-/// Rings when a mailbox has news for this connection.
+/// Work whose panic ends the relay.
+struct Watched(Arc<Service>);
+
+/// Rings when a mailbox has news for this connection, or a commit that it waits for has ended.
 #[derive(Default)]
 struct Bell(Notify);
 
@@ -47,12 +49,17 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
     let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
     let waker = Some(Waker::from(bell.clone()));
     let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now());
-    let mut guest = Box::new(Guest { visit, service: service.clone(), opening });
+    let mut guest = Box::new(Guest {
+        _watched: Watched(service.clone()),
+        visit,
+        service: service.clone(),
+        opening,
+    });
     // A read cannot be given up halfway, so it outlasts each turn of the loop.
     let read = async |mut reader: Reader| (reader.next().await, reader);
     let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
     let mut is_armed = false;
-    while guest.answer(&connection).await? {
+    while guest.answer(&connection) {
         // A timer that rings too early costs less than moving it for each frame.
         let due = guest.visit.next_timer().and_then(|at_ms| service.clock.instant(at_ms));
         if let Some(due) = due.map(Instant::from).filter(|due| !is_armed || *due < timer.deadline())
@@ -62,7 +69,7 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
         }
         let frame = tokio::select! {
             biased;
-            (received, reader) = &mut next => {
+            (received, reader) = &mut next, if guest.visit.takes_frames() => {
                 next.set(read(reader));
                 match received? {
                     Received::Frame(frame) => Some(frame),
@@ -121,44 +128,37 @@ impl Guest {
     }
 
     /// Queues what the visit has to say, and returns whether the connection goes on.
-    async fn answer(&mut self, connection: &Connection) -> io::Result<bool> {
-        let frames = self.visit.take_frames(self.service.clock.now());
-        if self.visit.awaits_sync() {
+    fn answer(&mut self, connection: &Connection) -> bool {
+        let now = self.service.clock.now();
+        let frames = self.visit.take_frames(now);
+        for cell in self.opening.mailboxes.take_due_cells(now) {
             let (service, opening) = (self.service.clone(), self.opening.clone());
-            let hung = async {
-                while !opening.mailboxes.is_disk_hung(service.clock.now()) {
-                    sleep(HUNG_POLL).await;
-                }
-            };
-            tokio::select! {
-                biased;
-                synced = self.sync() => synced?,
-                // The frames go with the connection, so nothing is confirmed.
-                () = hung => return Err(io::Error::other("the disk hangs")),
-            }
+            self.service.waits.spawn(move || commit(Watched(service), &opening, cell));
         }
-        Ok(frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over())
-    }
-
-    async fn sync(&mut self) -> io::Result<()> {
-        let turn = self.opening.syncing.clone().lock_owned().await;
-        // The sync of a guest ahead in the queue has often covered this one too.
-        if self.visit.awaits_sync() {
-            let (opening, now) = (self.opening.clone(), self.service.clock.now());
-            let (synced, _turn) =
-                self.service.waits.spawn(move || (opening.mailboxes.sync(now), turn)).await?;
-            self.report(|_| synced.map(|()| true))?;
-        }
-        Ok(())
+        frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
     }
 }
 
-impl Drop for Guest {
+/// Commits a cell for as long as any guest waits for it.
+fn commit(service: Watched, opening: &Opening, cell: Cell) {
+    let (Watched(service), mailboxes) = (&service, &opening.mailboxes);
+    while !service.killed.is_cancelled() {
+        let pause_ms = mailboxes.commit_pause_ms(cell, service.clock.now());
+        std::thread::sleep(Duration::from_millis(pause_ms));
+        match mailboxes.commit(cell, service.clock.now()) {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(error) => return drop(service.stop.send(Stop::Disk(error))),
+        }
+    }
+}
+
+impl Drop for Watched {
     /// A panic may have left a mailbox half changed, so nothing more may be saved.
     fn drop(&mut self) {
         if std::thread::panicking() {
-            self.service.killed.cancel();
-            self.service.stop.send(Stop::Panic).ok();
+            self.0.killed.cancel();
+            self.0.stop.send(Stop::Panic).ok();
         }
     }
 }

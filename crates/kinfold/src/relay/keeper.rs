@@ -51,8 +51,6 @@ pub struct Service {
 pub struct Opening {
     pub mailboxes: Arc<Mailboxes>,
     pub host: Arc<Host>,
-    /// Guests that wait for a sync queue here, so that only the first takes a thread.
-    pub syncing: Arc<tokio::sync::Mutex<()>>,
     /// Its end tells the keeper that nothing uses the disk any more.
     _user: Sender<()>,
 }
@@ -123,9 +121,7 @@ impl Keeper {
         let takes_dial =
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
         host.takes_dial.get_or_init(|| Box::new(takes_dial));
-        let syncing = Arc::default();
-        let opening =
-            Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), syncing, _user });
+        let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let shared = service.clone();
         self.listener.add(&host, move |reader| {

@@ -15,6 +15,8 @@ use crate::files::cannot;
 /// How long an idle thread stays, which is for good. At a limit on tasks no new one could start, and
 /// work then waits for those that there are.
 const IDLE_MAX: Duration = Duration::from_secs(u32::MAX as u64);
+/// Room for each cell's commit and for the relay list. A thread starts only when it is needed.
+const SPAWNED_MAX: usize = 1 + 1024;
 
 pub struct Waits {
     /// Only its blocking threads are used. It is `None` once this is being dropped.
@@ -33,8 +35,8 @@ impl Waits {
     pub fn new(disk_threads_max: usize) -> Result<Self> {
         let threads = [(); 2].map(|()| Arc::new(Semaphore::new(disk_threads_max.div_ceil(2))));
         let mut pool = Builder::new_current_thread();
-        // Two more, for a sync and for the relay list.
-        pool.max_blocking_threads(2 * disk_threads_max.div_ceil(2) + 2).thread_keep_alive(IDLE_MAX);
+        pool.max_blocking_threads(2 * disk_threads_max.div_ceil(2) + SPAWNED_MAX);
+        pool.thread_keep_alive(IDLE_MAX);
         let pool = pool.thread_name("kinfold-disk").build().map_err(cannot("start a runtime"))?;
         let (handle, (frames, disk)) = (pool.handle().clone(), Default::default());
         drop(handle.spawn_blocking(|| {}));

@@ -131,6 +131,7 @@ impl Crowd {
                 frames.iter().for_each(|frame| visit.receive(frame, now));
                 visit.work(now, Blocking::Allowed).unwrap();
             }
+            mailboxes.sync(now).unwrap();
             opened.store(0, Relaxed);
             Relay { mailboxes, opened, free_us: 0 }
         };
@@ -199,6 +200,7 @@ impl Crowd {
                     visit.work(now, Blocking::Avoided).unwrap()
                         || visit.work(now, Blocking::Allowed).unwrap()
                 );
+                relay.mailboxes.sync(now).unwrap();
                 link.is_at_work = true;
                 match relay.opened.swap(0, Relaxed) * OPEN_US {
                     0 => plan(now_us, Step::Answer),

@@ -1,10 +1,12 @@
 //! Whom a journal waits for, after a mailbox has stored something.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::{Need, Note, Turns, Waking};
 use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
+use crate::relay::checkout::Post;
 use crate::roster::Seat;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Kind, Letter};
@@ -29,14 +31,15 @@ impl Waking {
         Ok(())
     }
 
-    /// Notes what follows from the news that `source` brought. `settled` is from before them.
+    /// Notes what follows from the news that `source` brought, once that is committed. `settled` is from
+    /// before them.
     pub(in crate::relay) fn note_news(
-        &self,
+        self: &Arc<Self>,
         (journal, rows): (&Journal, &mut Rows),
         settled: &Cut,
         source: PeerKey,
         now_ms: u64,
-    ) -> Result<()> {
+    ) -> Result<Option<Post>> {
         let mut needs = Vec::new();
         let moves_saves = |news: &News| match news {
             News::Statement(statement) => statement.slot().kind.vouches(),
@@ -48,13 +51,13 @@ impl Waking {
         }
         journal.news.iter().for_each(|news| agreement(journal, news, &mut needs));
         needs.retain(|(phone, need)| *phone != source || *need == Need::NoReceipt);
-        if !needs.is_empty() {
-            let named = named_turns(rows)?;
-            let note =
-                |(to, need)| Note::Need(to, journal.id, need, now_ms, named.get(&to).copied());
-            self.note(needs.into_iter().map(note));
+        if needs.is_empty() {
+            return Ok(None);
         }
-        Ok(())
+        let named = named_turns(rows)?;
+        let note = |(to, need)| Note::Need(to, journal.id, need, now_ms, named.get(&to).copied());
+        let (waking, notes) = (self.clone(), Vec::from_iter(needs.into_iter().map(note)));
+        Ok(Some(Box::new(move || waking.note(notes))))
     }
 }
 

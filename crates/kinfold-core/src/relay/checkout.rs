@@ -1,0 +1,230 @@
+//! One reading of a mailbox's head, and the swaps that a relay builds on it.
+//!
+//! All that the relay does with the mailbox between two commits of its cell shares one [`Stake`]. Answers, news
+//! and pushes wait for that. Once a swap is lost, so is all that was built on it, and the checkout is *void*.
+
+use std::sync::{Arc, Mutex};
+
+use super::{Cell, Draft, HeadVersion, Inbox, Swap, Term, lock};
+use crate::{DiskError, JournalId};
+
+/// Orders the arrivals of frames and the starts of reads, within one relay.
+pub(super) type Tick = u64;
+
+/// News or a wish for a push, which leaves only if its stake holds.
+pub(super) type Post = Box<dyn FnOnce() + Send>;
+
+/// What has become of a stake.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum Outcome {
+    /// The head was still the newest, and two sites have it with all that was done to it.
+    Kept,
+    /// Nothing that matters was done to the head, which was the newest at this tick and is no longer.
+    Overtaken(Tick),
+    Lost,
+    /// The cell has not answered.
+    Unknown,
+}
+
+pub(super) struct Checkout {
+    pub id: JournalId,
+    pub cell: Cell,
+    /// The server that was read, and when the read began.
+    read: (Term, Tick),
+    state: Mutex<State>,
+}
+
+#[derive(Default)]
+struct State {
+    version: HeadVersion,
+    /// Unless the mailbox has been unloaded.
+    draft: Option<Box<dyn Draft>>,
+    /// What waits for the next commit, and what is in the one that runs.
+    next: Option<Step>,
+    sent: Option<Step>,
+    /// The highest count that news has named.
+    heard: u64,
+    is_void: bool,
+}
+
+struct Step {
+    stake: Arc<Stake>,
+    /// Whether anything that waits for it shows a change to the head.
+    is_change: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Stake {
+    pub cell: Cell,
+    state: Mutex<Waiting>,
+}
+
+#[derive(Default)]
+struct Waiting {
+    is_sent: bool,
+    outcome: Option<Outcome>,
+    posts: Vec<Post>,
+    links: Vec<Arc<Inbox>>,
+}
+
+impl Outcome {
+    /// That of a swap that the server of `term` has refused. Its barrier shows that it was the
+    /// primary for all of that term so far, and says nothing of what another server has served.
+    pub fn of_refusal(is_change: bool, (read_term, read_at): (Term, Tick), term: Term) -> Self {
+        if !is_change && read_term == term { Self::Overtaken(read_at) } else { Self::Lost }
+    }
+
+    /// Whether an answer to a frame that came at this tick may leave.
+    pub fn holds_for(self, came_at: Tick) -> bool {
+        match self {
+            Self::Kept => true,
+            Self::Overtaken(read_at) => came_at < read_at,
+            Self::Lost | Self::Unknown => false,
+        }
+    }
+}
+
+impl Checkout {
+    pub fn new(
+        (id, cell): (JournalId, Cell),
+        read: (Term, Tick),
+        version: HeadVersion,
+        draft: Box<dyn Draft>,
+    ) -> Arc<Self> {
+        let state = Mutex::new(State { version, draft: Some(draft), ..State::default() });
+        Arc::new(Self { id, cell, read, state })
+    }
+
+    /// The head that it has last read or made, unless it is void.
+    pub fn version(&self) -> Option<HeadVersion> {
+        let state = lock(&self.state);
+        (!state.is_void).then_some(state.version)
+    }
+
+    pub fn is_at_stake(&self) -> bool {
+        lock(&self.state).is_at_stake()
+    }
+
+    pub fn with_draft<T>(
+        &self,
+        work: impl FnOnce(&mut dyn Draft) -> Result<T, DiskError>,
+    ) -> Result<T, DiskError> {
+        work(lock(&self.state).draft.as_deref_mut().ok_or(DiskError::Replaced)?)
+    }
+
+    /// Lets go of the store's memory. The head can still be checked.
+    pub fn close(&self) {
+        lock(&self.state).draft = None;
+    }
+
+    /// The stake of the next commit, and whether it is new.
+    pub fn join(&self, is_change: bool) -> (Arc<Stake>, bool) {
+        let new = || Arc::new(Stake { cell: self.cell, ..Stake::default() });
+        let mut state = lock(&self.state);
+        if state.is_void {
+            let stake = new();
+            stake.settle(Outcome::Lost);
+            return (stake, false);
+        }
+        let is_new = state.next.is_none();
+        let step = state.next.get_or_insert_with(|| Step { stake: new(), is_change });
+        step.is_change |= is_change;
+        (step.stake.clone(), is_new)
+    }
+
+    /// Its part in a commit that is about to begin.
+    pub fn send(&self) -> Option<Swap> {
+        let mut state = lock(&self.state);
+        let step = state.next.take()?;
+        lock(&step.stake.state).is_sent = true;
+        state.sent = Some(step);
+        let edit = state.draft.as_mut().and_then(|draft| draft.take());
+        Some(Swap { id: self.id, from: state.version, edit })
+    }
+
+    /// Takes the cell's answer to what was sent, if there is one.
+    pub fn settle(&self, answer: Option<(Term, Option<HeadVersion>)>) {
+        let mut state = lock(&self.state);
+        let Some(sent) = state.sent.take() else { return };
+        if let Some((_, Some(version))) = answer {
+            state.version = version;
+            sent.stake.settle(Outcome::Kept);
+            return state.void_if_outdated();
+        }
+        state.is_void = true;
+        let mut is_change = false;
+        for step in [Some(sent), state.next.take()].into_iter().flatten() {
+            is_change |= step.is_change;
+            let refused = |(term, _)| Outcome::of_refusal(is_change, self.read, term);
+            step.stake.settle(answer.map_or(Outcome::Unknown, refused));
+        }
+    }
+
+    /// Takes the news that some relay has made a head with this count.
+    pub fn hear(&self, count: u64) {
+        let mut state = lock(&self.state);
+        let is_gone = count == 0 && state.version.count > 0;
+        state.heard = if is_gone { u64::MAX } else { state.heard.max(count) };
+        state.void_if_outdated();
+    }
+
+    /// Gives up all that has yet to be sent.
+    pub fn abandon(&self) {
+        let mut state = lock(&self.state);
+        state.is_void = true;
+        state.next.take().inspect(|step| step.stake.settle(Outcome::Lost));
+    }
+}
+
+impl State {
+    fn is_at_stake(&self) -> bool {
+        self.next.is_some() || self.sent.is_some()
+    }
+
+    /// An answer that waits may still hold, so news leaves that to the commit.
+    fn void_if_outdated(&mut self) {
+        self.is_void |= self.heard > self.version.count && !self.is_at_stake();
+    }
+}
+
+impl Stake {
+    pub fn outcome(&self) -> Option<Outcome> {
+        lock(&self.state).outcome
+    }
+
+    /// Whether it waits for a commit that has yet to begin.
+    pub fn is_unsent(&self) -> bool {
+        let state = lock(&self.state);
+        !state.is_sent && state.outcome.is_none()
+    }
+
+    /// Wakes a link once there is an outcome.
+    pub fn tell(&self, link: &Arc<Inbox>) {
+        let mut state = lock(&self.state);
+        state.links.push(link.clone());
+        state.pass_on();
+    }
+
+    pub fn post(&self, posts: Vec<Post>) {
+        let mut state = lock(&self.state);
+        state.posts.extend(posts);
+        state.pass_on();
+    }
+
+    fn settle(&self, outcome: Outcome) {
+        let mut state = lock(&self.state);
+        state.outcome = Some(outcome);
+        state.pass_on();
+    }
+}
+
+impl Waiting {
+    fn pass_on(&mut self) {
+        let Some(outcome) = self.outcome else { return };
+        let posts = std::mem::take(&mut self.posts);
+        if matches!(outcome, Outcome::Kept | Outcome::Overtaken(_)) {
+            posts.into_iter().for_each(|post| post());
+        }
+        std::mem::take(&mut self.links).iter().for_each(|link| link.wake());
+    }
+}

@@ -1,0 +1,82 @@
+//! Messages that are written before it is known whether they may be sent.
+
+use std::collections::BTreeMap;
+
+use super::Session;
+use crate::JournalId;
+
+/// Whole messages about one journal. Until it is released or discarded, it counts against the link's
+/// bounds, and the journal's transfers wait.
+#[derive(Default)]
+pub(crate) struct Aside {
+    pub(super) bytes: Vec<u8>,
+    pub(super) is_page: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Asides {
+    /// The one that is being written.
+    pub open: Option<Aside>,
+    pub small_bytes: usize,
+    pub page_bytes: usize,
+    /// How many each journal has.
+    counts: BTreeMap<JournalId, usize>,
+}
+
+impl Aside {
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+}
+
+impl Asides {
+    pub fn has(&self, id: JournalId) -> bool {
+        self.counts.contains_key(&id)
+    }
+
+    fn bytes_like(&mut self, aside: &Aside) -> &mut usize {
+        if aside.is_page { &mut self.page_bytes } else { &mut self.small_bytes }
+    }
+}
+
+impl Session {
+    /// Keeps all that is written from now on out of the frames. It must be about one journal.
+    pub fn set_aside(&mut self) {
+        self.asides.open = Some(Aside::default());
+    }
+
+    /// What was written about journal `id` since then, if anything was to be set aside.
+    pub fn take_aside(&mut self, id: JournalId) -> Option<Aside> {
+        let aside = self.asides.open.take()?;
+        *self.asides.counts.entry(id).or_default() += 1;
+        *self.asides.bytes_like(&aside) += aside.bytes.len();
+        self.charge();
+        Some(aside)
+    }
+
+    pub fn release(&mut self, id: JournalId, aside: Aside, now_ms: u64) {
+        self.discard(id, &aside);
+        if !aside.is_page {
+            return self.send_encoded(id, &aside.bytes);
+        }
+        self.write_page(id, now_ms, |out| out.extend_from_slice(&aside.bytes));
+        if self.line.is_empty() {
+            self.urge(now_ms);
+        }
+    }
+
+    pub fn discard(&mut self, id: JournalId, aside: &Aside) {
+        *self.asides.bytes_like(aside) -= aside.bytes.len();
+        if let Some(count @ 2..) = self.asides.counts.remove(&id) {
+            self.asides.counts.insert(id, count - 1);
+        }
+        self.charge();
+    }
+
+    /// Sends whole messages, if there are any.
+    pub fn send_encoded(&mut self, id: JournalId, bytes: &[u8]) {
+        if !bytes.is_empty() {
+            self.writer(id).extend_from_slice(bytes);
+        }
+    }
+}
