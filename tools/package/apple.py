@@ -7,6 +7,7 @@ from pathlib import Path
 from .native import BINDINGS, Build, Unfit
 
 SOURCES = BINDINGS / "apple"
+IOS = "15.0"
 SLICES = {"ios-arm64": "aarch64-apple-ios", "ios-arm64-simulator": "aarch64-apple-ios-sim"}
 # The App Store refuses an app that imports one of these, unless a privacy manifest gives a reason.
 NEED_A_REASON = {
@@ -19,7 +20,7 @@ NEED_A_REASON = {
 def package(build: Build) -> Path:
     folder = build.out / "Kinfold"
     framework, source = folder / "KinfoldFFI.xcframework", folder / "Sources" / "Kinfold"
-    build.environment["IPHONEOS_DEPLOYMENT_TARGET"] = "15.0"
+    build.environment["IPHONEOS_DEPLOYMENT_TARGET"] = IOS
     has_xcode = shutil.which("xcodebuild")
     if not has_xcode:
         build.do_without("Xcode")
@@ -39,9 +40,8 @@ def package(build: Build) -> Path:
         "XCFrameworkFormatVersion": "1.0",
     }
     (framework / "Info.plist").write_bytes(plistlib.dumps(info))
-    # Xcode's own `nm` cannot read what a newer LLVM has made.
     if not has_xcode:
-        check_reasons(build.run("llvm-nm", "--quiet", "--no-llvm-bc", "-u", library).split())
+        check_reasons(imports(build, framework / "ios-arm64" / library.name))
     source.mkdir(parents=True)
     shutil.copy(build.scratch / "Kinfold.swift", source)
     shutil.copy(SOURCES / "PrivacyInfo.xcprivacy", source)
@@ -59,6 +59,17 @@ def describe(name: str, library: Path) -> dict[str, object]:
         "SupportedPlatform": "ios",
         **variant,
     }
+
+
+def imports(build: Build, library: Path) -> list[str]:
+    """What an app that makes all of the library's calls needs from the system."""
+    linked = build.scratch / "linked.dylib"
+    build.run(
+        *("ld64.lld", "-dylib", "-arch", "arm64", "-platform_version", "ios", IOS, IOS),
+        *("-exported_symbol", "_uniffi_kinfold_*", "-exported_symbol", "_ffi_kinfold_*"),
+        *("-undefined", "dynamic_lookup", "-dead_strip", "-force_load", library, "-o", linked),
+    )
+    return build.run("llvm-nm", "--undefined-only", linked).split()
 
 
 def check_reasons(imports: list[str]) -> None:

@@ -47,8 +47,8 @@ class Build:
         print(
             f"{kit} is not installed, so this build is for checks: do not ship it", file=sys.stderr
         )
-        headers = self.target / "include"
-        headers.mkdir(exist_ok=True)
+        headers = self.scratch / "include"
+        headers.mkdir()
         for name, text in HEADERS.items():
             (headers / name).write_text(text)
         self.cargo_flags = ["-Zbuild-std"]

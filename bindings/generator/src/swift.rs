@@ -40,8 +40,8 @@ pub fn amend(code: &str) -> String {
     let code = pattern(r"freeFunc: (\w+_future)_free_(\w+),")
         .replace_all(&code, "$0 cancelFunc: ${1}_cancel_$2,");
     let changes = [
-        ("    pollFunc: (UInt64,", "    pollFunc: @escaping @Sendable (UInt64,"),
-        ("    liftFunc: (F)", "    cancelFunc: @Sendable (UInt64) -> (),\n    liftFunc: (F)"),
+        ("    pollFunc: (UInt64,", "    pollFunc: @convention(c) (UInt64,"),
+        ("    liftFunc: (F)", "    cancelFunc: @convention(c) (UInt64) -> (),\n    liftFunc: (F)"),
         (POLL, &[BEGIN_POLLING, POLL].concat()),
         (POLLED, &[POLLED, AWAIT_POLLING].concat()),
         (r#"fatalError("Cancellation not supported yet")"#, "throw CancellationError()"),
