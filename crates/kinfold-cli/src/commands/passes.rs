@@ -79,15 +79,17 @@ pub struct Ban {
 impl Ban {
     pub fn run(self, globals: &Globals) -> Result<Report> {
         let Self { journal, config, lift } = self;
-        let changed = relay::options(config.as_deref(), globals)?.set_banned(journal, !lift)?;
+        let options = relay::options(config.as_deref(), globals)?;
+        let place = if options.service.is_some() { "service" } else { "relay" };
+        let changed = options.set_banned(journal, !lift)?;
         let state = match (lift, changed) {
             (false, _) => "is banned from",
             (true, true) => "is no longer banned from",
             (true, false) => "was not banned from",
         };
         Ok(Report::new(json!({ "journal": journal, "banned": !lift, "changed": changed }))
-            .line(format!("Journal {journal:.12} {state} this relay."))
-            .hint("Do the same on each other relay."))
+            .line(format!("Journal {journal:.12} {state} this {place}."))
+            .hint_if(options.service.is_none(), "Do the same on each other relay."))
     }
 }
 

@@ -45,7 +45,7 @@ impl Run {
         options.listen = self.listen.unwrap_or(options.listen);
         options.metrics = self.metrics.or(options.metrics);
         if self.contact {
-            let key = PeerKey(open_key_file(&options.key_file)?.public());
+            let key = PeerKey(options.open_key()?.public());
             let contact = Contact { key, address: Some(options.listen.to_string()) };
             return globals.output.show(contact_report(&contact, options.metrics));
         }

@@ -178,6 +178,11 @@ pub trait Cells: Send + Sync {
         self.stint().folder
     }
 
+    /// The wall time at which that generation began, or 0 if it is unknown.
+    fn born_s(&self, _id: JournalId) -> u64 {
+        0
+    }
+
     /// The wall clock on which all its relays agree, in milliseconds, if it has one.
     fn clock_ms(&self, _now: Time) -> Option<u64> {
         None

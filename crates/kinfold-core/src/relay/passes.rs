@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use super::Mailboxes;
+use super::commits::unless_passing;
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
@@ -25,6 +26,8 @@ pub struct PassTerms {
 #[derive(Default)]
 pub(super) struct Passes {
     terms: OnceLock<PassTerms>,
+    /// In order.
+    admitted: RwLock<Vec<JournalId>>,
     /// The relays whose passes count.
     relays: RwLock<BTreeSet<PeerKey>>,
     /// Those of them that phones no longer pick.
@@ -35,8 +38,14 @@ pub(super) struct Passes {
 impl Mailboxes {
     /// From now on, founding a mailbox needs a pass. Call it once, before the first visit.
     pub fn require_passes(&self, mut terms: PassTerms) {
-        terms.admitted.sort_unstable();
+        self.admit(std::mem::take(&mut terms.admitted));
         self.passes.terms.get_or_init(|| terms);
+    }
+
+    /// Takes these journals with no pass, in place of the last that it was told of.
+    pub fn admit(&self, mut journals: Vec<JournalId>) {
+        journals.sort_unstable();
+        *self.passes.admitted.write().unwrap_or_else(PoisonError::into_inner) = journals;
     }
 
     /// Takes the passes of these relays too, in place of the last that it was told of.
@@ -59,7 +68,8 @@ impl Mailboxes {
         *banned = journals;
         drop(banned);
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
-        new.into_iter().try_for_each(|id| self.forget(id, now))
+        // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
+        new.into_iter().try_for_each(|id| unless_passing(self.forget(id, now)).map(drop))
     }
 
     /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.
@@ -74,7 +84,7 @@ impl Passes {
     }
 
     pub fn is_needed_by(&self, id: JournalId) -> bool {
-        self.terms.get().is_some_and(|terms| terms.admitted.binary_search(&id).is_err())
+        self.terms.get().is_some() && read(&self.admitted).binary_search(&id).is_err()
     }
 
     /// The former relays that are the likeliest to have held the journal, if there are any.

@@ -1,6 +1,7 @@
 //! Who may found a mailbox: the setting, and the files of admitted and of banned journals.
 //!
 //! Both files have one journal's id on each line. They lie beside the key, so they outlast a wipe.
+//! A service keeps both lists in its cells instead.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::RelayOptions;
 use super::keeper::Service;
 use crate::files::{self, cannot};
+use crate::service::{Followed, List, Postgres};
 use crate::{Error, Result};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
@@ -31,8 +33,11 @@ pub enum Admission {
 
 impl RelayOptions {
     /// Bans a journal, or lifts its ban, and says whether that changed anything. A relay that runs
-    /// with these options follows within seconds.
+    /// with these options follows within seconds, as do all relays of its service.
     pub fn set_banned(&self, journal: JournalId, is_banned: bool) -> Result<bool> {
+        if let Some(cells) = self.open_cells()? {
+            return cells.set_listed(List::Banned, &[journal], is_banned);
+        }
         // Two commands at once must not lose a ban.
         let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
         let _only = only.map_err(cannot(format!("open {}", self.key_file.display())))?;
@@ -73,6 +78,9 @@ impl RelayOptions {
 /// a file that has gone bad since the start does not keep the relay down.
 #[derive(Default)]
 pub(super) struct Admitting {
+    /// A service's cells, and what has been read there of the admitted and of the banned.
+    pub cells: Option<Postgres>,
+    followed: [Followed; 2],
     admitted: Option<Vec<JournalId>>,
     banned: BTreeSet<JournalId>,
     /// The inode, length and time of the file of bans when it was last read, once it has been.
@@ -90,19 +98,27 @@ struct Listed {
 
 impl Admitting {
     /// Call it before the first visit of each opening.
-    pub fn begin(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
-        let options = &service.options;
+    pub fn begin(
+        &mut self,
+        service: &Service,
+        mailboxes: &Mailboxes,
+        cells: Option<Postgres>,
+    ) -> Result<()> {
+        let (options, has_files) = (&service.options, cells.is_none());
+        (self.cells, self.followed) = (cells, Default::default());
         if let Some(operator) = options.pass_issuer()? {
-            let admitted = self.admitted.take().map_or_else(|| admit(options, mailboxes), Ok)?;
+            if has_files && self.admitted.is_none() {
+                self.admitted = Some(admit(options, mailboxes)?);
+            }
             let (admitted, secret) =
-                (self.admitted.insert(admitted).clone(), service.secret.clone());
+                (self.admitted.clone().unwrap_or_default(), service.secret.clone());
             mailboxes.require_passes(PassTerms { operator, secret, admitted });
         }
-        if self.seen.is_none() {
+        if has_files && self.seen.is_none() {
             self.read_bans(options)?;
         }
-        self.follow(service, mailboxes)?;
-        mailboxes.ban(self.banned.clone(), service.clock.now())
+        mailboxes.ban(self.banned.clone(), service.clock.now())?;
+        self.follow(service, mailboxes)
     }
 
     /// Only the disk's failure is an error. A file of bans that cannot be read is reported once, and
@@ -114,6 +130,11 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
+        if let (Some(cells), [admitted, banned]) = (&self.cells, &mut self.followed) {
+            cells.follow(List::Admitted, admitted).into_iter().for_each(|it| mailboxes.admit(it));
+            let banned = cells.follow(List::Banned, banned).map(BTreeSet::from_iter);
+            return banned.map_or(Ok(()), |it| mailboxes.ban(it, service.clock.now()));
+        }
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
         match read {

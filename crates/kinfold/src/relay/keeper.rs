@@ -6,7 +6,6 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::limits::Limits;
 use kinfold_core::{Mailboxes, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -18,7 +17,7 @@ use super::waits::Waits;
 use super::{RelayOptions, guest};
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
-use crate::store::open_noted_mailboxes;
+use crate::service::Postgres;
 use crate::{Error, Listener, Result};
 
 /// A sleep between tendings that lasts this much too long shows that the process or its machine stood
@@ -50,6 +49,8 @@ pub struct Service {
 /// The mailboxes, from one opening of the disk until it is closed or fails.
 pub struct Opening {
     pub mailboxes: Arc<Mailboxes>,
+    /// If it is a relay of a service.
+    pub cells: Option<Postgres>,
     pub host: Arc<Host>,
     /// Its end tells the keeper that nothing uses the disk any more.
     _user: Sender<()>,
@@ -83,8 +84,9 @@ impl Keeper {
         let (mut backoff, mut admitting) = (Duration::ZERO, Admitting::default());
         loop {
             let start = Instant::now();
-            let admit = |it: Arc<Mailboxes>| admitting.begin(&self.service, &it).map(|()| it);
-            let opened = open(&self.service.options).and_then(admit);
+            let opened = self.service.options.open_mailboxes().and_then(|(mailboxes, cells)| {
+                admitting.begin(&self.service, &mailboxes, cells).map(|()| mailboxes)
+            });
             let error = match opened.map(|it| self.serve(it, &mut admitting)) {
                 Ok(Ok(ended)) => return ended,
                 Err(error) if self.started.is_some() => return Err(error),
@@ -121,7 +123,9 @@ impl Keeper {
         let takes_dial =
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
         host.takes_dial.get_or_init(|| Box::new(takes_dial));
-        let opening = Arc::new(Opening { mailboxes: mailboxes.clone(), host: host.clone(), _user });
+        let cells = admitting.cells.clone();
+        let opening =
+            Arc::new(Opening { mailboxes: mailboxes.clone(), cells, host: host.clone(), _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let shared = service.clone();
         self.listener.add(&host, move |reader| {
@@ -153,14 +157,6 @@ impl Keeper {
             Stop::Disk(error) => Err(error),
         }
     }
-}
-
-fn open(options: &RelayOptions) -> Result<Arc<Mailboxes>> {
-    let places = options.disk_threads_max.div_ceil(2);
-    let links_max = options.limits.links_max.min(options.connections_max);
-    let limits = Limits { links_max, ..options.limits.clone() };
-    let note = options.key_file.with_added_extension("folder");
-    open_noted_mailboxes(&options.data, Some(&note), limits, options.cache_bytes, places)
 }
 
 #[cfg(test)]

@@ -111,7 +111,14 @@ fn measure(service: &Service) -> String {
     let (opening, directory, mut text) =
         (service.opening(), &service.settings.directory, String::new());
     add(&mut text, "disk_open", u8::from(opening.is_ok()), true);
-    if let Ok(Opening { mailboxes, host, .. }) = opening.as_deref() {
+    if let Ok(Opening { mailboxes, cells, host, .. }) = opening.as_deref() {
+        if let Some(cells) = cells {
+            text.push_str("# TYPE kinfold_cell_up gauge\n");
+            for (cell, health) in cells.health() {
+                writeln!(text, "kinfold_cell_up{{cell=\"{cell}\"}} {}", u8::from(health.is_ok()))
+                    .ok();
+            }
+        }
         add_fields(&mut text, "", mailboxes.counters(), |name| GAUGES.contains(&name));
         mailboxes
             .journal_count()
@@ -147,7 +154,11 @@ fn measure(service: &Service) -> String {
 }
 
 fn check_health(service: &Service) -> Result<String> {
-    if service.opening()?.mailboxes.is_disk_full() {
+    let opening = service.opening()?;
+    // One cell that is down must not take every relay out of its load balancer.
+    let cells = opening.cells.iter().flat_map(|cells| cells.health().map(|(_, health)| health));
+    cells.reduce(Result::or).unwrap_or(Ok(()))?;
+    if opening.mailboxes.is_disk_full() {
         return Err(DiskError::Full.into());
     }
     let unturned_ms = service.clock.monotonic_ms().saturating_sub(service.turned_ms.load(Relaxed));

@@ -7,6 +7,7 @@ mod histogram;
 mod keeper;
 mod metrics;
 mod options;
+mod stores;
 mod urgent;
 mod waits;
 
@@ -29,7 +30,7 @@ use self::waits::Waits;
 use crate::driver::Clock;
 use crate::files::cannot;
 use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Settings};
-use crate::{Error, Listener, RelayList, Result, Traffic, open_key_file};
+use crate::{Error, Listener, RelayList, Result, Traffic};
 
 /// How often the relay list's file is read.
 const LIST_POLL: Duration = Duration::from_secs(1);
@@ -60,7 +61,7 @@ impl Relay {
     pub async fn start(mut options: RelayOptions) -> Result<Self> {
         options.check()?;
         options.pass_issuer()?;
-        let secret = open_key_file(&options.key_file)?;
+        let secret = options.open_key()?;
         let credentials = Credentials::new(&secret);
         let directory = Directory::new(options.relays.clone(), options.operator);
         let list = options.relay_list.clone().zip(options.operator);

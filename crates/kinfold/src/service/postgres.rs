@@ -257,7 +257,15 @@ impl Cells for Postgres {
     }
 
     fn stint(&self) -> Stint {
-        Stint { folder: self.shared.place(&[0; 32]).generation, id: 0 }
+        Stint::default()
+    }
+
+    fn generation(&self, id: JournalId) -> u64 {
+        self.shared.place(&id.0).generation
+    }
+
+    fn born_s(&self, id: JournalId) -> u64 {
+        self.generation(id) >> 31
     }
 
     fn clock_ms(&self, _: Time) -> Option<u64> {

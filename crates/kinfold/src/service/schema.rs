@@ -20,7 +20,7 @@ pub const VERSION: i32 = MIGRATIONS.len() as i32;
 
 /// Gives every partition of the cell a new generation.
 pub const RENEW: &str = "select pg_advisory_xact_lock(fence());
-    update partitions set generation = (select fresh());
+    update partitions set generation = (select new_generation());
     update cell set partitions_stamp = fresh(), origin = origin(); notify kinfold";
 
 /// Makes the tables, or brings them up to date.

@@ -1,5 +1,6 @@
 //! A relay whose disk hangs.
 
+use kinfold_core::limits::Limits;
 use kinfold_core::{Bin, Contact, Depot, DiskError, Holders, JournalId, Role, Store};
 
 use super::*;

@@ -79,7 +79,7 @@ impl ServiceOperator {
         for (index, numbers) in
             takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
         {
-            let sql = "insert into partitions select unnest($1::integer[]), 'open', null, 0, (select fresh())";
+            let sql = "insert into partitions select unnest($1::integer[]), 'open', null, 0, (select new_generation())";
             let numbers = Vec::from_iter(numbers.iter().map(|number| *number as i32));
             cells[*index].session().rows(sql, &[&numbers]).await?;
         }

@@ -101,7 +101,7 @@ impl Held {
     /// Serves a partition that has arrived. Unless it brings a `generation`, it gets a new one.
     pub async fn open(&mut self, number: usize, moves: i32, generation: Option<i64>) -> Result<()> {
         let (generation, range) =
-            (generation.map_or("fresh()".into(), |it| it.to_string()), range(number));
+            (generation.map_or("new_generation()".into(), |it| it.to_string()), range(number));
         self.change(&format!(
             "delete from partitions where number = {number};
             insert into partitions values ({number}, 'open', null, {moves}, {generation}); {};

@@ -7,6 +7,10 @@ create table migrations (version integer primary key, is_breaking boolean not nu
 create function fresh() returns bigint language sql volatile
 return ('x' || left(encode(sha256(uuid_send(gen_random_uuid())), 'hex'), 16))::bit(64)::bigint | 1;
 
+-- The seconds since 1970, and then 31 random bits.
+create function new_generation() returns bigint language sql volatile
+return (floor(extract(epoch from clock_timestamp()))::bigint << 31) | (fresh() & 2147483647);
+
 -- It differs in a database that was loaded from a dump.
 create function origin() returns text language sql stable as
 $$ select system_identifier || '/' || 'kinfold.migrations'::regclass::oid from pg_control_system() $$;

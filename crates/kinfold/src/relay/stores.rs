@@ -1,0 +1,52 @@
+//! Opening what a relay's settings name: its key, and its folder or its service's cells.
+
+use std::sync::Arc;
+
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::limits::Limits;
+use kinfold_core::{Mailboxes, PeerKey};
+
+use super::RelayOptions;
+use crate::service::{Postgres, open_shared_key};
+use crate::store::open_noted_mailboxes;
+use crate::{Result, open_key_file};
+
+impl RelayOptions {
+    /// The relay's key. It is made if it is missing, unless it is a service's.
+    pub fn open_key(&self) -> Result<SigningSecret> {
+        match self.service {
+            Some(_) => open_shared_key(&self.key_file),
+            None => open_key_file(&self.key_file),
+        }
+    }
+
+    /// The cells, if the relay is one of a service. They get a quarter of `cache_bytes`, for leaves.
+    pub(crate) fn open_cells(&self) -> Result<Option<Postgres>> {
+        let connect = |service| {
+            Postgres::connect(service, PeerKey(self.open_key()?.public()), self.cache_bytes / 4)
+        };
+        self.service.as_ref().map(connect).transpose()
+    }
+
+    /// The mailboxes, and the cells if that is where they are. It blocks.
+    pub(crate) fn open_mailboxes(&self) -> Result<(Arc<Mailboxes>, Option<Postgres>)> {
+        let (places, cache_bytes) = (self.disk_threads_max.div_ceil(2), self.cache_bytes);
+        let links_max = self.limits.links_max.min(self.connections_max);
+        let limits = Limits { links_max, ..self.limits.clone() };
+        let Some(cells) = self.open_cells()? else {
+            let note = self.key_file.with_added_extension("folder");
+            return Ok((
+                open_noted_mailboxes(&self.data, Some(&note), limits, cache_bytes, places)?,
+                None,
+            ));
+        };
+        let mailboxes = Mailboxes::on(Box::new(cells.clone()), limits, cache_bytes / 4 * 3, places);
+        let hearer = Arc::downgrade(&mailboxes);
+        cells.on_news(move |heads| match (hearer.upgrade(), heads) {
+            (Some(mailboxes), Some(heads)) => mailboxes.hear(heads),
+            (Some(mailboxes), None) => mailboxes.doubt_news(),
+            (None, _) => {}
+        });
+        Ok((mailboxes, Some(cells)))
+    }
+}
