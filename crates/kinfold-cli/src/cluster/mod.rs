@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 pub use self::sample::{compare_folders, write_sample};
@@ -23,6 +24,8 @@ use crate::failure::{About, Failure, Kind, Result};
 pub const OWNER: &str = "ann";
 /// The owner's guardians.
 pub const GUARDIANS: [&str; 5] = ["bob", "cy", "di", "ed", "flo"];
+/// The name of the process that runs a service's three sites.
+const SERVICE: &str = "service";
 /// How long any step may take before it counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -41,6 +44,8 @@ pub struct Cluster {
     dir: PathBuf,
     lifetime: Lifetime,
     running: BTreeMap<String, Child>,
+    /// The contact that new phones get instead of the relays'.
+    service: Option<String>,
 }
 
 impl Cluster {
@@ -48,7 +53,19 @@ impl Cluster {
     pub fn open(program: &Path, dir: &Path, lifetime: Lifetime) -> Result<Self> {
         fs::create_dir_all(dir).at(dir)?;
         let dir = dir.canonicalize().at(dir)?;
-        Ok(Self { program: program.into(), dir, lifetime, running: BTreeMap::new() })
+        Ok(Self { program: program.into(), dir, lifetime, running: BTreeMap::new(), service: None })
+    }
+
+    /// Has the phones that are made from now on use a service that is running.
+    pub fn use_service(&mut self, contact: impl ToString) {
+        self.service = Some(contact.to_string());
+    }
+
+    /// Starts a service in three sites, and uses it.
+    fn add_service(&mut self, cells: u8, relays: u8) -> Result<()> {
+        let path = self.service_arguments();
+        fs::write(&path, format!("--cells={cells} --relays={relays}\n")).at(&path)?;
+        self.start(SERVICE)
     }
 
     /// Sets up `relays` relays, and [`OWNER`] with further `devices` and the [`GUARDIANS`].
@@ -80,7 +97,9 @@ impl Cluster {
         for relay in &relays {
             arguments.push(format!("--relay={}", self.contact(relay)?));
         }
-        if relays.is_empty() {
+        if let Some(contact) = &self.service {
+            arguments.push(format!("--relay={contact}"));
+        } else if relays.is_empty() {
             arguments.push(format!("--listen={}", free_address()?));
         }
         self.run(name, &arguments.iter().map(String::as_str).collect::<Vec<_>>()).map(drop)
@@ -177,10 +196,18 @@ impl Cluster {
         let mut command = self.command(name);
         match self.relay_config(name) {
             config if config.exists() => command.arg("relay").arg("--config").arg(config),
+            _ if name == SERVICE => {
+                let arguments = fs::read_to_string(self.service_arguments()).about(name)?;
+                command
+                    .args(["fleet", "sites"])
+                    .arg(self.home(name))
+                    .args(arguments.split_whitespace())
+            }
             _ => command.arg("serve"),
         };
         let log = self.dir.join(format!("{name}.log"));
         command.stderr(File::options().create(true).append(true).open(&log).at(&log)?);
+        let logged_before = log.metadata().at(&log)?.len() as usize;
         let pid_file = match self.lifetime {
             Lifetime::Attached => {
                 command.arg("--until-stdin-ends").stdin(Stdio::piped());
@@ -196,10 +223,14 @@ impl Cluster {
         let (pid, stdout) = (child.id(), child.stdout.take());
         self.running.insert(name.into(), child);
         pid_file.map(|mut file| writeln!(file, "{pid}")).transpose()?;
-        if stdout.and_then(|stdout| BufReader::new(stdout).lines().next()).is_none() {
+        let Some(ready) = stdout.and_then(|stdout| BufReader::new(stdout).lines().next()) else {
             let log = fs::read_to_string(&log).at(&log)?;
-            let why = log.lines().last().unwrap_or("it said nothing");
+            let why = if name == SERVICE { log.get(logged_before..) } else { log.lines().last() };
+            let why = why.map_or("it said nothing", str::trim);
             return Err(Kind::Failed.because(format!("{name} did not start: {why}")));
+        };
+        if name == SERVICE {
+            self.use_service(ready?);
         }
         Ok(())
     }
@@ -212,7 +243,9 @@ impl Cluster {
     /// Kills the process of a phone or relay with `SIGKILL`, if it has one.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         if let Some(mut child) = self.running.remove(name) {
-            child.kill()?;
+            // Asked to stop, a service waits until its servers have let go of their folders.
+            let signal = if name == SERVICE { Signal::TERM } else { Signal::KILL };
+            kill_process(Pid::from_child(&child), signal).map_err(std::io::Error::from)?;
             child.wait()?;
         }
         Ok(())
@@ -255,6 +288,10 @@ impl Cluster {
     fn contact(&self, relay: &str) -> Result<String> {
         let config = format!("--config={}", self.relay_config(relay).display());
         Ok(text(&self.run(relay, &["relay", "--contact", &config])?["contact"]))
+    }
+
+    fn service_arguments(&self) -> PathBuf {
+        self.dir.join("service.arguments")
     }
 
     fn relay_config(&self, name: &str) -> PathBuf {

@@ -6,10 +6,12 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use kinfold_fleet::relaying::CELLS_MAX;
+use kinfold_fleet::sites::Server;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{Cluster, GUARDIANS, Lifetime, OWNER};
+use super::{Cluster, GUARDIANS, Lifetime, OWNER, SERVICE};
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted};
@@ -25,9 +27,13 @@ pub struct Up {
     /// The cluster's folder. One that `up` made before is started again
     #[arg(default_value = "kinfold-cluster")]
     dir: PathBuf,
-    /// How many relays a new cluster has. With 0, phones dial each other
-    #[arg(long, default_value = "2", value_parser = clap::value_parser!(u8).range(..=16))]
-    relays: u8,
+    /// How many relays a new cluster has. With 0, phones dial each other [default: 2, or 3 with --cells]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(..=16))]
+    relays: Option<u8>,
+    /// Make a new cluster's relays one service in three sites, whose store has this many parts.
+    /// It needs PostgreSQL, Patroni, etcd and SeaweedFS, and says how to install them
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=CELLS_MAX))]
+    cells: Option<u8>,
 }
 
 impl Up {
@@ -35,7 +41,18 @@ impl Up {
         stop::hold_back(|| self.start(globals))
     }
 
+    fn found(&self, cluster: &mut Cluster) -> Result<String> {
+        let Some(cells) = self.cells else {
+            return cluster.found(self.relays.unwrap_or(2).into(), &[]);
+        };
+        cluster.add_service(cells, self.relays.unwrap_or(3))?;
+        cluster.found(0, &[])
+    }
+
     fn start(self, globals: &Globals) -> Result<Report> {
+        if self.cells.is_some() && self.relays == Some(0) {
+            return Err(Kind::Invalid.because("a service needs at least one relay"));
+        }
         let existed = self.dir.exists();
         let spinner = globals.output.spinner("Starting");
         spinner.enable_steady_tick(std::time::Duration::from_millis(100));
@@ -45,8 +62,13 @@ impl Up {
             let why = "an earlier `up` did not finish; remove what it left with `down --delete`";
             return Err(Kind::Refused.because(why)).at(&self.dir);
         } else if self.dir.join(PIDS).is_dir() {
+            let service = cluster.service_arguments().exists().then(|| SERVICE.into());
+            if self.cells.is_some() && service.is_none() {
+                let why = "this cluster was made without `--cells`; give a service another folder";
+                return Err(Kind::Refused.because(why)).at(&self.dir);
+            }
             let phones = GUARDIANS.into_iter().chain([OWNER]).map(String::from);
-            for name in cluster.relays().into_iter().chain(phones) {
+            for name in cluster.relays().into_iter().chain(service).chain(phones) {
                 if cluster.home(&name).exists() && running(&pid_path(&self.dir, &name))?.is_none() {
                     cluster.start(&name)?;
                 }
@@ -57,8 +79,7 @@ impl Up {
             File::create(&unfinished)
                 .and_then(|_| fs::create_dir(self.dir.join(PIDS)))
                 .at(&self.dir)?;
-            if let Err(failure) = cluster.found(self.relays.into(), &[]).and_then(|_| stop::check())
-            {
+            if let Err(failure) = self.found(&mut cluster).and_then(|_| stop::check()) {
                 // Half a cluster is of no use.
                 drop(cluster);
                 for entry in self.dir.read_dir().at(&self.dir)? {
@@ -72,14 +93,25 @@ impl Up {
             fs::remove_file(&unfinished).at(&unfinished)?;
         }
         stop::check()?;
-        let (relays, owner) = (cluster.relays(), self.dir.join(OWNER));
+        let (service, owner) = (cluster.home(SERVICE), self.dir.join(OWNER));
+        let count = |nth: fn(usize) -> Server| {
+            (0..).take_while(|&index| service.join(nth(index).to_string()).exists()).count()
+        };
+        let cells = count(|cell| Server::Copy { cell, site: 0 });
+        let relays = cluster.relays().len() + count(Server::Relay);
+        let mut servers = counted(relays, "relay");
+        if cells > 0 {
+            servers = format!("three sites with {} and {servers}", counted(cells, "cell"));
+        }
         cluster.detach();
         let homes: Vec<_> = GUARDIANS.map(|name| self.dir.join(name).display().to_string()).into();
-        let (relays, owner, dir) = (relays.len(), owner.display(), self.dir.display());
-        Ok(Report::new(json!({ "owner": owner.to_string(), "guardians": homes, "relays": relays }))
+        let (owner, dir) = (owner.display(), self.dir.display());
+        let json = json!({
+            "owner": owner.to_string(), "guardians": homes, "relays": relays, "cells": cells,
+        });
+        Ok(Report::new(json)
             .line(format!(
-                "Running in {dir}: {}, the owner {OWNER}, and the guardians {}.",
-                counted(relays, "relay"),
+                "Running in {dir}: {servers}, the owner {OWNER}, and the guardians {}.",
                 GUARDIANS.join(", "),
             ))
             .hint(format!("Try:   kinfold --home {owner} put note hello --wait"))
