@@ -5,6 +5,8 @@
 //! stays around for good. The model restates the rule; `tests/node/moving.rs` and the simulator hold
 //! the code to it.
 
+mod rivals;
+
 use std::collections::BTreeSet;
 
 use stateright::{Model, Property};

@@ -534,15 +534,35 @@ fn a_new_phone_that_cancels_too_late_takes_the_parcel_again() {
     let key = erase(&mut world, OWNER, new).unwrap();
     refusal(cancel(&mut world, OWNER));
     assert!(cancel(&mut world, new).unwrap());
-    // A parcel for a later request does not make it forget the first.
-    copy(&mut world, GUARDIANS[0], new);
-    assert!(cancel(&mut world, new).unwrap());
+    // Neither later requests nor a parcel for one of them make it forget the first.
+    let later = leave(&mut world, GUARDIANS[0], new).unwrap();
+    assert!(refusal(take(&mut world, new, &later)).contains("another phone"));
+    for _ in 0..9 {
+        assert!(cancel(&mut world, new).unwrap());
+        world.call(new, Node::request_move).unwrap();
+    }
     let pages = parcel(&mut world, OWNER).unwrap();
     assert!(take(&mut world, new, &pages).unwrap());
     refusal(unlock(&mut world, other, &key));
     unlock(&mut world, new, &key).unwrap();
     assert_eq!(world.status(new).phase, Phase::Active);
     assert_eq!(world.get(new, "note", Scope::Latest).unwrap(), [b"pending"]);
+}
+
+#[test]
+fn a_new_phone_that_cancels_too_late_and_moves_on_hands_its_secret_on() {
+    let (mut world, [new, next, ..]) = (World::new(1), SPARE);
+    world.only(&[]);
+    world.put(OWNER, "note", b"pending");
+    let pages = copy(&mut world, OWNER, new);
+    let key = erase(&mut world, OWNER, new).unwrap();
+    assert!(cancel(&mut world, new).unwrap());
+    world.call(new, Node::create_identity).unwrap();
+    finish(&mut world, new, next).unwrap();
+    world.call(next, Node::abandon_identity).unwrap();
+    assert!(take(&mut world, next, &pages).unwrap());
+    unlock(&mut world, next, &key).unwrap();
+    assert_eq!(world.get(next, "note", Scope::Latest).unwrap(), [b"pending"]);
 }
 
 #[test]

@@ -108,6 +108,9 @@ pub(in crate::node) struct Unbound {
     pub landmarks: BTreeMap<JournalId, Landmarks>,
     /// The identity that its data folder was restored from, before a parcel took that folder's place.
     pub restored: Option<crate::IdentityId>,
+    /// The requests for which it has taken a whole parcel, each with the old phone. That phone may
+    /// have erased its keys for the receipt.
+    pub receipted: Vec<(crate::MoveRequest, crate::PeerKey)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -186,6 +189,7 @@ impl Unbound {
             withdrawn: Vec::new(),
             landmarks: BTreeMap::new(),
             restored: None,
+            receipted: Vec::new(),
         }
     }
 }

@@ -110,7 +110,8 @@ impl Node {
     }
 
     /// Gives up a move, and says whether there was one. An old phone that has not finished goes on
-    /// as before. A new phone drops what it has taken, and can still take that parcel again.
+    /// as before. A new phone drops what it has taken, and can still take that parcel again. Once it
+    /// has had a whole parcel, it takes none from another phone.
     pub fn move_cancel(&mut self) -> Result<bool> {
         self.home.check_not_spent()?;
         match self.home.keeper.moving() {

@@ -160,13 +160,16 @@ impl Node {
                 .map(|(by, it)| (by, First::Unlocked(it)))?,
         };
         // The first phone may have erased its keys for this one's receipt, and an unlock would
-        // erase the only secret that opens its parcel.
-        if let Moving::Locked { packed, .. } = keeper.moving()
-            && !matches!(&first, First::Locked(it) if it.phone == packed.phone)
-        {
+        // erase the only secret that opens its parcel. A cancel here shows nothing of that phone.
+        let is_promised = match &first {
+            First::Locked(packed) => keeper.is_promised_to_another(packed.phone),
+            // An earlier release has surely erased its keys, so it gives way only to an open move.
+            First::Unlocked(_) => matches!(keeper.moving(), Moving::Locked { .. }),
+        };
+        if is_promised {
             return refuse(
-                "this phone has the parcel of another phone: end that move with `move unlock`, or \
-                 with `move cancel` on both of its phones",
+                "this home has taken the parcel of another phone, which may have erased its keys \
+                 for the receipt: keep this home for that phone, and move this one to a new home",
             );
         }
         if !keeper.moving().is_frozen() {

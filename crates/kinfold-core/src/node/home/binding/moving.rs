@@ -118,6 +118,12 @@ impl Asking {
     }
 }
 
+impl Unbound {
+    fn has_receipted(&self, asking: &Asking) -> bool {
+        self.receipted.iter().any(|(request, _)| *request == asking.request())
+    }
+}
+
 impl MoveKey {
     /// The name of the one parcel that this key unlocks.
     pub(in crate::node) fn parcel(&self) -> Hash {
@@ -259,6 +265,11 @@ impl Keeper {
             || self.unbound.withdrawn.iter().any(|asking| asking.request() == request)
     }
 
+    /// Whether a phone other than `old` may have erased its keys for a receipt of this one.
+    pub fn is_promised_to_another(&self, old: PeerKey) -> bool {
+        self.unbound.receipted.iter().any(|(_, phone)| *phone != old)
+    }
+
     pub(super) fn note_requests_copied(&mut self) {
         match &mut self.unbound.moving {
             Moving::Asked(open) | Moving::Arriving(open) => open.is_copy = true,
@@ -277,7 +288,12 @@ impl Keeper {
     ) -> Result<()> {
         let open = self.moving().asking().unwrap_or(&answers).clone();
         match packed {
-            Some(packed) => self.keep_requests(Moving::Locked { open, answers, packed }, rng),
+            Some(packed) => {
+                if !self.unbound.has_receipted(&answers) {
+                    self.unbound.receipted.push((answers.request(), packed.phone));
+                }
+                self.keep_requests(Moving::Locked { open, answers, packed }, rng)
+            }
             None => self.keep_requests(Moving::Arriving(open), rng),
         }
     }
@@ -319,23 +335,32 @@ impl Keeper {
         now: Time,
     ) -> Result<()> {
         old.moving = Moving::Arrived { request: asking.request(), is_copy: asking.is_copy };
-        old.withdrawn.clear();
+        old.withdrawn = old.withdrawn.iter().filter(|it| old.has_receipted(it)).cloned().collect();
         old.clock = old.clock.map(|clock| clock.carried_to(now));
         self.replace(old, bound)
     }
 
-    /// The secrets of its last requests, newest first.
+    /// The secrets of its last requests, newest first. Those with a receipt are the last to go.
     fn requests_but(&self, except: Option<MoveRequest>) -> Vec<Asking> {
         let all = self.moving().asking().into_iter().chain(&self.unbound.withdrawn);
-        all.filter(|it| Some(it.request()) != except).take(WITHDRAWN_MAX).cloned().collect()
+        let mut all = Vec::from_iter(all.filter(|it| Some(it.request()) != except));
+        all.sort_by_cached_key(|it| !self.unbound.has_receipted(it));
+        all.into_iter().take(WITHDRAWN_MAX).cloned().collect()
     }
 
     fn blank(&mut self, moving: Moving, withdrawn: Vec<Asking>, rng: &mut Rng) -> Result<()> {
+        let kept =
+            Vec::from_iter(moving.asking().into_iter().chain(&withdrawn).map(Asking::request));
+        let mut receipted = std::mem::take(&mut self.unbound.receipted);
+        receipted.retain(|(request, _)| kept.contains(request));
         let (restored, nonce) = (self.unbound.restored, rng.u64());
         // After a cancel it is in use, and a crash in its first change must not make it look stale.
         let bound =
             Bound { stamp: Stamp { count: eras::first_count(nonce), nonce }, ..Bound::default() };
-        self.replace(Unbound { moving, withdrawn, restored, ..Unbound::new(rng) }, &bound)
+        self.replace(
+            Unbound { moving, withdrawn, restored, receipted, ..Unbound::new(rng) },
+            &bound,
+        )
     }
 
     fn replace(&mut self, unbound: Unbound, bound: &Bound) -> Result<()> {
