@@ -1,12 +1,12 @@
 # How a write names its device's lost saves
 
-**Not cured.** R5 is unchanged, and `known_issue_a_save_from_a_disk_snapshot_is_not_taken_for_a_lost_one` still shows the loss.
+**Decision:** each write carries a random name of its sitting, and lists name sittings where they named positions. The rule is R5, and the code is `node/home/stretches.rs`.
 
 ## The problem
 
-A device that loses its data folder remembers the tip of each of its logs, in the vault. Its later writes dismiss every position up to that tip,
+A device that loses its data folder remembers the tip of each of its logs, in the vault. In 0.7.0 its later writes dismiss every position up to that tip,
 so a lost save that turns up undoes no edit or delete (R5). A snapshot of the whole disk signs those positions again. Its new save is acknowledged,
-and is then taken for a lost one. Seed 760 of the simulator's kind `repairs` fails this way, and the trace of seed 181 of `edits` fits too.
+and is then taken for a lost one. Seeds 760 and 6200232 of the simulator's kind `repairs` failed this way.
 
 A cure has to keep three promises:
 
@@ -25,21 +25,21 @@ Take two histories. In both, the device loses a log of two saves, whose second n
 
 W has the same position and an opaque hash in both, and only the missing second save links that hash to position 1. So no reducer can tell A from B.
 W has to carry something about each lost save, and only the vault survives to tell it. The snapshot shares every secret and counter with the device that it
-was taken of, so that something must be drawn afresh after each start. It therefore grows with the saves that are pending.
+was taken of, so that something must be drawn afresh after each start. It therefore grows with the starts that have pending saves, and no rule keeps all three promises in bounded room.
 
-## Options
+## The first options
 
 [naming-lost-saves.patch](naming-lost-saves.patch) has a model, a test of history A on real nodes, and the one line that dismisses no lost save.
 In the model one device makes up to five saves, loses its folder once and is put back once, and facts settle in any order. Each rule has about 3,600 states.
 
 | A write dismisses | Promises broken in the model | Notes |
 | --- | --- | --- |
-| **By position, as today** | 1 | It takes a lost folder and a snapshot of the whole disk. |
+| By position, as in 0.7.0 | 1 | It takes a lost folder and a snapshot of the whole disk. |
 | No lost save | 2 | Built. It cures the known issue's test. Of the other 179 node tests that were run, on disks, repairs and losses, 9 fail, the new one among them: deleted and replaced values come back. One lost folder is enough for that. |
 | The ancestors of the lost tip, by its hash | 2 | History A brings a deleted value back. That needs only one lost folder, with a save that had not left yet. |
 | By position, unless the branch has another hash at the tip's position | 1, 2 and 3 | A shorter branch proves nothing, and a hidden value shows again once its branch grows. |
 | The last two lost saves, each by its hash | 2 | The third from last comes back. A larger bound moves the hole. |
-| Every lost save, each by its hash | None | The design below. |
+| Every lost save, each by its hash | None | Not built. The vault is written whole at each save, and would grow by 16 bytes with each: 3.2 MB for an import of 200,000. A write's list would grow too, past the 2 KiB that a full journal keeps for a delete. |
 
 Only the second was built on real nodes. Two more were given up on paper:
 
@@ -47,20 +47,37 @@ Only the second was built on real nodes. Two more were given up on paper:
 - **The device saves again** what it finds dismissed by a write that it does not remember. No format changes. But the save can be acknowledged before the device
   hears of that write, and the device may never wake again. It would also bring back a save that the snapshot itself held.
 
-## The design that holds in the model
+## The chosen rule
 
-- For each write that is not yet settled, the vault keeps short hashes of its key and of its fact. They are stored with the tip, before the save can leave.
-- After a loss, a write lists the hashes of the lost writes of its key, in a new field after its list of positions. It repeats those of the writes that it replaces.
-- A listed write is replaced under the same conditions as today. Stored lists of positions mean what they meant, so old facts reduce as before.
+A snapshot can only begin to differ at a start. So it is enough to name the starts, or *sittings*, and an import of any size takes one entry.
 
-These points are open, and the model covers none of them:
+- A write carries 3 random bytes for its sitting. With its clock they are its *imprint*.
+- A *stretch* names a log, a range of positions, a sitting and a range of times. Lists are made of stretches, for orphans and parked writes too. Tests showed that a snapshot's save was taken for those as well.
+- The vault keeps a stretch for each sitting with unsettled writes, in the write that stores the tip anyway. One of 64 bits for each key spares most other keys from listing it.
+- A position in a stored list covers only writes without an imprint. So old facts reduce as they did, and hide no new one. Saves that an earlier release made are still dismissed that way.
+- The vault and each list tell 32 sittings apart. Beyond that the oldest are joined into one stretch for any sitting, which keeps their positions and times.
 
-- **The vault grows with pending saves.** At 16 bytes each, 10,000 offline saves add 160 kB. With a bound, a device must refuse further saves or break promise 1 or 2 beyond it.
-  The hashes of saves that never turn up must be kept for as long as those can settle.
-- **The lists grow too,** with the lost writes of one key, and the room that is kept for a delete is fixed (R16).
-- **Saves that were lost before the upgrade** have no hashes, and can only be dismissed by position.
-- **Orphans and parked writes are dismissed by position as well.** By the code, a snapshot can use those positions again too. No test shows it. Their device holds them, so it could name them by hash.
-- **Three formats change:** the vault's contents, a write's plaintext and the index.
+| Cost | |
+| --- | --- |
+| Each write | 4 bytes, and one hash of its key. No sync. |
+| The vault | About 25 bytes for each sitting with unsettled writes, so under 1 KB. |
+| A write after a loss | 6 bytes for each lost log, and about 18 for each lost sitting that may have written its key. |
+
+`node/home/stretches/model.rs` drives the production lists through five saves, any starts, one lost folder and one snapshot: 3,054 states.
+
+| Rule | Clock | Promises broken |
+| --- | --- | --- |
+| **Sittings, within the bound** | Stands still | None |
+| **Sittings, past the bound** | Goes on | 1, but only for an earlier save of the same phone that a snapshot made it forget. The write does come after that. |
+| The same | Stands still | 1 |
+| No imprint, or sittings that the vault counts | Stands still | 1 |
+| Past the bound, drop the oldest | Goes on | 2 |
+
+## What is left
+
+Some bound must break promise 1 or 2, or refuse saves. Dropping the oldest sitting brings a deleted value back after one lost folder. Refusing would stop a draft, which has nobody to acknowledge it.
+Joining needs all of these at once to hide a save: over 32 sittings with pending saves, their loss, a snapshot from before, the same key, and a clock that is set back into the time of the joined sittings.
+It is a known issue.
 
 ## Wrong guess
 

@@ -74,12 +74,10 @@ The rescue and the legend had 890 lines. The second copy, the border and the par
 - Saves that were pending at the upgrade have one copy until the first wake, since opening must need no room. Then the first 4 MiB of each log get a second. More could stop a phone with little room from sending them.
 - `export-stale`, and reads on a phone that has parked orphans, need the catalog's map, which takes room. On a full disk they fail if it has not been made yet. Leaving the map uncommitted did not help:
   any other small change commits it too. Keeping it in memory would cost what the rescue's plan did.
-- If the lost run was the only one to order a parked put and a parked delete in different logs, both are listed, and `orphans --keep` goes by their clocks.
+- If the lost run was the only one to order two parked writes of an earlier release in different logs, both are listed, and `orphans --keep` goes by their clocks.
 - A large value of 0.6.0 or earlier does not name its parents in its first chunk. So its chunks are held though it is an orphan, and count twice once it is kept.
   Holding them back would need a look ahead over the whole value in each step of a repair.
 - A copy that 0.7.0 made twice still counts twice until its key is written. Letting a compaction take the hidden one would also drop what only it dismisses.
-- Seed 760 of the simulator's kind `repairs` fails, alone among the first 1,200. A write dismisses its device's lost saves by position (R5), as in 0.7.0. A snapshot of the whole disk
-  then signs those positions again, and its write is taken for a lost one. A stored list has no hashes, so a cure would change how stored facts reduce. It is a known issue.
 
 ## Wrong guesses
 

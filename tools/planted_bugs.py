@@ -265,6 +265,14 @@ BUGS: dict[str, list[Edit]] = {
             "if false { &mut replaced }",
         )
     ],
+    # R5: a list goes by positions alone.
+    "snapshot-passes-for-lost": [
+        Edit(
+            "node/home/stretches.rs",
+            "self.joined(other) == Some(*self)",
+            "self.joined(other).is_some() && other.last <= self.last",
+        )
+    ],
     "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
     "second-copy-ignored": [
         Edit("node/home/second_copy.rs", "if !has_first && let", "if has_first && let")
@@ -350,7 +358,7 @@ KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
-KINDS |= {"acceptance-never-expires": "people"}
+KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "repairs"}
 KINDS |= {"relay-skips-a-statement": "releases"}
 
 

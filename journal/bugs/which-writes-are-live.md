@@ -45,7 +45,7 @@ Case old-discard-comes-back, found by the tester of reads, compaction and cancel
 concurrent value once it settled.
 
 In its first full wake, an upgraded device now saves a delete for each such key. The delete lists the orphan, and is in a fresh log with no parents. So it
-replaces the orphan alone, every put survives it, and R5 itself is unchanged. Test: `an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes`.
+replaces the orphan alone, and every put survives it. Test: `an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes`.
 
 **Cost.** One log, and a fact for each such key, on a device that holds such orphans. The old write does not say whether its author held the orphan, so one that
 came after it and before the upgrade is replaced too. 0.6.0 never showed that one, and it stays in the history. An orphan that settles before
@@ -56,9 +56,11 @@ any device that holds it is upgraded is a concurrent value, as it was in 0.6.0.
 **That delete could erase an acknowledged value** (upgrade-deletes-acknowledged-value, found by the tester of upgrades, a model). Its list reaches the earlier writes in the orphan's log too. The device
 had checked only that its own latest view had replaced those. If the edit that did so was pending, the delete settled without it, and the key had no value.
 
-The device now saves the delete only if a settled write in a main lane has replaced all of the key that is live in that log (`an_acknowledged_value_below_an_orphan_stays_while_its_edit_is_pending`).
-Otherwise the orphan stays hidden as in 0.6.0, and is a concurrent value if it ever settles (`known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced`).
-Waiting for a large edit to settle was given up, since a metered device would still get the delete without it. A list that names one position alone would change R5 for every write.
+The first cure saved the delete only behind a small, settled edit, which left the other orphans to come back. The delete now names the edit, and counts only in a view that has it.
+So each view is what it would be had the edit carried the list (`an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced`). It also reaches no write below the orphans.
+
+Waiting for a large edit to settle was given up, since a metered device would still get the delete without it. Naming only the orphan's position is not enough either. The orphan replaces the
+value before it, so the key would have none if the orphan settled without the edit (`a_key_keeps_a_value_if_its_orphan_settles_without_the_old_edit`).
 
 **An old write hid saves from after the upgrade** (old-write-hides-later-save, found by the same tester). A removed tablet was upgraded, saved offline and was added again, and `wait` said that all was acknowledged.
 No write of 0.6.0 can have held an orphan that has a list, so it now hides none. Only a key with writes in over 64 logs keeps the old rule, since today's writes may list nothing there. The test is

@@ -96,7 +96,9 @@ fn they_hold_on_seeds_that_have_failed() {
     let moves = [551, 2659, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
     let edits = [7_310_190, 93_000_444].map(|seed| (Kind::Edits, seed));
     let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
-    for (kind, seed) in [&narrow[..], &moves, &edits, &people, &honest, &others].concat() {
+    let repairs = [760, 6_200_232].map(|seed| (Kind::Repairs, seed));
+    for (kind, seed) in [&narrow[..], &moves, &edits, &repairs, &people, &honest, &others].concat()
+    {
         let summary = hostile::run(kind, seed..seed + 1, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
     }

@@ -245,7 +245,7 @@ impl Session {
     /// Keeps the latest orphan of each key that still has any, or discards them.
     async fn end_orphans(&self, keys: Vec<Key>, keep: bool) -> Result<Vec<Result<Option<Head>>>> {
         let end = move |node: &mut Node, key: &Key| {
-            let latest = node.orphans_of(key)?.into_iter().max_by_key(|it| (it.saved_s, it.save));
+            let latest = node.orphans_of(key)?.into_iter().next();
             let save = |it| if keep { node.keep_orphan(&it) } else { node.discard_orphan(&it) };
             latest.map(save).transpose()
         };

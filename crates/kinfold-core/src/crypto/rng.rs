@@ -21,6 +21,13 @@ impl Rng {
         bytes
     }
 
+    /// Bytes that tell this stream from any other, and show nothing of it.
+    pub(crate) fn name<const N: usize>(&self) -> [u8; N] {
+        let mut beside = Self::new(self.0.get_seed());
+        beside.0.set_stream(1);
+        beside.bytes()
+    }
+
     /// Any number.
     pub fn u64(&mut self) -> u64 {
         self.0.next_u64()

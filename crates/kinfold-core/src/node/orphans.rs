@@ -22,7 +22,7 @@ impl Node {
         self.reading(|node, journal| node.owner().find_orphans(journal, after, count))
     }
 
-    /// The orphans of one key. Keeping or discarding any of them ends them all.
+    /// The orphans of one key, the latest first. Keeping or discarding any of them ends them all.
     pub fn orphans_of(&mut self, key: &Key) -> Result<Vec<Orphan>> {
         self.reading(|node, journal| Ok(node.owner().split_orphans(journal, key)?.1))
     }

@@ -6,6 +6,7 @@ mod remainders;
 mod returning;
 mod second_copies;
 mod seeded;
+mod snapshots;
 mod twice;
 
 use std::collections::BTreeSet;
@@ -34,10 +35,12 @@ fn rot_both(world: &World, phone: usize, row: u64) {
 /// Keeps the latest orphan of each key, as `kinfold orphans --keep` does. Returns their keys' names.
 fn keep_orphans(world: &mut World, phone: usize) -> Vec<String> {
     let mut orphans = world.call(phone, |node| node.orphans(None, usize::MAX)).unwrap();
-    orphans.sort_by_key(|it| (it.key.clone(), std::cmp::Reverse((it.saved_s, it.save))));
+    orphans.sort_by_key(|it| it.key.clone());
     orphans.dedup_by_key(|it| it.key.clone());
-    for orphan in &orphans {
-        world.call(phone, |node| node.keep_orphan(orphan)).unwrap();
+    for Orphan { key, .. } in &orphans {
+        world
+            .call(phone, |node| node.orphans_of(key).and_then(|all| node.keep_orphan(&all[0])))
+            .unwrap();
     }
     orphans.into_iter().map(|orphan| orphan.key.name).collect()
 }

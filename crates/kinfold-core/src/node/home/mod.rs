@@ -8,6 +8,7 @@ pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;
 pub(super) mod shares;
+pub(super) mod stretches;
 pub(super) mod timers;
 
 use std::collections::{BTreeMap, BTreeSet};

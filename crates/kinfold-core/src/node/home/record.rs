@@ -173,6 +173,8 @@ pub(in crate::node) struct DeviceRecord {
     pub written: Vec<Head>,
     /// The tips of those logs of its earlier seats in which an orphan stands.
     pub orphaned: Vec<Head>,
+    /// Its writes that may not be settled, so that it can name them if it loses them (R5).
+    pub at_risk: Vec<super::stretches::Keyed>,
     /// It has been upgraded, and has yet to dismiss the orphans that old writes only hide.
     pub has_old_discards: bool,
     /// Saves may be missing, and it has not yet asked a peer for them.

@@ -424,7 +424,8 @@ impl Copying<'_, '_> {
         saved_s: u64,
         parents: Vec<Head>,
     ) -> Result<()> {
-        let plain = Mutation::encode(key, value, saved_s, Some(&Vec::new()));
+        let imprint = self.owner.home.imprint(saved_s);
+        let plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
         self.write_fact(log, false, &plain, parents).map(drop)
     }
 

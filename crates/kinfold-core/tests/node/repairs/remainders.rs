@@ -157,29 +157,3 @@ fn a_new_key_forgets_no_loss_behind_a_kept_save_whose_original_came_back() {
     world.run_for(60_000);
     assert_eq!(world.status(OWNER).lost_facts, 1);
 }
-
-/// A write dismisses its device's lost saves by their positions, and a snapshot uses those again.
-#[test]
-#[should_panic = "an acknowledged value is hidden"]
-fn known_issue_a_save_from_a_disk_snapshot_is_not_taken_for_a_lost_one() {
-    let mut world = World::new(1);
-    world.only(&[]);
-    let snapshot = world.peers[OWNER].disk.snapshot();
-    world.put(OWNER, "other", b"lost");
-    world.peers[OWNER].disk.restore_data(&snapshot);
-    world.restart(OWNER);
-    world.wake(&[OWNER]);
-    world.put(OWNER, "pin", b"first");
-    world.only(&ROSTER);
-    world.only(&[]);
-    world.peers[OWNER].disk.restore_blocks(&snapshot);
-    world.restart(OWNER);
-    let save = world.put(OWNER, "pin", b"second");
-    world.only(&ROSTER);
-    world.run_for(60_000);
-    assert!(world.acked(SECOND, save));
-    assert!(
-        world.settled(SECOND, "pin").contains(&b"second".to_vec()),
-        "an acknowledged value is hidden"
-    );
-}

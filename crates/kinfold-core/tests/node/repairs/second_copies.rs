@@ -170,3 +170,34 @@ fn a_parked_delete_hides_its_value_though_it_follows_that_only_through_an_earlie
     hit_one(&mut world, RUNS, chunk);
     assert_secret_is_deleted(&mut world);
 }
+
+#[test]
+fn a_parked_delete_hides_its_value_though_the_run_that_orders_them_is_lost() {
+    let (mut world, naming) = large_values_and_a_run_that_names_them();
+    world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    hit(&mut world, OWNER, RUNS, naming);
+    let chunk = first_chunk(&world);
+    hit_one(&mut world, RUNS, chunk);
+    assert_secret_is_deleted(&mut world);
+}
+
+#[test]
+fn a_parked_orphan_comes_before_the_held_one_that_it_replaced_whatever_their_clocks() {
+    for old in [b"old".to_vec(), bytes(1, 70_000)] {
+        let mut world = World::new(1);
+        world.set_online(OWNER, false);
+        world.put(OWNER, "note", &old);
+        let lost = put_one_to_hit(&mut world);
+        world.peers[OWNER].clock_s -= 60;
+        let new = world.put(OWNER, "note", b"new");
+        hit(&mut world, OWNER, RUNS, lost);
+        world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+        world.run();
+        world.only(&ROSTER);
+        let phone = world.enlist(SECOND, Role::Device, &[OWNER])[0];
+        world.propose(SECOND, Operation::AddDevice(phone));
+        world.run_for(60_000);
+        let orphans = world.call(OWNER, |node| node.orphans_of(&"note".into())).unwrap();
+        assert_eq!((orphans.len(), orphans[0].save), (2, new));
+    }
+}

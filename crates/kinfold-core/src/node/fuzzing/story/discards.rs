@@ -192,10 +192,29 @@ fn an_orphan_above_a_value_that_a_settled_edit_has_replaced_is_dismissed() -> Re
 }
 
 #[test]
-#[should_panic = "the orphan is back"]
-fn known_issue_an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced() {
-    let stage = Stage::with_an_old_edit(Lane::Bulk).unwrap();
-    assert_eq!(stage.note_once_the_orphan_settles().unwrap(), [b"mine"], "the orphan is back");
+fn an_orphan_that_a_pending_or_large_edit_of_an_earlier_release_hid_stays_replaced() -> Result<()> {
+    for lane in [Lane::Main, Lane::Bulk] {
+        let stage = Stage::with_an_old_edit(lane)?;
+        assert_eq!(stage.note_once_the_orphan_settles()?, [b"mine"], "the orphan is back");
+    }
+    Ok(())
+}
+
+#[test]
+fn a_key_keeps_a_value_if_its_orphan_settles_without_the_old_edit() -> Result<()> {
+    let mut stage = Stage::with_an_old_edit(Lane::Bulk)?;
+    stage.node(OWNER).set_metered(true);
+    stage.upgrade_owner()?;
+    stage.node(TABLET).put(&"other".into(), b"")?;
+    stage.rounds(3)?;
+    for device in [OWNER, TABLET] {
+        assert_eq!(stage.values(device, "note")?, [b"thief"]);
+    }
+    assert_eq!(stage.node(OWNER).get(&"note".into(), Scope::Latest)?.len(), 1);
+    stage.node(OWNER).set_metered(false);
+    stage.rounds(3)?;
+    assert_eq!(stage.values(TABLET, "note")?, [b"mine"]);
+    Ok(())
 }
 
 #[test]

@@ -9,6 +9,7 @@ use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
+use crate::node::home::stretches::{Imprint, Sitting, Stretch};
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
 
@@ -22,7 +23,7 @@ pub(in crate::node::owner) struct Envelope {
 }
 
 /// A put or a delete.
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 pub(in crate::node::owner) struct Mutation<'a> {
     pub context: &'a str,
     pub name: &'a str,
@@ -31,7 +32,10 @@ pub(in crate::node::owner) struct Mutation<'a> {
     /// The author's wall clock. It follows the other fields, and facts of 0.5.0 end before it.
     #[serde(skip)]
     pub saved_s: Option<u64>,
-    /// It follows the clock, and facts of 0.6.0 end before it.
+    /// It follows the clock and [`IMPRINTED`], and facts of 0.7.0 lack both.
+    #[serde(skip)]
+    pub sitting: Option<Sitting>,
+    /// It comes next, and facts of 0.6.0 end before it.
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
     /// It follows that list, in a copy that a repair of 0.7.0 made: the write that it stands for.
@@ -39,16 +43,21 @@ pub(in crate::node::owner) struct Mutation<'a> {
     pub original: Option<Head>,
 }
 
-/// The writes of its key that a write replaces though they are not its ancestors: those in each of
-/// these logs, up to that position (R5). Its author could not name them as parents. Either their
-/// seat had left, and that would settle a thief's writes too, or they went with its data folder.
-pub(in crate::node::owner) type Dismissed = Vec<(LogId, u64)>;
+/// The writes of its key that a write replaces, whether or not they are its ancestors (R5). Its author
+/// cannot name a parent that went with its data folder, nor an orphan, which would settle a thief's
+/// writes too.
+pub(in crate::node::owner) type Dismissed = Vec<Stretch>;
+
+/// Stands where a write of 0.7.0 has the length of its list, which is never this long.
+const IMPRINTED: u8 = 126;
 
 /// Stands for the clock in a copy of a write that has none.
 pub(in crate::node::owner) const UNDATED: u64 = u64::MAX;
 
 /// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
 pub(in crate::node::owner) const DISMISSED_MAX: usize = 64;
+/// More stretches than a list of that many logs needs.
+const STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::node) enum Value<'a> {
@@ -114,14 +123,11 @@ impl<'a> Mutation<'a> {
     pub fn encode(
         key: &'a Key,
         value: Value<'a>,
-        saved_s: u64,
+        Imprint { sitting, saved_s }: Imprint,
         dismissed: Option<&Dismissed>,
     ) -> Vec<u8> {
-        let (context, name) = (&key.context, &key.name);
-        let mut plain =
-            encode(&Self { context, name, value, saved_s: None, dismissed: None, original: None });
-        encode_into(&mut plain, &saved_s);
-        dismissed.inspect(|dismissed| encode_into(&mut plain, dismissed));
+        let mut plain = encode(&(&key.context, &key.name, value, saved_s));
+        encode_end(&mut plain, Some(sitting), dismissed);
         plain
     }
 
@@ -137,25 +143,42 @@ impl<'a> Mutation<'a> {
             return Some(mutation);
         }
         let (saved_s, rest) = postcard::take_from_bytes(rest).ok()?;
-        let (dismissed, original) = decode_end(rest)?;
+        let (sitting, dismissed, original) = decode_end(rest)?;
         let saved_s = (saved_s != UNDATED).then_some(saved_s);
-        Some(Self { saved_s, dismissed, original, ..mutation })
+        Some(Self { saved_s, sitting, dismissed, original, ..mutation })
     }
 }
 
-/// Whether `dismissed` covers that position.
-pub(in crate::node::owner) fn lists(dismissed: Option<&Dismissed>, log: LogId, seq: u64) -> bool {
-    dismissed.into_iter().flatten().any(|&(listed, last)| listed == log && seq <= last)
+/// Encodes the end of a write up to its original, in a fact or in the index.
+pub(super) fn encode_end(
+    to: &mut Vec<u8>,
+    sitting: Option<Sitting>,
+    dismissed: Option<&Dismissed>,
+) {
+    let Some(dismissed) = dismissed else { return };
+    match sitting {
+        Some(sitting) => encode_into(to, &(IMPRINTED, sitting, dismissed)),
+        None => encode_into(to, &Vec::from_iter(dismissed.iter().map(|it| (it.log, it.last)))),
+    }
 }
 
 /// Decodes the end of a write, in a fact or in the index.
-pub(in crate::node::owner) fn decode_end(rest: &[u8]) -> Option<(Option<Dismissed>, Option<Head>)> {
-    if rest.is_empty() {
-        return Some((None, None));
+pub(super) fn decode_end(
+    rest: &[u8],
+) -> Option<(Option<Sitting>, Option<Dismissed>, Option<Head>)> {
+    match rest {
+        [] => Some((None, None, None)),
+        [IMPRINTED, rest @ ..] => {
+            let (sitting, list) = decode::<(Sitting, Dismissed)>(rest)?;
+            (list.len() <= STRETCHES_MAX).then_some((Some(sitting), Some(list), None))
+        }
+        _ => {
+            let (logs, rest) = postcard::take_from_bytes::<Vec<(LogId, u64)>>(rest).ok()?;
+            let original = if rest.is_empty() { None } else { Some(decode(rest)?) };
+            (logs.len() <= DISMISSED_MAX)
+                .then(|| (None, Some(logs.into_iter().map(Stretch::up_to).collect()), original))
+        }
     }
-    let (logs, rest) = postcard::take_from_bytes::<Dismissed>(rest).ok()?;
-    let original = if rest.is_empty() { None } else { Some(decode(rest)?) };
-    (logs.len() <= DISMISSED_MAX).then_some((Some(logs), original))
 }
 
 impl Owner<'_> {

@@ -115,9 +115,11 @@ impl Owner<'_> {
         let (current, _) = self.rank(journal, writes)?;
         let mut shown = Vec::new();
         for orphan in self.rank(journal, orphans)?.0 {
+            let (named, live) = (orphan.stretch(journal), self.live(journal)?);
             let mut is_dismissed = false;
             for write in &current {
-                is_dismissed |= write.dismisses(journal, &mut self.home.rows, &orphan)?
+                is_dismissed |= write.dismisses(journal, &mut self.home.rows, &named)?
+                    || write.dismisses_within(journal, &mut self.home.rows, &named, &live)?
                     || write.hides(journal, &mut self.home.rows, &orphan, branches)?;
             }
             shown.extend((!is_dismissed).then_some(orphan));
@@ -174,11 +176,13 @@ impl Owner<'_> {
             current.push((cut, write));
         }
         current.sort_by_key(|(cut, write)| std::cmp::Reverse((journal.count(cut), write.fact)));
-        let mut kept = Vec::new();
+        let (mut kept, mut view) = (Vec::new(), Cut::default());
+        current.iter().for_each(|(cut, _)| _ = view.join(cut));
         for (_, write) in &current {
-            let mut is_dismissed = false;
+            let (named, mut is_dismissed) = (write.stretch(journal), false);
             for (cut, other) in &current {
-                is_dismissed |= other.dismisses(journal, &mut self.home.rows, write)?
+                is_dismissed |= other.dismisses(journal, &mut self.home.rows, &named)?
+                    || other.dismisses_within(journal, &mut self.home.rows, &named, &view)?
                     || other.replaces_original(journal, &mut self.home.rows, cut, write)?;
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());

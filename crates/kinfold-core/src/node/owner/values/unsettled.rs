@@ -5,6 +5,7 @@
 
 mod old_discards;
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
@@ -149,7 +150,8 @@ impl Owner<'_> {
         Ok(facts)
     }
 
-    /// The current writes of `key`, and its orphans.
+    /// The current writes of `key`, and its orphans, the latest first. Clocks decide only among
+    /// those that no other is known to replace.
     pub(in crate::node) fn split_orphans(
         &mut self,
         journal: &Journal,
@@ -159,8 +161,12 @@ impl Owner<'_> {
         self.check_all_opened(journal)?;
         let newest = self.newest(journal, key)?;
         let (current, held) = self.current(journal, key, newest, Scope::Latest)?;
-        let mut orphans = Vec::new();
+        let parked = self.parked_orphans(journal, key, &current)?;
+        let (mut orphans, mut replaced) = (Vec::new(), Vec::new());
         for write in held {
+            if parked.iter().any(|it| it.replaces(&write.stretch(journal))) {
+                replaced.push(write.head(journal));
+            }
             orphans.push(self.orphan(
                 journal,
                 key.clone(),
@@ -169,11 +175,10 @@ impl Owner<'_> {
                 write.saved_s,
             )?);
         }
-        for ParkedWrite { save, bytes, saved_s, .. } in
-            self.parked_orphans(journal, key, &current)?
-        {
+        for ParkedWrite { save, bytes, saved_s, .. } in parked {
             orphans.push(self.orphan(journal, key.clone(), save, bytes, saved_s)?);
         }
+        orphans.sort_by_key(|it| (replaced.contains(&it.save), Reverse((it.saved_s, it.save))));
         Ok((current, orphans))
     }
 

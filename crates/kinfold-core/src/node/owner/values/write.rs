@@ -1,11 +1,12 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
+mod dismissing;
 mod spare;
 mod stuck;
 
 use std::collections::BTreeMap;
 
-use super::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, Value};
+use super::body::{Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use super::writes::Write;
 use crate::crypto::{Peppers, Signature};
@@ -14,6 +15,7 @@ use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
 use crate::node::home::record::advance;
+use crate::node::home::stretches::{Imprint, Stretch};
 use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
@@ -81,7 +83,8 @@ impl Owner<'_> {
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let is_delete = matches!(value, Value::Deleted);
-        let plain = Mutation::encode(key, value, self.home.now.wall_s, dismissed.as_ref());
+        let imprint = self.home.imprint(self.home.now.wall_s);
+        let plain = Mutation::encode(key, value, imprint, dismissed.as_ref());
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
                 > self.home.config.limits.journal_bytes_max
@@ -126,12 +129,16 @@ impl Owner<'_> {
         }
         self.index_waiting(journal)?;
         let mut parents = self.seen(journal)?;
-        // If those heads are all the tips, and no log has ended, the key's writes add nothing.
+        let device = self.writer(journal)?;
+        let log = self.own_log(journal, &device, lane)?;
+        // If those heads are all the tips, and it has nothing to list, the key's writes add nothing.
         let is_above_all = parents.len() >= journal.root.branches.len()
             && journal.epoch.removal == 0
-            && journal.branches().all(|(_, branch)| branch.tip.log.device_stream() == 0);
+            && journal.branches().all(|(tip, branch)| {
+                branch.tip.log.device_stream() == 0 && !dismissing::must_list(journal, log, tip)
+            });
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = self.dismissed(journal, key, &writes, lost)?;
+        let dismissed = self.dismissed(journal, key, log, &writes, lost)?;
         parents.extend(self.replaced(journal, key, writes, &parents)?);
         Ok((parents, dismissed))
     }
@@ -206,9 +213,14 @@ impl Owner<'_> {
         let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
         journal.root.room = room;
         let (id, envelope) = (journal.id, Envelope { key_number, chunk });
-        self.append(journal, &device, log, parents, None, |log, seq| {
+        let head = self.append(journal, &device, log, parents, None, |log, seq| {
             envelope.close(&key, id, log, seq, plain)
-        })
+        })?;
+        if !chunk && let Some(it) = Mutation::decode(plain) {
+            let write = Stretch::of(head, Imprint::of(it.sitting, it.saved_s));
+            self.home.keeper.record_mut(id)?.note_write(write, it.context, it.name);
+        }
+        Ok(head)
     }
 
     /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
@@ -305,64 +317,6 @@ impl Owner<'_> {
             heads.extend(write.map(|write| Head { log, seq: write.place.seq, fact: write.fact }));
         }
         Ok(heads)
-    }
-
-    /// What a write dismisses, given its key's newest `writes`: those that it cannot name as parents,
-    /// all that those dismissed, since a compaction may drop them, and this phone's own lost saves,
-    /// which may yet turn up.
-    fn dismissed(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        writes: &[Write],
-        own: Lost,
-    ) -> Result<Option<Dismissed>> {
-        let lost = if own == Lost::Dismiss { self.lost_logs(journal)? } else { Vec::new() };
-        let held = writes.iter().map(|write| (write.head(journal).log, write.place.seq));
-        let held = held.filter(|(log, _)| !journal.epoch.has_device(log.seat));
-        let held = self.parked_to_dismiss(journal, key)?.into_iter().chain(held);
-        let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
-        let is_settled = |log, seq| {
-            let mut tips = journal.branches().filter(|(_, it)| it.tip.log == log).peekable();
-            tips.peek().is_some()
-                && tips.all(|(tip, _)| journal.root.settled.has(Place { seq, ..tip }))
-        };
-        let mut logs = BTreeMap::new();
-        for (log, seq) in held.chain(earlier).chain(lost.into_iter().rev().take(DISMISSED_MAX / 2))
-        {
-            // A thief's list must not crowd out the orphans that this write can name.
-            let fits = logs.len() < DISMISSED_MAX || writes.len() > DISMISSED_MAX;
-            if (fits || logs.contains_key(&log)) && !is_settled(log, seq) {
-                let last = logs.entry(log).or_default();
-                *last = seq.max(*last);
-            }
-        }
-        Ok((logs.len() <= DISMISSED_MAX).then(|| logs.into_iter().collect()))
-    }
-
-    /// This phone's logs of which it lacks the end, each with a position that covers all of it.
-    /// Those that matter most come last.
-    fn lost_logs(&mut self, journal: &Journal) -> Result<Dismissed> {
-        let written = &self.home.keeper.record(journal.id)?.device.written;
-        // A backup may bring back the parked saves whose tip a repair of 0.7.0 has lowered or dropped.
-        let rescued =
-            self.home.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
-        let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
-        for head in written {
-            let end = ends.entry(head.log).or_default();
-            *end = head.seq.max(*end);
-        }
-        let mut lost = Vec::new();
-        for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
-            if journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
-                // 0.7.0 has lowered such a tip, so a lost save may be at any later position.
-                let is_lowered =
-                    written.iter().any(|it| it.log == log && it.fact == FactId::default());
-                lost.push((log, if is_lowered { u32::MAX.into() } else { end }));
-            }
-        }
-        lost.sort_by_key(|(log, _)| written.iter().rposition(|it| it.log == *log));
-        Ok(lost)
     }
 
     fn append(

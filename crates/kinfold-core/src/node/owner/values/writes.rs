@@ -6,14 +6,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::body::{DISMISSED_MAX, Dismissed, decode_end, lists};
+use super::body::{DISMISSED_MAX, Dismissed, decode_end, encode_end};
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
+use crate::node::home::stretches::{Imprint, Sitting, Stretch, Which};
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
 use crate::rows::{RowKey, Rows, Table, unreadable};
-use crate::{FactId, Head, Key, Result};
+use crate::{FactId, Head, Key, LogId, Result};
 
 const BRANCH_BYTES: usize = size_of::<u16>();
 const _: () = assert!(JOURNAL_BRANCHES_MAX <= u16::MAX as usize);
@@ -29,7 +30,9 @@ pub(in crate::node) struct Write {
     pub chunks: Vec<Span>,
     /// Its author's wall clock.
     pub saved_s: Option<u64>,
-    /// It follows the other fields, if the fact has it.
+    /// This and the list follow the other fields, if the fact has them.
+    #[serde(skip)]
+    pub sitting: Option<Sitting>,
     #[serde(skip)]
     pub dismissed: Option<Dismissed>,
     /// It follows that list, in a copy that a repair of 0.7.0 made.
@@ -67,6 +70,16 @@ impl Write {
         Head { log, seq: self.place.seq, fact: self.fact }
     }
 
+    /// How a list names just this write.
+    pub fn stretch(&self, journal: &Journal) -> Stretch {
+        Stretch::of(self.head(journal), Imprint::of(self.sitting, self.saved_s))
+    }
+
+    /// Whether its list covers `other` in every view.
+    pub fn lists(&self, other: &Stretch) -> bool {
+        self.dismissed.iter().flatten().any(|it| it.covers(other))
+    }
+
     /// Whether it replaces the write that `copy` stands for, and so the copy too. It has `ancestors`.
     pub fn replaces_original(
         &self,
@@ -77,24 +90,40 @@ impl Write {
     ) -> Result<bool> {
         let first = self.original.unwrap_or(self.head(journal));
         let Some(original) = copy.original.filter(|it| *it != first) else { return Ok(false) };
+        let named = Stretch::of(original, None);
         // Two devices that both make copies have both lost the facts that would order those.
-        Ok((self.original.is_some() && lists(self.dismissed.as_ref(), original.log, original.seq))
+        Ok((self.original.is_some() && self.lists(&named))
             || journal.find(rows, &original)?.is_some_and(|place| ancestors.has(place))
-            || self.dismisses_head(journal, rows, original)?)
+            || self.dismisses(journal, rows, &named)?)
     }
 
-    /// Whether it replaces `other` without descending from it. It must come after the end of the
-    /// other's seat, or descend from a later log of that seat. So it dismisses no write yet to come.
-    pub fn dismisses(&self, journal: &Journal, rows: &mut Rows, other: &Self) -> Result<bool> {
-        self.dismisses_head(journal, rows, other.head(journal))
+    /// Whether it replaces the write `other`, which need not be held, without descending from it.
+    pub fn dismisses(&self, journal: &Journal, rows: &mut Rows, other: &Stretch) -> Result<bool> {
+        Ok(self.lists(other) && self.follows_end_of_log(journal, rows, other.log)?)
     }
 
-    /// The same for a write that need not be held.
-    pub fn dismisses_head(&self, journal: &Journal, rows: &mut Rows, other: Head) -> Result<bool> {
-        let Head { log, seq, .. } = other;
-        if !lists(self.dismissed.as_ref(), log, seq) {
-            return Ok(false);
+    /// Whether it dismisses `other` on behalf of a write of 0.6.0 that is in `view`.
+    pub fn dismisses_within(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        other: &Stretch,
+        view: &Cut,
+    ) -> Result<bool> {
+        for listed in self.dismissed.iter().flatten() {
+            if let Which::Behind(edit) = listed.which
+                && (Stretch { which: Which::Bare, ..*listed }).covers(other)
+                && journal.find(rows, &edit)?.is_some_and(|place| view.has(place))
+            {
+                return self.follows_end_of_log(journal, rows, other.log);
+            }
         }
+        Ok(false)
+    }
+
+    /// Whether it comes after the end of that log's seat, or descends from a later log of that seat.
+    /// Only then does its list count, so that it dismisses no write yet to come.
+    fn follows_end_of_log(&self, journal: &Journal, rows: &mut Rows, log: LogId) -> Result<bool> {
         let ancestors = journal.closure(rows, self.place)?.ancestors;
         let mut logs = ancestors.places().map(|it| journal.root.branches[it.branch].tip.log);
         Ok(logs.any(|it| it.seat == log.seat && it.device_stream() > log.device_stream())
@@ -218,7 +247,7 @@ impl NewWrites {
         push_branch(&mut self.entry, write.place.branch);
         let key_bytes = self.entry.len();
         encode_into(&mut self.entry, write);
-        write.dismissed.as_ref().inspect(|dismissed| encode_into(&mut self.entry, dismissed));
+        encode_end(&mut self.entry, write.sitting, write.dismissed.as_ref());
         write.original.inspect(|original| encode_into(&mut self.entry, original));
         let (key, value) = self.entry.split_at(key_bytes);
         self.newest.add(rows, key, value)
@@ -291,8 +320,12 @@ fn visit_from(
 fn read_write(journal: &Journal, value: &[u8]) -> Result<Write> {
     let held = |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
     let (write, rest) = postcard::take_from_bytes(value).map_err(|_| unreadable())?;
-    let write =
-        decode_end(rest).map(|(dismissed, original)| Write { dismissed, original, ..write });
+    let write = decode_end(rest).map(|(sitting, dismissed, original)| Write {
+        sitting,
+        dismissed,
+        original,
+        ..write
+    });
     write.filter(held).ok_or_else(unreadable)
 }
 

@@ -11,7 +11,8 @@ use super::descent::Descent;
 use super::is_whole;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Segment, Spans};
-use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation, lists};
+use crate::node::home::stretches::{Imprint, Sitting, Stretch};
+use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Keys, entry_key};
 use crate::node::{Home, Owner};
@@ -52,8 +53,10 @@ pub(in crate::node) struct ParkedWrite {
     pub bytes: Option<u64>,
     /// Its author's wall clock.
     pub saved_s: Option<u64>,
-    /// The facts of other logs that sound runs show it to descend from, or that it dismisses.
-    follows: Dismissed,
+    /// The facts of other logs that sound runs show it to descend from.
+    follows: Vec<(LogId, u64)>,
+    sitting: Option<Sitting>,
+    dismissed: Dismissed,
 }
 
 impl Catalog {
@@ -74,13 +77,18 @@ impl Catalog {
 }
 
 impl ParkedWrite {
+    /// How a list names just this write.
+    pub fn stretch(&self) -> Stretch {
+        Stretch::of(self.save, Imprint::of(self.sitting, self.saved_s))
+    }
+
     /// Whether it is known to replace `other`, a write of its key.
-    pub fn replaces(&self, other: &Self) -> bool {
-        let Head { log, seq, .. } = other.save;
-        if log == self.save.log {
-            seq < self.save.seq
+    pub fn replaces(&self, other: &Stretch) -> bool {
+        if other.log == self.save.log {
+            other.last < self.save.seq
         } else {
-            lists(Some(&self.follows), log, seq)
+            self.follows.iter().any(|&(log, last)| log == other.log && other.last <= last)
+                || self.dismissed.iter().any(|it| it.covers(other))
         }
     }
 }
@@ -216,7 +224,9 @@ impl Owner<'_> {
                     save: Head { log: run.log, seq, fact },
                     bytes: write.value.bytes(),
                     saved_s: write.saved_s,
-                    follows: follows.chain(write.dismissed.into_iter().flatten()).collect(),
+                    follows: follows.collect(),
+                    sitting: write.sitting,
+                    dismissed: write.dismissed.unwrap_or_default(),
                 };
                 let entry = entry_key(write.context, write.name, branch);
                 map.add(&mut self.home.rows, &entry, &encode(&parked))?;

@@ -62,7 +62,7 @@ impl Owner<'_> {
         Ok(orphans)
     }
 
-    /// What a write of `key` dismisses for that: its parked orphans, and the parked writes that they replace.
+    /// What a write of `key` dismisses for that: its parked orphans, and the writes that they replace.
     pub(in crate::node::owner) fn parked_to_dismiss(
         &mut self,
         journal: &Journal,
@@ -72,9 +72,19 @@ impl Owner<'_> {
         if orphans.is_empty() {
             return Ok(Vec::new());
         }
-        let mut writes = self.parked_writes(journal, key)?;
-        writes.retain(|write| orphans.iter().any(|it| it.save == write.save || it.replaces(write)));
-        Ok(writes.iter().map(|write| (write.save.log, write.save.seq)).collect())
+        let (writes, mut dismissed) = (self.parked_writes(journal, key)?, Vec::new());
+        let device = &self.home.keeper.record(journal.id)?.device;
+        for write in writes {
+            let last = write.stretch();
+            if orphans.iter().any(|it| it.save == write.save || it.replaces(&last)) {
+                let known = device.writes_up_to((last.log, last.last), key);
+                // A vault that was put back does not know that log's sittings.
+                dismissed
+                    .extend((!known.iter().any(|it| it.covers(&last))).then(|| last.and_before()));
+                dismissed.extend(known);
+            }
+        }
+        Ok(dismissed)
     }
 
     /// A way through the keys that may have parked orphans, from `name` in `context` on.
@@ -229,9 +239,9 @@ impl Owner<'_> {
     ) -> Result<Vec<ParkedWrite>> {
         let (all, mut left) = (self.parked_writes(journal, key)?, Vec::new());
         for write in &all {
-            let mut is_replaced = all.iter().any(|other| other.replaces(write));
+            let mut is_replaced = all.iter().any(|other| other.replaces(&write.stretch()));
             for other in current {
-                is_replaced |= other.dismisses_head(journal, &mut self.home.rows, write.save)?;
+                is_replaced |= other.dismisses(journal, &mut self.home.rows, &write.stretch())?;
             }
             left.extend((!is_replaced).then(|| write.clone()));
         }

@@ -3,14 +3,16 @@
 //! Such a write lists nothing, so an orphan behind it would be a value again once it settled. After
 //! the upgrade, a device therefore saves a delete of the key that dismisses the orphan. That delete
 //! descends from no other write of the key, so it replaces nothing else, and every put survives it.
+//! It speaks for the old write, and counts only in a view that has that. Otherwise a key could be left
+//! with no value, since the orphan replaces the one before it.
 
-use crate::journal::{Cut, Journal, Place, Starter};
+use crate::journal::{Journal, Place, Starter};
 use crate::limits::DELETE_BYTES_MAX;
 use crate::node::Owner;
+use crate::node::home::stretches::{Stretch, Which};
 use crate::node::owner::values::body::{DISMISSED_MAX, Mutation, Value};
-use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
-use crate::{Error, Key, Lane, LogId, Result, SaveState, Scope};
+use crate::{Error, Key, Lane, Result, SaveState, Scope};
 
 impl Owner<'_> {
     /// Does it once. An orphan that comes later is one that nobody can have discarded here.
@@ -43,17 +45,16 @@ impl Owner<'_> {
                 let Some(key) = self.key_at(journal, place)? else { continue };
                 let hidden = self.hidden_orphans(journal, &key)?;
                 // One delete for each key, or the second would replace the first.
-                if hidden.first().is_none_or(|first| first.place != place) {
+                if hidden.first().is_none_or(|(first, _)| *first != place) {
                     continue;
                 }
                 if !std::mem::replace(&mut has_stream, true) {
                     self.seal(journal)?;
                     self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
                 }
-                let logs = hidden.iter().map(|it| (it.head(journal).log, it.place.seq));
-                let logs = logs.take(DISMISSED_MAX).collect();
-                let plain =
-                    Mutation::encode(&key, Value::Deleted, self.home.now.wall_s, Some(&logs));
+                let list = hidden.iter().map(|(_, it)| *it).take(DISMISSED_MAX).collect();
+                let imprint = self.home.imprint(self.home.now.wall_s);
+                let plain = Mutation::encode(&key, Value::Deleted, imprint, Some(&list));
                 self.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
                 self.home.shed_news(journal)?;
             }
@@ -63,48 +64,28 @@ impl Owner<'_> {
 
     /// The orphans of `key` that a write with no list hides, and that no list dismisses. Only those of
     /// removed devices count: a phone that has replaced its key may yet settle its saves (R11).
-    fn hidden_orphans(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
-        let (newest, mut hidden) = (self.newest(journal, key)?, Vec::new());
+    fn hidden_orphans(&mut self, journal: &Journal, key: &Key) -> Result<Vec<(Place, Stretch)>> {
+        let (newest, live, mut hidden) =
+            (self.newest(journal, key)?, self.live(journal)?, Vec::new());
         let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
-        for orphan in newest.clone() {
-            let log = orphan.head(journal).log;
-            let (mut is_hidden, mut is_open) = (false, true);
+        for orphan in &newest {
+            let (named, rows) = (orphan.stretch(journal), &mut self.home.rows);
+            let (mut edits, mut is_open) = (Vec::new(), true);
             for write in &current {
-                is_hidden |= write.hides(journal, &mut self.home.rows, &orphan, newest.len())?;
-                is_open &= !write.dismisses(journal, &mut self.home.rows, &orphan)?;
+                edits.extend(write.hides(journal, rows, orphan, newest.len())?.then_some(write));
+                is_open &= !write.dismisses(journal, rows, &named)?
+                    && !write.dismisses_within(journal, rows, &named, &live)?;
             }
-            if is_hidden
+            if let Some(edit) = edits.iter().max_by_key(|it| journal.root.settled.has(it.place))
                 && is_open
                 && self.state_at(journal, orphan.place)? == SaveState::Orphaned
-                && journal.removal_of(&mut self.home.rows, log.seat)?.is_some()
-                && self.has_no_value_in(journal, key, &newest, log)?
+                && journal.removal_of(&mut self.home.rows, named.log.seat)?.is_some()
             {
-                hidden.push(orphan);
+                let (first, which) =
+                    (live.get(orphan.place.branch) + 1, Which::Behind(edit.head(journal)));
+                hidden.push((orphan.place, Stretch { first, which, ..named }));
             }
         }
         Ok(hidden)
-    }
-
-    /// Whether a small, settled write has replaced all that is live of `key` in `log`. A list reaches
-    /// those too, and the delete may settle without a pending write, or arrive without a large one.
-    fn has_no_value_in(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        newest: &[Write],
-        log: LogId,
-    ) -> Result<bool> {
-        let (live, mut reached, mut replaced) = (self.live(journal)?, Vec::new(), Cut::default());
-        for write in newest {
-            let its_log = write.head(journal).log;
-            if its_log == log {
-                reached.extend(self.write_within(journal, key, write, &live)?);
-            } else if its_log.lane == Lane::Main
-                && let Some(settled) = self.settled_write(journal, key, write)?
-            {
-                replaced.join(&journal.closure(&mut self.home.rows, settled.place)?.ancestors);
-            }
-        }
-        Ok(reached.iter().all(|write| replaced.has(write.place)))
     }
 }

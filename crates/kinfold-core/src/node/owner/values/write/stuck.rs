@@ -108,7 +108,8 @@ impl Owner<'_> {
             .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);
         let (saved_s, dismissed) =
             (saved_s.unwrap_or(self.home.now.wall_s), dismissed.unwrap_or_default());
-        let plain = Mutation::encode(&key, Value::Deleted, saved_s, Some(&dismissed));
+        let plain =
+            Mutation::encode(&key, Value::Deleted, self.home.imprint(saved_s), Some(&dismissed));
         let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
         self.write_in(journal, spare, room, false, &plain, parents)?;
         self.home.shed_news(journal)

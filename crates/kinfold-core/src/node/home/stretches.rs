@@ -1,0 +1,169 @@
+//! How writes are named to a replica that may hold only some of them, or none (R5).
+//!
+//! A position is not enough, since a snapshot of the whole disk signs the same positions again. But
+//! it does so in another *sitting*: the time from a phone's opening to its closing. So each write
+//! carries a random name of its sitting, and a [`Stretch`] names all of one sitting's writes at once.
+
+#[cfg(test)]
+mod model;
+
+use serde::{Deserialize, Serialize};
+
+use super::Home;
+use super::record::{DeviceRecord, Record};
+use crate::{Hash, Head, Key, LogId};
+
+/// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined, and
+/// only the clock tells their writes from a snapshot's. Each takes about 18 bytes, which a delete
+/// must have room for (R16).
+pub(in crate::node) const SITTINGS_MAX: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::node) struct Sitting(pub [u8; 3]);
+
+/// What tells a write from another at its position. Writes of earlier releases have none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(in crate::node) struct Imprint {
+    pub sitting: Sitting,
+    /// Its author's wall clock.
+    pub saved_s: u64,
+}
+
+/// Some of the writes from one position of a log to another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::node) struct Stretch {
+    pub log: LogId,
+    pub first: u64,
+    pub last: u64,
+    pub which: Which,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(in crate::node) enum Which {
+    /// Those without an imprint.
+    Bare,
+    /// The same, but they are replaced only in a view that includes this write of 0.6.0.
+    Behind(Head),
+    /// Those of this period, and of this sitting unless several were joined.
+    Imprinted { sitting: Option<Sitting>, from_s: u64, span_s: u64 },
+}
+
+/// A stretch, and one bit for each key that its writes may have.
+pub(in crate::node) type Keyed = (Stretch, u64);
+
+impl Imprint {
+    pub fn of(sitting: Option<Sitting>, saved_s: Option<u64>) -> Option<Self> {
+        Some(Self { sitting: sitting?, saved_s: saved_s? })
+    }
+}
+
+impl Stretch {
+    /// Just one write.
+    pub fn of(Head { log, seq, .. }: Head, imprint: Option<Imprint>) -> Self {
+        let which = imprint.map_or(Which::Bare, |Imprint { sitting, saved_s }| Which::Imprinted {
+            sitting: Some(sitting),
+            from_s: saved_s,
+            span_s: 0,
+        });
+        Self { log, first: seq, last: seq, which }
+    }
+
+    /// What a position means in a list of 0.7.0. Its author knew of no write with an imprint.
+    pub fn up_to((log, last): (LogId, u64)) -> Self {
+        Self { log, first: 0, last, which: Which::Bare }
+    }
+
+    /// This, and the writes of any sitting that are before it by both position and clock.
+    pub fn and_before(&self) -> Self {
+        let which = Which::Imprinted { sitting: None, from_s: 0, span_s: 0 };
+        self.joined(&Self { first: 0, which, ..*self }).unwrap_or(Self { first: 0, ..*self })
+    }
+
+    /// Whether it names all the writes that `other` does.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.joined(other) == Some(*self)
+    }
+
+    /// The least stretch that covers both, if there is any.
+    fn joined(&self, other: &Self) -> Option<Self> {
+        let which = match (self.which, other.which) {
+            (
+                Which::Imprinted { sitting, from_s, span_s },
+                Which::Imprinted { sitting: its, from_s: its_from_s, span_s: its_span_s },
+            ) => {
+                let to_s = from_s.saturating_add(span_s).max(its_from_s.saturating_add(its_span_s));
+                let (sitting, from_s) =
+                    (sitting.filter(|_| sitting == its), from_s.min(its_from_s));
+                Which::Imprinted { sitting, from_s, span_s: to_s - from_s }
+            }
+            (Which::Bare, Which::Bare) | (Which::Behind(_), Which::Behind(_)) => self.which,
+            _ => return None,
+        };
+        let (first, last) = (self.first.min(other.first), self.last.max(other.last));
+        (self.log == other.log).then_some(Self { log: self.log, first, last, which })
+    }
+
+    fn sitting(&self) -> Option<Sitting> {
+        if let Which::Imprinted { sitting, .. } = self.which { sitting } else { None }
+    }
+}
+
+/// Adds `new` to a `list`, which then covers all that both did. It keeps up to `sittings_max`
+/// sittings apart, or one in each log, and has at most three other stretches in a log.
+pub(in crate::node) fn add(list: &mut Vec<Keyed>, new: Keyed, sittings_max: usize) {
+    let join = |one: &Keyed, other: &Keyed| Some((one.0.joined(&other.0)?, one.1 | other.1));
+    for old in list.iter_mut() {
+        if let Some(both) = join(old, &new)
+            && (old.0.sitting() == new.0.sitting() || old.0 == both.0)
+        {
+            *old = both;
+            return;
+        }
+    }
+    list.push(new);
+    list.sort_by_key(|(it, _)| (it.log, matches!(it.which, Which::Imprinted { .. }), it.first));
+    while list.iter().filter(|(it, _)| it.sitting().is_some()).count() > sittings_max
+        && let Some((at, both)) =
+            (1..list.len()).find_map(|at| Some((at, join(&list[at - 1], &list[at])?)))
+    {
+        list.splice(at - 1..=at, [both]);
+    }
+}
+
+impl Home {
+    /// The imprint of a write that this phone makes now, and dates `saved_s`.
+    pub fn imprint(&self, saved_s: u64) -> Imprint {
+        Imprint { sitting: Sitting(self.rng.name()), saved_s }
+    }
+}
+
+impl Record {
+    /// Notes a `write` of this device, and forgets those that it can no longer lose.
+    pub fn note_write(&mut self, write: Stretch, context: &str, name: &str) {
+        let mut list = std::mem::take(&mut self.device.at_risk);
+        list.retain(|(it, _)| {
+            (it.log == write.log || self.device.saves().any(|tip| tip.log == it.log))
+                && !self.shown.iter().any(|head| head.log == it.log && head.seq >= it.last)
+        });
+        add(&mut list, (write, key_bit(context, name)), SITTINGS_MAX);
+        self.device.at_risk = list;
+    }
+}
+
+impl DeviceRecord {
+    /// Its unsettled writes of `key` up to a position of one of its logs. Of those that an earlier
+    /// release made, it knows no more than that position.
+    pub fn writes_up_to(&self, end @ (log, last): (LogId, u64), key: &Key) -> Vec<Stretch> {
+        let (bit, mut writes) = (key_bit(&key.context, &key.name), vec![Stretch::up_to(end)]);
+        for &(it, keys) in &self.at_risk {
+            if it.log == log && it.first <= last && keys & bit != 0 {
+                writes.push(Stretch { last: last.min(it.last), ..it });
+            }
+        }
+        writes
+    }
+}
+
+fn key_bit(context: &str, name: &str) -> u64 {
+    1 << (Hash::of("kinfold 1 key bit", &(context, name)).short() % u64::from(u64::BITS))
+}
