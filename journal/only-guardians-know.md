@@ -58,15 +58,16 @@ held them, which each notes with its first proof.
 
 | Wrong | Cause | Now |
 | --- | --- | --- |
-| A deal that committed under 0.6.0 or 0.5.0 was never taken over, if its leavers never upgraded. | The take-over asked for handovers that nobody owed. | An upgraded guardian needs none for a deal that is committed or open at its first full fetch. |
+| A deal that committed under 0.6.0 or 0.5.0 was never taken over, if its leavers never upgraded. | The take-over asked for handovers that nobody owed. | A guardian needs them only if each closing in the commit promises one. |
 | Metered and full guardians turned `silent` after 7 days, and `complete_as_of` stood still. | A guardian that lacked a sampled fact gave no answer. | It answers without the digest. Only a digest counts toward `recoverable`. |
 | `lacks_room` missed a guardian that was full and also silent or resigned. | It counted troubles, and each guardian shows one. | It counts what the guardians have said of their room. |
 | A guardian with a full disk looked well. | The failed write took all knowledge of it along. | The driver leaves an empty file, and the next wake says `full` before its facts come. |
 | `complete_as_of.wall_s` could lie in the future. | It was the challenge's wall time. | It is at most now less the age. So is `proved_s`. |
 
-Nothing in a deal or a closing names its release, so only the guardian's own upgrade can mark a deal as old. Asking for handovers only once one
-is held was weighed and dropped: guardians who stay give theirs late, and a relay could end the wait by withholding all. The price is that a guardian
-who upgrades during a new deal takes that one over as 0.7.0 did. The model checks do not cover upgraded guardians.
+At first an upgraded guardian counted each deal as old that was committed or open at its first fetch. One that upgraded late then took a new deal
+over with no handovers, and helped to free the leavers. Now a closing says that it has a handover, and the commit carries that word to everyone.
+A mark in the deal would not do, since a thief would leave it out. Nor would asking for handovers only once one is held: a relay could end the wait by
+withholding all. The model checks do not cover closings of earlier releases.
 
 A disk with no room even for one statement still cannot say `full`. That guardian answers no challenge either, and turns `silent`.
 

@@ -23,6 +23,25 @@ So the inquiry asks that mailbox again from the genesis, and only two chains tha
 
 A chain that differs and is shorter than `earlier` is not noticed. It changes no key, and its mailbox does not count as current.
 
+## A halt
+
+A mailbox holds one chain, so after two recoveries had won, a look-up gave one winner's key as current for good. The other winner was denied, and stayed active.
+A halted replica now sends the closings of that epoch to any peer that is no member. A bare flag would let one bad relay refuse every sign-in, so the look-up
+verifies them. Opening the commits to all, as for a deleted identity, would show the guardians' phone keys. Closings show only seat keys and hashes.
+
+## A removal through a spare
+
+While both mailboxes are down, phones that follow a signed list commit through the app's own relays. A look-up then took the two mailboxes for current, since
+both had answered, and accepted the removed device.
+
+| Option | Why not, or why |
+| --- | --- |
+| No mailbox that was down is current | After each restart of the relays nobody signs in until a member has synced, also in apps that have no spares. |
+| The look-up asks the spares too | Chosen. A server that forgets to name them would be wrong as before, so a relay's signed list tells the look-up that there may be some. |
+
+Neither was enough alone: the removed phone's own `sync` told both mailboxes that they were filled. So a phone with spares leaves that to a quorum of guardians.
+Phones that commit over direct links while all mailboxes are down still go unseen, as they do when all mailboxes are cut off.
+
 ## Cost
 
 Each mailbox's commits are verified separately, which doubles the pairings of a first look-up and keeps the inquiries independent. A later look-up with nothing new verifies nothing,

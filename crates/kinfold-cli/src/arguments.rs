@@ -132,7 +132,11 @@ pub enum Command {
     /// List keys
     List(list::List),
     /// List the contexts that have keys
-    Contexts,
+    Contexts {
+        /// Also read on a phone whose recovery has all the data and is not yet done
+        #[arg(long)]
+        restored: bool,
+    },
     /// Save every file in a folder
     Import(folders::Import),
     /// Write every value to a folder
@@ -257,7 +261,7 @@ impl Command {
             Self::Found(command) => command.run(globals),
             Self::Put(command) => command.run(globals),
             Self::Delete(command) => command.run(globals),
-            Self::Contexts => data::contexts(globals),
+            Self::Contexts { restored } => data::contexts(restored, globals),
             Self::Import(command) => command.run(globals),
             Self::Export(command) => command.run(globals),
             Self::ExportStale(command) => command.run(globals),

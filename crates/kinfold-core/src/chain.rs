@@ -6,13 +6,14 @@ use crate::cards::{CardKey, SeatCardKey};
 use crate::crypto::threshold::GroupSignature;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::{Deal, Epoch, Genesis, Seat};
-use crate::statement::Statement;
+use crate::statement::{Body, Statement};
 use crate::{Card, Error, FormerIdentity, Hash, IdentityId, JournalId, Result, SeatKey};
 
 /// The namespace in which guardians sign commits.
 pub(crate) const COMMIT_NAMESPACE: &[u8] = b"kinfold 1 commit";
 /// Earlier versions are still read. Version 1 has only clear cards, and 2 may have keys that open none.
-const CHAIN_VERSION: u32 = 3;
+/// Version 4 adds closings that promise a handover, so a chain without one is still written as 3.
+const CHAIN_VERSION: u32 = 4;
 
 /// An identity's whole commit chain, which anyone can check offline.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -149,8 +150,14 @@ impl Chain {
         let card_keys =
             last.seats().filter_map(|(_, seat)| Some((seat.key, key?.for_seat(seat.key))));
         let card_keys = card_keys.filter(|key| opens_card(last, key)).collect();
-        Self { version: CHAIN_VERSION, former: genesis.former, genesis, commits, card_keys }
+        let has_promise = commits.iter().flat_map(|it| &it.closings).any(promises_handover);
+        let version = if has_promise { CHAIN_VERSION } else { 3 };
+        Self { version, former: genesis.former, genesis, commits, card_keys }
     }
+}
+
+fn promises_handover(closing: &Statement) -> bool {
+    matches!(closing.body, Body::ClosingWithHandover(_))
 }
 
 fn opens_card(epoch: &Epoch, (seat, key): &(SeatKey, SeatCardKey)) -> bool {
@@ -186,6 +193,11 @@ impl Beginning {
             Self::Genesis(_) => None,
             Self::Commit(commit) => Some(&commit.proposal),
         }
+    }
+
+    /// Whether it shows that a quorum has signed handovers. A commit of an earlier release does not.
+    pub fn promises_handovers(&self) -> bool {
+        matches!(self, Self::Commit(commit) if commit.closings.iter().all(promises_handover))
     }
 
     pub fn deal(&self) -> Option<&Deal> {
@@ -229,11 +241,16 @@ impl Epoch {
     ) -> bool {
         closings.len() >= self.quorum()
             && closings.iter().enumerate().all(|(index, statement)| {
-                statement.epoch == self.number
-                    && statement.closing().is_some_and(|closing| closing.proposal == proposal)
-                    && self.circle.guardian(statement.author).is_some()
+                statement.closing().is_some_and(|closing| closing.proposal == proposal)
                     && closings[..index].iter().all(|earlier| earlier.author != statement.author)
-                    && statement.signature.verify(&statement.author.0, &statement.digest(journal))
+                    && self.has_guardians_word(journal, statement)
             })
+    }
+
+    /// Whether one of this epoch's guardians has signed `statement` in it.
+    pub fn has_guardians_word(&self, journal: JournalId, statement: &Statement) -> bool {
+        statement.epoch == self.number
+            && self.circle.guardian(statement.author).is_some()
+            && statement.signature.verify(&statement.author.0, &statement.digest(journal))
     }
 }

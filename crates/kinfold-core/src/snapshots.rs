@@ -170,6 +170,7 @@ fn statements() {
             locked: dealt().0.group.lock(&mut Rng::new([1; 32]), (b"", b""), b"", &[8, 9]).unwrap(),
             has_earlier: true,
         },
+        Body::ClosingWithHandover(closing().closing().unwrap().clone()),
     ];
     insta::assert_snapshot!(listing(&bodies));
 }

@@ -88,6 +88,8 @@ pub(crate) enum Body {
     /// A guardian's share, for the devices that the guardian change which ends the epoch gives keys to.
     /// It also says whether the guardian has held a quorum of the handovers of the change before.
     Handover { locked: Locked, has_earlier: bool },
+    /// A closing whose guardian has also signed a handover. No earlier release said whether it had.
+    ClosingWithHandover(Closing),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -239,7 +241,9 @@ impl Statement {
             Body::Vote { .. } => (Kind::Vote, 0),
             Body::Proposal(proposal) => (Kind::Proposal, proposal.id().hash.short()),
             Body::Ready(proposal) => (Kind::Ready, proposal.hash.short()),
-            Body::Closing(closing) => (Kind::Closing, closing.proposal.hash.short()),
+            Body::Closing(closing) | Body::ClosingWithHandover(closing) => {
+                (Kind::Closing, closing.proposal.hash.short())
+            }
             Body::KeyShares { page, .. } => (Kind::KeyShares, *page),
             Body::Receipt { lane, .. } => (Kind::Receipt, *lane as u64),
             Body::Stance(_) => (Kind::Stance, 0),
@@ -269,7 +273,7 @@ impl Statement {
 
     pub fn closing(&self) -> Option<&Closing> {
         match &self.body {
-            Body::Closing(closing) => Some(closing),
+            Body::Closing(closing) | Body::ClosingWithHandover(closing) => Some(closing),
             _ => None,
         }
     }

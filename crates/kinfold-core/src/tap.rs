@@ -232,7 +232,9 @@ fn read(Statement { author, epoch, version, body, .. }: Statement) -> Option<Sai
             Word::Vote(Vote { promise: vote.promise.map(plain), accept: vote.accept.map(plain) })
         }
         Body::Receipt { heads, .. } => Word::Receipt(heads),
-        Body::Closing(closing) => Word::Closing(closing.proposal.hash, closing.heads),
+        Body::Closing(closing) | Body::ClosingWithHandover(closing) => {
+            Word::Closing(closing.proposal.hash, closing.heads)
+        }
         _ => return None,
     };
     Some(Said { author, epoch, version, word })

@@ -156,6 +156,11 @@ impl Phone {
         Ok(self.0.contexts().await?)
     }
 
+    /// The contexts that hold keys in `scope`.
+    pub async fn contexts_within(&self, scope: Scope) -> Result<Vec<String>> {
+        Ok(self.0.contexts_within(scope).await?)
+    }
+
     /// How safe a save is now.
     pub async fn save_state(&self, save: SaveId) -> Result<SaveState> {
         Ok(self.0.save_state(&save).await?)

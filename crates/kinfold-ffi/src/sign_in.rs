@@ -38,8 +38,9 @@ impl Phone {
 /// For a server: the keys with which to check an identity's tokens. It needs no phone.
 ///
 /// `relays` is the app's whole list. The keys are never older than those of `earlier`. It waits
-/// `at_most` for the slowest mailbox, or else 10 s. Chains that differ are `Refused`.
-#[uniffi::export(async_runtime = "tokio", default(earlier = None, at_most = None, proxy = None))]
+/// `at_most` for the slowest mailbox, or else 10 s. Chains that differ are `Refused`. If `relays` is
+/// an operator's signed list, `spares` are the relays that the app ships with.
+#[uniffi::export(async_runtime = "tokio", default(earlier = None, at_most = None, proxy = None, spares = []))]
 pub async fn look_up(
     journal: JournalId,
     identity: IdentityId,
@@ -47,8 +48,9 @@ pub async fn look_up(
     earlier: Option<String>,
     at_most: Option<Duration>,
     proxy: Option<String>,
+    spares: Vec<Contact>,
 ) -> Result<LookedUp> {
-    let mut options = LookUpOptions::new(relays);
+    let mut options = LookUpOptions { spares, ..LookUpOptions::new(relays) };
     options.at_most = at_most.unwrap_or(options.at_most);
     options.proxy = proxy.as_deref().map(parse).transpose()?;
     let earlier = earlier.as_deref().map(parse).transpose()?;

@@ -54,7 +54,7 @@ impl Phone {
     }
 
     /// Gives up the former identity, once its successor is founded. Unless `partial`, all that this
-    /// phone holds of it must have been copied, and the copies acknowledged.
+    /// phone holds of it must have been copied, the copies acknowledged, and its cancel committed.
     #[uniffi::method(default(partial = false))]
     pub async fn abandon_former(&self, partial: bool) -> Result<()> {
         Ok(self.0.abandon_former(partial).await?)

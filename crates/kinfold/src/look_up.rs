@@ -7,7 +7,7 @@ use futures_util::future::join_all;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::{
     Cause, Config, Contact, DialRank, IdentityId, Inquiry, JournalId, KeyState, LookUp, LookedUp,
-    Next, mailboxes,
+    Next, PeerKey, mailboxes,
 };
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -26,7 +26,10 @@ const REFUSED_MS: u32 = 1_000;
 pub struct LookUpOptions {
     /// The whole list of relays that the app's phones use.
     pub relays: Vec<Contact>,
-    /// How many of them keep a mailbox for each journal, as in the phones' [`Config`]: 2.
+    /// If that is an operator's signed list: the relays that the app ships with, which phones keep
+    /// as spares. Without them, no mailbox that has been down counts as current.
+    pub spares: Vec<Contact>,
+    /// How many relays keep a mailbox for each journal, as in the phones' [`Config`]: 2.
     pub mailboxes: usize,
     /// The HTTP proxy that carries every dial: none.
     pub proxy: Option<Proxy>,
@@ -38,7 +41,7 @@ impl LookUpOptions {
     /// The defaults, for an app with these relays.
     pub fn new(relays: Vec<Contact>) -> Self {
         let (mailboxes, at_most) = (Config::default().mailboxes, Duration::from_secs(10));
-        Self { relays, mailboxes, proxy: None, at_most }
+        Self { relays, spares: Vec::new(), mailboxes, proxy: None, at_most }
     }
 }
 
@@ -54,19 +57,22 @@ pub async fn look_up(
     options: &LookUpOptions,
 ) -> Result<LookedUp> {
     check_relays(&options.relays)?;
+    check_relays(&options.spares)?;
     let mailboxes = mailboxes(&journal.0, &options.relays, options.mailboxes);
     if mailboxes.is_empty() {
         return Err(Error::Invalid("a look-up needs at least one relay".into()));
     }
     let (look_up, key) = (LookUp::new(journal, identity, earlier)?, entropy()?);
     let key = SigningSecret::from_bytes(key);
-    let mut inquiries =
-        Vec::from_iter(mailboxes.iter().map(|it| look_up.inquiry((*it).clone(), &key)));
+    let is_unlisted = |spare: &&Contact| options.relays.iter().all(|it| it.key != spare.key);
+    let asked = mailboxes.iter().copied().chain(options.spares.iter().filter(is_unlisted));
+    let mut inquiries = Vec::from_iter(asked.map(|it| look_up.inquiry(it.clone(), &key)));
     let settings = Settings {
         runtime: tokio::runtime::Handle::current(),
         listener: None,
         bounds: Bounds::PHONE,
-        directory: Arc::new(Directory::new(Vec::new(), None)),
+        // With an operator, even one that has signed nothing, it is handed each relay's list.
+        directory: Arc::new(Directory::new(Vec::new(), Some(PeerKey(key.public())))),
         meter: Arc::new(Meter::new()),
         proxy: Arc::new(Mutex::new(options.proxy.clone())),
     };
@@ -79,7 +85,8 @@ pub async fn look_up(
     }));
     // An inquiry that time cuts short says so itself, and keeps what it has verified.
     let _ = timeout(options.at_most, all).await;
-    look_up.finish(&inquiries)
+    let (inquiries, spares) = inquiries.split_at(mailboxes.len());
+    look_up.finish(inquiries, Some(spares).filter(|_| !options.spares.is_empty()))
 }
 
 /// Runs `inquiry` on one link.
@@ -99,8 +106,10 @@ async fn call(host: &Arc<Host>, inquiry: &mut Inquiry, rank: DialRank) -> Next {
             && inquiry.take_frames().into_iter().all(|it| connection.send(it))
         {
             connection.release();
-            if let Received::Frame(frame) = reader.next().await? {
-                next = inquiry.receive(&frame);
+            match reader.next().await? {
+                Received::Frame(frame) => next = inquiry.receive(&frame),
+                Received::List(_) => inquiry.note_signed_list(),
+                Received::Arriving(_) => {}
             }
         }
         Ok(())

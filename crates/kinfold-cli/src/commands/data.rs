@@ -233,8 +233,10 @@ impl Get {
     }
 }
 
-pub fn contexts(globals: &Globals) -> Result<Report> {
-    let contexts = globals.phone()?.contexts()?;
+pub fn contexts(restored: bool, globals: &Globals) -> Result<Report> {
+    let mut phone = globals.phone()?;
+    let contexts =
+        if restored { phone.contexts_within(Scope::Restored) } else { phone.contexts() }?;
     let shown = |name: &String| if name.is_empty() { "(default)".into() } else { name.clone() };
     Ok(Report::new(json!({ "contexts": contexts })).lines(contexts.iter().map(shown)))
 }

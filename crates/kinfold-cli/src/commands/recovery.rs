@@ -11,7 +11,8 @@ use crate::failure::{Kind, Result};
 use crate::input;
 use crate::output::{Output, Report, table, word};
 
-const READ_HINT: &str = "You can read already: give --restored to `get`, `list` or `export`.";
+const READ_HINT: &str =
+    "You can read already: give --restored to `get`, `list`, `contexts` or `export`.";
 
 #[derive(clap::Args)]
 pub struct Link {

@@ -40,6 +40,9 @@ pub struct Keys {
     /// A relay of the phones' list. Repeat it for each
     #[arg(long = "relay", value_name = "KEY@HOST:PORT", required = true)]
     relays: Vec<Contact>,
+    /// If that is a signed list: a relay that the app ships with. Repeat it for each
+    #[arg(long = "spare", value_name = "KEY@HOST:PORT")]
+    spares: Vec<Contact>,
     /// Keep what is verified in this file, and never go behind it
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
@@ -51,7 +54,7 @@ pub struct Keys {
 impl Keys {
     /// Keys that may be out of date are printed too, and the exit code says so.
     pub fn run(self, globals: &Globals) -> Result<()> {
-        let mut options = LookUpOptions::new(self.relays);
+        let mut options = LookUpOptions { spares: self.spares, ..LookUpOptions::new(self.relays) };
         (options.proxy, options.at_most) = (self.proxy, globals.timeout.unwrap_or(options.at_most));
         // Or a slow run would put an older state over a newer one.
         let _turn = self.state.as_deref().map(|it| take_turn(it, options.at_most)).transpose()?;

@@ -189,6 +189,8 @@ fn a_whole_recovery_exports_everything_before_it_is_done() {
     world.ok("new", &["export", "--restored", str(&out)]);
     kinfold_cli::cluster::compare_folders(&sample, &out, &world.home("new")).unwrap();
     world.ok("new", &["get", "--restored", "notes/1.txt"]);
+    assert_eq!(world.ok("new", &["contexts", "--restored"])["contexts"], json!([""]));
+    world.fails(Kind::Busy, "new", &["contexts"]);
     world.fails(Kind::Busy, "new", &["get", "notes/1.txt"]);
     world.fails(Kind::Busy, "new", &["put", "note", "early"]);
 }

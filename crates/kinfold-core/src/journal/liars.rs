@@ -21,12 +21,32 @@ impl Journal {
         for liar in closings.0.iter().map(|(by, _)| *by).filter(|by| closings.is_liar(*by)) {
             rows.put(&self.liar_key(liar), &())?;
         }
-        let winner = (number < self.epoch.number).then(|| self.winner(rows, number));
-        let winner = winner.transpose()?.map(|proposal| proposal.id());
-        if closings.show_two_commits(self.epoch_at(rows, number)?.quorum(), winner) {
+        if self.has_two_winners(rows, number, &closings)? {
             self.halt();
         }
         Ok(())
+    }
+
+    /// If the journal has halted: the closings of the epoch that two proposals have won.
+    pub fn proof_of_halt(&self, rows: &mut Rows) -> Result<Vec<Statement>> {
+        for number in (0..self.root.chain).rev().take_while(|_| self.root.halted) {
+            let closings = self.statements(rows, Section::of(number), Kind::Closing)?;
+            if self.has_two_winners(rows, number, &tally(&closings))? {
+                return Ok(closings);
+            }
+        }
+        Ok(Vec::new())
+    }
+
+    fn has_two_winners(
+        &self,
+        rows: &mut Rows,
+        number: u64,
+        closings: &Closings<SeatKey, ProposalId>,
+    ) -> Result<bool> {
+        let winner = (number < self.epoch.number).then(|| self.winner(rows, number));
+        let winner = winner.transpose()?.map(|proposal| proposal.id());
+        Ok(closings.show_two_commits(self.epoch_at(rows, number)?.quorum(), winner))
     }
 
     /// Two closings prove a lie. A further one is kept only if it could complete a commit, or a

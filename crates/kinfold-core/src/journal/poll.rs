@@ -114,7 +114,7 @@ impl Journal {
                 {
                     poll.shareless.insert((id, author));
                 }
-                Body::Closing(_) => poll.closings.push(statement),
+                Body::Closing(_) | Body::ClosingWithHandover(_) => poll.closings.push(statement),
                 Body::Stance(stance) => self.poll_requests(rows, &mut poll, author, stance)?,
                 _ => {}
             }

@@ -218,7 +218,9 @@ impl Journal {
                     && self.admit(rows, proposal)?.is_ok()
             }
             Body::Ready(id) => self.proposed_guardian(rows, *id, author)?.is_some(),
-            Body::Closing(closing) => closing.heads.len() <= HEADS_MAX,
+            Body::Closing(closing) | Body::ClosingWithHandover(closing) => {
+                closing.heads.len() <= HEADS_MAX
+            }
             Body::KeyShares { page, .. } => {
                 // Of an epoch that is still to begin, any device may be new.
                 let ahead = statement.epoch > epoch.number;
@@ -283,7 +285,7 @@ impl Journal {
                 let held = self.vouched(rows, past.as_ref().unwrap_or(&self.epoch), statement)?;
                 self.credit(rows, epoch, author, &held)
             }
-            Body::Closing(closing) => {
+            Body::Closing(closing) | Body::ClosingWithHandover(closing) => {
                 self.judge_closings(rows, epoch)?;
                 self.credit_closing(rows, epoch, author, &closing.heads)
             }

@@ -59,7 +59,7 @@ fn counted_heads(epoch: &Epoch, statement: &Statement) -> Vec<Head> {
         Body::Receipt { heads, .. } => {
             heads.iter().filter(|head| epoch.has_device(head.log.seat)).copied().collect()
         }
-        Body::Closing(closing) => closing.heads.clone(),
+        Body::Closing(closing) | Body::ClosingWithHandover(closing) => closing.heads.clone(),
         _ => Vec::new(),
     }
 }

@@ -63,11 +63,12 @@ impl Node {
     }
 
     /// Gives up the former identity, once its successor is founded. Unless `partial`, all that this
-    /// phone holds of it must have been copied, and the copies acknowledged.
+    /// phone holds of it must have been copied, the copies acknowledged, and its cancel committed.
     pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
         let none = || Error::NotFound("this phone keeps no former identity".into());
         let former = self.former_journal()?.ok_or_else(none)?;
         let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
+        let objects = self.with(former.journal, |node, it| node.owner().opposes_destruction(it))?;
         let why = if !matches!(phase, Phase::Active | Phase::Halted) {
             "this phone is no working device of the successor yet, so it keeps the former identity"
         } else if former.has_uncopied && !partial {
@@ -75,6 +76,9 @@ impl Node {
              `partial` gives them up"
         } else if former.awaits_guardians && !partial {
             "the copies are not acknowledged yet: sync until they are, or use `partial` to risk them"
+        } else if objects && !partial {
+            "this phone's cancel in the former identity is not committed, and may not have left it: \
+             sync, and then use `partial` to give it up"
         } else {
             self.home.keeper.own_mut().former = None;
             self.home.keeper.record_mut(former.journal)?.retire();

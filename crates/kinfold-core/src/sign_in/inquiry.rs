@@ -1,19 +1,24 @@
 //! Asking one mailbox for an identity's commits, and verifying them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::state::{Verified, mark};
+use crate::agreement::Closings;
 use crate::cards::SeatCard;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
-use crate::limits::Limits;
+use crate::limits::{HOLDERS_MAX, Limits};
 use crate::roster::Seat;
+use crate::statement::Statement;
 use crate::sync::{Gate, Session};
 use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips};
 use crate::{
     Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
 };
+
+/// No replica holds more closings of one epoch, even if every guardian has signed several.
+const CLOSINGS_MAX: usize = 2 * HOLDERS_MAX * HOLDERS_MAX;
 
 /// One mailbox's part in a [`LookUp`](super::LookUp).
 ///
@@ -29,7 +34,10 @@ pub struct Inquiry {
     /// The mark of each epoch that this mailbox has shown.
     pub(super) marks: BTreeMap<u64, Hash>,
     gap: Option<Gap>,
+    /// The closings with which the mailbox shows a halt. They come before the commits.
+    proof: Vec<Statement>,
     pub(super) answer: Answer,
+    pub(super) has_signed_list: bool,
 }
 
 /// What to do with the link.
@@ -51,7 +59,9 @@ pub(super) enum Answer {
     /// It has sent all that it holds. Each of those commits is in `marks`, or is before them.
     Whole(Option<Gap>),
     Short(Cause),
-    /// It has sent a malformed frame, or a commit that does not verify.
+    /// It has proved that two proposals have won this epoch.
+    Halted(u64),
+    /// It has sent a malformed frame, or a commit or proof that does not verify.
     Bad,
 }
 
@@ -68,7 +78,19 @@ impl Inquiry {
         // No roster has this generation, so the request can never win.
         let request = Request::signed(ids, u64::MAX, seat, key);
         let (session, answer) = (session(relay.key), Answer::Short(Cause::OutOfTime));
-        Self { relay, ids, request, session, last, marks: BTreeMap::new(), gap: None, answer }
+        let (marks, gap, proof) = Default::default();
+        Self {
+            relay,
+            ids,
+            request,
+            session,
+            last,
+            marks,
+            gap,
+            proof,
+            answer,
+            has_signed_list: false,
+        }
     }
 
     /// The relay to dial.
@@ -78,7 +100,7 @@ impl Inquiry {
 
     /// Asks, on a new link.
     pub fn begin(&mut self) {
-        (self.session, self.gap) = (session(self.relay.key), None);
+        (self.session, self.gap, self.proof) = (session(self.relay.key), None, Vec::new());
         let detail = Detail {
             // The last one that it knows too, which shows whether the mailbox has the same chain.
             chain: self.last.as_ref().map_or(0, |last| last.epoch.number),
@@ -115,6 +137,11 @@ impl Inquiry {
         steps.find(|next| *next != Next::Listen).unwrap_or(Next::Listen)
     }
 
+    /// Says that the relay hands out an operator's signed list, so that its phones may have spares.
+    pub fn note_signed_list(&mut self) {
+        self.has_signed_list = true;
+    }
+
     /// Says that a dial has failed, or that the link has ended early.
     pub fn fail(&mut self, cause: Cause) -> Next {
         self.end(Answer::Short(cause))
@@ -123,9 +150,11 @@ impl Inquiry {
     fn handle(&mut self, message: Message) -> Next {
         match message {
             Message::Commit(number, beginning) => return self.take(number, &beginning),
+            Message::Statement(said) if said.closing().is_some() => return self.take_closing(said),
             Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
             // It has no room for a commit.
             Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),
+            Message::Done(_) if !self.proof.is_empty() => return self.end(Answer::Bad),
             Message::Done(done) => {
                 let shown = self.marks.last_key_value().map_or(0, |(number, _)| number + 1);
                 return match shown == done.chain {
@@ -165,7 +194,24 @@ impl Inquiry {
                 None => return self.end(Answer::Bad),
             },
         }
-        Next::Listen
+        if self.proves_halt() { self.end(Answer::Halted(number)) } else { Next::Listen }
+    }
+
+    fn take_closing(&mut self, closing: Statement) -> Next {
+        if self.proof.len() >= CLOSINGS_MAX || !self.marks.is_empty() {
+            return self.end(Answer::Bad);
+        }
+        self.proof.push(closing);
+        // The guardians of that epoch may be known only from the chain's start.
+        self.last.take().map_or(Next::Listen, |_| Next::Redial { after_ms: 0 })
+    }
+
+    /// Whether two quorums have closed the last epoch that is verified, for different proposals.
+    fn proves_halt(&self) -> bool {
+        let Some(Verified { journal, epoch, .. }) = &self.last else { return false };
+        let genuine = self.proof.iter().filter(|it| epoch.has_guardians_word(*journal, it));
+        let closed = genuine.filter_map(|it| Some((it.author, it.closing()?.proposal)));
+        Closings(Vec::from_iter(BTreeSet::from_iter(closed))).show_two_commits(epoch.quorum(), None)
     }
 
     fn end(&mut self, answer: Answer) -> Next {

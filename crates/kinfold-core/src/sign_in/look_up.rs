@@ -38,20 +38,29 @@ impl LookUp {
     }
 
     /// The keys at the end of the longest chain. `inquiries` are those of all the journal's
-    /// mailboxes, whether or not they have ended.
-    pub fn finish(self, inquiries: &[Inquiry]) -> Result<LookedUp> {
-        self.check_one_chain(inquiries)?;
-        let ends = inquiries.iter().flat_map(|it| &it.last).chain(&self.earlier);
+    /// mailboxes, whether or not they have ended. `spares` are those of the phones' spare relays, or
+    /// `None` if it is not known which those are.
+    pub fn finish(self, inquiries: &[Inquiry], spares: Option<&[Inquiry]>) -> Result<LookedUp> {
+        let all = Vec::from_iter(inquiries.iter().chain(spares.unwrap_or_default()));
+        self.check_one_chain(&all)?;
+        let ends = all.iter().flat_map(|it| &it.last).chain(&self.earlier);
         let last = ends.max_by_key(|it| it.epoch.number);
-        // As for a phone: a mailbox that was only down can lack nothing that the others lack too.
-        let has_heard_all = inquiries
+        // A mailbox that was only down can lack nothing that the others and the spares lack too.
+        let has_heard_mailboxes = inquiries
             .iter()
             .all(|it| matches!(it.answer, Answer::Whole(None | Some(Gap::Downtime))));
+        let unheard = unheard_spares(inquiries, spares);
+        let has_heard_all = has_heard_mailboxes && unheard.is_none();
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
             let cause = match inquiry.answer {
                 Answer::Whole(gap) if is_level && (gap.is_none() || has_heard_all) => return None,
-                Answer::Whole(_) => Cause::Refilling,
+                Answer::Whole(_) if is_level && has_heard_mailboxes => {
+                    return unheard
+                        .as_ref()
+                        .map(|why| format!("{} was down, and {why}", inquiry.relay));
+                }
+                Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
                 Answer::Short(cause) => cause,
                 Answer::Bad => return Some(format!("{} sent what does not verify", inquiry.relay)),
             };
@@ -81,19 +90,37 @@ impl LookUp {
         Ok(LookedUp { key_set, state: KeyState(Box::new(last.clone())), doubts })
     }
 
-    fn check_one_chain(&self, inquiries: &[Inquiry]) -> Result<()> {
+    fn check_one_chain(&self, inquiries: &[&Inquiry]) -> Result<()> {
         let mut marks =
             BTreeMap::from_iter(self.earlier.iter().map(|it| (it.epoch.number, it.mark)));
-        for (number, mark) in inquiries.iter().flat_map(|it| &it.marks) {
-            if marks.entry(*number).or_insert(*mark) != mark {
-                return Err(Error::Refused(format!(
-                    "this identity has two chains that differ by epoch {number}, and guardians have \
-                     signed both: trust none of its keys"
-                )));
-            }
+        let mut shown = inquiries.iter().flat_map(|it| &it.marks);
+        let seen = shown.find(|(number, mark)| marks.entry(**number).or_insert(**mark) != *mark);
+        let proved = inquiries.iter().find_map(|it| match it.answer {
+            Answer::Halted(number) => Some(number.saturating_add(1)),
+            _ => None,
+        });
+        match proved.or(seen.map(|(number, _)| *number)) {
+            Some(number) => Err(Error::Refused(format!(
+                "this identity has two chains that differ by epoch {number}, and guardians have \
+                 signed both: trust none of its keys"
+            ))),
+            None => Ok(()),
         }
-        Ok(())
     }
+}
+
+/// Why a commit may have gone through a spare unseen, if it may.
+fn unheard_spares(mailboxes: &[Inquiry], spares: Option<&[Inquiry]>) -> Option<String> {
+    let Some(spares) = spares else {
+        let why = "its phones may have used spares: name the relays that the app ships with";
+        return mailboxes.iter().any(|it| it.has_signed_list).then(|| why.into());
+    };
+    let has_answered = |it: &&Inquiry| {
+        is_denial(it.answer)
+            || matches!(it.answer, Answer::Whole(_) | Answer::Short(Cause::Refilling))
+    };
+    let silent = spares.iter().find(|it| !has_answered(it))?;
+    Some(format!("the spare {} did not answer", silent.relay))
 }
 
 fn is_denial(answer: Answer) -> bool {

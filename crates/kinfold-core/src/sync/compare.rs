@@ -43,6 +43,16 @@ pub(crate) fn answer(
     counters: &mut Counters,
 ) -> Result<()> {
     let (id, holds) = (journal.id, journal.digest());
+    if journal.root.halted && access < Access::Full {
+        if session.is_crowded() {
+            session.send_busy(id, counters);
+            return Ok(());
+        }
+        // This chain knows nothing of the devices that only the other one has seated (R9).
+        for closing in journal.proof_of_halt(rows)? {
+            session.send(id, &Message::Statement(closing));
+        }
+    }
     let detail = match &ask.detail {
         _ if access == Access::None => {
             session.send(id, &Message::Denied { chain: journal.root.chain });

@@ -53,7 +53,7 @@ fn inquire(world: &mut World, look_up: &LookUp, relay: usize, change: fn(&mut [u
 fn look_up(world: &mut World, earlier: Option<&LookedUp>) -> LookedUp {
     let look_up = begin(world, earlier);
     let inquiries = RELAYS.map(|relay| inquire(world, &look_up, relay, |_| {}));
-    look_up.finish(&inquiries).unwrap()
+    look_up.finish(&inquiries, None).unwrap()
 }
 
 /// The epoch, the number of keys, whether they are current, and the number of doubts.
@@ -176,7 +176,32 @@ fn a_mailbox_that_was_down_is_current_only_with_all_the_others() {
     let silent =
         look_up.inquiry(Contact { key: world.peers[RELAYS[1]].key, address: None }, &key());
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
-    assert_eq!(summary(&look_up.finish(&inquiries).unwrap()), (0, 2, false, 2));
+    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
+}
+
+#[test]
+fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current() {
+    let mut world = World::unfounded(3, |_| {});
+    for phone in ROSTER {
+        let config = &mut world.peers[phone].config;
+        (config.spare_relays, config.direct) = (config.relays.split_off(2), Direct::Never);
+        world.restart(phone);
+    }
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| world.kill(relay));
+    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
+    remove_second(&mut world);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| world.restart(relay));
+    for (phones, expected) in [(&[SECOND][..], (0, 2, false, 2)), (&GUARDIANS, (1, 1, true, 0))] {
+        world.wake(phones);
+        let look_up = begin(&mut world, None);
+        let mut inquiries = RELAYS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
+        inquiries.iter_mut().for_each(Inquiry::note_signed_list);
+        assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), expected);
+    }
 }
 
 #[test]
@@ -192,7 +217,7 @@ fn a_mailbox_that_alters_a_commit_changes_no_key_and_fails_no_look_up() {
         let look_up = begin(&mut world, earlier);
         let bad = inquire(&mut world, &look_up, RELAYS[0], change);
         let inquiries = [bad, inquire(&mut world, &look_up, RELAYS[1], |_| {})];
-        let found = look_up.finish(&inquiries).unwrap();
+        let found = look_up.finish(&inquiries, None).unwrap();
         assert_eq!(summary(&found), (2, 1, true, 1));
         assert!(found.doubts[0].contains("does not verify"), "{:?}", found.doubts);
     }
@@ -208,10 +233,50 @@ fn chains_that_differ_are_an_error() {
 
     let between = begin(&mut one, None);
     let inquiries = [&mut one, &mut other].map(|it| inquire(it, &between, RELAYS[0], |_| {}));
-    assert!(matches!(between.finish(&inquiries), Err(Error::Refused(_))));
+    assert!(matches!(between.finish(&inquiries, None), Err(Error::Refused(_))));
     let since = begin(&mut one, Some(&earlier));
     let inquiries = [inquire(&mut other, &since, RELAYS[0], |_| {})];
-    assert!(matches!(since.finish(&inquiries), Err(Error::Refused(_))));
+    assert!(matches!(since.finish(&inquiries, None), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_halted_identity_has_no_keys_to_trust_and_both_winners_hear_of_it() {
+    let (mut world, [one, two, ..]) = (World::new(2), SPARE);
+    world.only(&[]);
+    let mut states = vec![look_up(&mut world, None)];
+    // Put back block by block, guardian 4 signs both sides.
+    let snapshot = world.peers[4].disk.snapshot();
+    for (phone, guardians) in [(one, [2, 3, 4]), (two, [4, 5, 6])] {
+        world.peers[4].disk.restore_blocks(&snapshot);
+        RELAYS.into_iter().for_each(|relay| world.peers[relay].disk.wipe());
+        for peer in [4, phone].into_iter().chain(RELAYS) {
+            world.peers[peer].config.direct = Direct::Never;
+            world.restart(peer);
+        }
+        let recovery = world.recover(phone, &guardians);
+        world.only(&[&guardians[..], &[phone]].concat());
+        world.run_for(60_000);
+        assert!(world.done(phone, recovery));
+        world.only(&[]);
+    }
+    states.push(look_up(&mut world, None));
+    world.wake(&[2, 3, 4, 5, 6, two, one]);
+    for (earlier, relay) in itertools::iproduct!(states.iter().map(Some).chain([None]), RELAYS) {
+        let look_up = begin(&mut world, earlier);
+        let inquiries = [inquire(&mut world, &look_up, relay, |_| {})];
+        let found = look_up.finish(&inquiries, None).map(|it| it.key_set);
+        assert!(
+            matches!(&found, Err(Error::Refused(it)) if it.contains("two chains")),
+            "{found:?}"
+        );
+    }
+    assert_eq!([one, two].map(|phone| world.status(phone).phase), [Phase::Halted; 2]);
+
+    // A mailbox whose proof does not verify has shown nothing.
+    let look_up = begin(&mut world, None);
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |it| it[100] ^= 1)];
+    assert!(!look_up.finish(&inquiries, None).is_ok_and(|it| it.key_set.current));
+    assert!(!matches!(begin(&mut world, None).finish(&inquiries, None), Err(Error::Refused(_))));
 }
 
 #[test]

@@ -427,6 +427,37 @@ fn a_cancel_that_is_set_aside_is_still_said_and_fails_each_wake_if_it_is_late() 
 }
 
 #[test]
+fn a_cancel_that_has_not_left_fails_each_wake_and_keeps_the_former_identity() {
+    for (operation, cancel) in [
+        (Operation::Delete, Operation::CancelDeletion),
+        (Operation::Compact, Operation::CancelCompactions),
+    ] {
+        let mut world = World::new(0);
+        world.put(OWNER, "photo", &bytes(1, 100_000));
+        delete(&mut world, OWNER, "photo");
+        world.run();
+        agree(&mut world, OWNER, operation);
+        world.only(&[]);
+        world.propose(OWNER, cancel);
+        world.call(OWNER, |node| node.succeed(true)).unwrap();
+        // No guardian of the successor holds the former journal.
+        world.found(OWNER, &[], &SPARE[..5], 0);
+        world.only(&[&SPARE[..5], &[OWNER]].concat());
+        world.run_for(60_000);
+        assert_ne!(world.call(OWNER, |node| Ok(node.outcome())).unwrap().shortfalls, []);
+        let refusal = world.call(OWNER, |node| node.abandon_former(false));
+        assert!(matches!(refusal, Err(Error::Refused(it)) if it.contains("cancel")));
+
+        // The other device hears the objection, and commits the cancel.
+        world.only(&ROSTER);
+        world.run_for(60_000);
+        assert_eq!(world.call(SECOND, Node::space).unwrap().waiting_bytes, 0);
+        assert_eq!(world.status(SECOND).deleting_s, None);
+        world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+    }
+}
+
+#[test]
 fn the_former_identity_is_kept_until_the_copies_are_acknowledged() {
     let mut world = World::new(1);
     world.put(OWNER, "note", b"safe");

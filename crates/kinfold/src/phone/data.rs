@@ -30,6 +30,8 @@ impl Phone {
         fn read_chunk(version: &Version, index: u64) -> Option<Vec<u8>>;
         /// The contexts that have keys.
         fn contexts() -> Vec<String>;
+        /// The contexts that have keys in `scope`.
+        fn contexts_within(scope: Scope) -> Vec<String>;
         /// How much of its quota the journal uses, and how much of that can come back.
         fn space() -> kinfold_core::Space;
         /// How safe a save is now.

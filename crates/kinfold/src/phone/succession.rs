@@ -13,7 +13,7 @@ impl Phone {
         /// The journal of the identity that this phone's own succeeds, until it is abandoned.
         fn former_journal() -> Option<FormerJournal>;
         /// Gives up the former identity, once its successor is founded. Unless `partial`, all that
-        /// this phone holds of it must have been copied, and the copies acknowledged.
+        /// this phone holds of it must have been copied, the copies acknowledged, and its cancel committed.
         fn abandon_former(partial: bool) -> ();
         /// What this phone knows of the identity that `invitation` claims to succeed, if any.
         fn succession_of(invitation: &Invitation) -> Option<Succession>;

@@ -4,13 +4,15 @@
 mod door;
 
 use kinfold::{
-    Error, IdentityId, JournalId, LookUpOptions, LookedUp, Operation, OperationId, OperationState,
-    Phone, Role, look_up,
+    Admission, Contact, Error, IdentityId, JournalId, LookUpOptions, LookedUp, Operation,
+    OperationId, OperationState, PeerKey, Phone, PhoneOptions, Relay, RelayList, RelayOptions,
+    Role, look_up,
 };
+use kinfold_core::crypto::SigningSecret;
 use serde_json::json;
 
 use self::door::{Door, check};
-use crate::cluster::{Cluster, PATIENCE, eventually, soon};
+use crate::cluster::{Cluster, PATIENCE, connect, eventually, found, soon};
 
 const AUDIENCE: &str = "https://app.example";
 
@@ -109,6 +111,60 @@ async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
     assert_eq!((again.key_set.keys, again.key_set.current), (first.key_set.keys, false));
     assert_eq!(again.doubts.len(), 2);
     assert!(matches!(look_up(journal, identity, None, &options).await, Err(Error::Io(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_removal_that_went_through_a_spare_is_not_missed() {
+    let mut cluster = Cluster::start(3).await;
+    let (all, secret) = (cluster.contacts.clone(), SigningSecret::from_bytes([9; 32]));
+    let (path, operator) = (cluster.home("relays.toml"), Some(PeerKey(secret.public())));
+    RelayList::sign(2, all[..2].to_vec(), &secret).unwrap().save(&path).unwrap();
+    let restart = async |cluster: &mut Cluster, index: usize| {
+        let (relay_list, admission) = (Some(path.clone()), Some(Admission::Open));
+        let options =
+            RelayOptions { relay_list, operator, admission, ..cluster.relay_options(index) };
+        cluster.relays[index] = Relay::start(options).await.unwrap();
+    };
+    for index in 0..3 {
+        cluster.relays[index].close().await.unwrap();
+        restart(&mut cluster, index).await;
+    }
+    let mut phones = Vec::new();
+    for name in ["ann", "tablet", "bob", "cy", "di", "ed", "flo"] {
+        let options = PhoneOptions { operator, ..cluster.phone_options(name) };
+        phones.push(Phone::open(options).await.unwrap());
+    }
+    let [ann, tablet, guardians @ ..] = &phones[..] else { unreachable!() };
+    let journal = found(ann, guardians).await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    let acceptance = tablet.accept(&ann.invite(Role::Device).await.unwrap()).await.unwrap();
+    ann.admit(&acceptance).await.unwrap();
+    connect(&phones).await;
+    finish(ann, ann.propose(Operation::AddDevice(tablet.key())).await.unwrap()).await;
+    cluster.contacts.truncate(2);
+    let find = async |cluster: &Cluster, spares: &[Contact]| {
+        let options = LookUpOptions { spares: spares.to_vec(), ..options(cluster) };
+        let LookedUp { key_set, doubts, .. } = look_up(journal, identity, None, &options).await?;
+        Ok::<_, Error>((key_set.keys.len(), key_set.current, doubts.len()))
+    };
+    let is_on_both = async || (find(&cluster, &[]).await.ok()? == (2, true, 0)).then_some(());
+    eventually("both mailboxes to have the tablet", is_on_both).await;
+
+    tablet.disconnect().await.unwrap();
+    for relay in &cluster.relays[..2] {
+        relay.close().await.unwrap();
+    }
+    finish(ann, ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap()).await;
+    for phone in &phones {
+        phone.disconnect().await.unwrap();
+    }
+    for index in 0..2 {
+        restart(&mut cluster, index).await;
+    }
+    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, false, 2));
+    assert_eq!(find(&cluster, &all).await.unwrap(), (1, false, 2));
+    // An app that ships with only the listed relays has no spare to wait for.
+    assert_eq!(find(&cluster, &all[..2]).await.unwrap(), (2, true, 0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

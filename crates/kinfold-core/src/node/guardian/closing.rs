@@ -7,8 +7,7 @@ use crate::node::Guardian;
 use crate::node::home::heard::Want;
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
-use crate::statement::{Body, Closing, Statement};
-use crate::statement::{Kind, Section};
+use crate::statement::{Body, Closing, Kind, Section, Slot, Statement};
 use crate::{Head, Lane, Result};
 
 impl Guardian<'_> {
@@ -80,7 +79,12 @@ impl Guardian<'_> {
         self.hand_over(journal, epoch, proposal, (me.1, &share))?;
         let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
         let closing = Closing { proposal, share, heads: heads.clone() };
-        let statement = self.home.say(journal, me.1, epoch.number, Body::Closing(closing))?;
+        let handover = Slot::new(epoch.number, Kind::Handover, me.1, 0);
+        let body = match journal.item(&mut self.home.rows, handover)? {
+            Some(_) => Body::ClosingWithHandover(closing),
+            None => Body::Closing(closing),
+        };
+        let statement = self.home.say(journal, me.1, epoch.number, body)?;
         let late_closings = self.closings_still_needed(journal)?;
         let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
         guardian.held = heads;

@@ -124,9 +124,10 @@ impl Home {
     }
 
     /// Whether this guardian has yet to take the last deal over, and may count on its handovers.
-    fn awaits_handovers(&self, journal: &Journal) -> Result<bool> {
-        let guardian = &self.keeper.record(journal.id)?.guardian;
-        Ok(guardian.taken_over.max(guardian.old_deals_up_to) < journal.epoch.dealt)
+    fn awaits_handovers(&mut self, journal: &Journal) -> Result<bool> {
+        let dealt = journal.epoch.dealt;
+        Ok(self.keeper.record(journal.id)?.guardian.taken_over < dealt
+            && journal.beginning(&mut self.rows, dealt)?.promises_handovers())
     }
 
     /// The handovers for this guardian's proof to name. Once it has held a quorum of a deal's, its vault

@@ -242,7 +242,11 @@ impl Net {
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
         let mut sources = topic.channels.iter().filter(|it| self.has_a_say(home, id, it));
-        let has_source = sources.any(|it| has_all(it) && self.is_current(home, id, topic, it));
+        // While all of them were down, a commit may have gone through a spare.
+        let has_spare = self.next_spare(home, id, &[]).is_some();
+        let has_source = sources.any(|it| {
+            has_all(it) && self.is_current(home, id, topic, it) && !(has_spare && it.gap.is_some())
+        });
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
         } else if self.speaks_for_guardians(home, journal) {

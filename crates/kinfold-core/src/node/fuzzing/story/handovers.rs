@@ -2,9 +2,10 @@
 
 use super::dealers::without_the_founder;
 use super::*;
+use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::rows::Table;
-use crate::statement::{Kind, Section};
+use crate::statement::{Body, Kind, Section};
 use crate::{Busy, Error, Scope};
 
 impl Stage {
@@ -36,6 +37,19 @@ impl Stage {
             }
             journal.dirty = true;
             Ok(())
+        })
+    }
+
+    /// Gives one closing in a phone's copy of the last deal's commit the form that 0.6.0 signed.
+    fn age_a_closing(&mut self, phone: usize) -> Result<()> {
+        let id = self.story.journal;
+        self.node(phone).with(id, |node, journal| {
+            let (rows, dealt) = (&mut node.home.rows, journal.epoch.dealt);
+            let Beginning::Commit(mut commit) = journal.beginning(rows, dealt)? else {
+                panic!("no deal has committed")
+            };
+            commit.closings[0].body = Body::Closing(commit.closings[0].closing().unwrap().clone());
+            rows.put(&journal.key(Table::Beginning).number(dealt), &Beginning::Commit(commit))
         })
     }
 
@@ -233,16 +247,16 @@ fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<
 }
 
 #[test]
-fn an_upgraded_guardian_needs_no_handovers_of_the_deal_that_it_finds_but_of_the_next() -> Result<()>
-{
+fn a_guardian_needs_no_handovers_of_a_deal_with_an_old_closing_but_of_the_next() -> Result<()> {
     let mut stage = Stage::with_a_stripped_wrap()?;
     let (id, guardian) = (stage.story.journal, GUARDIANS[2]);
     for is_old in [true, false] {
         stage.drop_handovers(guardian)?;
         stage.wipe_relay();
-        let record = &mut stage.node(guardian).home.keeper.record_mut(id)?.guardian;
-        record.taken_over = 0;
-        record.may_find_old_deals |= is_old;
+        stage.node(guardian).home.keeper.record_mut(id)?.guardian.taken_over = 0;
+        if is_old {
+            stage.age_a_closing(guardian)?;
+        }
         stage.wake(&[guardian, RELAY])?;
         let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
         assert_eq!(taken_over > 0, is_old);

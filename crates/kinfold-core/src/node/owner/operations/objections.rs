@@ -150,7 +150,7 @@ impl Owner<'_> {
     }
 
     /// The same, or to a compaction or deletion that is proposed.
-    fn opposes_destruction(&mut self, journal: &Journal) -> Result<bool> {
+    pub(in crate::node) fn opposes_destruction(&mut self, journal: &Journal) -> Result<bool> {
         let objections = self.own_objections(journal)?;
         if objections.is_empty() {
             return Ok(false);

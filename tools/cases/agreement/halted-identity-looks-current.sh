@@ -1,12 +1,12 @@
 #!/bin/bash
 # Once the mailboxes hold the proof that an identity has two chains, a look-up must not give one side's keys as current.
-source "$(dirname "$(realpath "$0")")/../../faults/json.bash"
+source "$(dirname "$0")/../../../known-issues/faults/json.bash"
 die() { echo "SET-UP FAILED: $*"; exit 2; }
 CONTROL=${CONTROL:-0}
 G="g1 g2 g3 g4 g5"
 ids() { J=$(k a status | jq -r .own.journal); I=$(k a status | jq -r .own.identity); }
-keys() { "$K" --json --quiet keys "$J" "$I" "${RELAYS[@]}" "$@" 2>/dev/null; }
-phone a one two $G; found a $G; ids; put a note p; rounds 2 a $G
+keys() { "$K" --json --quiet keys "$J" "$I" "${RELAYS[@]}" 2>/dev/null; }
+phone a one two $G; found a $G; ids; k a put note p >/dev/null; rounds 2 a $G
 cp -a g3 snapshot; A=$(ask one g1 a); B=$(ask two g4 a)
 yes_to "$A" g1 g2 g3; rounds 5 g1 g2 g3 one
 if [ $CONTROL != 1 ]; then                                             # the known issue disk-snapshot-signs-again
