@@ -58,7 +58,7 @@ pub use pass::Pass;
 pub use relay::{
     Bin, Blocking, CELL_WAIT_MS, Cell, Cells, Committed, Depot, DialRank, Draft, Edit, HeadVersion,
     Mailboxes, Opened, PassTerms, PhonePush, PushBudget, PushReason, RecordSwap, RelayNode, Stint,
-    StoreDepot, Swap, TEND_MS, Term, Turns, Visit, Waking,
+    StoreDepot, Swap, SwapOutcome, TEND_MS, Term, Turns, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

@@ -1,6 +1,9 @@
 //! One phone or relay of a cluster: its disk, its clocks, and its node while that is open.
 
-use super::{Arrival, MILLISECOND_US, SECOND_US};
+use std::collections::BTreeMap;
+
+use super::service::Audit;
+use super::{Arrival, MILLISECOND_US, SECOND_US, Service};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::{
@@ -24,6 +27,10 @@ pub struct Host {
     pub node: Option<Box<Node>>,
     /// The same for a relay.
     pub relay: Option<Box<RelayNode>>,
+    /// The store that a relay uses in place of its disk, and its site.
+    pub service: Option<(Service, usize)>,
+    /// The relay of a service that a phone tries first. Without one it picks at random.
+    pub prefers: Option<HostId>,
     /// With one, a relay asks for pushes.
     pub push_budget: Option<PushBudget>,
     /// A phone is in a wake, or a relay is up.
@@ -49,6 +56,9 @@ pub struct Host {
     /// The disk errors for which its node was dropped.
     pub failures: Vec<DiskError>,
     pub(super) is_relay: bool,
+    pub(super) audit: Audit,
+    /// Until when a phone tries each of these relays last.
+    pub(super) shuns_us: BTreeMap<HostId, u64>,
     /// When it next flushes.
     pub(super) turn_us: Option<u64>,
     /// While it is frozen, what it has still to learn.
@@ -88,10 +98,21 @@ impl Host {
         self.key == key && self.online && self.open_end().is_some()
     }
 
-    pub(super) fn open(&mut self, now: Time, seed: impl FnOnce() -> [u8; 32]) -> Result<()> {
+    pub(super) fn open(
+        &mut self,
+        id: HostId,
+        now: Time,
+        seed: impl FnOnce() -> [u8; 32],
+    ) -> Result<()> {
         let (store, config) = (self.disk.store(), self.config.clone());
         if self.is_relay {
-            let mut relay = RelayNode::open(store, config.limits, now)?;
+            self.audit = Audit::default();
+            let mut relay = match &self.service {
+                Some((service, site)) => {
+                    RelayNode::on(service.connect(id, *site), config.limits, now)
+                }
+                None => RelayNode::open(store, config.limits, now)?,
+            };
             if let Some(budget) = self.push_budget {
                 relay.wake_phones(budget, Turns::of(self.key, &config.relays));
             }

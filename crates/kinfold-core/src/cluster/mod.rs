@@ -7,6 +7,8 @@
 mod agenda;
 mod host;
 mod network;
+mod service;
+mod sites;
 mod surroundings;
 
 use std::collections::BTreeMap;
@@ -15,6 +17,7 @@ pub use self::agenda::{Agenda, MILLISECOND_US, SECOND_US};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
+pub use self::service::{Backup, FAILOVER_MS, SITES, Service, Site, Trips};
 pub use self::surroundings::{Apps, Calm, Weather};
 use crate::{
     Boot, Contact, DiskError, Endpoint, Error, FactId, JournalId, LinkId, Node, Output, PeerKey,
@@ -328,6 +331,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             return self.with_host(id, end).is_some();
         }
         let hand = |host: &mut Host, _: &mut A| {
+            host.note_for_service(&arrival);
             match (arrival, host.end()) {
                 (Arrival::LinkUp(link, peer), Some(end)) => end.link_up(link, peer),
                 (Arrival::LinkDown(link), Some(end)) => end.link_down(link),
@@ -381,6 +385,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         });
         let Some(outputs) = flushed else { return false };
         self.peers[id].node.iter().for_each(|node| self.weather.flushed(id, node));
+        self.follow_service(id, &outputs);
         for output in outputs {
             match output {
                 Output::Event(event) => self.peers[id].events.push(event),
@@ -414,18 +419,19 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         outcome: impl FnOnce(Option<LinkId>) -> Arrival,
     ) {
         let answers = |to: &HostId| self.peers.get(*to).is_some_and(|it| it.answers_for(*key));
-        let to = match address.as_deref().and_then(network::host_at) {
-            Some(to) => Some(to).filter(answers),
-            None => (0..self.peers.len()).find(answers),
+        let hosts = match address.as_deref().and_then(network::host_at) {
+            Some(to) => Vec::from_iter(Some(to).filter(answers)),
+            None => self.in_dial_order(from, (0..self.peers.len()).filter(answers)),
         };
-        let arrivals = match to.filter(|to| *to != from && self.weather.connects(from, *to)) {
-            Some(to) => {
-                let (link, [from_us, to_us]) = self.network.connect([from, to]);
-                let called = Arrival::LinkUp(link, self.peers[from].key);
-                vec![(from, from_us, outcome(Some(link))), (to, to_us, called)]
-            }
-            None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, outcome(None))],
-        };
+        let arrivals =
+            match hosts.into_iter().find(|to| *to != from && self.weather.connects(from, *to)) {
+                Some(to) => {
+                    let (link, [from_us, to_us]) = self.network.connect([from, to]);
+                    let called = Arrival::LinkUp(link, self.peers[from].key);
+                    vec![(from, from_us, outcome(Some(link))), (to, to_us, called)]
+                }
+                None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, outcome(None))],
+            };
         for (id, at_us, arrival) in arrivals {
             match self.mode {
                 Mode::Lifelike => self.network.tell(id, at_us, arrival),
@@ -446,6 +452,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             (None, Mode::Stepwise) => return None,
         };
         let (now, host) = (self.time(id), &mut self.peers[id]);
+        host.service.iter().for_each(|(service, _)| service.set_time(now.monotonic_ms));
         host.end().into_iter().for_each(|end| end.set_time(now));
         let result = opened.and_then(|()| work(host, &mut self.apps));
         self.weather.watch(id, &host.disk);
@@ -454,7 +461,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 
     fn open(&mut self, id: HostId) -> Result<()> {
         let now = self.time(id);
-        self.peers[id].open(now, || self.apps.seed(id))?;
+        self.peers[id].open(id, now, || self.apps.seed(id))?;
         self.keys.insert(self.peers[id].key, id);
         Ok(())
     }

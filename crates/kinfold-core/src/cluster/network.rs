@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::agenda::{Agenda, MILLISECOND_US};
 use super::{HostId, Weather};
-use crate::{Contact, LinkId, PeerKey};
+use crate::{Contact, JournalId, LinkId, PeerKey};
 
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
@@ -22,6 +22,8 @@ pub enum Arrival {
     Errand(Option<LinkId>, Contact, Vec<Vec<u8>>),
     /// A frame has come.
     Frame(LinkId, Vec<u8>),
+    /// Some relay of its service has committed these heads.
+    News(Vec<(JournalId, u64)>),
     /// A timer of its own.
     Turn,
 }

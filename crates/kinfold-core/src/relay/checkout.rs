@@ -9,18 +9,19 @@ use super::{Cell, Draft, HeadVersion, Inbox, Swap, Term, lock};
 use crate::{DiskError, JournalId};
 
 /// Orders the arrivals of frames and the starts of reads, within one relay.
-pub(super) type Tick = u64;
+pub type Tick = u64;
 
 /// News or a wish for a push, which leaves only if its stake holds.
 pub(super) type Post = Box<dyn FnOnce() + Send>;
 
-/// What has become of a stake.
+/// What a commit has made of the work on one mailbox.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum Outcome {
+pub enum Outcome {
     /// The head was still the newest, and two sites have it with all that was done to it.
     Kept,
     /// Nothing that matters was done to the head, which was the newest at this tick and is no longer.
     Overtaken(Tick),
+    /// The work has to be done again.
     Lost,
     /// The cell has not answered.
     Unknown,

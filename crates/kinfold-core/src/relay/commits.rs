@@ -227,11 +227,12 @@ impl Mailboxes {
         Ok(Some(round))
     }
 
-    pub(super) fn run_round(&self, round: &mut Round) -> Result<()> {
+    /// Returns whether the cell has answered.
+    pub(super) fn run_round(&self, round: &mut Round) -> Result<bool> {
         let committed = self.depot.commit(round.cell, std::mem::take(&mut round.swaps));
         round.answer = unless_passing(self.commits.watch(committed.map_err(Error::from)))?;
         lock(&self.counters).store_commits += 1;
-        self.commits.check()
+        self.commits.check().map(|()| round.answer.is_some())
     }
 
     pub(super) fn end_round(&self, Round { cell, joined, answer, .. }: Round, now: Time) {

@@ -40,6 +40,7 @@ use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 pub use self::cells::{
     CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap, Term,
 };
+pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Stint, StoreDepot};
 use self::inbox::Inbox;

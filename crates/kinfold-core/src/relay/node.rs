@@ -4,9 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
+use super::commits::Round;
 use super::mailbox::Replica;
 use super::{
-    Blocking, DialRank, Mailboxes, PushBudget, StoreDepot, TEND_MS, Turns, Visit, Waking, lock,
+    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, PushBudget, StoreDepot, TEND_MS,
+    Turns, Visit, Waking, lock,
 };
 use crate::limits::Limits;
 use crate::timers::Timers;
@@ -14,6 +16,8 @@ use crate::{Counters, FactId, JournalId, LinkId, Output, PeerKey, Result, Store,
 
 /// A link has its place from its frame until the next flush.
 const PLACES: usize = 4;
+/// How long a commit takes to reach a shared store, and its answer to come back.
+const STORE_WAY_MS: u64 = 2;
 
 /// [`Mailboxes`] in one [`Store`], with a [`Visit`] for each link.
 ///
@@ -23,10 +27,21 @@ pub struct RelayNode {
     visits: BTreeMap<LinkId, Visit>,
     /// The links whose visits have something to do.
     ready: Arc<Mutex<BTreeSet<LinkId>>>,
-    /// By link, or with `None` for tending the mailboxes.
-    timers: Timers<Option<LinkId>>,
+    timers: Timers<Timer>,
+    /// The commits that are on their way.
+    rounds: BTreeMap<Cell, Round>,
     now: Time,
     waking: Option<(Arc<Waking>, Turns)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Tend,
+    Link(LinkId),
+    /// A commit of this cell leaves, reaches the store, or is answered.
+    Begin(Cell),
+    Run(Cell),
+    End(Cell),
 }
 
 struct Alarm {
@@ -47,10 +62,15 @@ impl RelayNode {
         Ok(Self::of(Mailboxes::new(Box::new(depot), limits, usize::MAX, PLACES), now))
     }
 
+    /// The same on a store that it shares. Its commits take time, so that relays race.
+    pub fn on(store: Box<dyn Cells>, limits: Limits, now: Time) -> Self {
+        Self::of(Mailboxes::on(store, limits, usize::MAX, PLACES), now)
+    }
+
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
-        let (visits, ready, timers) = Default::default();
-        Self { mailboxes, visits, ready, timers, now, waking: None }
+        let (visits, ready, timers, rounds) = Default::default();
+        Self { mailboxes, visits, ready, timers, rounds, now, waking: None }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
@@ -81,7 +101,7 @@ impl RelayNode {
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
         self.visits.remove(&link);
-        self.timers.cancel(Some(link));
+        self.timers.cancel(Timer::Link(link));
     }
 
     /// Takes one frame. A malformed one ends the link.
@@ -97,23 +117,29 @@ impl RelayNode {
         let (mut outputs, now) = (Vec::new(), self.now);
         while let Some(timer) = self.timers.pop(now.monotonic_ms) {
             match timer {
-                Some(link) => drop(lock(&self.ready).insert(link)),
-                None => self.mailboxes.tend(now)?,
+                Timer::Link(link) => drop(lock(&self.ready).insert(link)),
+                Timer::Tend => self.mailboxes.tend(now)?,
+                Timer::Begin(cell) => self.begin_round(cell)?,
+                Timer::Run(cell) => self.run_round(cell)?,
+                Timer::End(cell) => self.end_round(cell),
             }
         }
         while let Some(link) = { lock(&self.ready).pop_first() } {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;
             outputs.extend(visit.take_frames(now).into_iter().map(|it| Output::Send(link, it)));
-            for cell in self.mailboxes.take_due_cells(now) {
-                while self.mailboxes.commit(cell, now)? {}
-            }
-            self.timers.cancel(Some(link));
+            self.timers.cancel(Timer::Link(link));
             if visit.is_over() {
                 self.visits.remove(&link);
                 outputs.push(Output::Close(link));
             } else if let Some(at_ms) = visit.next_timer() {
-                self.timers.arm(Some(link), at_ms);
+                self.timers.arm(Timer::Link(link), at_ms);
+            }
+            for cell in self.mailboxes.take_due_cells(now) {
+                match self.mailboxes.depot.is_shared() {
+                    true => self.plan_round(cell),
+                    false => while self.mailboxes.commit(cell, now)? {},
+                }
             }
         }
         if let Some((waking, turns)) = &self.waking {
@@ -122,7 +148,10 @@ impl RelayNode {
             );
         }
         if self.mailboxes.wants_tending() {
-            self.timers.arm(None, now.monotonic_ms + TEND_MS);
+            self.timers.arm(Timer::Tend, now.monotonic_ms + TEND_MS);
+        }
+        if let Some(at_ms) = self.mailboxes.recheck_ms().filter(|_| !self.visits.is_empty()) {
+            self.timers.arm(Timer::Tend, at_ms.max(now.monotonic_ms + TEND_MS));
         }
         Ok(outputs)
     }
@@ -150,6 +179,36 @@ impl RelayNode {
     /// Makes everything durable, for a clean shutdown.
     pub fn close(self) -> Result<()> {
         self.mailboxes.tend(self.now)
+    }
+
+    /// Has it tended once it can have noticed a change in its store. A real relay is tended all the time.
+    pub(crate) fn note_store_change(&mut self) {
+        self.timers.set(Timer::Tend, Some(self.now.monotonic_ms + CELL_WAIT_MS));
+    }
+
+    fn plan_round(&mut self, cell: Cell) {
+        let pause_ms = self.mailboxes.commit_pause_ms(cell, self.now);
+        self.timers.arm(Timer::Begin(cell), self.now.monotonic_ms + pause_ms);
+    }
+
+    fn begin_round(&mut self, cell: Cell) -> Result<()> {
+        self.rounds.extend(self.mailboxes.begin_round(cell, self.now)?.map(|it| (cell, it)));
+        self.timers.arm(Timer::Run(cell), self.now.monotonic_ms + STORE_WAY_MS);
+        Ok(())
+    }
+
+    fn run_round(&mut self, cell: Cell) -> Result<()> {
+        let ran = self.rounds.get_mut(&cell).map(|round| self.mailboxes.run_round(round));
+        let wait_ms = if ran.transpose()? == Some(false) { CELL_WAIT_MS } else { STORE_WAY_MS };
+        self.timers.arm(Timer::End(cell), self.now.monotonic_ms + wait_ms);
+        Ok(())
+    }
+
+    fn end_round(&mut self, cell: Cell) {
+        self.rounds.remove(&cell).into_iter().for_each(|it| self.mailboxes.end_round(it, self.now));
+        if self.mailboxes.keep_if_due(cell, self.now) {
+            self.plan_round(cell);
+        }
     }
 
     /// It works in the two steps that a real relay takes, on its two kinds of thread.

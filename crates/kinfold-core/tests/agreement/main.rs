@@ -20,6 +20,7 @@ mod revocations;
 mod snapshots;
 mod stances;
 mod succession;
+mod swaps;
 mod traps;
 mod upgrades;
 mod wakes;

@@ -38,6 +38,7 @@ mod revocations;
 mod room;
 mod saves;
 mod seats;
+mod service;
 mod shape;
 mod sign_in;
 mod space;

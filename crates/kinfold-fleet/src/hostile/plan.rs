@@ -259,6 +259,7 @@ impl Plan {
             direct: true,
             seed,
             relays: self.relays,
+            service: None,
             phone,
             relay_limits: self.relay_limits(),
             push_budget: None,

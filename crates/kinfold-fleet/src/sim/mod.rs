@@ -7,7 +7,7 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use kinfold_core::cluster::{Agenda, Calm};
+use kinfold_core::cluster::{Agenda, Calm, Service};
 pub(crate) use kinfold_core::cluster::{HostId, MILLISECOND_US, SECOND_US, Weather};
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Config, Hash, PushBudget};
@@ -62,11 +62,11 @@ pub fn run(
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
     let Relaying { relays, mailboxes, cells, .. } = options.relaying;
-    anyhow::ensure!(cells.is_none(), "`sim` has no service yet: leave out `--cells`");
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
     let settings = Settings {
         seed: options.seed,
         relays: relays.into(),
+        service: cells.map(Service::new),
         phone,
         direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),

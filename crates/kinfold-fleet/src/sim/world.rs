@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::ops::{Deref, DerefMut};
 
 use anyhow::bail;
-use kinfold_core::cluster::{Cluster, Host, HostId, Mode, SECOND_US, START, Weather, address};
+use kinfold_core::cluster::{
+    Cluster, Host, HostId, Mode, SECOND_US, START, Service, Site, Weather, address,
+};
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
@@ -16,6 +18,8 @@ use crate::history::Event;
 use crate::relaying::site_of;
 use crate::script::{Action, Fault, Identity, PhoneSpec, RelayState, SiteState, Step};
 
+/// It leads to any relay with the service's key.
+const SERVICE_ADDRESS: &str = "service.invalid:1";
 const RELAY_MBIT: f64 = 10_000.0;
 /// How long set-up waits for silence too. Phones with too few channels never stop taking turns.
 const SET_UP_IDLE_S: u64 = 600;
@@ -33,6 +37,8 @@ pub(crate) struct World<W> {
 pub(crate) struct Settings {
     pub(crate) seed: u64,
     pub(crate) relays: usize,
+    /// With a store, the relays are one service.
+    pub(crate) service: Option<Service>,
     /// Each phone's settings, but for its name, its address and the relays.
     pub(crate) phone: Config,
     /// Whether phones have addresses, at which they can be dialled.
@@ -47,6 +53,7 @@ impl Default for Settings {
         Self {
             seed: 0,
             relays: 2,
+            service: None,
             phone: Config::default(),
             direct: true,
             relay_limits: Limits::relay(),
@@ -59,8 +66,12 @@ impl<W: Weather> World<W> {
     /// New phones, all offline, and relays that are up.
     pub(crate) fn new(phones: &[PhoneSpec], mut settings: Settings, weather: W) -> Self {
         let mut rng = Rng::new(Hash::of("kinfold simulated world", &settings.seed).0);
-        let relay = |id| Contact { key: PeerKey(rng.bytes()), address: Some(address(id)) };
-        settings.phone.relays.extend((phones.len()..).take(settings.relays).map(relay));
+        let addresses = match settings.service {
+            Some(_) => vec![SERVICE_ADDRESS.into(); settings.relays.min(1)],
+            None => Vec::from_iter((phones.len()..).take(settings.relays).map(address)),
+        };
+        let relay = |address| Contact { key: PeerKey(rng.bytes()), address: Some(address) };
+        settings.phone.relays.extend(addresses.into_iter().map(relay));
         let mut cluster = Cluster::new(Mode::Lifelike, START, weather, Actors::new(phones, rng));
         for (id, PhoneSpec { name, clock_s, mbit, rtt_ms, .. }) in phones.iter().enumerate() {
             let (name, address) = (name.clone(), settings.direct.then(|| address(id)));
@@ -69,9 +80,11 @@ impl<W: Weather> World<W> {
             cluster.add_behind(host, *mbit, *rtt_ms);
         }
         let Settings { phone: Config { relays, .. }, relay_limits, push_budget, .. } = &settings;
-        for (index, Contact { key, .. }) in relays.iter().enumerate() {
+        for (index, Contact { key, .. }) in relays.iter().cycle().take(settings.relays).enumerate()
+        {
             let mut host = Host::relay(*key, relay_limits.clone(), relays.clone());
             (host.config.name, host.push_budget) = (format!("relay {index}"), *push_budget);
+            host.service = settings.service.clone().map(|service| (service, site_of(index)));
             cluster.add_behind(host, RELAY_MBIT, 0.0);
         }
         let mut world = Self { cluster, settings, backups: BTreeMap::new() };
@@ -276,7 +289,15 @@ impl<W: Weather> World<W> {
     }
 
     /// Separate relays never talk to each other, so a cut changes nothing for them.
-    fn set_site(&mut self, site: usize, state: SiteState) {
+    pub(crate) fn set_site(&mut self, site: usize, state: SiteState) {
+        if let Some(service) = &self.settings.service {
+            let state = match state {
+                SiteState::Down => Site::Down,
+                SiteState::Cut => Site::Cut,
+                SiteState::Up => Site::Up,
+            };
+            return self.cluster.set_site(service, site, state);
+        }
         for relay in (0..self.settings.relays).filter(|relay| site_of(*relay) == site) {
             match state {
                 SiteState::Down => self.set_relays(RelayState::Down, Some(relay)),

@@ -1,0 +1,139 @@
+//! Checking what a service's relay says against what the store has committed. It sees only frames.
+//!
+//! | A relay | Is wrong unless |
+//! | --- | --- |
+//! | Confirms a frame, with no word against its goods | The store has held its runs, commits and receipts |
+//! | Ends an answer with a digest | The mailbox has had that digest since the question came |
+//! | Says `Changed` | The mailbox has had that digest |
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Service;
+use crate::journal::Journal;
+use crate::statement::Kind;
+use crate::wire::{Digest, Done, Header, Message, short_name};
+use crate::{JournalId, LinkId};
+
+/// The links of one relay.
+#[derive(Default)]
+pub(in crate::cluster) struct Audit(BTreeMap<LinkId, Link>);
+
+#[derive(Default)]
+struct Link {
+    named: BTreeMap<[u8; 4], JournalId>,
+    arrived_bytes: u64,
+    /// The goods that the store has yet to hold, each with the end of its frame.
+    uploads: Vec<(u64, JournalId, Message)>,
+    /// For each open question, the store's last number when it came.
+    questions: BTreeMap<JournalId, VecDeque<u64>>,
+}
+
+impl Audit {
+    pub fn note_arrival(&mut self, service: &Service, link: LinkId, frame: &[u8]) {
+        if service.state().history.is_none() {
+            return;
+        }
+        let (link, number) = (self.0.entry(link).or_default(), service.state().numbered);
+        link.arrived_bytes += frame.len() as u64;
+        for (id, message) in link.read(frame).map(|it| it.1).unwrap_or_default() {
+            if matches!(message, Message::Ask(_)) {
+                link.questions.entry(id).or_default().push_back(number);
+            } else if service.lacks(id, &message) {
+                link.uploads.push((link.arrived_bytes, id, message));
+            }
+        }
+    }
+
+    pub fn note_end(&mut self, link: LinkId) {
+        self.0.remove(&link);
+    }
+
+    /// Call it after each flush, before its frames are checked.
+    pub fn note_commits(&mut self, service: &Service) {
+        for link in self.0.values_mut() {
+            link.uploads.retain(|(_, id, message)| service.lacks(*id, message));
+        }
+    }
+
+    pub fn check(&mut self, service: &Service, link: LinkId, frame: &[u8]) -> Result<(), String> {
+        let Some(link) = self.0.get_mut(&link) else { return Ok(()) };
+        let (header, messages) = link.read(frame).ok_or("a relay sent a malformed frame")?;
+        for (id, message) in messages {
+            use Message::{Busy, Changed, Denied, Full, Holds, Missed, NeedsUpgrade, Unadmitted};
+            if matches!(message, Busy { .. } | Missed | Full { .. } | NeedsUpgrade(_)) {
+                link.uploads.retain(|(_, of, _)| *of != id);
+            }
+            let questions = link.questions.entry(id).or_default();
+            let (digest, since) = match message {
+                Holds(holds) | Message::Done(Done { holds, .. }) => (holds, questions.pop_front()),
+                Changed(holds) => (holds, None),
+                Busy { .. } | Denied { .. } | Unadmitted { .. } => {
+                    questions.clear();
+                    continue;
+                }
+                _ => continue,
+            };
+            if !service.has_had(id, digest, since.unwrap_or(0)) {
+                return Err(format!(
+                    "it answered from a head that was old or uncommitted: {message:?}"
+                ));
+            }
+        }
+        match link.uploads.iter().find(|(end, ..)| *end <= u64::from(header.received_bytes)) {
+            Some((.., lost)) => Err(format!(
+                "it confirmed an upload that the store lacks: {:.200}",
+                format!("{lost:?}")
+            )),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Link {
+    fn read(&mut self, frame: &[u8]) -> Option<(Header, Vec<(JournalId, Message)>)> {
+        let ((header, messages), mut id, mut read) = (Header::split(frame)?, None, Vec::new());
+        for message in messages {
+            match message {
+                Message::For(new) => id = Some(*self.named.entry(short_name(new)).or_insert(new)),
+                Message::ForKnown(name) => id = self.named.get(&name).copied(),
+                message => read.extend(id.map(|id| (id, message))),
+            }
+        }
+        Some((header, read))
+    }
+}
+
+impl Service {
+    /// Whether these are goods that the mailbox lacks, and has a use for.
+    fn lacks(&self, id: JournalId, message: &Message) -> bool {
+        let content = self.state().head(id).content;
+        let Some((journal, mut rows)) = message.is_goods().then(|| content.journal(id)).flatten()
+        else {
+            return false;
+        };
+        match message {
+            _ if journal.epoch.has_ended() => false,
+            Message::Commit(number, _) => *number >= journal.root.chain,
+            Message::Run(run) => {
+                journal.highest(run.log) < run.last() && !journal.has_base_for(run.log.seat)
+            }
+            Message::Statement(sent)
+                if (sent.slot().kind, sent.epoch) == (Kind::Receipt, journal.epoch.number) =>
+            {
+                let held = journal.statement(&mut rows, sent.slot()).ok().flatten();
+                held.is_none_or(|held| held.version < sent.version)
+            }
+            _ => false,
+        }
+    }
+
+    /// Whether the mailbox had `digest` when the store's last number was `since`, or has had it later.
+    fn has_had(&self, id: JournalId, digest: Digest, since: u64) -> bool {
+        let state = self.state();
+        let history = state.history.iter().filter_map(|it| it.get(&id)).flatten().rev().copied();
+        let mut states = history.chain([(0, Journal::empty(id).digest())]);
+        states
+            .find(|(number, had)| *had == digest || *number <= since)
+            .is_some_and(|it| it.1 == digest)
+    }
+}
