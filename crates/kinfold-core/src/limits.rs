@@ -43,6 +43,8 @@ pub const KEY_BYTES_MAX: usize = 1024;
 pub const DELETE_BYTES_MAX: usize = 2 << 10;
 /// The longest context, display name or address, in UTF-8.
 pub const NAME_BYTES_MAX: usize = 128;
+/// All addresses of one service together.
+pub const ADDRESSES_BYTES_MAX: usize = 1024;
 /// The claims of a sign-in token, as JSON. Longer ones are refused.
 pub const CLAIMS_BYTES_MAX: usize = 8 << 10;
 /// The largest encrypted card, with a name, an address and the owner's name.

@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::limits::NAME_BYTES_MAX;
+use crate::limits::{ADDRESSES_BYTES_MAX, NAME_BYTES_MAX};
 use crate::{Contact, Error};
 
 impl fmt::Display for Contact {
@@ -30,11 +30,21 @@ impl FromStr for Contact {
 }
 
 impl Contact {
-    /// Whether it has an address of the form `host:port`.
+    /// Each `host:port` at which it listens. A service has several, joined by `+`.
+    pub fn addresses(&self) -> impl Iterator<Item = &str> {
+        self.address.iter().flat_map(|all| all.split('+'))
+    }
+
+    /// Whether it has addresses, and each is of the form `host:port`.
     pub fn is_dialable(&self) -> bool {
-        let address = self.address.as_deref().filter(|address| address.len() <= NAME_BYTES_MAX);
-        let parts = address.and_then(|address| address.rsplit_once(':'));
-        parts.is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok())
+        let is_sound = |address: &str| {
+            let parts = address.rsplit_once(':').filter(|_| address.len() <= NAME_BYTES_MAX);
+            parts.is_some_and(|(host, port)| {
+                !host.is_empty() && !host.contains(',') && port.parse::<u16>().is_ok()
+            })
+        };
+        self.address.as_ref().is_some_and(|all| all.len() <= ADDRESSES_BYTES_MAX)
+            && self.addresses().all(is_sound)
     }
 }
 
@@ -66,7 +76,10 @@ fn split(text: &str) -> Result<Contact, Error> {
 }
 
 fn malformed(part: &str) -> Error {
-    Error::Invalid(format!("a contact is 64 hex digits, @ and host:port, and {part} is not right"))
+    Error::Invalid(format!(
+        "a contact is 64 hex digits, @ and host:port, or several of those joined by + in up to \
+         {ADDRESSES_BYTES_MAX} bytes, and {part} is not right"
+    ))
 }
 
 #[cfg(test)]
@@ -85,6 +98,16 @@ mod tests {
         );
         for bad in [&text[1..], &text[..64], &text[..text.len() - 4]] {
             assert!(bad.parse::<Contact>().is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn each_address_of_a_service_must_be_dialable() {
+        let parse = |all: &str| format!("{}@{all}", PeerKey([1; 32])).parse::<Contact>();
+        let service = parse("a.example:443 + [::1]:2").unwrap();
+        assert_eq!(Vec::from_iter(service.addresses()), ["a.example:443", "[::1]:2"]);
+        for bad in ["a+b:1", "a:1++b:1", "a:1,b:1", &["a:1"; 257].join("+")] {
+            assert!(parse(bad).is_err(), "{bad}");
         }
     }
 

@@ -32,6 +32,7 @@ pub(super) struct Placing {
 }
 
 /// Where a journal stands in the relay's lists.
+#[derive(Default)]
 pub(super) struct Listing {
     /// It differs for each list and each opening.
     pub number: u64,
@@ -81,11 +82,15 @@ impl Mailboxes {
         }
     }
 
-    /// Each pause begins a new one.
-    pub(super) fn stint(&self, now: Time) -> Stint {
-        let (Stint { folder, id }, mut absences) = (self.depot.stint(), lock(&self.absences));
+    /// That of journal `id`. Each pause begins a new one, unless other relays have served the store meanwhile.
+    pub(super) fn stint(&self, id: JournalId, now: Time) -> Stint {
+        let folder = self.depot.generation(id);
+        if self.depot.is_shared() {
+            return Stint { folder, id: 0 };
+        }
+        let mut absences = lock(&self.absences);
         absences.check(now);
-        Stint { folder, id: id.wrapping_add(absences.pauses) }
+        Stint { folder, id: self.depot.stint().id.wrapping_add(absences.pauses) }
     }
 
     /// Whether the list gives the journal's mailboxes to other relays.
@@ -96,15 +101,34 @@ impl Mailboxes {
 
     /// The number of the newest [`Listing`].
     pub(super) fn listing_number(&self) -> u64 {
-        self.depot.stint().id.wrapping_add(lock(&self.absences).lists.len() as u64)
+        self.number_of(&lock(&self.absences).lists)
+    }
+
+    /// The relays of a service have each seen other lists, so they go by the version alone.
+    fn number_of(&self, lists: &[List]) -> u64 {
+        match self.depot.is_shared() {
+            true => lists.last().map_or(0, |list| list.version),
+            false => self.depot.stint().id.wrapping_add(lists.len() as u64),
+        }
     }
 
     /// `since` is the number of an earlier listing, and `before` what the mailbox has kept of it. One of
     /// another opening is before all lists of this, and any version in between may have moved the journal.
-    pub(super) fn listing(&self, id: JournalId, since: u64, before: Option<&Placing>) -> Listing {
-        let (first, absences) = (self.depot.stint().id, lock(&self.absences));
+    /// There is none if another relay of the service has had a newer list.
+    pub(super) fn listing(
+        &self,
+        id: JournalId,
+        since: u64,
+        before: Option<&Placing>,
+    ) -> Option<Listing> {
+        let absences = lock(&self.absences);
         let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id));
-        let seen = usize::try_from(since.wrapping_sub(first)).ok();
+        let (number, kept) = (self.number_of(lists), before.map_or(0, |it| it.version));
+        let seen = match self.depot.is_shared() {
+            true if number < kept => return None,
+            true => Some(lists.partition_point(|list| list.version <= kept)),
+            false => usize::try_from(since.wrapping_sub(self.depot.stint().id)).ok(),
+        };
         let unseen = seen.and_then(|seen| lists.get(seen..)).unwrap_or(lists);
         let later = unseen.iter().map(|list| list.version);
         let versions = Vec::from_iter(before.map(|it| it.version).into_iter().chain(later));
@@ -113,12 +137,12 @@ impl Mailboxes {
             lists.last().map(|it| Placing { version: it.version, mailboxes: it.mailboxes(id) });
         let mut former = BTreeSet::from_iter(unseen.iter().flat_map(|list| list.mailboxes(id)));
         former.extend(before.into_iter().flat_map(|it| &it.mailboxes));
-        Listing {
-            number: first.wrapping_add(lists.len() as u64),
+        Some(Listing {
+            number,
             has_moved: lists.last().is_some_and(moves),
             had_moved: unseen.iter().any(moves) || (before.is_some() && skips),
             has_lost_one: placing.as_ref().is_some_and(|it| !former.is_subset(&it.mailboxes)),
             placing,
-        }
+        })
     }
 }

@@ -55,16 +55,17 @@ impl Refill {
 impl Gaps {
     /// Those of a mailbox that has just got its genesis.
     pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
-        let Listing { number: listing, has_moved, placing, .. } = relay.listing(id, 0, None);
+        let Listing { number: listing, has_moved, placing, .. } =
+            relay.listing(id, 0, None).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
-        let gaps = Self { stint: relay.stint(now), listing, has_moved, ..Self::default() };
+        let gaps = Self { stint: relay.stint(id, now), listing, has_moved, ..Self::default() };
         gaps.save(rows).map(|()| gaps)
     }
 
     pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
         gaps.lacks_device = rows.get(&lacks_device_row())?.unwrap_or_default();
-        let stint = relay.stint(now);
+        let stint = relay.stint(id, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let mut has_changed = before != stint;
         if before.folder != stint.folder {
@@ -74,8 +75,9 @@ impl Gaps {
             gaps.open.insert(Gap::Downtime, Refill::new(now));
         }
         if has_changed || gaps.listing != relay.listing_number() {
+            let listing = gaps.listing;
             gaps.follow_lists(rows, relay, id, now)?;
-            has_changed = true;
+            has_changed |= gaps.listing != listing;
         }
         for refill in gaps.open.values_mut().filter(|refill| refill.is_recent()) {
             let clock = refill.clock.at(now);
@@ -158,7 +160,7 @@ impl Gaps {
         now: Time,
     ) -> Result<()> {
         let before = rows.get::<Placing>(&placing_row())?;
-        let listing = relay.listing(id, self.listing, before.as_ref());
+        let Some(listing) = relay.listing(id, self.listing, before.as_ref()) else { return Ok(()) };
         let is_back = !listing.has_moved && (self.has_moved || listing.had_moved);
         (self.listing, self.has_moved) = (listing.number, listing.has_moved);
         if is_back {

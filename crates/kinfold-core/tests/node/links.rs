@@ -234,7 +234,7 @@ fn a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_bac
     let stored = |world: &mut World| world.counters(PHONES).facts_stored;
     let list = |world: &mut World, relays: &[Contact]| {
         let set = |node: &mut Node| {
-            node.set_relays(relays.to_vec());
+            node.set_signed_relays(relays.to_vec());
             Ok(())
         };
         world.call(OWNER, set).unwrap();

@@ -10,6 +10,12 @@ pub const SILENCE: Duration = Duration::from_secs(10);
 pub const UNREAD: Duration = Duration::from_secs(60);
 /// A phone probes a connection that has been quiet for this long.
 pub const PROBE: Duration = Duration::from_secs(60);
+/// The same if its peer has other addresses, so that a phone leaves a silent site within 30 s.
+pub const PROBE_OF_SERVICE: Duration = Duration::from_secs(15);
+/// How long an address that has let a phone down comes last.
+pub const SHUN: Duration = Duration::from_secs(600);
+/// Such addresses that a phone remembers. A further one takes the place of the oldest.
+pub const SHUNNED_MAX: usize = 64;
 /// The longest that a dial to one address may take, with its handshake.
 pub const DIAL: Duration = Duration::from_secs(5);
 /// How long a dial waits for the resolver. That gives up on a silent name server after 5 s, and may

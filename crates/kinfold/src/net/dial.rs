@@ -1,4 +1,4 @@
-//! Dialling a name that has several addresses, some of which may be broken (RFC 8305).
+//! Dialling a peer that has several addresses, some of which may be broken (RFC 8305).
 //!
 //! Whole handshakes race, so only an address that proves the peer's key wins. The look-up is one of the
 //! racers: a name's last answer is tried if it is slow, and an IPv4 address is looked up if it fails.
@@ -6,35 +6,40 @@
 use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use itertools::Itertools;
 use kinfold_core::{Cause, Contact, DialRank};
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
 
 use super::bounds::{DIAL, LOOKUP};
 use super::names;
 use super::proxy::{Proxy, ProxyFault};
 use super::tls::{self, Credentials, Socket};
+use super::ways::{Shunned, Way, shuffled};
 
 /// How long an address has to itself before the next is tried as well.
 const HEAD_START: Duration = Duration::from_millis(250);
 /// It has this much longer if it has taken the call, so that a slow path costs a relay no second handshake.
 const HANDSHAKE_HEAD_START: Duration = Duration::from_millis(750);
+/// The handshakes of one dial at a time. Relays that are slow because all phones have returned must not
+/// each get one from every phone.
+const HANDSHAKES_MAX: usize = 2;
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 enum Racer {
-    LookUp,
-    Address(SocketAddr),
+    LookUp(String),
+    Way(Way),
 }
 
 enum Ended<T> {
-    LookUp(io::Result<Vec<SocketAddr>>),
-    Attempt(io::Result<T>),
+    LookUp(io::Result<Vec<Way>>),
+    Attempt(Way, io::Result<T>),
 }
 
 /// Says whether an attempt's address has taken the call.
@@ -45,36 +50,72 @@ pub async fn connect(
     own: &Credentials,
     peer: &Contact,
     rank: DialRank,
-    proxy: Option<Proxy>,
-) -> io::Result<Socket> {
-    let target: Arc<str> = peer.address.as_deref().ok_or(io::ErrorKind::AddrNotAvailable)?.into();
-    let name = proxy.as_ref().map_or(&*target, Proxy::address);
-    let racers = match name.parse() {
-        Ok(address) => vec![Racer::Address(address), Racer::LookUp],
-        Err(_) => [Racer::LookUp].into_iter().chain(in_turn(names::last_answer(name))).collect(),
+    (proxy, shunned): (Option<Proxy>, &Shunned),
+) -> io::Result<(Socket, Way)> {
+    let (names, targets) = match &proxy {
+        _ if peer.address.is_none() => return Err(io::ErrorKind::AddrNotAvailable.into()),
+        Some(proxy) => {
+            (vec![proxy.address()], shuffled(peer.addresses().map(|it| Some(it.into()))))
+        }
+        None => (shuffled(peer.addresses()), vec![None]),
     };
-    let is_answered = Answered::default();
-    let attempt = |address, answered: Answered| {
-        let (own, key, proxy, target) = (own.clone(), peer.key, proxy.clone(), target.clone());
+    let (mut racers, mut last) = (VecDeque::new(), Vec::new());
+    for name in names {
+        let known = match name.parse() {
+            Ok(address) => {
+                last.push(Racer::LookUp(name.into()));
+                vec![address]
+            }
+            Err(_) => {
+                racers.push_back(Racer::LookUp(name.into()));
+                names::last_answer(name)
+            }
+        };
+        racers.extend(in_turn(known, &targets).into_iter().map(Racer::Way));
+    }
+    racers.extend(last);
+    let look_up = |name| {
+        let targets = targets.clone();
+        async move { Ok(in_turn(names::look_up(name).await?, &targets)) }
+    };
+    let (is_answered, turn) = (Answered::default(), Arc::new(OnceLock::new()));
+    let attempt = |way: Way, answered: Answered| {
+        let (own, key, proxy, turn) = (own.clone(), peer.key, proxy.clone(), turn.clone());
         let notes = [answered, is_answered.clone()];
         async move {
+            let end = CancellationToken::new();
+            let _ending = end.clone().drop_guard();
             let open = || async {
-                let mut stream = TcpStream::connect(address).await?;
+                let mut stream = TcpStream::connect(way.address).await?;
                 notes.iter().for_each(|note| note.store(true, Relaxed));
-                if let Some(proxy) = &proxy {
-                    proxy.tunnel(&mut stream, &target).await?;
+                // On a long path several addresses take the call, and one handshake is enough.
+                let (first, since, ended) =
+                    turn.get_or_init(|| (way.clone(), Instant::now(), end.clone()));
+                if *first != way {
+                    timeout_at(*since + HEAD_START + HANDSHAKE_HEAD_START, ended.cancelled())
+                        .await
+                        .ok();
+                }
+                if let Some((proxy, target)) = proxy.as_ref().zip(way.target.as_ref()) {
+                    proxy.tunnel(&mut stream, target).await?;
                 }
                 Ok(stream)
             };
             tls::connect(&own, key, rank, open).await
         }
     };
-    match race(racers.into(), names::look_up(name.into()), attempt).await {
+    match race(racers, shunned, look_up, attempt).await {
         Err(error) if proxy.is_some() && !is_answered.load(Relaxed) => {
             Err(Proxy::unreachable(&error))
         }
         result => result,
     }
+}
+
+/// Whether `peer` is known to be on more than one machine.
+pub fn has_other_ways(peer: &Contact) -> bool {
+    let has_several = |name| !names::last_answer(name).iter().map(SocketAddr::is_ipv6).all_unique();
+    peer.addresses().count() > 1 || peer.addresses().any(has_several)
 }
 
 /// What a failed [`connect`] says about the peer, or about the way to it.
@@ -85,28 +126,38 @@ pub fn fault(error: &io::Error) -> Cause {
     }
 }
 
-async fn race<T, F>(
+/// Each way that fails, or is overtaken by a later one, is shunned.
+async fn race<T, L, F>(
     mut racers: VecDeque<Racer>,
-    look_up: impl Future<Output = io::Result<Vec<SocketAddr>>> + Send + 'static,
-    attempt: impl Fn(SocketAddr, Answered) -> F,
-) -> io::Result<T>
+    shunned: &Shunned,
+    look_up: impl Fn(String) -> L,
+    attempt: impl Fn(Way, Answered) -> F,
+) -> io::Result<(T, Way)>
 where
     T: Send + 'static,
+    L: Future<Output = io::Result<Vec<Way>>> + Send + 'static,
     F: Future<Output = io::Result<T>> + Send + 'static,
 {
-    let (mut running, mut tried, mut look_up) = (JoinSet::new(), HashSet::new(), Some(look_up));
-    let mut failures = Vec::new();
+    let (mut running, mut tried, mut failures) = (JoinSet::new(), HashSet::new(), Vec::new());
+    let mut open: Vec<(Way, Answered)> = Vec::new();
     loop {
+        racers.make_contiguous().sort_by_cached_key(|racer| match racer {
+            Racer::LookUp(_) => None,
+            Racer::Way(way) => shunned.rank(way),
+        });
         let answered = Answered::default();
-        match racers.pop_front() {
-            Some(Racer::Address(address)) if !tried.insert(address) => continue,
-            Some(Racer::Address(address)) => {
-                let attempt = within(DIAL, Box::pin(attempt(address, answered.clone())));
-                running.spawn(async { Ended::Attempt(attempt.await) });
+        let has_room = open.iter().filter(|(_, it)| it.load(Relaxed)).count() < HANDSHAKES_MAX;
+        match racers.pop_front_if(|_| has_room) {
+            Some(Racer::Way(way)) if !tried.insert(way.clone()) => continue,
+            Some(Racer::Way(way)) => {
+                let attempt = within(DIAL, Box::pin(attempt(way.clone(), answered.clone())));
+                open.push((way.clone(), answered.clone()));
+                running.spawn(async { Ended::Attempt(way, attempt.await) });
             }
-            Some(Racer::LookUp) => look_up.take().into_iter().for_each(|look_up| {
-                running.spawn(async { Ended::LookUp(within(LOOKUP, look_up).await) });
-            }),
+            Some(Racer::LookUp(name)) => {
+                let look_up = within(LOOKUP, look_up(name));
+                running.spawn(async { Ended::LookUp(look_up.await) });
+            }
             None => {}
         }
         let mut ended = timeout(HEAD_START, running.join_next()).await;
@@ -114,13 +165,20 @@ where
             ended = timeout(HANDSHAKE_HEAD_START, running.join_next()).await;
         }
         match ended.map(Option::transpose) {
-            Ok(Ok(Some(Ended::Attempt(Ok(won))))) => return Ok(won),
+            Ok(Ok(Some(Ended::Attempt(way, Ok(won))))) => {
+                let earlier = open.into_iter().map(|(it, _)| it).take_while(|it| *it != way);
+                earlier.for_each(|it| shunned.add(it));
+                return Ok((won, way));
+            }
+            Ok(Ok(Some(Ended::Attempt(way, Err(error))))) => {
+                open.retain(|(it, _)| *it != way);
+                shunned.add(way);
+                failures.push(error);
+            }
             Ok(Ok(Some(Ended::LookUp(Ok(found))))) => {
-                racers = in_turn(found).chain(racers).collect()
+                racers = found.into_iter().map(Racer::Way).chain(racers).collect()
             }
-            Ok(Ok(Some(Ended::Attempt(Err(error)) | Ended::LookUp(Err(error))))) => {
-                failures.push(error)
-            }
+            Ok(Ok(Some(Ended::LookUp(Err(error))))) => failures.push(error),
             Ok(Ok(None)) => break,
             Ok(Err(panic)) => return Err(panic.into()),
             Err(_slow) => {}
@@ -134,11 +192,12 @@ async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -
 }
 
 /// IPv6 and IPv4 take turns, so that a network on which one is broken costs one head start.
-fn in_turn(addresses: Vec<SocketAddr>) -> impl Iterator<Item = Racer> {
+fn in_turn(addresses: Vec<SocketAddr>, targets: &[Option<Arc<str>>]) -> Vec<Way> {
     let preferred = addresses.first().map(SocketAddr::is_ipv6);
     let (first, second): (Vec<_>, Vec<_>) =
-        addresses.into_iter().partition(|address| Some(address.is_ipv6()) == preferred);
-    first.into_iter().interleave(second).map(Racer::Address)
+        shuffled(addresses).into_iter().partition(|address| Some(address.is_ipv6()) == preferred);
+    let ways = targets.iter().cloned().cartesian_product(first.into_iter().interleave(second));
+    ways.map(|(target, address)| Way { address, target }).collect()
 }
 
 /// Of several failures, the one to report is that which most likely came from the peer itself.
@@ -155,7 +214,7 @@ fn doubt(error: &io::Error) -> u8 {
 #[cfg(test)]
 mod tests {
     use rustls::{AlertDescription, Error};
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
 
@@ -166,7 +225,7 @@ mod tests {
     const BUSY: u16 = 5;
     const SOUND: u16 = 6;
 
-    async fn attempt(address: SocketAddr, answered: Answered) -> io::Result<u16> {
+    async fn attempt(Way { address, .. }: Way, answered: Answered) -> io::Result<u16> {
         answered.store(address.port() > REFUSES, Relaxed);
         match address.port() {
             SILENT | TAKES_THE_CALL => std::future::pending().await,
@@ -177,27 +236,41 @@ mod tests {
         }
     }
 
-    fn at(port: u16) -> SocketAddr {
-        ([127, 0, 0, 1], port).into()
+    fn at(port: u16) -> Way {
+        Way { address: ([127, 0, 0, 1], port).into(), target: None }
     }
+
+    const LOOK_UP: Racer = Racer::LookUp(String::new());
 
     /// The winner or the cause, and how long it took, where the look-up takes `delay`.
     async fn run(
         racers: &[Racer],
         delay: Duration,
-        found: Vec<SocketAddr>,
+        found: Vec<Way>,
     ) -> (Result<u16, Cause>, Duration) {
-        let look_up = async move {
-            sleep(delay).await;
-            Ok(found)
+        run_shunning(&Shunned::default(), racers, delay, found).await
+    }
+
+    async fn run_shunning(
+        shunned: &Shunned,
+        racers: &[Racer],
+        delay: Duration,
+        found: Vec<Way>,
+    ) -> (Result<u16, Cause>, Duration) {
+        let look_up = |_| {
+            let found = found.clone();
+            async move {
+                sleep(delay).await;
+                Ok(found)
+            }
         };
         let start = Instant::now();
-        let result = race(racers.iter().copied().collect(), look_up, attempt).await;
-        (result.map_err(|error| tls::fault(&error)), start.elapsed())
+        let result = race(racers.iter().cloned().collect(), shunned, look_up, attempt).await;
+        (result.map(|(port, _)| port).map_err(|error| tls::fault(&error)), start.elapsed())
     }
 
     async fn of_name(ports: &[u16]) -> (Result<u16, Cause>, Duration) {
-        run(&[Racer::LookUp], Duration::ZERO, ports.iter().copied().map(at).collect()).await
+        run(&[LOOK_UP], Duration::ZERO, ports.iter().copied().map(at).collect()).await
     }
 
     #[tokio::test(start_paused = true)]
@@ -211,8 +284,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_silent_family_costs_one_head_start() {
         let silent = (1..4).map(|last| ([0, 0, 0, 0, 0, 0, 0, last], SILENT).into());
-        let found = silent.chain([at(SOUND)]).collect();
-        assert_eq!(run(&[Racer::LookUp], Duration::ZERO, found).await, (Ok(SOUND), HEAD_START));
+        let found = in_turn(silent.chain([at(SOUND).address]).collect(), &[None]);
+        assert_eq!(run(&[LOOK_UP], Duration::ZERO, found).await, (Ok(SOUND), HEAD_START));
     }
 
     #[tokio::test(start_paused = true)]
@@ -225,10 +298,28 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_slow_look_up_is_waited_for_unless_its_last_answer_works() {
         let late = 2 * DIAL;
-        let after = |port| [Racer::LookUp, Racer::Address(at(port))];
+        let after = |port| [LOOK_UP, Racer::Way(at(port))];
         assert_eq!(run(&after(REFUSES), late, vec![at(SOUND)]).await, (Ok(SOUND), late));
         assert_eq!(run(&after(SOUND), late, Vec::new()).await, (Ok(SOUND), HEAD_START));
         let never = run(&after(REFUSES), 2 * LOOKUP, Vec::new()).await;
         assert_eq!(never, (Err(Cause::Unreachable), LOOKUP));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_silent_address_costs_its_head_start_only_once_while_it_is_shunned() {
+        let shunned = Shunned::default();
+        for (pause, cost) in [(0, HEAD_START), (599, Duration::ZERO), (2, HEAD_START)] {
+            sleep(Duration::from_secs(pause)).await;
+            let found = vec![at(SILENT), at(SOUND)];
+            let ran = run_shunning(&shunned, &[LOOK_UP], Duration::ZERO, found).await;
+            assert_eq!(ran, (Ok(SOUND), cost));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_relays_get_two_handshakes_at_a_time() {
+        let slow = |last| Way { address: ([127, 0, 0, last], TAKES_THE_CALL).into(), target: None };
+        let found = (1..3).map(slow).chain([at(SOUND)]).collect();
+        assert_eq!(run(&[LOOK_UP], Duration::ZERO, found).await, (Ok(SOUND), DIAL));
     }
 }

@@ -5,12 +5,14 @@ use std::sync::Arc;
 use kinfold_core::{Contact, PeerKey};
 use parking_lot::RwLock;
 
+use super::ways::Shunned;
 use crate::RelayList;
 
 /// The relay list, shared between a node's thread and its connections.
 pub struct Directory {
     operator: Option<PeerKey>,
     current: RwLock<Current>,
+    pub(super) shunned: Shunned,
 }
 
 struct Current {
@@ -31,7 +33,7 @@ impl Directory {
             is_signed: false,
             encoded: Arc::default(),
         };
-        Self { operator, current: RwLock::new(current) }
+        Self { operator, current: RwLock::new(current), shunned: Shunned::default() }
     }
 
     pub fn relays(&self) -> Arc<[Contact]> {

@@ -11,7 +11,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::body::Spares;
-use super::bounds::Bounds;
+use super::bounds::{Bounds, PROBE_OF_SERVICE};
 use super::directory::Directory;
 use super::liveness::Side;
 use super::reader::Reader;
@@ -110,10 +110,15 @@ impl Host {
 
     pub async fn dial(self: &Arc<Self>, peer: &Contact, rank: DialRank) -> io::Result<Reader> {
         let proxy = self.proxy.lock().clone();
-        let socket = Box::pin(dial::connect(&self.credentials, peer, rank, proxy)).await.inspect_err(
+        let dial = dial::connect(&self.credentials, peer, rank, (proxy, &self.directory.shunned));
+        let (socket, way) = Box::pin(dial).await.inspect_err(
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
-        let reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
+        let mut reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
+        reader.way = Some(way);
+        if dial::has_other_ways(peer) {
+            reader.connection.note(|liveness, _| liveness.probe = PROBE_OF_SERVICE);
+        }
         if let Some(version) = self.directory.version() {
             reader.connection.push(Kind::WantList, version.to_le_bytes().into());
         }

@@ -19,6 +19,8 @@ pub enum Side {
 
 pub struct Liveness {
     side: Side,
+    /// How long a dialler lets the connection be quiet.
+    pub probe: Duration,
     heard: Instant,
     /// Since when we wait to hear from the peer.
     awaiting: Option<Instant>,
@@ -40,7 +42,7 @@ impl Liveness {
     pub fn new(side: Side, now: Instant) -> Self {
         // A dialler speaks first.
         let awaiting = (side == Side::Accepted).then_some(now);
-        Self { side, heard: now, awaiting, owing: None, reading: false }
+        Self { side, probe: PROBE, heard: now, awaiting, owing: None, reading: false }
     }
 
     /// Some bytes have come, but too few to be decrypted.
@@ -76,7 +78,7 @@ impl Liveness {
             _ if self.reading => (self.heard + Duration::from_secs(u32::MAX.into()), Duty::GiveUp),
             (Some(since), _) => (since + SILENCE, Duty::GiveUp),
             (None, Side::Accepted) => (self.heard + PROBE + 2 * SILENCE, Duty::GiveUp),
-            (None, Side::Dialled) => (self.heard + PROBE, Duty::Probe),
+            (None, Side::Dialled) => (self.heard + self.probe, Duty::Probe),
         };
         match self.owing {
             Some(since) if since + PING < quiet.0 => (since + PING, Duty::Ping),

@@ -18,6 +18,7 @@ mod record;
 mod tests;
 mod tls;
 mod traffic;
+mod ways;
 
 pub(crate) use bounds::Bounds;
 pub(crate) use connection::Connection;

@@ -248,6 +248,7 @@ impl Post {
         };
         let ended: io::Result<()> = connection.run(read).await;
         tracing::debug!(?peer, ?ended, "connection ended");
+        reader.way.into_iter().for_each(|way| connection.host.directory.shunned.add(way));
         self.tell(Arrival::Down(link));
     }
 

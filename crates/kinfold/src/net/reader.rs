@@ -18,6 +18,7 @@ use super::host::Host;
 use super::liveness::{Liveness, Side};
 use super::record::{Header, Kind, malformed};
 use super::tls::Socket;
+use super::ways::Way;
 use crate::RelayList;
 
 /// An authenticated connection. Read from it inside [`Connection::run`].
@@ -26,6 +27,8 @@ pub struct Reader {
     /// What the side that dialled said of itself.
     pub rank: DialRank,
     pub connection: Arc<Connection>,
+    /// How this side has dialled it.
+    pub(super) way: Option<Way>,
     side: Side,
     socket: ReadHalf<Box<Socket>>,
     /// When the socket last brought bytes.
@@ -67,6 +70,7 @@ impl Reader {
             peer,
             rank,
             connection,
+            way: None,
             side,
             socket,
             heard,

@@ -65,7 +65,7 @@ impl Peer {
 
     /// A socket to `peer` that nothing reads or tends.
     async fn connect(&self, peer: &Contact) -> std::io::Result<Socket> {
-        dial::connect(&self.network.host.credentials, peer, DialRank(0), None).await
+        connect(&self.network.host.credentials, peer, DialRank(0)).await
     }
 
     async fn next(&mut self) -> Arrival {
@@ -180,8 +180,8 @@ async fn a_dialler_whose_rank_is_not_taken_hears_busy() {
     let [ann, bob] = [1, 2].map(Peer::new);
     bob.network.host.takes_dial.get_or_init(|| Box::new(|rank| rank < DialRank(200)));
     let (own, bob) = (&ann.network.host.credentials, bob.contact());
-    assert!(dial::connect(own, &bob, DialRank(199), None).await.is_ok());
-    let refused = dial::connect(own, &bob, DialRank(200), None).await.map(drop);
+    assert!(connect(own, &bob, DialRank(199)).await.is_ok());
+    let refused = connect(own, &bob, DialRank(200)).await.map(drop);
     assert_eq!(refused.map_err(|error| tls::fault(&error)), Err(kinfold_core::Cause::Busy));
 }
 
@@ -206,8 +206,7 @@ async fn a_refusal_of_the_wire_version_says_which_side_is_older() {
                 drop(acceptor.accept(stream).await);
             }
         });
-        let refused =
-            dial::connect(&ann, &Contact { key: bob.key, address }, DialRank(0), None).await;
+        let refused = connect(&ann, &Contact { key: bob.key, address }, DialRank(0)).await;
         assert_eq!(refused.map(drop).map_err(|error| tls::fault(&error)), Err(cause));
     }
 }
@@ -219,8 +218,7 @@ async fn a_key_that_the_dialler_cannot_sign_for_is_refused() {
     signer.cert = ann.network.host.credentials.signer.cert.clone();
     let borrowed = Credentials { key: ann.key(), signer: Arc::new(signer) };
     // In TLS 1.3 the dialler finishes first, and learns of the refusal only when it reads.
-    expect_dropped(dial::connect(&borrowed, &bob.contact(), DialRank(0), None).await.unwrap())
-        .await;
+    expect_dropped(connect(&borrowed, &bob.contact(), DialRank(0)).await.unwrap()).await;
     assert!(bob.deliveries.try_recv().is_err());
     let handshakes = bob.listener.handshakes().lock().clone();
     assert_eq!((handshakes.failed, handshakes.versions), (1, [(WIRE_VERSION, 1)].into()));
@@ -436,4 +434,8 @@ async fn a_frame_may_be_slow_unless_others_wait_for_its_room() {
         }
     };
     assert_eq!(tokio::join!(drip(2 * BYTES), drip(BYTES)), (true, false));
+}
+
+async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> std::io::Result<Socket> {
+    Ok(dial::connect(own, peer, rank, (None, &Default::default())).await?.0)
 }

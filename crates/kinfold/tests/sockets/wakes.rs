@@ -155,3 +155,33 @@ async fn a_phone_syncs_through_a_proxy_and_tells_its_faults_from_the_relays() {
         assert_eq!(left(&ann, PATIENCE).await, expected, "{url}");
     }
 }
+
+#[tokio::test]
+async fn wakes_spread_over_a_services_addresses_with_one_connection_each_and_shun_a_bad_one() {
+    let cluster = Cluster::start(1).await;
+    let (ann, relay) = (owner(&cluster).await, &cluster.relays[0]);
+    let (calls, mut addresses) = (Arc::new(std::sync::Mutex::new([0; 4])), Vec::new());
+    for index in 0..4 {
+        let ((listener, address), calls, target) = (listen().await, calls.clone(), relay.address());
+        addresses.extend(address);
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                calls.lock().unwrap()[index] += 1;
+                let forward = async move {
+                    let mut far = TcpStream::connect(target).await.unwrap();
+                    tokio::io::copy_bidirectional(&mut near, &mut far).await.ok();
+                };
+                // The first address hangs up.
+                (index > 0).then(|| tokio::spawn(forward));
+            }
+        });
+    }
+    let service = Contact { address: Some(addresses.join("+")), ..relay.contact() };
+    ann.set_relays(vec![service]).await.unwrap();
+    for _ in 0..60 {
+        assert_eq!(left(&ann, PATIENCE).await, []);
+    }
+    let [bad, good @ ..] = *calls.lock().unwrap();
+    assert!(bad == 1 && good.iter().all(|calls| *calls > 0), "{bad} {good:?}");
+    assert_eq!(ann.traffic().connections, 60);
+}

@@ -14,6 +14,8 @@ use crate::{Cause, Contact, Direct, JournalId, LinkId, Output, PeerKey, Result};
 
 /// The first wait after a failed dial. It doubles with each failure, and half of it is random.
 const REDIAL_MS: u64 = 200;
+/// A relay is dialled this often for its first failures, which take about a minute, and then less often.
+const REDIAL_SOON: (u32, u64) = (40, 2_000);
 const REDIAL_RELAY_MS_MAX: u64 = 6_400;
 /// A phone that wakes dials its own peers, so dialling it again matters only after a partition.
 const REDIAL_PHONE_MS_MAX: u64 = 60_000;
@@ -56,9 +58,13 @@ impl Net {
         let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(home.now.monotonic_ms));
         let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
         let relay = self.is_mailbox(home, peer) || self.topics.keys().any(is_former);
-        let most_ms = if relay { REDIAL_RELAY_MS_MAX } else { REDIAL_PHONE_MS_MAX };
+        let most_ms = match (relay, REDIAL_SOON) {
+            (true, (first, soon_ms)) if failures <= first => soon_ms,
+            (true, _) => REDIAL_RELAY_MS_MAX,
+            (false, _) => REDIAL_PHONE_MS_MAX,
+        };
         let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
-        if relay && failures == 1 {
+        if relay && failures <= 2 {
             self.stirred.extend(self.topics.keys());
         }
         let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
@@ -106,10 +112,10 @@ impl Net {
         let is_unfit = |link| {
             topic.channels.iter().any(|it| it.link == link && (it.is_unfit || is_denied(it)))
         };
-        let failed = |key| {
+        let failed = |key: &PeerKey| {
             self.peers.get(key).is_none_or(|peer| match peer.links.last() {
                 Some(link) => is_unfit(*link),
-                None => peer.failures > 0,
+                None => self.has_failed(*key),
             })
         };
         let is_stranded = wanted.iter().all(failed);
@@ -244,6 +250,19 @@ impl Net {
         self.leave_alone(home, peer, retry_ms);
     }
 
+    /// Ends a link whose relay is cut off from its service. The runtime dials another address next. All
+    /// may say the same, so this counts as one more failed dial.
+    pub(in crate::node) fn go_elsewhere(&mut self, home: &mut Home, link: LinkId) {
+        let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
+        let failures = self.peers.get(&peer).map_or(0, |state| state.failures);
+        self.close_link(home, link);
+        if let Some(state) = self.peers.get_mut(&peer).filter(|it| it.links.is_empty()) {
+            (state.failures, state.evidence.fault) = (failures, Some(Cause::Busy));
+            home.timers.cancel(Timer::Dial(peer));
+            self.count_failure(home, peer);
+        }
+    }
+
     pub(in crate::node) fn leave_alone(&mut self, home: &mut Home, peer: PeerKey, retry_ms: u64) {
         if let Some(state) = self.peers.get_mut(&peer) {
             (state.evidence.fault, state.tries.is_found) = (Some(Cause::Busy), true);
@@ -280,9 +299,14 @@ impl Net {
         }
     }
 
-    /// Whether `peer` has no link, and its last dial failed.
+    /// Whether `peer` has no link, and its last dial failed. A service gets a second one first, since
+    /// another of its relays will most likely answer.
     pub(super) fn has_failed(&self, peer: PeerKey) -> bool {
-        self.peers.get(&peer).is_some_and(|it| it.links.is_empty() && it.failures > 0)
+        self.peers.get(&peer).is_some_and(|it| {
+            let is_service =
+                || Contact { key: peer, address: it.address.clone() }.addresses().count() > 1;
+            it.links.is_empty() && it.failures > u32::from(is_service())
+        })
     }
 
     fn add_mailbox(&mut self, id: JournalId, Contact { key, address }: Contact) {

@@ -1,0 +1,47 @@
+//! Which of a peer's addresses a phone tries first.
+//!
+//! Any will do, so phones pick at random and spread over a service's relays. One that has lately let
+//! a phone down comes last, and is still tried if all others fail.
+
+use std::collections::VecDeque;
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use super::bounds::{SHUN, SHUNNED_MAX};
+
+/// One way to a peer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Way {
+    pub address: SocketAddr,
+    /// If that is a proxy: the `host:port` that it is asked for.
+    pub target: Option<Arc<str>>,
+}
+
+/// The ways on which a phone's dials have failed or its links have ended, the latest last.
+#[derive(Default)]
+pub struct Shunned(Mutex<VecDeque<(Way, Instant)>>);
+
+impl Shunned {
+    pub fn add(&self, way: Way) {
+        let mut all = self.0.lock();
+        all.retain(|(other, _)| *other != way);
+        if all.len() >= SHUNNED_MAX {
+            all.pop_front();
+        }
+        all.push_back((way, Instant::now()));
+    }
+
+    /// Sorts a way behind those that are not shunned, or have been for longer.
+    pub fn rank(&self, way: &Way) -> Option<usize> {
+        self.0.lock().iter().position(|(other, since)| other == way && since.elapsed() < SHUN)
+    }
+}
+
+pub fn shuffled<T>(items: impl IntoIterator<Item = T>) -> Vec<T> {
+    let mut items = Vec::from_iter(items);
+    items.sort_by_cached_key(|_| getrandom::u32().unwrap_or_default());
+    items
+}
