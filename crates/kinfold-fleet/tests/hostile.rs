@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use kinfold_fleet::hostile::{self, Kind};
+use kinfold_fleet::hostile::{self, Kind, Trials};
 
 #[test]
 fn all_hear_the_statements_of_a_later_release() {
@@ -46,6 +46,13 @@ fn they_hold_on_the_other_kinds_of_seed() {
     ] {
         hold(kind, 0..30, moves);
     }
+}
+
+#[test]
+fn they_hold_on_a_service_whose_sites_and_cells_fail() {
+    let moves = ["acked", "recovered", "site_down", "site_cut", "answer_lost", "primary_replaced"];
+    hold(Trials { kind: Kind::Honest, service: true }, 0..40, &moves);
+    hold(Trials { kind: Kind::Narrow, service: true }, 0..10, &["cell_hangs", "partition_moved"]);
 }
 
 #[test]
@@ -117,7 +124,7 @@ fn a_seed_repeats_exactly() {
 
 /// Runs `seeds`, and then the next ones until each of `moves` has been made. Any change to the
 /// protocol changes which seeds make a rare move.
-fn hold(kind: Kind, seeds: Range<u64>, moves: &[&str]) {
+fn hold(kind: impl Into<Trials> + Copy, seeds: Range<u64>, moves: &[&str]) {
     let mut missing = moves.to_vec();
     let more = (seeds.end..seeds.end + 200).map(|seed| seed..seed + 1);
     for seeds in [seeds].into_iter().chain(more) {
@@ -128,5 +135,5 @@ fn hold(kind: Kind, seeds: Range<u64>, moves: &[&str]) {
             return;
         }
     }
-    panic!("no seed of {kind} reached {missing:?}");
+    panic!("no seed of {:?} reached {missing:?}", kind.into());
 }

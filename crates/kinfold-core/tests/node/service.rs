@@ -160,7 +160,7 @@ fn a_replaced_primary_that_serves_old_reads_lets_nobody_catch_up() {
         sync(&mut world, OWNER);
         world.run_for(10_000);
         assert!(!is_caught_up(&mut world, OWNER));
-        service.demote(0);
+        service.heal();
         world.run_for(5_000);
         assert!(is_caught_up(&mut world, OWNER) && world.fact_ids(OWNER).contains(&save.fact));
     }

@@ -141,6 +141,7 @@ fn keeps_a_failed_guardian(trial: &mut Trial<'_>) -> bool {
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     trial.world.weather.clear_up();
+    super::service::heal(trial);
     let state = match trial.dice.within(0..=9) {
         0 => RelayState::Down,
         1..=3 => RelayState::Wipe,

@@ -14,9 +14,8 @@ pub struct Args {
     /// One seed, or the seeds from A up to but not including B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = seeds)]
     seeds: Range<u64>,
-    /// What the seeds draw from
-    #[arg(long, value_enum, default_value_t)]
-    kind: super::Kind,
+    #[command(flatten)]
+    trials: super::Trials,
     /// How many seeds run at once [default: one for each core]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
@@ -36,7 +35,7 @@ impl Args {
         let started = Instant::now();
         let print = |seed, why: &str| say(format_args!("seed {seed}: {why}"));
         let summary = if self.trace {
-            let summary = super::run_seed(self.kind, self.seeds.start, &mut |line| say(line));
+            let summary = super::run_seed(self.trials, self.seeds.start, &mut |line| say(line));
             summary.failures.iter().for_each(|(seed, why)| print(*seed, why));
             summary
         } else {
@@ -47,7 +46,7 @@ impl Args {
             };
             let pool =
                 rayon::ThreadPoolBuilder::new().num_threads(self.threads.unwrap_or(0).into());
-            let summary = pool.build()?.install(|| super::run(self.kind, self.seeds, finished));
+            let summary = pool.build()?.install(|| super::run(self.trials, self.seeds, finished));
             progress.finish_and_clear();
             summary
         };
@@ -55,8 +54,9 @@ impl Args {
         match summary.failures.keys().next() {
             None => Ok(()),
             Some(seed) => anyhow::bail!(
-                "to see it: kinfold fleet hostile --kind {} --seeds {seed} --trace",
-                self.kind
+                "to see it: kinfold fleet hostile --kind {}{} --seeds {seed} --trace",
+                self.trials.kind,
+                if self.trials.service { " --service" } else { "" }
             ),
         }
     }

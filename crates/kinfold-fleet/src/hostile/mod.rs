@@ -20,6 +20,7 @@ mod plan;
 mod releases;
 mod repairs;
 mod seating;
+mod service;
 mod storm;
 mod trial;
 mod truth;
@@ -66,6 +67,17 @@ pub enum Kind {
     Releases,
 }
 
+/// Which trials to run.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct Trials {
+    /// What the seeds draw from
+    #[arg(long, value_enum, default_value_t)]
+    pub kind: Kind,
+    /// Make the relays one service in three sites, and let its store fail too
+    #[arg(long)]
+    pub service: bool,
+}
+
 /// What a range of seeds did.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Summary {
@@ -76,9 +88,14 @@ pub struct Summary {
 }
 
 /// Runs each seed, on all cores. `finished` hears of each as it ends, with why it failed if it did.
-pub fn run(kind: Kind, seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) + Sync) -> Summary {
+pub fn run(
+    trials: impl Into<Trials>,
+    seeds: Range<u64>,
+    finished: impl Fn(u64, Option<&str>) + Sync,
+) -> Summary {
+    let trials = trials.into();
     let run = |seed| {
-        let summary = run_seed(kind, seed, &mut |_| {});
+        let summary = run_seed(trials, seed, &mut |_| {});
         finished(seed, summary.failures.get(&seed).map(String::as_str));
         summary
     };
@@ -86,10 +103,15 @@ pub fn run(kind: Kind, seeds: Range<u64>, finished: impl Fn(u64, Option<&str>) +
 }
 
 /// Runs one seed, and tells `trace` of each thing that is done or reported.
-pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)) -> Summary {
+pub fn run_seed(
+    trials: impl Into<Trials>,
+    seed: u64,
+    trace: &mut dyn FnMut(fmt::Arguments<'_>),
+) -> Summary {
+    let trials @ Trials { kind, .. } = trials.into();
     let mut counts = BTreeMap::from([("seeds", 1)]);
     let trial = AssertUnwindSafe(|| {
-        let mut trial = Trial::set_up(kind, seed, &mut counts, trace)?;
+        let mut trial = Trial::set_up(trials, seed, &mut counts, trace)?;
         if kind == Kind::Deletes {
             return deletion::run(&mut trial);
         }
@@ -107,6 +129,12 @@ pub fn run_seed(kind: Kind, seed: u64, trace: &mut dyn FnMut(fmt::Arguments<'_>)
         Err(_) => Some("it panicked".into()),
     };
     Summary { failures: failure.map(|why| (seed, why)).into_iter().collect(), counts }
+}
+
+impl From<Kind> for Trials {
+    fn from(kind: Kind) -> Self {
+        Self { kind, service: false }
+    }
 }
 
 impl Summary {

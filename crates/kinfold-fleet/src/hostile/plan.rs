@@ -3,8 +3,9 @@
 //! Each seed leaves out most kinds of fault and makes a few common, because bugs that need one kind
 //! several times over are rarely reached by an even mix.
 
+use kinfold_core::cluster::Service;
 use kinfold_core::limits::Limits;
-use kinfold_core::{Config, Direct, Role};
+use kinfold_core::{Cell, Config, Direct, Role};
 
 use super::Kind;
 use super::dice::Dice;
@@ -40,6 +41,8 @@ pub(super) struct Plan {
     pub(super) threshold: usize,
     pub(super) neighbour: bool,
     pub(super) relays: usize,
+    /// With any, the relays are one service.
+    pub(super) cells: Option<Cell>,
     pub(super) direct: Direct,
     /// Whether every queue, cache and window is as small as it can be.
     pub(super) cramped: bool,
@@ -110,6 +113,7 @@ impl Plan {
             threshold,
             neighbour: dice.percent(8),
             relays: dice.pick(&[0, 1, 1, 1, 2]),
+            cells: None,
             direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
             cramped: dice.percent(20),
             relay_bytes_max: dice.percent(15).then(|| dice.pick(&[4, 32, 48, 64, 256]) << 10),
@@ -259,7 +263,7 @@ impl Plan {
             direct: true,
             seed,
             relays: self.relays,
-            service: None,
+            service: self.cells.map(Service::audited),
             phone,
             relay_limits: self.relay_limits(),
             push_budget: None,

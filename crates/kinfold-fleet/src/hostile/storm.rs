@@ -51,6 +51,7 @@ pub(super) enum Move {
     Haunt,
     Unseat,
     Damage,
+    Service,
 }
 
 impl Move {
@@ -114,6 +115,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Haunt => super::moving::haunt(trial)?,
             Move::Unseat => super::edits::unseat(trial)?,
             Move::Damage => super::repairs::damage(trial)?,
+            Move::Service => super::service::strike(trial),
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -355,7 +357,13 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage => {}
+        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Service => {}
+        // A service's relay has no disk.
+        Move::FailWrite | Move::FillDisk | Move::Rot
+            if trial.world.peers[host].service.is_some() =>
+        {
+            super::service::strike(trial)
+        }
         Move::Window => {
             for phone in trial.dice.sample(&phones(trial), if on { 1 } else { 4 }) {
                 window(trial, phone);

@@ -20,7 +20,7 @@ use super::life::Life;
 use super::moving::Change;
 use super::plan::{OWNER, Plan, SMALL_QUOTA_BYTES};
 use super::weather::{Deed, Foul};
-use super::{Kind, truth};
+use super::{Kind, Trials, truth};
 use crate::actor;
 use crate::history::Event;
 use crate::script::{Action, Call, Line, Step};
@@ -97,7 +97,7 @@ pub(super) enum Harm {
 
 impl<'a> Trial<'a> {
     pub(super) fn set_up(
-        kind: Kind,
+        Trials { kind, service }: Trials,
         seed: u64,
         counts: &'a mut BTreeMap<&'static str, u64>,
         trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
@@ -105,6 +105,9 @@ impl<'a> Trial<'a> {
         let mut dice = Dice::new("trial", seed);
         let mut plan = Plan::draw(&mut dice);
         plan.adapt(kind, &mut Dice::new("kind", seed));
+        if service {
+            super::service::adapt(&mut plan, &mut Dice::new("service", seed));
+        }
         trace(format_args!("{plan:?}"));
         let weather = Foul::new(seed, plan.relay_hosts().start);
         let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather);

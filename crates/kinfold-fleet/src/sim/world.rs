@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use anyhow::bail;
 use kinfold_core::cluster::{
-    Cluster, Host, HostId, Mode, SECOND_US, START, Service, Site, Weather, address,
+    Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, Site, Weather, address,
 };
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
@@ -31,6 +31,7 @@ pub(crate) struct World<W> {
     cluster: Cluster<W, Actors>,
     settings: Settings,
     backups: BTreeMap<HostId, Snapshot>,
+    store_backup: Backup,
 }
 
 /// What all hosts of a world share.
@@ -85,9 +86,11 @@ impl<W: Weather> World<W> {
             let mut host = Host::relay(*key, relay_limits.clone(), relays.clone());
             (host.config.name, host.push_budget) = (format!("relay {index}"), *push_budget);
             host.service = settings.service.clone().map(|service| (service, site_of(index)));
+            host.disk = settings.service.as_ref().and_then(Service::mirror).unwrap_or_default();
             cluster.add_behind(host, RELAY_MBIT, 0.0);
         }
-        let mut world = Self { cluster, settings, backups: BTreeMap::new() };
+        let mut world =
+            Self { cluster, settings, backups: BTreeMap::new(), store_backup: Backup::default() };
         world.set_relays(RelayState::Up, None);
         world
     }
@@ -180,6 +183,12 @@ impl<W: Weather> World<W> {
         if self.is_lost(id) {
             return;
         }
+        if let Some((service, _)) = self.peers[id].service.clone()
+            && service.mirror().is_some()
+            && fault != Fault::Crash
+        {
+            return self.befall_store(&service, fault);
+        }
         let disk = &self.cluster.peers[id].disk;
         match fault {
             Fault::Backup { .. } => return drop(self.backups.insert(id, disk.snapshot())),
@@ -270,6 +279,10 @@ impl<W: Weather> World<W> {
         self.peers[id].counters()
     }
 
+    pub(crate) fn service(&self) -> Option<Service> {
+        self.settings.service.clone()
+    }
+
     pub(crate) fn is_lost(&self, id: HostId) -> bool {
         self.peers[id].lost
     }
@@ -305,6 +318,16 @@ impl<W: Weather> World<W> {
                 SiteState::Cut => {}
             }
         }
+    }
+
+    /// The relays of an audited service have its store for their disk. They start again with it.
+    fn befall_store(&mut self, service: &Service, fault: Fault) {
+        match fault {
+            Fault::Backup { .. } => return self.store_backup = service.back_up(),
+            Fault::Restore { .. } => service.restore(&self.store_backup),
+            _ => service.restore(&Backup::default()),
+        }
+        (self.apps.phones.len()..self.peers.len()).for_each(|relay| self.restart(relay));
     }
 
     fn give(&mut self, id: HostId, input: Input) {

@@ -2,17 +2,17 @@
 //!
 //! | A relay | Is wrong unless |
 //! | --- | --- |
-//! | Confirms a frame, with no word against its goods | The store has held its runs, commits and receipts |
+//! | Confirms a frame, with no word against its goods | The store has held them, or they are not genuine |
 //! | Ends an answer with a digest | The mailbox has had that digest since the question came |
 //! | Says `Changed` | The mailbox has had that digest |
 
 use std::collections::{BTreeMap, VecDeque};
 
 use super::Service;
-use crate::journal::Journal;
-use crate::statement::Kind;
-use crate::wire::{Digest, Done, Header, Message, short_name};
-use crate::{JournalId, LinkId};
+use crate::limits::Limits;
+use crate::sync::{Access, Intake, Quota};
+use crate::wire::{Done, Header, Message, short_name};
+use crate::{JournalId, LinkId, PeerKey};
 
 /// The links of one relay.
 #[derive(Default)]
@@ -23,7 +23,7 @@ struct Link {
     named: BTreeMap<[u8; 4], JournalId>,
     arrived_bytes: u64,
     /// The goods that the store has yet to hold, each with the end of its frame.
-    uploads: Vec<(u64, JournalId, Message)>,
+    uploads: Vec<(u64, JournalId, Vec<u8>)>,
     /// For each open question, the store's last number when it came.
     questions: BTreeMap<JournalId, VecDeque<u64>>,
 }
@@ -38,8 +38,14 @@ impl Audit {
         for (id, message) in link.read(frame).map(|it| it.1).unwrap_or_default() {
             if matches!(message, Message::Ask(_)) {
                 link.questions.entry(id).or_default().push_back(number);
-            } else if service.lacks(id, &message) {
-                link.uploads.push((link.arrived_bytes, id, message));
+            } else if message.is_goods() {
+                let mut goods = Vec::new();
+                message.write(&mut goods);
+                link.uploads.extend(service.lacks(id, &goods).then_some((
+                    link.arrived_bytes,
+                    id,
+                    goods,
+                )));
             }
         }
     }
@@ -51,7 +57,7 @@ impl Audit {
     /// Call it after each flush, before its frames are checked.
     pub fn note_commits(&mut self, service: &Service) {
         for link in self.0.values_mut() {
-            link.uploads.retain(|(_, id, message)| service.lacks(*id, message));
+            link.uploads.retain(|(_, id, goods)| service.lacks(*id, goods));
         }
     }
 
@@ -73,7 +79,8 @@ impl Audit {
                 }
                 _ => continue,
             };
-            if !service.has_had(id, digest, since.unwrap_or(0)) {
+            if service.state().history.iter().any(|it| !it.has_had(id, digest, since.unwrap_or(0)))
+            {
                 return Err(format!(
                     "it answered from a head that was old or uncommitted: {message:?}"
                 ));
@@ -82,7 +89,7 @@ impl Audit {
         match link.uploads.iter().find(|(end, ..)| *end <= u64::from(header.received_bytes)) {
             Some((.., lost)) => Err(format!(
                 "it confirmed an upload that the store lacks: {:.200}",
-                format!("{lost:?}")
+                format!("{:?}", Message::read(lost))
             )),
             None => Ok(()),
         }
@@ -94,7 +101,10 @@ impl Link {
         let ((header, messages), mut id, mut read) = (Header::split(frame)?, None, Vec::new());
         for message in messages {
             match message {
-                Message::For(new) => id = Some(*self.named.entry(short_name(new)).or_insert(new)),
+                Message::For(new) => {
+                    self.named.entry(short_name(new)).or_insert(new);
+                    id = Some(new);
+                }
                 Message::ForKnown(name) => id = self.named.get(&name).copied(),
                 message => read.extend(id.map(|id| (id, message))),
             }
@@ -104,36 +114,23 @@ impl Link {
 }
 
 impl Service {
-    /// Whether these are goods that the mailbox lacks, and has a use for.
-    fn lacks(&self, id: JournalId, message: &Message) -> bool {
-        let content = self.state().head(id).content;
-        let Some((journal, mut rows)) = message.is_goods().then(|| content.journal(id)).flatten()
-        else {
-            return false;
+    /// Whether these are goods that the mailbox lacks, if need be together with what comes before them.
+    fn lacks(&self, id: JournalId, goods: &[u8]) -> bool {
+        let offer = || {
+            let (mut journal, mut rows) = self.state().head(id).content.journal(id)?;
+            let limits = Limits::relay();
+            let intake = Intake {
+                journal: &mut journal,
+                rows: &mut rows,
+                quota: Quota::of_relay(&limits, 0),
+                peer: PeerKey::default(),
+                access: Access::Full,
+                parked: &mut Vec::new(),
+                allocate: &mut || 1,
+                phone: None,
+            };
+            intake.take(Message::read(goods)?.0).ok()
         };
-        match message {
-            _ if journal.epoch.has_ended() => false,
-            Message::Commit(number, _) => *number >= journal.root.chain,
-            Message::Run(run) => {
-                journal.highest(run.log) < run.last() && !journal.has_base_for(run.log.seat)
-            }
-            Message::Statement(sent)
-                if (sent.slot().kind, sent.epoch) == (Kind::Receipt, journal.epoch.number) =>
-            {
-                let held = journal.statement(&mut rows, sent.slot()).ok().flatten();
-                held.is_none_or(|held| held.version < sent.version)
-            }
-            _ => false,
-        }
-    }
-
-    /// Whether the mailbox had `digest` when the store's last number was `since`, or has had it later.
-    fn has_had(&self, id: JournalId, digest: Digest, since: u64) -> bool {
-        let state = self.state();
-        let history = state.history.iter().filter_map(|it| it.get(&id)).flatten().rev().copied();
-        let mut states = history.chain([(0, Journal::empty(id).digest())]);
-        states
-            .find(|(number, had)| *had == digest || *number <= since)
-            .is_some_and(|it| it.1 == digest)
+        offer().is_some_and(|taken| taken.has_stored || taken.has_missed)
     }
 }

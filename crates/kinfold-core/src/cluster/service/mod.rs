@@ -4,15 +4,17 @@
 
 mod audit;
 mod client;
+mod history;
 mod rows;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 pub(super) use self::audit::Audit;
+use self::history::History;
 use self::rows::Content;
 use super::HostId;
-use crate::wire::Digest;
+use crate::memory::MemoryDisk;
 use crate::{CELL_WAIT_MS, Cell, HeadVersion, JournalId, PeerKey, Store};
 
 /// How many sites there are.
@@ -74,8 +76,8 @@ struct State {
     loses_news: bool,
     news: Vec<(JournalId, u64)>,
     trips: Trips,
-    /// If it is audited: the digest of each state that each mailbox has had, with its swap's number.
-    history: Option<BTreeMap<JournalId, Vec<(u64, Digest)>>>,
+    /// If it is audited.
+    history: Option<History>,
 }
 
 #[derive(Default)]
@@ -117,7 +119,7 @@ impl Service {
     /// The same, and a cluster checks each frame that its relays send against what it has committed.
     pub fn audited(cells: Cell) -> Self {
         let service = Self::new(cells);
-        service.state().history = Some(BTreeMap::new());
+        service.state().history = Some(History::default());
         service
     }
 
@@ -141,6 +143,15 @@ impl Service {
         self.state().cell(cell).unanswered.push_back(lands);
     }
 
+    /// Ends every fault but those of whole sites.
+    pub fn heal(&self) {
+        let mut state = self.state();
+        state.loses_news = false;
+        for cell in &mut state.cells {
+            (cell.hangs, cell.former, cell.unanswered) = Default::default();
+        }
+    }
+
     /// Has no relay hear of another's commits, or ends that.
     pub fn set_news_lost(&self, loses_news: bool) {
         self.state().loses_news = loses_news;
@@ -152,11 +163,6 @@ impl Service {
         let next = (state.cell(cell).primary + 1) % SITES;
         state.promote(cell, next);
         state.review();
-    }
-
-    /// Has those relays find the new primary.
-    pub fn demote(&self, cell: Cell) {
-        self.state().cell(cell).former = None;
     }
 
     /// Gives the partition of journal `id` to `cell`.
@@ -186,13 +192,19 @@ impl Service {
         state.partitions.iter_mut().for_each(|(_, generation)| *generation = number);
         state.cells.iter_mut().for_each(|cell| (cell.term, cell.former) = (number, None));
         for id in before.heads.keys().chain(backup.heads.keys()) {
-            state.note_history(*id, number, &[state.head(*id).content]);
+            let content = [state.head(*id).content];
+            state.history.iter_mut().for_each(|it| it.note(*id, number, &content));
         }
     }
 
     /// The committed rows of a mailbox.
     pub fn rows(&self, id: JournalId) -> Box<dyn Store> {
         Box::new(self.state().head(id).content)
+    }
+
+    /// If it is audited: a disk that always has its committed rows, as a relay's own would. Only read it.
+    pub fn mirror(&self) -> Option<MemoryDisk> {
+        Some(self.state().history.as_ref()?.mirror.clone())
     }
 
     /// The keys and values of all committed rows.
@@ -305,20 +317,13 @@ impl State {
     /// Makes the last of a mailbox's `states` its head.
     fn swap_in(&mut self, id: JournalId, mut states: Vec<Content>) {
         let (tag, before) = (self.number(), self.kept.heads.remove(&id).unwrap_or_default());
-        self.note_history(id, tag, &states);
+        self.history.iter_mut().for_each(|it| it.note(id, tag, &states));
         let content = states.pop().unwrap_or_default();
         self.held_bytes = self.held_bytes + content.bytes() - before.content.bytes();
         if content.bytes() > 0 {
             self.kept.heads.insert(id, Head { count: before.count + 1, tag, content });
         }
         self.news.push((id, self.head(id).count));
-    }
-
-    fn note_history(&mut self, id: JournalId, number: u64, states: &[Content]) {
-        if let Some(history) = &mut self.history {
-            let digests = states.iter().filter_map(|it| Some((number, it.journal(id)?.0.digest())));
-            history.entry(id).or_default().extend(digests);
-        }
     }
 }
 

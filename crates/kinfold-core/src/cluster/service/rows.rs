@@ -66,6 +66,15 @@ impl Content {
         Some((Journal::load(&mut rows, id).ok()?, rows))
     }
 
+    /// Makes `store`, which has the rows of `before`, have these.
+    pub fn write_changes(&self, before: &Self, store: &mut dyn Store) -> Result<(), DiskError> {
+        for key in before.rows.keys().filter(|key| !self.rows.contains_key(*key)) {
+            store.delete(key, &[&key[..], &[0]].concat())?;
+        }
+        let mut changed = self.rows.iter().filter(|(key, _)| !self.shares(before, key));
+        changed.try_for_each(|(key, value)| store.put(key, value))
+    }
+
     /// Opens it for a relay in `site`.
     pub fn open(
         self,

@@ -1,0 +1,42 @@
+//! What a store has committed, kept for checkers.
+
+use std::collections::BTreeMap;
+
+use super::rows::Content;
+use crate::journal::Journal;
+use crate::memory::MemoryDisk;
+use crate::wire::Digest;
+use crate::{Bin, Depot, DiskError, JournalId, StoreDepot};
+
+#[derive(Default)]
+pub(super) struct History {
+    /// The digest of each state that each mailbox has had, with the number of its swap.
+    digests: BTreeMap<JournalId, Vec<(u64, Digest)>>,
+    pub mirror: MemoryDisk,
+    mirrored: BTreeMap<JournalId, Content>,
+}
+
+impl History {
+    /// Notes the states through which one swap has taken a mailbox.
+    pub fn note(&mut self, id: JournalId, number: u64, states: &[Content]) {
+        let digests = states.iter().filter_map(|it| Some((number, it.journal(id)?.0.digest())));
+        self.digests.entry(id).or_default().extend(digests);
+        let copied = states.last().map_or(Ok(()), |last| self.copy(id, last));
+        assert_eq!(copied, Ok(()), "a fault has struck the mirror");
+    }
+
+    /// Whether the mailbox had `digest` when the store's last number was `since`, or has had it later.
+    pub fn has_had(&self, id: JournalId, digest: Digest, since: u64) -> bool {
+        let states = self.digests.get(&id).into_iter().flatten().rev().copied();
+        let mut states = states.chain([(0, Journal::empty(id).digest())]);
+        let last = states.find(|(number, had)| *had == digest || *number <= since);
+        last.is_some_and(|(_, had)| had == digest)
+    }
+
+    fn copy(&mut self, id: JournalId, content: &Content) -> Result<(), DiskError> {
+        let depot = StoreDepot::new(self.mirror.store())?;
+        let before = self.mirrored.insert(id, content.clone()).unwrap_or_default();
+        content.write_changes(&before, &mut *depot.open(Bin::Mailbox(id))?)?;
+        depot.sync()
+    }
+}
