@@ -33,3 +33,10 @@ epoch's key, so it still shows all of those. The test is `a_fact_under_a_key_tha
 Answering `busy` to conditional saves after a loss: a loss can last for good.
 
 **Left.** A plain put or delete still replaces the phone's own earlier saves that it cannot show, or those would undo it when they turn up.
+
+## A read lagged behind a save
+
+Found by `fleet hostile --kind edits`, seed 8100150. A pending edit and the shares of its key came in the same turn as the app's read and save. The read made keys only for
+settled facts, and so left the edit out. The save then made the key, found nothing to wait for, and replaced the edit. A conditional save would have been `busy`.
+
+A read now makes keys whenever any held fact is unopened, as a save does. The test is `a_read_shows_a_pending_edit_whose_key_has_just_come_since_a_save_would_replace_it`.

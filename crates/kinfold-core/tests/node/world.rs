@@ -180,6 +180,14 @@ impl World {
         self.held = Some((index, Vec::new()));
     }
 
+    /// Takes the frames that were held back, so that a test can hand them over without a flush.
+    pub fn take_frames(&mut self) -> Vec<(LinkId, Vec<u8>)> {
+        let held = self.held.iter_mut().flat_map(|(_, frames)| frames.drain(..));
+        let frame =
+            |(_, it)| if let Arrival::Frame(link, frame) = it { Some((link, frame)) } else { None };
+        held.filter_map(frame).collect()
+    }
+
     pub fn release_frames(&mut self) {
         self.released.extend(self.held.take().into_iter().flat_map(|(_, frames)| frames));
     }

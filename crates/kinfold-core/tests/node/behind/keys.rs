@@ -76,6 +76,34 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     assert!(has_lacked_keys);
 }
 
+#[test]
+fn a_read_shows_a_pending_edit_whose_key_has_just_come_since_a_save_would_replace_it() {
+    let mut world = World::new(1);
+    world.put(OWNER, "pin", b"old");
+    world.run();
+    assert_eq!(world.settled(SECOND, "pin"), [b"old"]);
+    world.set_online(SECOND, false);
+    world.propose(OWNER, Operation::Rotate);
+    world.run();
+    world.only(&[OWNER]);
+    let save = world.put(OWNER, "pin", b"new");
+    world.run();
+    world.only(&[]);
+    world.hold_frames(PHONES);
+    world.set_online(SECOND, true);
+    let read = |node: &mut Node| Ok(node.get(&"pin".into(), Scope::Latest)?[0].save);
+    for _ in 0..4 {
+        world.run_for(100);
+        let frames = world.take_frames();
+        let at_once = world.call(SECOND, |node| {
+            frames.iter().try_for_each(|(link, frame)| node.handle_frame(*link, frame))?;
+            read(node)
+        });
+        assert_eq!(at_once, world.call(SECOND, read));
+    }
+    assert_eq!(world.call(SECOND, read), Ok(save));
+}
+
 /// A device that is removed between some facts and their keys, and the save of one of those.
 fn removed_without_keys(has_read: bool) -> (World, Head) {
     let mut world = World::new(1);

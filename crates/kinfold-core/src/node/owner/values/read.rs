@@ -68,12 +68,13 @@ impl Owner<'_> {
         self.home.bind_view(journal)
     }
 
-    /// Brings the keys and the index as far as they can come, ahead of a read.
+    /// Brings the keys and the index as far as they can come, ahead of a read. That goes for pending
+    /// facts too, since a save that follows the read would replace them.
     pub(in crate::node::owner) fn open_all(&mut self, journal: &mut Journal) -> Result<()> {
         self.index_waiting(journal)?;
         if self.reader(journal).key_check == KeyCheck::Due
             || !self.reader(journal).has_all_shown
-            || !journal.root.local.indexed.covers(&journal.root.settled)
+            || journal.branches().any(|(tip, _)| !journal.root.local.indexed.has(tip))
         {
             self.gather_keys(journal)?;
             self.index(journal)?;
