@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::crypto::Signature;
+use crate::journal::Away;
 use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL, RUN_FACTS_MAX};
 use crate::statement::Statement;
 use crate::{FactId, Hash, Head, JournalId, LogId};
@@ -41,21 +42,32 @@ pub(crate) enum FactBody {
     Held(#[serde(with = "serde_bytes")] Vec<u8>),
     /// The hash of a body that a compaction let go.
     Dropped(Hash),
+    /// Only in a relay's rows, and never in a frame.
+    Away(Away),
 }
 
 impl FactBody {
     pub fn hash(&self) -> Hash {
         match self {
             Self::Held(bytes) => Hash(blake3::hash(bytes).into()),
-            Self::Dropped(hash) => *hash,
+            Self::Dropped(hash) | Self::Away(Away { hash, .. }) => *hash,
         }
     }
 
     pub fn bytes(&self) -> &[u8] {
         match self {
             Self::Held(bytes) => bytes,
-            Self::Dropped(_) => &[],
+            Self::Dropped(_) | Self::Away(_) => &[],
         }
+    }
+
+    /// Its length, wherever it lies.
+    pub fn weight_bytes(&self) -> usize {
+        self.away().map_or(self.bytes().len(), |away| away.bytes as usize)
+    }
+
+    pub fn away(&self) -> Option<&Away> {
+        if let Self::Away(away) = self { Some(away) } else { None }
     }
 }
 
@@ -70,11 +82,16 @@ impl Run {
             && (self.first == 1) == (self.previous == FactId::default())
     }
 
+    /// Whether none of its bodies lies in an object.
+    pub fn is_whole(&self) -> bool {
+        self.bodies.iter().all(|body| body.away().is_none())
+    }
+
     /// What the run costs against a quota.
     pub fn weight_bytes(&self) -> u64 {
         let closings = self.base.iter().flat_map(|base| &base.closings);
         let heads: usize = closings.filter_map(Statement::closing).map(|c| c.heads.len()).sum();
-        let bodies: usize = self.bodies.iter().map(|body| body.bytes().len()).sum();
+        let bodies: usize = self.bodies.iter().map(FactBody::weight_bytes).sum();
         bodies as u64
             + (self.bodies.len() + self.parents.len() + heads) as u64 * FACT_OVERHEAD_BYTES
     }

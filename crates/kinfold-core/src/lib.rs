@@ -56,9 +56,10 @@ pub use node::liar;
 pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
-    Bin, Blocking, CELL_WAIT_MS, Cell, Cells, Committed, Depot, DialRank, Draft, Edit, HeadVersion,
-    Mailboxes, Opened, PassTerms, PhonePush, PushBudget, PushReason, RecordSwap, RelayNode, Stint,
-    StoreDepot, Swap, SwapOutcome, TEND_MS, Term, Turns, Visit, Waking,
+    Bin, Blocking, Bucket, CELL_WAIT_MS, Cell, Cells, Committed, Delivery, Depot, DialRank, Draft,
+    Edit, HeadVersion, Keep, Mailboxes, Miss, ObjectName, Opened, PassTerms, PhonePush, PushBudget,
+    PushReason, RecordSwap, RelayNode, Stint, StoreDepot, Swap, SwapOutcome, TEND_MS, Term, Turns,
+    Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

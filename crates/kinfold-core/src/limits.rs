@@ -29,6 +29,8 @@ pub const INDEX_BATCH_BYTES: usize = 1 << 20;
 pub const INDEX_SPILLS_MAX: usize = 16;
 /// Values are cut into chunks of this size. Shorter ones go in one fact of the main lane.
 pub const CHUNK_BYTES: usize = 64 << 10;
+/// The largest object that a relay writes to its bucket.
+pub const OBJECT_BYTES_MAX: usize = 4_000_000;
 /// A successor keeps this many concurrent values of one key side by side. Any more go to its history.
 pub const COPIED_VALUES_MAX: usize = 8;
 /// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.

@@ -101,6 +101,7 @@ fn messages() {
         }),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
+        Message::Wanted(vec![crate::wire::Stretch { first: 2, last: HEAD }]),
         Message::Former(vec![crate::Contact {
             key: crate::PeerKey([2; 32]),
             address: Some("relay:1".into()),

@@ -120,6 +120,15 @@ pub(crate) enum Message {
     /// Ends the link, before any journal is named: this relay is cut off from the rest of its service,
     /// so try another address.
     Elsewhere,
+    /// From a mailbox, after an answer: facts that it holds, but whose bodies its bucket has lost.
+    Wanted(Vec<Stretch>),
+}
+
+/// The facts of one log from position `first` up to `last`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Stretch {
+    pub first: u64,
+    pub last: Head,
 }
 
 /// One end of a link, as the message that names it sees them.
@@ -307,7 +316,7 @@ impl Message {
 
     /// Whether its loss would cost nothing but time. A peer that does not know it may then skip it.
     fn is_hint(&self) -> bool {
-        matches!(self, Self::Missed)
+        matches!(self, Self::Missed | Self::Wanted(_))
     }
 
     /// Whether it is a part of a journal.
@@ -317,7 +326,8 @@ impl Message {
 
     fn is_well_formed(&self) -> bool {
         match self {
-            Self::Run(run) => run.is_well_formed(),
+            Self::Run(run) => run.is_well_formed() && run.is_whole(),
+            Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
             Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
             Self::Done(done) => {

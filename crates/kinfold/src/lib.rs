@@ -22,6 +22,8 @@
 // Relays share `net` and `store` with phones. The full build finds what neither uses.
 #![cfg_attr(not(feature = "relay"), allow(dead_code, unused_imports))]
 
+#[cfg(feature = "relay")]
+mod bucket;
 mod drive;
 mod driver;
 mod files;
@@ -38,6 +40,8 @@ pub mod service;
 pub mod store;
 pub mod vault;
 
+#[cfg(feature = "relay")]
+pub use bucket::BucketOptions;
 pub use driver::SyncReport;
 pub use files::{open_key_file, read_toml};
 pub use folder::folder_in_home;

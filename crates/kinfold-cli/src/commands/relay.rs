@@ -33,6 +33,9 @@ pub struct Run {
     /// Only print the relay's contact, making its key if it has none
     #[arg(long)]
     contact: bool,
+    /// Only mark the `[bucket]` of the settings as this relay's
+    #[arg(long, conflicts_with = "contact")]
+    mark_bucket: bool,
     #[command(flatten)]
     daemon: Daemon,
 }
@@ -48,6 +51,12 @@ impl Run {
             let key = PeerKey(options.open_key()?.public());
             let contact = Contact { key, address: Some(options.listen.to_string()) };
             return globals.output.show(contact_report(&contact, options.metrics));
+        }
+        if self.mark_bucket {
+            options.mark_bucket()?;
+            return globals
+                .output
+                .show(Report::new(json!({ "marked": true })).line("The bucket is marked."));
         }
         let _drain = self.daemon.log(globals.output)?;
         // The relay fits itself to whatever limit is left.

@@ -2,6 +2,10 @@
 
 #![cfg(test)]
 
+mod bucket;
+#[allow(dead_code)]
+#[path = "../../../kinfold/tests/sockets/cluster.rs"]
+mod cluster;
 mod launcher;
 mod store;
 mod support;

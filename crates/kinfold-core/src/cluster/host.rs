@@ -33,6 +33,8 @@ pub struct Host {
     pub prefers: Option<HostId>,
     /// With one, a relay asks for pushes.
     pub push_budget: Option<PushBudget>,
+    /// Where a relay moves bodies.
+    pub bucket: Option<super::MemoryBucket>,
     /// A phone is in a wake, or a relay is up.
     pub online: bool,
     /// It is gone for good.
@@ -115,6 +117,11 @@ impl Host {
             };
             if let Some(budget) = self.push_budget {
                 relay.wake_phones(budget, Turns::of(self.key, &config.relays));
+            }
+            if let Some(bucket) = &self.bucket {
+                relay
+                    .mailboxes()
+                    .use_bucket(std::sync::Arc::new(bucket.clone()), bucket.state().keep);
             }
             self.relay = Some(Box::new(relay));
         } else {

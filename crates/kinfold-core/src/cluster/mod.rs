@@ -5,6 +5,7 @@
 //! the node and opens it again.
 
 mod agenda;
+mod bucket;
 mod host;
 mod network;
 mod service;
@@ -14,6 +15,7 @@ mod surroundings;
 use std::collections::BTreeMap;
 
 pub use self::agenda::{Agenda, MILLISECOND_US, SECOND_US};
+pub use self::bucket::{BucketState, MemoryBucket};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};

@@ -196,6 +196,11 @@ impl Journal {
         }
     }
 
+    /// How many releases have yet to drop all their bodies.
+    pub fn releases_left(&self) -> usize {
+        self.root.compactions.released.len()
+    }
+
     pub fn has_settled_heads_of(&self, rows: &mut Rows, compaction: &Compaction) -> Result<bool> {
         Ok(self.settled_below(rows, compaction)?.is_some())
     }
@@ -328,9 +333,9 @@ impl Journal {
                     if self.below(top, at) == Some(Place { seq: at, ..place }) {
                         seq = seq.max(at + 1);
                         if spans.has(at) {
-                            self.root.bytes -= body.bytes().len() as u64;
-                            self.root.room.refund(body.bytes().len() as u64);
-                            has_dropped |= matches!(body, FactBody::Held(_));
+                            self.root.bytes -= body.weight_bytes() as u64;
+                            self.root.room.refund(body.weight_bytes() as u64);
+                            has_dropped |= !matches!(body, FactBody::Dropped(_));
                             *body = FactBody::Dropped(body.hash());
                         }
                     }

@@ -4,6 +4,7 @@
 //! one roster and one summary, which grows only by a tip for each log that a device has started.
 
 mod annex;
+mod away;
 mod bases;
 mod commits;
 mod compaction;
@@ -25,6 +26,7 @@ mod settle;
 mod size;
 mod statements;
 mod steps;
+mod supply;
 #[cfg(test)]
 mod tests;
 mod tips;
@@ -33,6 +35,8 @@ mod vouching;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::annex::{Annex, Member};
+pub use self::away::ObjectName;
+pub(crate) use self::away::{Away, Load, Usage};
 pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
@@ -41,6 +45,8 @@ pub(crate) use self::rebuild::{Kept, Work};
 pub(crate) use self::retired::Gone;
 pub(crate) use self::room::{Admission, Room, Starter};
 pub(crate) use self::steps::STEP_BYTES;
+pub use self::supply::Miss;
+pub(crate) use self::supply::{Read, Supply};
 pub(crate) use self::tips::Holding;
 use crate::fact::Run;
 use crate::roster::Epoch;

@@ -65,7 +65,7 @@ impl Journal {
             while stretch.last < tip.seq {
                 let run = self.run_from(rows, Place { seq: stretch.last + 1, ..tip })?.run;
                 let bodies =
-                    run.bodies.iter().map(|it| it.bytes().len() as u64 + FACT_OVERHEAD_BYTES);
+                    run.bodies.iter().map(|it| it.weight_bytes() as u64 + FACT_OVERHEAD_BYTES);
                 (stretch.last, stretch.bytes) =
                     (run.last(), stretch.bytes.saturating_add(bodies.sum()));
             }

@@ -156,7 +156,7 @@ impl Journal {
         }
         // A delete in the main log is one whose device did not know that the journal was full. It looks
         // like a small put, so those get only a part of the room.
-        let is_small = run.bodies.iter().all(|body| body.bytes().len() <= DELETE_BYTES_MAX);
+        let is_small = run.bodies.iter().all(|body| body.weight_bytes() <= DELETE_BYTES_MAX);
         let spare_bytes = match run.log.lane {
             _ if run.log.is_spare() => terms.spare_bytes,
             Lane::Main if is_small => terms.spare_bytes / 4,

@@ -3,9 +3,9 @@
 //! A returning guardian takes thousands of facts, so their bodies are copied once and never decoded.
 
 use postcard::take_from_bytes;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
-use super::{Cut, Folded, Journal, Place};
+use super::{Away, Cut, Folded, Journal, Place, Supply};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES};
 use crate::ids::encode_into;
 use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL};
@@ -30,18 +30,22 @@ struct Stored<'a> {
     signature: &'a [u8],
 }
 
-/// A [`FactBody`](crate::fact::FactBody) of either kind.
-#[derive(Deserialize)]
-struct Body<'a>(u8, &'a [u8]);
+/// A [`FactBody`](crate::fact::FactBody) that is not copied.
+#[derive(Serialize, Deserialize)]
+enum Body<'a> {
+    Held(#[serde(with = "serde_bytes")] &'a [u8]),
+    Dropped(#[serde(with = "serde_bytes")] &'a [u8]),
+    Away(Away),
+}
 
 impl Journal {
     /// Appends runs that a peer holding `theirs` can store, main lane first, and adds them to
     /// `theirs`. Stops once `out` has `end` bytes, and says whether nothing is left to send.
     /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set. If
-    /// `is_small`, it stops before the first of those.
+    /// `is_small`, it stops before the first of those. It also stops at bodies that `supply` has yet to read.
     pub fn write_runs(
         &self,
-        rows: &mut Rows,
+        (rows, supply): (&mut Rows, &mut Supply),
         theirs: &mut Cut,
         (chunks, is_small): (Option<&Cut>, bool),
         out: &mut Vec<u8>,
@@ -69,37 +73,50 @@ impl Journal {
                 if is_small && *lane == Lane::Bulk {
                     return Ok(false);
                 }
-                if let Some(last) = self.write_run(rows, theirs, *next, out)? {
+                if let Some(last) = self.write_run((rows, supply), theirs, *next, out)? {
                     theirs.raise(last);
                     continue 'runs;
+                }
+                if supply.wanted.is_some() {
+                    return Ok(false);
                 }
             }
             return Ok(true);
         }
     }
 
-    /// Appends the run that begins at `next`, unless `theirs` lacks an ancestor of it. Neighbours
-    /// travel under the signature of the last one. Returns the place of its last fact.
+    /// Appends the run that begins at `next`, unless `theirs` lacks an ancestor of it, or `supply` its bodies.
+    /// Neighbours travel under the signature of the last one. Returns the place of its last fact.
     fn write_run(
         &self,
-        rows: &mut Rows,
+        (rows, supply): (&mut Rows, &mut Supply),
         theirs: &Cut,
         next: Place,
         out: &mut Vec<u8>,
     ) -> Result<Option<Place>> {
         let tip = self.root.branches[next.branch].tip;
         let (mut count_at, mut count, mut signature) = (None, 0, [0; SIGNATURE_BYTES]);
-        let mut message = None;
+        let (mut message, start) = (None, out.len());
         let mut add = |stored: Stored| -> Result<bool> {
             let (seq, mut bodies) = (next.seq + count as u64, stored.bodies);
             let skipped = seq.checked_sub(stored.first).map(|skipped| skipped as usize);
             let skipped = skipped.filter(|it| *it < stored.count && (count == 0 || *it == 0));
             let skipped = skipped.ok_or_else(missing)?;
+            for _ in 0..skipped {
+                bodies = decode::<Body>(bodies)?.1;
+            }
+            let mut away = Vec::new();
+            each_body(bodies, |body| {
+                if let Body::Away(it) = body {
+                    away.push(it)
+                }
+            })?;
             if let Some(start) = count_at {
                 let facts = count + stored.count;
                 let weight =
                     out.len() - start + bodies.len() + facts * FACT_OVERHEAD_BYTES as usize;
-                if stored.names_others || facts > RUN_FACTS_FULL || weight >= RUN_BYTES_FULL {
+                let is_full = facts > RUN_FACTS_FULL || weight >= RUN_BYTES_FULL;
+                if stored.names_others || is_full || !away.is_empty() {
                     return Ok(false);
                 }
             } else {
@@ -113,15 +130,17 @@ impl Journal {
                 } else {
                     let previous: FactId = decode(&stored.ids[(skipped - 1) * ID_BYTES..])?.0;
                     encode_into(out, &(tip.log, seq, previous, [0u8; 2]));
-                    for _ in 0..skipped {
-                        let (Body(_kind, _bytes), rest) = decode(bodies)?;
-                        bodies = rest;
-                    }
                 }
                 count_at = Some(out.len());
                 out.extend_from_slice(&[0; 2]);
             }
-            out.extend_from_slice(bodies);
+            if away.is_empty() {
+                out.extend_from_slice(bodies);
+            } else if supply.take(&away, |read| fill(bodies, read, out)).transpose()?.is_none() {
+                out.truncate(start);
+                message = None;
+                return Ok(false);
+            }
             signature.copy_from_slice(stored.signature);
             count += stored.count - skipped;
             Ok(next.seq + (count as u64) <= tip.seq)
@@ -162,6 +181,25 @@ impl<'a> Stored<'a> {
         let stored = Self { first, ids, ancestors, start, names_others, count, bodies, signature };
         (bodies_count == count && count < 1 << 14).then_some(stored).ok_or_else(missing)
     }
+}
+
+/// Appends `bodies`, with those that were `read` in place of those that are away.
+fn fill(bodies: &[u8], mut read: &[&[u8]], out: &mut Vec<u8>) -> Result<()> {
+    each_body(bodies, |body| match body {
+        Body::Away(_) => {
+            read.split_off_first().into_iter().for_each(|it| encode_into(out, &Body::Held(it)))
+        }
+        body => encode_into(out, &body),
+    })
+}
+
+fn each_body(mut bodies: &[u8], mut visit: impl FnMut(Body)) -> Result<()> {
+    while !bodies.is_empty() {
+        let body;
+        (body, bodies) = decode(bodies)?;
+        visit(body);
+    }
+    Ok(())
 }
 
 fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<(T, &'a [u8])> {

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use self::keeping::{Effects, Outline};
 use super::checkout::{Checkout, Stake};
 use super::inbox::Prompt;
+use super::objects::Refill;
 use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
 use super::{Inbox, Mailboxes, Waking};
@@ -15,8 +16,8 @@ use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sync::{
-    Access, Intake, Push, Reader, Session, Transfer, UNHURRIED_MS, answer, is_source, named_phones,
-    on_beat, proposed_phones, seatings_of, unnamed_phones,
+    Access, Intake, Push, Reader, Session, UNHURRIED_MS, answer, is_source, named_phones, on_beat,
+    proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Role, Time};
@@ -45,6 +46,7 @@ pub(super) struct Mailbox {
     /// As it was last unloaded.
     outline: Outline,
     effects: Effects,
+    refill: Refill,
 }
 
 pub(super) struct Replica {
@@ -145,11 +147,7 @@ impl Mailbox {
                 caller.session.set_aside();
             }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;
-            let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
-                transfer.limit_to(access);
-                transfer.write_page(journal, rows, out)
-            };
-            caller.session.continue_transfer(caller.now.monotonic_ms, write).map(drop)
+            caller.write_page(journal, rows, access)
         })
     }
 
@@ -182,6 +180,11 @@ impl Mailbox {
                 listener.inbox.prompt(self.id, Prompt::Give);
             }
         }
+    }
+
+    /// Has every listener ask again.
+    pub fn have_all_compare(&self) {
+        self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Compare));
     }
 
     /// Has every listener try again to give what it holds.
@@ -253,6 +256,9 @@ impl Mailbox {
             caller.session,
             caller.counters,
         )?;
+        if access == Access::Full {
+            self.refill.ask((journal, rows), caller, &ask)?;
+        }
         offers.note(journal, caller.session.peer, ask.detail.filter(|_| access == Access::Full));
         Ok(())
     }
@@ -327,6 +333,10 @@ impl Mailbox {
         }
         let (chain, had_ended) = (journal.root.chain, journal.epoch.has_ended());
         let proposed = proposed_phones(journal, rows)?;
+        let goods = Vec::from_iter(goods);
+        if access == Access::Full && self.refill.take((journal, rows), caller, &goods)? {
+            self.await_commit();
+        }
         let intake = Intake {
             journal,
             rows,

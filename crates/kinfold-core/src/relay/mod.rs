@@ -22,6 +22,7 @@ mod members;
 mod migrate;
 mod news;
 mod node;
+mod objects;
 mod offers;
 mod passes;
 mod refill;
@@ -47,6 +48,7 @@ use self::inbox::Inbox;
 pub use self::line::DialRank;
 use self::mailbox::Mailbox;
 pub use self::node::RelayNode;
+pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName};
 pub use self::passes::PassTerms;
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
@@ -68,6 +70,7 @@ pub struct Mailboxes {
     gate: Arc<Gate>,
     line: Arc<line::Line>,
     cache: cache::Cache,
+    objects: objects::Objects,
     passes: passes::Passes,
     sweep: Mutex<sweep::Sweep>,
     commits: commits::Commits,
@@ -118,6 +121,7 @@ impl Mailboxes {
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,
             depot,
+            objects: Default::default(),
             passes: Default::default(),
             sweep: Default::default(),
             commits: Default::default(),
@@ -150,6 +154,7 @@ impl Mailboxes {
         self.hear(&[]);
         self.recheck(now);
         unless_passing(self.sweep(now))?;
+        self.tend_objects();
         self.tend_cells(now)?;
         unless_passing(self.commits.watch(self.depot.tidy().map_err(Into::into))).map(drop)
     }
@@ -161,7 +166,7 @@ impl Mailboxes {
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
     pub fn wants_tending(&self) -> bool {
-        self.commits.is_needed() || lock(&self.sweep).is_wanted
+        self.commits.is_needed() || lock(&self.sweep).is_wanted || self.wants_errands()
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd

@@ -6,6 +6,7 @@
 //! | Half full | Also the facts that every member holds, but for those that are silent for 30 days |
 //! | Seven eighths full | The same with 7 days, and a mailbox that no member has asked for in those. It waits for no member to fetch what its metered link holds back, or it has no room for. |
 
+use super::checkout::Outcome;
 use super::commits::unless_passing;
 use super::idle::Idle;
 use super::mailbox::Replica;
@@ -65,7 +66,7 @@ impl Mailboxes {
             return Err(missing());
         }
         members::note_member(journal, member, None, now.wall_s);
-        if !self.is_half_full() && !journal.has_forgotten_any() {
+        if !self.lets_go() && !journal.has_forgotten_any() {
             return Ok(false);
         }
         let holds = match &ask.detail {
@@ -154,6 +155,32 @@ impl Mailboxes {
         unless_passing(self.locked(id, |it| it.look(self, now, work))).map(Option::flatten)
     }
 
+    /// The same, but it waits for the commit. It gives a result only if `work` has seen the newest head,
+    /// and all that it did is durable.
+    pub(super) fn transact<T>(
+        &self,
+        id: JournalId,
+        now: Time,
+        work: impl FnOnce(&mut Mailbox, &mut Replica) -> Result<T>,
+    ) -> Result<Option<T>> {
+        let done = self.locked(id, |mailbox| {
+            let result = mailbox.look(self, now, |mailbox, replica| {
+                mailbox.await_commit();
+                work(mailbox, replica)
+            });
+            result.map(|result| (result, mailbox.stake()))
+        });
+        match unless_passing(done)? {
+            Some((result, Some(stake))) => {
+                self.commit_in_turn(stake.cell, now)?;
+                Ok(result.filter(|_| stake.outcome() == Some(Outcome::Kept)))
+            }
+            // Another thread has committed it since.
+            Some((result, None)) => Ok(result),
+            None => Ok(None),
+        }
+    }
+
     /// Forgets the very head that `may_go` has looked at, and says whether it did.
     pub(super) fn forget_if(
         &self,
@@ -175,10 +202,11 @@ impl Mailboxes {
                 return Ok(true);
             }
             self.trim(journal, rows, now)?;
-            if self.is_half_full() {
+            if self.lets_go() {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
+            self.objects.sweep(journal, rows, now)?;
             // Guardians that have yet to wake may find a cancel nowhere else.
             let unasked_s_max = match has_moved && !journal.is_opposed(rows)? {
                 true if journal.deletion().is_some() => UNASKED_S_DELETING,
@@ -198,11 +226,16 @@ impl Mailboxes {
             }
         }
         let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
-        if self.is_half_full() {
+        if self.lets_go() {
             forgetting::forget_held(journal, rows, now.wall_s, silent_s)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether it forgets the facts that every member holds.
+    fn lets_go(&self) -> bool {
+        self.is_half_full() || self.objects.drops_what_is_held()
     }
 
     pub(super) fn is_half_full(&self) -> bool {

@@ -11,6 +11,7 @@ use self::aside::Asides;
 use super::gate::{Permit, TURN_MS};
 use super::versions::{Mismatches, Sifted};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
+use crate::journal::Supply;
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
     LINK_SMALL_BYTES_MIN, Limits, RUN_BYTES_FULL,
@@ -301,8 +302,8 @@ impl Session {
         };
         self.line.rotate_left(first);
         let id = self.line.front()?.id;
-        let Sending { charged_bytes, credit_bytes, credit_bytes_max, .. } = self.sending;
-        let has_credit = charged_bytes < credit_bytes.min(credit_bytes_max).max(1);
+        let charged_bytes = self.sending.charged_bytes;
+        let has_credit = charged_bytes < self.credit_bytes();
         if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.permit) {
             return Some(Turn::Page(id));
         }
@@ -339,9 +340,9 @@ impl Session {
             return Ok(Some(waiting.transfer));
         }
         waiting.pages += 1;
-        match waiting.pages % TURN_PAGES {
-            0 => self.line.push_back(waiting),
-            _ => self.line.push_front(waiting),
+        match waiting.pages % TURN_PAGES == 0 || waiting.transfer.supply.wanted.is_some() {
+            true => self.line.push_back(waiting),
+            false => self.line.push_front(waiting),
         }
         Ok(None)
     }
@@ -433,9 +434,20 @@ impl Session {
         self.receiving.confirm_ms
     }
 
-    /// The place in line of the first transfer that may go on.
+    /// How much backlog may be unconfirmed.
+    pub fn credit_bytes(&self) -> usize {
+        self.sending.credit_bytes.min(self.sending.credit_bytes_max).max(1)
+    }
+
+    /// The place in line of the first transfer that may go on. A link has one read from a bucket at a time,
+    /// and sends what that has brought before all else.
     fn first_ready(&self) -> Option<usize> {
-        self.line.iter().position(|waiting| !self.asides.has(waiting.id))
+        let may_read = !self.line.iter().any(|it| it.transfer.supply.is_waiting());
+        let first = |can_go: &dyn Fn(&Supply) -> bool| {
+            self.line.iter().position(|it| can_go(&it.transfer.supply) && !self.asides.has(it.id))
+        };
+        first(&Supply::is_ready)
+            .or_else(|| first(&|it| !it.is_waiting() && (may_read || it.wanted.is_none())))
     }
 
     /// Appends a page of backlog with `write`.

@@ -5,11 +5,11 @@
 use std::collections::VecDeque;
 
 use super::Access;
-use crate::journal::{Cut, Journal};
+use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Slot, Statement};
-use crate::wire::{Chunks, Done, Message};
+use crate::wire::{Chunks, Done, Message, Stretch};
 use crate::{Head, Lane, LogId, Result};
 
 /// What is left to send. Between pages the journal may change, or be read from the disk again.
@@ -24,6 +24,9 @@ pub(crate) struct Transfer {
     has_begun: bool,
     /// Set if the peer asked for this.
     answer: Option<Answer>,
+    /// Facts whose bodies the peer has lost.
+    again: Vec<Stretch>,
+    pub supply: Supply,
 }
 
 /// What an answer says besides what the asker lacks.
@@ -41,7 +44,13 @@ pub(super) struct Answer {
 impl Transfer {
     /// The commits from `chain` on, the statements in `slots`, and the facts beyond `facts`.
     pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
-        Self { chain, slots: slots.into(), facts, chunks, has_begun: false, answer: None }
+        let (has_begun, answer, again, supply) = Default::default();
+        Self { chain, slots: slots.into(), facts, chunks, has_begun, answer, again, supply }
+    }
+
+    /// Only these facts, for a mailbox that has lost their bodies.
+    pub fn again(again: Vec<Stretch>) -> Self {
+        Self { again, ..Self::new(u64::MAX, Vec::new(), None, None) }
     }
 
     pub(super) fn answering(self, answer: Answer) -> Self {
@@ -100,8 +109,9 @@ impl Transfer {
         let bulk = (self.chunks.as_ref(), is_first);
         let is_done = match &mut self.facts {
             Some(_) if is_backlog => false,
-            Some(theirs) => journal.write_runs(rows, theirs, bulk, out, end)?,
-            None => true,
+            Some(theirs) => journal.write_runs((rows, &mut self.supply), theirs, bulk, out, end)?,
+            None if is_first => self.again.is_empty(),
+            None => self.write_again(journal, rows, out, end)?,
         };
         // What was sent may be short of what is held, also for want of an ancestor.
         let is_short =
@@ -134,6 +144,26 @@ impl Transfer {
             })
             .write(out);
         }
+    }
+
+    /// Says whether none is left.
+    fn write_again(
+        &mut self,
+        journal: &Journal,
+        rows: &mut Rows,
+        out: &mut Vec<u8>,
+        end: usize,
+    ) -> Result<bool> {
+        while out.len() < end
+            && let Some(Stretch { first, last }) = self.again.pop()
+        {
+            if let Some(next) = journal.find(rows, &last)?.and_then(|it| journal.below(it, first)) {
+                let run = journal.run_from(rows, next)?.run;
+                self.again.push(Stretch { first: run.last() + 1, last });
+                Message::Run(run).write(out);
+            }
+        }
+        Ok(self.again.is_empty())
     }
 
     /// Whether the peer will hold these heads of the bulk lane once it has been sent its chunks.

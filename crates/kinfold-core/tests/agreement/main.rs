@@ -16,6 +16,7 @@ mod invitations;
 mod mailbox;
 mod model;
 mod moves;
+mod objects;
 mod revocations;
 mod snapshots;
 mod stances;

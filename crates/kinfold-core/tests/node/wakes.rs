@@ -7,6 +7,7 @@ use crate::world::*;
 mod bad_relays;
 mod completeness;
 mod many_logs;
+mod objects;
 mod passes;
 mod refills;
 mod vouching;

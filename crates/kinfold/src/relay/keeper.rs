@@ -14,7 +14,8 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Admitting;
 use super::urgent::Pusher;
 use super::waits::Waits;
-use super::{RelayOptions, guest};
+use super::{RelayOptions, errands, guest};
+use crate::bucket::OpenBucket;
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
 use crate::service::Postgres;
@@ -33,6 +34,7 @@ pub struct Service {
     pub settings: Settings,
     pub clock: Clock,
     pub waits: Waits,
+    pub bucket: Option<OpenBucket>,
     pub pusher: Option<Pusher>,
     /// Cancelling it cuts every connection at once.
     pub killed: CancellationToken,
@@ -117,6 +119,10 @@ impl Keeper {
         admitting: &mut Admitting,
     ) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
+        let errands = match errands::start(&service, &mailboxes, &_user, self.started.is_some()) {
+            Err(error) if self.started.is_some() => return Ok(Err(error)),
+            started => started?,
+        };
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
         let (asked, shared) = (Arc::downgrade(&mailboxes), service.clone());
@@ -149,6 +155,7 @@ impl Keeper {
         };
         self.listener.remove(&host);
         host.cut();
+        drop(errands);
         users.recv().ok();
         match stop {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),

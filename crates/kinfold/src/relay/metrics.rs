@@ -12,7 +12,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use kinfold_core::{DiskError, TEND_MS};
+use kinfold_core::{Bucket, DiskError, TEND_MS};
 use serde::Serialize;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -134,6 +134,16 @@ fn measure(service: &Service) -> String {
     add(&mut text, "relays", directory.relays().len(), true);
     add(&mut text, "relay_list_version", directory.version().unwrap_or(0), true);
 
+    if let Some(bucket) = &service.bucket {
+        add(&mut text, "bucket_up", u8::from(bucket.client.is_up()), true);
+        add(
+            &mut text,
+            "bucket_errands",
+            opening.as_ref().map_or(0, |it| it.mailboxes.errand_count()),
+            true,
+        );
+        add_fields(&mut text, "bucket_", bucket.client.counts(), |_| false);
+    }
     if let Some(pusher) = &service.pusher {
         add_fields(&mut text, "", &*pusher.counts, |_| false);
         add(&mut text, "push_phones", pusher.waking.phones(), true);

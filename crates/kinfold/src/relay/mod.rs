@@ -2,6 +2,7 @@
 
 mod admission;
 mod descriptors;
+mod errands;
 mod guest;
 mod histogram;
 mod keeper;
@@ -27,6 +28,7 @@ use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
 pub use self::urgent::UrgentMail;
 use self::waits::Waits;
+use crate::bucket::OpenBucket;
 use crate::driver::Clock;
 use crate::files::cannot;
 use crate::net::{Bounds, Credentials, Directory, Entry, Meter, Settings};
@@ -97,6 +99,11 @@ impl Relay {
             pusher: urgent::Pusher::start(&options, clock.now())?,
             clock,
             waits: Waits::new(options.disk_threads_max)?,
+            bucket: options
+                .bucket
+                .as_ref()
+                .map(|it| OpenBucket::new(it, credentials.key))
+                .transpose()?,
             killed: CancellationToken::new(),
             opening: Mutex::new(Err(Error::Closed)),
             handshakes: listener.handshakes(),

@@ -10,7 +10,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::net::{Bounds, Entry};
 use crate::relay_list::check_relays;
-use crate::{Admission, Error, Hook, Result, ServiceOptions, UrgentMail, files};
+use crate::{Admission, BucketOptions, Error, Hook, Result, ServiceOptions, UrgentMail, files};
 
 /// The settings of one [`Relay::start`](crate::Relay::start). Every field has a default.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,6 +58,8 @@ pub struct RelayOptions {
     pub limits: Limits,
     /// The cells in which it keeps its mailboxes, as one of a service's relays, in place of `data`: none.
     pub service: Option<ServiceOptions>,
+    /// Where to keep large values and old facts: with the rest.
+    pub bucket: Option<BucketOptions>,
     /// How to have phones woken: not at all.
     pub urgent_mail: Option<UrgentMail>,
     /// Gets the key of each phone to wake, within the budget of `urgent_mail` or else the default.
@@ -101,6 +103,7 @@ impl RelayOptions {
             mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
         self.service.as_ref().map_or(Ok(()), ServiceOptions::check)?;
+        self.bucket.iter().try_for_each(BucketOptions::check)?;
         check_relays(&self.relays)
     }
 
@@ -108,6 +111,7 @@ impl RelayOptions {
         Self {
             data: folder.join(self.data),
             key_file: folder.join(self.key_file),
+            bucket: self.bucket.map(|bucket| bucket.within(folder)),
             relay_list: self.relay_list.map(|path| folder.join(path)),
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
@@ -144,6 +148,7 @@ impl Default for RelayOptions {
             proxy_protocol: false,
             disk_threads_max: cores.min(4) * 16,
             limits: Limits::relay(),
+            bucket: None,
             service: None,
             urgent_mail: None,
             on_urgent_mail: None,

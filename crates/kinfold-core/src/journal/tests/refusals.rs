@@ -41,6 +41,21 @@ fn forged_and_cross_identity_facts_are_refused() {
     assert_eq!((replica.run(&run), replica.run(&run)), (Verdict::Stored, Verdict::Known));
 }
 
+/// Its hashes and its signature are sound, so a guardian would vouch for a body that it lacks.
+#[test]
+fn a_frame_that_names_an_object_in_place_of_a_body_is_malformed() {
+    let (mut run, _) = People::new(1).run(0, None, &[], &[1]);
+    let is_taken = |run: &Run| {
+        let mut frame = crate::wire::Header::begin(Default::default());
+        crate::wire::Message::Run(run.clone()).write(&mut frame);
+        crate::wire::Header::split(&frame).is_some()
+    };
+    assert!(is_taken(&run));
+    let hash = run.bodies[0].hash();
+    run.bodies[0] = FactBody::Away(crate::journal::Away { hash, object: [0; 8], at: 0, bytes: 1 });
+    assert!(!is_taken(&run));
+}
+
 #[test]
 fn forged_replayed_and_cross_identity_statements_change_nothing() {
     let (people, others) = (People::new(1), People::new(2));

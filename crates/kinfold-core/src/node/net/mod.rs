@@ -25,6 +25,7 @@ mod search;
 mod serve;
 mod versions;
 mod waits;
+mod wanted;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

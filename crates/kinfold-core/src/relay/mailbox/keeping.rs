@@ -7,6 +7,7 @@ use crate::journal::Journal;
 use crate::relay::cache::Cache;
 use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Tick};
 use crate::relay::commits::{is_passing, unless_passing};
+use crate::relay::objects::Bulk;
 use crate::relay::{Inbox, Mailboxes, Opened};
 use crate::rows::{Dirty, Rows};
 use crate::statement::Kind;
@@ -232,6 +233,7 @@ impl Mailbox {
                 mailbox.seat(rows, seated, false)
             })
         });
+        relay.objects.note_forgotten(self.id);
         unless_passing(forgotten).map(drop)
     }
 
@@ -254,11 +256,12 @@ impl Mailbox {
         if replica.journal.root.chain > 0 && self.stake().is_none() {
             (self.pass, self.is_old) = (None, false);
         }
-        let bytes_before = replica.journal.total_bytes();
+        let (bytes_before, bulk) = (replica.journal.total_bytes(), Bulk::of(&replica.journal));
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
         journal.tally(rows);
+        relay.objects.note_work(bulk, journal);
         *uses += 1;
         let is_newly_dirty = saved_bytes.is_none() && (journal.dirty || rows.dirty > Dirty::No);
         if is_newly_dirty {

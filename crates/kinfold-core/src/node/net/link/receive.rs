@@ -76,6 +76,7 @@ impl Net {
             Message::Pass(pass) => self.on_pass(home, journal.id, link, pass)?,
             Message::Forgotten(heads) => self.on_forgotten(home, journal, link, &heads)?,
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
+            Message::Wanted(wanted) => self.on_wanted(home, journal, link, wanted)?,
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
             Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
             Message::DiskFull => {

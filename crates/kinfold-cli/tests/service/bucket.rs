@@ -1,0 +1,108 @@
+//! A service whose S3 server hangs or loses an object, and whose relays die between an object and its head.
+
+#[path = "../../../kinfold/tests/sockets/bucket/story.rs"]
+mod story;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::process::Command;
+
+use kinfold::JournalId;
+use kinfold_fleet::sites::{Plan, Server, State};
+
+use self::story::{Family, Hands};
+use crate::cluster::Cluster;
+use crate::support::{PROGRAM, Rig, until};
+
+/// Where SeaweedFS's own file server shows a journal's objects.
+fn folder_url(rig: &Rig, journal: JournalId) -> String {
+    let (s3, key) = (rig.layout().bucket, rig.contact().unwrap().key);
+    format!(
+        "http://{}:{}/buckets/kinfold/{key}/objects/{journal:.2}/{journal}/",
+        s3.ip(),
+        s3.port() + 2
+    )
+}
+
+fn http() -> ureq::Agent {
+    ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().into()
+}
+
+impl Hands for Rig {
+    fn objects(&self, journal: JournalId) -> BTreeSet<String> {
+        let listing = http().get(folder_url(self, journal)).header("Accept", "application/json");
+        let listing = listing.call().unwrap().body_mut().read_to_vec().unwrap();
+        let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap_or_default();
+        let paths = listing["Entries"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .flat_map(|it| it["FullPath"].as_str());
+        paths.map(|path| path.rsplit('/').next().unwrap().into()).collect()
+    }
+
+    fn lose(&self, journal: JournalId, object: &str) {
+        assert!(
+            http().delete(folder_url(self, journal) + object).call().unwrap().status().is_success()
+        );
+    }
+
+    fn set_reachable(&self, is_reachable: bool) {
+        self.set(&[Server::Bucket], if is_reachable { State::Up } else { State::Silent }).unwrap();
+    }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_object() {
+    let rig = Rig::start(Plan::new(1, 3));
+    wrong_settings_are_named(&rig);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut cluster = Cluster::start(0).await;
+        cluster.contacts = vec![rig.contact().unwrap()];
+        let family = Family::found(&cluster).await;
+
+        // The swap that names an object is the first to delete a leaf.
+        let refuse = "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END';
+            CREATE TRIGGER refuse BEFORE DELETE ON kinfold.leaves FOR EACH ROW EXECUTE FUNCTION refuse()";
+        rig.sql(0, refuse).unwrap();
+        family.upload(0).await;
+        let written = || Some(rig.objects(family.journal)).filter(|it| !it.is_empty());
+        let stray = until("an object", written);
+        rig.set(&rig.servers(|it| matches!(it, Server::Relay(_))), State::Down).unwrap();
+        rig.sql(0, "DROP TRIGGER refuse ON kinfold.leaves").unwrap();
+        rig.set_relays(3).unwrap();
+        until("another in its place", || written().filter(|it| it.len() == 1 && it.is_disjoint(&stray)));
+        family.catch_up(5, &[]).await;
+
+        family.outlast_an_outage_and_a_loss(&rig).await;
+        let sql = "SELECT count(*) < 4 FROM kinfold.leaves";
+        until("the photos to leave the cell", || (rig.sql(0, sql).unwrap() == "t").then_some(()));
+        family.delete(&cluster, &rig).await;
+    });
+}
+
+fn wrong_settings_are_named(rig: &Rig) {
+    let (sound, folder) = (rig.relay_settings(0).unwrap(), rig.folder(Server::Relay(0)));
+    fs::write(folder.join("wrong"), "AWS_ACCESS_KEY_ID=kinfold\nAWS_SECRET_ACCESS_KEY=hunter2")
+        .unwrap();
+    let untrusted = rig.layout().etcd_clients(0);
+    for (setting, value, cause) in [
+        ("credentials_file", "wrong".into(), "Check the access key"),
+        ("url", format!("http://{}/another", rig.layout().bucket), "/another: it answers 40"),
+        ("url", format!("https://{untrusted}/kinfold"), "Check `url` and `ca_file`"),
+    ] {
+        let mut settings: toml::Table = fs::read_to_string(&sound).unwrap().parse().unwrap();
+        settings["bucket"][setting] = toml::Value::String(value);
+        settings.remove("metrics");
+        fs::write(folder.join("wrong.toml"), settings.to_string()).unwrap();
+        let mut relay = Command::new(PROGRAM);
+        relay.args(["relay", "--listen=127.0.0.1:0", "--until-stdin-ends", "--config=wrong.toml"]);
+        let output = relay.env("KINFOLD_LOG", "debug").current_dir(&folder).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            !output.status.success() && said.contains(cause) && !said.contains("hunter2"),
+            "{said}"
+        );
+    }
+}

@@ -1,0 +1,27 @@
+//! Giving a mailbox the bodies that its bucket has lost.
+
+use super::Net;
+use crate::journal::Journal;
+use crate::node::Home;
+use crate::sync::{Access, Transfer};
+use crate::wire::Stretch;
+use crate::{LinkId, Result};
+
+impl Net {
+    /// A phone that cannot do it now says nothing, and the mailbox asks the next member.
+    pub(in crate::node) fn on_wanted(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        wanted: Vec<Stretch>,
+    ) -> Result<()> {
+        let may_give = self.channel(journal.id, link).is_some_and(|channel| {
+            channel.is_mailbox && channel.reader.access == Access::Full && !channel.is_at_work()
+        });
+        if !may_give || self.metered {
+            return Ok(());
+        }
+        self.start_giving(home, journal, link, Transfer::again(wanted))
+    }
+}

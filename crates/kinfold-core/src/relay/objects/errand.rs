@@ -1,0 +1,215 @@
+//! One mailbox's work with the bucket. The mailbox is never locked while the bucket is asked.
+
+use std::collections::BTreeSet;
+use std::sync::mpsc;
+
+use super::ledger::{Ledger, Thin};
+use super::queue::Chore;
+use super::{Bucket, Miss, ObjectName};
+use crate::journal::{Cut, Journal, Load};
+use crate::limits::{CHUNK_BYTES, OBJECT_BYTES_MAX};
+use crate::relay::Mailboxes;
+use crate::rows::Rows;
+use crate::{Error, JournalId, Result, Time};
+
+/// An object is gathered in steps of this much, between which the mailbox takes saves.
+const STEP_BYTES: u64 = 256 << 10;
+
+pub(super) struct Errand<'a> {
+    pub relay: &'a Mailboxes,
+    pub bucket: &'a dyn Bucket,
+    pub id: JournalId,
+    pub clock: &'a dyn Fn() -> Time,
+}
+
+/// Why an errand ends before it is done.
+enum Halt {
+    /// The bucket or the store is out of reach, or the mailbox has changed.
+    Later,
+    Failed(Error),
+}
+
+impl From<Miss> for Halt {
+    fn from(_: Miss) -> Self {
+        Self::Later
+    }
+}
+
+impl Errand<'_> {
+    /// Says whether all is done. If not, `chore` is what is left.
+    pub fn run(&self, chore: &mut Chore) -> Result<bool> {
+        let outcome = self.steps(chore);
+        self.relay.shrink((self.clock)())?;
+        match outcome {
+            Ok(()) => Ok(!chore.lists && chore.lost.is_empty()),
+            Err(Halt::Later) => Ok(false),
+            Err(Halt::Failed(error)) => Err(error),
+        }
+    }
+
+    fn steps(&self, chore: &mut Chore) -> Result<(), Halt> {
+        // A reader finds only the first lost object of a log.
+        if !chore.lost.is_empty() {
+            self.take_inventory(chore)?;
+        }
+        for thin in self.review(chore)? {
+            self.recall(thin, chore)?;
+        }
+        while self.is_worth_sending(chore)? {
+            self.send(chore)?;
+        }
+        self.review(chore)?;
+        if chore.lists { self.take_inventory(chore) } else { Ok(()) }
+    }
+
+    fn review(&self, chore: &mut Chore) -> Result<Vec<Thin>, Halt> {
+        let now = (self.clock)();
+        if chore.lost.is_empty()
+            && !self.look(|journal, _, it| Ok(it.needs_review(journal, now)))?
+        {
+            return Ok(Vec::new());
+        }
+        // A commit whose outcome is unknown may have removed notes too.
+        let lists = std::mem::replace(&mut chore.lists, true);
+        let (has_removed, thin) = self.commit(|journal, rows| {
+            Ledger::edit(journal, rows, |ledger, rows| {
+                chore.lost.iter().for_each(|name| ledger.note_lost(name));
+                ledger.review(journal, rows, now)
+            })
+        })?;
+        chore.lists = lists || has_removed;
+        if !std::mem::take(&mut chore.lost).is_empty() {
+            self.relay.have_compared(self.id);
+        }
+        Ok(thin)
+    }
+
+    /// Deletes the objects that have no note, and finds the notes that have no object.
+    ///
+    /// A note comes before its object, and a name is never noted twice. So an object that was listed,
+    /// and has no note in a head that is current *after* that, will never be named.
+    fn take_inventory(&self, chore: &mut Chore) -> Result<(), Halt> {
+        let mut unlisted = self.look(|_, _, ledger| Ok(BTreeSet::from_iter(ledger.named())))?;
+        let mut listed = self.bucket.list(self.id)?;
+        let ledger = self.commit(|journal, rows| Ledger::load(journal, rows))?;
+        listed.iter().for_each(|name| _ = unlisted.remove(name));
+        chore.lost.extend(unlisted.iter().filter(|name| ledger.has(name) && !ledger.is_lost(name)));
+        listed.retain(|name| !ledger.has(name));
+        if !listed.is_empty() {
+            self.bucket.delete(self.id, &listed)?;
+        }
+        chore.lists = false;
+        Ok(())
+    }
+
+    /// Brings an object's bodies back into the rows, from where they leave with others.
+    fn recall(&self, (name, spans): Thin, chore: &mut Chore) -> Result<(), Halt> {
+        let (deliver, delivered) = mpsc::channel();
+        self.bucket.read(
+            self.id,
+            name,
+            0..OBJECT_BYTES_MAX,
+            Box::new(move |it| _ = deliver.send(it)),
+        );
+        let bytes = match delivered.recv().unwrap_or(Err(Miss::OutOfReach)) {
+            Err(Miss::Lost) => Vec::new(),
+            read => read?,
+        };
+        let is_rotten = std::cell::Cell::new(false);
+        self.commit(|journal, rows| {
+            let mut back = Vec::new();
+            for span in &spans {
+                back.extend(journal.bring_back(rows, span.clone(), |_, away| {
+                    let found = (away.object == name).then(|| away.find_in(&bytes, 0))?;
+                    is_rotten.update(|it| it || found.is_none());
+                    found
+                })?);
+            }
+            Ledger::edit(journal, rows, |ledger, _| {
+                ledger.note_back(&back);
+                Ok(())
+            })
+        })?;
+        chore.lost.extend(is_rotten.get().then_some(name));
+        Ok(())
+    }
+
+    fn is_worth_sending(&self, chore: &Chore) -> Result<bool, Halt> {
+        let facts_min = if chore.is_early() { OBJECT_BYTES_MAX / CHUNK_BYTES } else { 1 };
+        self.look(|journal, _, ledger| {
+            Ok(ledger.to_send(journal, (self.clock)()).is_some_and(|(from, to)| {
+                let counts =
+                    journal.firsts_between(&from, &to).map(|it| to.get(it.branch) - it.seq + 1);
+                counts.sum::<u64>() >= facts_min as u64
+            }))
+        })
+    }
+
+    /// Notes a fresh name, writes one object, and has the rows name it if the note is still there.
+    fn send(&self, chore: &mut Chore) -> Result<(), Halt> {
+        let (name, now) = (self.bucket.fresh_name()?, (self.clock)());
+        let facts = self.commit(|journal, rows| {
+            Ledger::edit(journal, rows, |ledger, _| {
+                let facts = ledger.to_send(journal, now);
+                Ok(facts.inspect(|_| ledger.begin_writing(journal, name, now)))
+            })
+        })?;
+        let written = facts.map_or(Ok(()), |facts| self.write(name, facts));
+        if let Err(Halt::Later) = written {
+            chore.lists = true;
+            self.commit(|journal, rows| {
+                Ledger::edit(journal, rows, |ledger, _| {
+                    ledger.give_up_writing(name);
+                    Ok(())
+                })
+            })?;
+        }
+        written
+    }
+
+    fn write(&self, name: ObjectName, (from, to): (Cut, Cut)) -> Result<(), Halt> {
+        let mut load = Load::new(name, from);
+        let mut gather = |journal: &Journal, rows: &mut Rows, ledger: Ledger| {
+            let is_noted = ledger.is_writing(journal, name);
+            is_noted.then(|| journal.gather(rows, &mut load, &to, STEP_BYTES)).transpose()
+        };
+        while self.look(&mut gather)?.ok_or(Halt::Later)? {}
+        let bytes = load.bytes.len() as u64;
+        if bytes > 0 {
+            self.bucket.put(self.id, name, std::mem::take(&mut load.bytes))?;
+        }
+        let is_named = self.commit(|journal, rows| {
+            let mut ledger = Ledger::load(journal, rows)?;
+            if !ledger.is_writing(journal, name) {
+                return Ok(false);
+            }
+            journal.send_away(rows, &load)?;
+            ledger.end_writing(&load, bytes);
+            ledger.save(rows).map(|()| true)
+        })?;
+        is_named.then_some(()).ok_or(Halt::Later)
+    }
+
+    /// Reads the mailbox as this relay has it, which may be out of date.
+    fn look<T>(
+        &self,
+        read: impl FnOnce(&Journal, &mut Rows, Ledger) -> Result<T>,
+    ) -> Result<T, Halt> {
+        let seen = self.relay.look_into(self.id, (self.clock)(), |_, replica| {
+            let ledger = Ledger::load(&replica.journal, &mut replica.rows)?;
+            read(&replica.journal, &mut replica.rows, ledger)
+        });
+        seen.map_err(Halt::Failed)?.ok_or(Halt::Later)
+    }
+
+    /// Works on the current head, and returns once that is durable.
+    fn commit<T>(
+        &self,
+        work: impl FnOnce(&mut Journal, &mut Rows) -> Result<T>,
+    ) -> Result<T, Halt> {
+        let done = self
+            .relay
+            .transact(self.id, (self.clock)(), |_, it| work(&mut it.journal, &mut it.rows));
+        done.map_err(Halt::Failed)?.ok_or(Halt::Later)
+    }
+}

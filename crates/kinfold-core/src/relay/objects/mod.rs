@@ -1,0 +1,189 @@
+//! Large values and old facts, whose bodies lie in a bucket. docs/protocol/objects.md has the rules.
+//!
+//! An upload is committed to the store like any other, and an *errand* moves its bodies afterwards.
+//! No link, lock or commit ever waits for the bucket.
+
+mod errand;
+mod ledger;
+mod queue;
+mod reading;
+mod refill;
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::atomic::AtomicUsize;
+use std::sync::{Arc, Mutex, OnceLock};
+
+use serde::{Deserialize, Serialize};
+
+use self::errand::Errand;
+use self::ledger::Ledger;
+pub(super) use self::queue::Bulk;
+use self::queue::{Chore, Queue};
+pub(super) use self::refill::Refill;
+use super::{Mailboxes, lock};
+use crate::journal::Journal;
+pub use crate::journal::{Miss, ObjectName};
+use crate::rows::Rows;
+use crate::{JournalId, Result, Time};
+
+/// Takes the bytes that a [`Bucket`] has read, on any thread.
+pub type Delivery = Box<dyn FnOnce(Result<Vec<u8>, Miss>) + Send>;
+
+/// Where a relay keeps objects. Every call ends within seconds.
+pub trait Bucket: Send + Sync {
+    /// Whether it has answered lately. This does not wait.
+    fn is_up(&self) -> bool;
+
+    /// A random name.
+    fn fresh_name(&self) -> Result<ObjectName, Miss>;
+
+    /// Writes an object durably. After a failure it may exist, or appear at any later time.
+    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Miss>;
+
+    /// Reads as much of `range` as the object has. This does not wait.
+    fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery);
+
+    /// All objects of one journal.
+    fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss>;
+
+    /// Deletes those of these objects that exist.
+    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss>;
+}
+
+/// For how long a relay with a bucket keeps facts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Keep {
+    /// For as long as it has room, so that no friend has to upload a recovery.
+    #[default]
+    Always,
+    /// Until a quorum of guardians and every member hold them.
+    UntilHeld,
+}
+
+#[derive(Default)]
+pub(super) struct Objects {
+    bucket: OnceLock<(Arc<dyn Bucket>, Keep)>,
+    queue: Mutex<Queue>,
+    /// What transfers have asked the bucket for, and have yet to send.
+    read_bytes: Arc<AtomicUsize>,
+    /// The mailboxes that have left facts out of an answer while the bucket was out of reach.
+    short: Mutex<BTreeSet<JournalId>>,
+}
+
+impl Objects {
+    pub fn drops_what_is_held(&self) -> bool {
+        self.bucket.get().is_some_and(|(_, keep)| *keep == Keep::UntilHeld)
+    }
+
+    fn bucket_if_up(&self) -> Option<&dyn Bucket> {
+        self.bucket.get().map(|(bucket, _)| &**bucket).filter(|bucket| bucket.is_up())
+    }
+
+    fn plan(&self, id: JournalId, change: impl FnOnce(&mut Chore)) {
+        if self.bucket.get().is_some() {
+            lock(&self.queue).add(id, change);
+        }
+    }
+
+    /// Call it after any work on a mailbox, which had the bulk `before`.
+    pub fn note_work(&self, before: Bulk, journal: &Journal) {
+        if let Some(chunk_bytes) = Bulk::of(journal).needs_errand_since(before) {
+            self.stir(journal.id, chunk_bytes);
+        }
+    }
+
+    fn stir(&self, id: JournalId, chunk_bytes: u64) {
+        self.plan(id, |chore| chore.stir(chunk_bytes));
+    }
+
+    pub fn note_forgotten(&self, id: JournalId) {
+        self.plan(id, |chore| chore.lists = true);
+    }
+
+    /// The sweep's part: it dates the facts, and finds the errands that a crash has cut short.
+    pub fn sweep(&self, journal: &Journal, rows: &mut Rows, now: Time) -> Result<()> {
+        if self.bucket.get().is_some()
+            && Ledger::edit(journal, rows, |ledger, _| {
+                ledger.date_facts(journal, now);
+                Ok(ledger.needs_review(journal, now) || ledger.to_send(journal, now).is_some())
+            })?
+        {
+            self.plan(journal.id, |_| {});
+        }
+        Ok(())
+    }
+}
+
+impl Mailboxes {
+    /// Has the mailboxes move bodies to `bucket`. Call it once, before the first visit.
+    pub fn use_bucket(&self, bucket: Arc<dyn Bucket>, keep: Keep) {
+        self.objects.bucket.get_or_init(|| (bucket, keep));
+    }
+
+    /// Does what one mailbox needs of the bucket, and says whether any needed something. It waits for
+    /// the bucket and the store, and holds one object in memory. Several threads may call it.
+    pub fn run_errand(&self, clock: &dyn Fn() -> Time) -> Result<bool> {
+        let Some(bucket) = self.objects.bucket_if_up() else { return Ok(false) };
+        let Some((id, mut chore)) = lock(&self.objects.queue).take() else { return Ok(false) };
+        let is_done = Errand { relay: self, bucket, id, clock }.run(&mut chore);
+        lock(&self.objects.queue).finish(id, (is_done != Ok(true)).then_some(chore));
+        is_done.map(|_| true)
+    }
+
+    /// How many mailboxes wait for an errand, or have one.
+    pub fn errand_count(&self) -> usize {
+        lock(&self.objects.queue).len()
+    }
+
+    /// Whether answers have left out facts, because there is no bucket or it is out of reach.
+    pub fn misses_bucket(&self) -> bool {
+        !lock(&self.objects.short).is_empty()
+    }
+
+    /// Whether this relay sweeps any cell, and so should list the bucket.
+    pub fn leads_any(&self) -> bool {
+        self.depot.cells().into_iter().any(|cell| self.depot.leads(cell))
+    }
+
+    /// Takes part of a listing of the whole bucket, and plans an errand if it shows a stray object.
+    /// This finds what is left when a mailbox is forgotten in a crash, or a write arrives very late.
+    pub fn note_listed(&self, id: JournalId, names: &[ObjectName], now: Time) -> Result<()> {
+        if self.leads(id)
+            && self.look_into(id, now, |_, replica| {
+                let ledger = Ledger::load(&replica.journal, &mut replica.rows)?;
+                Ok(names.iter().all(|name| ledger.has(name)))
+            })? == Some(false)
+        {
+            self.objects.plan(id, |chore| chore.lists = true);
+        }
+        self.shrink(now)
+    }
+
+    /// Has the listeners of a mailbox ask again at the first tending at which the bucket is up.
+    fn note_short(&self, id: JournalId) {
+        let mut short = lock(&self.objects.short);
+        if short.len() < self.limits.channels_max {
+            short.insert(id);
+        }
+    }
+
+    pub(super) fn wants_errands(&self) -> bool {
+        self.objects.bucket_if_up().is_some() && (self.errand_count() > 0 || self.misses_bucket())
+    }
+
+    /// Call it with each tending.
+    pub(super) fn tend_objects(&self) {
+        lock(&self.objects.queue).tick();
+        if self.objects.bucket_if_up().is_some() {
+            let short = std::mem::take(&mut *lock(&self.objects.short));
+            short.into_iter().for_each(|id| self.have_compared(id));
+        }
+    }
+
+    /// Has the phones that listen to a mailbox ask it again.
+    fn have_compared(&self, id: JournalId) {
+        self.locked(id, |mailbox| mailbox.have_all_compare());
+    }
+}

@@ -1,0 +1,116 @@
+//! The mailboxes that wait for an errand. It is only in memory: the sweep finds them again.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use super::ObjectName;
+use crate::journal::Journal;
+use crate::limits::OBJECT_BYTES_MAX;
+use crate::{JournalId, Lane};
+
+/// An errand waits for this many tendings with no upload, so that objects are few and large.
+const QUIET_TENDINGS: u8 = 3;
+/// Further mailboxes are left to the sweep.
+const WAITING_MAX: usize = 65_536;
+
+#[derive(Default)]
+pub(super) struct Queue {
+    chores: BTreeMap<JournalId, Chore>,
+    /// Those of them whose wait is over.
+    due: VecDeque<JournalId>,
+    running: BTreeSet<JournalId>,
+}
+
+/// What an errand is to do besides what the mailbox's ledger shows.
+#[derive(Default)]
+pub(super) struct Chore {
+    /// To compare the journal's objects in the bucket with its ledger.
+    pub lists: bool,
+    /// Objects that a read has found lost or rotten.
+    pub lost: BTreeSet<ObjectName>,
+    chunk_bytes: u64,
+    quiet_tendings: u8,
+    is_due: bool,
+}
+
+/// As much of a journal as shows whether some work on it calls for an errand.
+#[derive(Clone, Copy)]
+pub(in crate::relay) struct Bulk {
+    chunks: u64,
+    bytes: u64,
+    prefixes: (u64, Option<u64>),
+}
+
+impl Bulk {
+    pub fn of(journal: &Journal) -> Self {
+        let bulk = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
+        let (chunks, root) = (bulk.map(|(tip, _)| tip.seq).sum(), &journal.root);
+        Self { chunks, bytes: root.bytes, prefixes: (root.number.max(1), root.annex.tail) }
+    }
+
+    /// If chunks have come or bodies have gone: about how many bytes have come.
+    pub(super) fn needs_errand_since(self, before: Self) -> Option<u64> {
+        (self.chunks != before.chunks
+            || self.bytes < before.bytes
+            || self.prefixes != before.prefixes)
+            .then(|| self.bytes.saturating_sub(before.bytes))
+    }
+}
+
+impl Chore {
+    /// Notes a change, which begins the wait afresh.
+    pub fn stir(&mut self, chunk_bytes: u64) {
+        (self.chunk_bytes, self.quiet_tendings) = (self.chunk_bytes + chunk_bytes, 0);
+    }
+
+    /// Whether an upload is still going on, so that only full objects are worth writing.
+    pub fn is_early(&self) -> bool {
+        self.quiet_tendings < QUIET_TENDINGS
+    }
+
+    /// Says whether its wait has just ended.
+    fn falls_due(&mut self) -> bool {
+        let is_urgent = self.chunk_bytes >= OBJECT_BYTES_MAX as u64 || !self.lost.is_empty();
+        (is_urgent || !self.is_early()) && !std::mem::replace(&mut self.is_due, true)
+    }
+}
+
+impl Queue {
+    pub fn len(&self) -> usize {
+        self.chores.len() + self.running.len()
+    }
+
+    pub fn add(&mut self, id: JournalId, change: impl FnOnce(&mut Chore)) {
+        if self.chores.len() < WAITING_MAX || self.chores.contains_key(&id) {
+            let chore = self.chores.entry(id).or_default();
+            change(chore);
+            self.due.extend((!self.running.contains(&id) && chore.falls_due()).then_some(id));
+        }
+    }
+
+    pub fn tick(&mut self) {
+        for (id, chore) in &mut self.chores {
+            chore.quiet_tendings = chore.quiet_tendings.saturating_add(1);
+            self.due.extend((!self.running.contains(id) && chore.falls_due()).then_some(*id));
+        }
+    }
+
+    pub fn take(&mut self) -> Option<(JournalId, Chore)> {
+        let (id, chore) = self.chores.remove_entry(&self.due.pop_front()?)?;
+        self.running.insert(id);
+        if chore.is_early() {
+            self.add(id, |_| {});
+        }
+        Some((id, chore))
+    }
+
+    /// What is `left` is tried again after a tending or more.
+    pub fn finish(&mut self, id: JournalId, left: Option<Chore>) {
+        if let Some(mut left) = left {
+            self.add(id, |chore| {
+                chore.lists |= left.lists;
+                chore.lost.append(&mut left.lost);
+            });
+        }
+        self.running.remove(&id);
+    }
+}

@@ -1,0 +1,79 @@
+//! Reading bodies from the bucket for an answer, which goes on without those that it cannot have.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::{Miss, refill};
+use crate::Result;
+use crate::journal::{Journal, Read, Supply};
+use crate::limits::{OBJECT_BYTES_MAX, RUN_BYTES_FULL};
+use crate::relay::mailbox::Caller;
+use crate::relay::{Inbox, Mailboxes};
+use crate::rows::Rows;
+use crate::sync::{Access, Transfer};
+
+/// A read is as long as the phone's credit, so it is soon sent. But each is a request.
+const READ_BYTES_MIN: usize = 4 * RUN_BYTES_FULL;
+
+impl Caller<'_> {
+    /// Writes the next page of the link's backlog, or asks the bucket for what that needs.
+    pub fn write_page(&mut self, journal: &Journal, rows: &mut Rows, access: Access) -> Result<()> {
+        let (relay, inbox, id) = (self.relay, self.inbox, journal.id);
+        let bytes = self.session.credit_bytes().clamp(READ_BYTES_MIN, OBJECT_BYTES_MAX);
+        let (mut missed, mut has_room) = (Vec::new(), true);
+        let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
+            if transfer.supply.wanted.is_some() {
+                has_room = relay.read_ahead_for(journal, &mut transfer.supply, bytes, inbox);
+                return Ok(false);
+            }
+            let known = transfer.supply.missed.len();
+            transfer.limit_to(access);
+            let is_done = transfer.write_page(journal, rows, out);
+            missed.extend_from_slice(&transfer.supply.missed[known..]);
+            is_done
+        };
+        self.session.continue_transfer(self.now.monotonic_ms, write)?;
+        if !has_room {
+            self.session.stop_transfers(id);
+            self.session.send_busy(id, self.counters);
+        }
+        for (name, miss) in missed {
+            match miss {
+                Miss::Lost if refill::is_wanted(journal, rows, &name)? => {}
+                Miss::Lost => relay.objects.plan(id, |chore| _ = chore.lost.insert(name)),
+                Miss::OutOfReach => relay.note_short(id),
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Mailboxes {
+    /// Asks for what `supply` wants, and for `bytes` at least. Says whether there is memory for that.
+    fn read_ahead_for(
+        &self,
+        journal: &Journal,
+        supply: &mut Supply,
+        bytes: usize,
+        inbox: &Arc<Inbox>,
+    ) -> bool {
+        let Some((object, wanted)) = supply.wanted.take() else { return true };
+        // Whole rows, if the next are as long as this one.
+        let range = wanted.start..wanted.start + bytes.next_multiple_of(wanted.len().max(1));
+        let all_bytes = self.objects.read_bytes.clone();
+        let has_room = all_bytes.fetch_add(range.len(), Relaxed) < self.limits.window_bytes;
+        let read =
+            Arc::new(Read { object, range: range.clone(), result: Default::default(), all_bytes });
+        supply.add(read.clone());
+        let inbox = inbox.clone();
+        let deliver = move |result| {
+            read.result.get_or_init(|| result);
+            inbox.wake();
+        };
+        match self.objects.bucket_if_up().filter(|_| has_room) {
+            Some(bucket) => bucket.read(journal.id, object, range, Box::new(deliver)),
+            None => deliver(Err(Miss::OutOfReach)),
+        }
+        has_room
+    }
+}

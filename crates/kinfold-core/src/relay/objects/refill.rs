@@ -1,0 +1,120 @@
+//! Getting the bodies of a lost object back from a member, and nothing else.
+
+use super::ObjectName;
+use super::ledger::Ledger;
+use crate::Result;
+use crate::journal::{Journal, Place, Usage};
+use crate::limits::HEADS_MAX;
+use crate::relay::mailbox::Caller;
+use crate::rows::{RowKey, Rows, Table};
+use crate::wire::{Ask, Chunks, Message, Stretch};
+
+/// Another member is asked once the last one has sent nothing for this long.
+const TURN_MS: u64 = 10_000;
+
+/// One member at a time is asked, or five who wake together would each send it all.
+#[derive(Default)]
+pub(in crate::relay) struct Refill {
+    turn_ends_ms: u64,
+}
+
+impl Refill {
+    /// Asks a member for the lost bodies that its question shows it to hold, unless it is metered
+    /// or has its own upload to make.
+    pub fn ask(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        caller: &mut Caller,
+        ask: &Ask,
+    ) -> Result<()> {
+        let (mut wanted, now_ms) = (wanted(rows)?, caller.now.monotonic_ms);
+        if wanted.is_empty() || now_ms < self.turn_ends_ms || caller.relay.is_cramped() {
+            return Ok(());
+        }
+        match &ask.detail {
+            Some(it) if it.chunks == Chunks::All && !it.offers_backlog(journal) => {
+                let held = it.held(journal, rows)?.0;
+                wanted.retain(|it| held.covers(&journal.up_to([(it.last.log, it.last.seq)])));
+            }
+            None if ask.holds == journal.digest() => {}
+            _ => wanted.clear(),
+        }
+        if !wanted.is_empty() {
+            self.turn_ends_ms = now_ms + TURN_MS;
+            caller.session.send(journal.id, &Message::Wanted(wanted));
+        }
+        Ok(())
+    }
+
+    /// Takes the lost bodies that are among a member's `goods`. Says whether there were any.
+    pub fn take(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        caller: &Caller,
+        goods: &[Message],
+    ) -> Result<bool> {
+        let mut wanted = wanted(rows)?;
+        if wanted.is_empty() {
+            return Ok(false);
+        }
+        let (mut ledger, count, mut has_taken) =
+            (Ledger::load(journal, rows)?, wanted.len(), false);
+        for message in goods {
+            let Message::Run(run) = message else { continue };
+            let positions = run.first..run.last() + 1;
+            let back = journal.bring_back(rows, (run.log, positions.clone()), |seq, away| {
+                let body = run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes();
+                (ledger.is_lost(&away.object) && away.is(body)).then_some(body)
+            })?;
+            if !back.is_empty() {
+                // Until the errand's review, which reads the rows.
+                wanted.retain_mut(|it| {
+                    if it.last.log == run.log && positions.contains(&it.first) {
+                        it.first = positions.end;
+                    }
+                    it.first <= it.last.seq
+                });
+                ledger.note_back(&back);
+                ledger.save(rows).and_then(|()| save(rows, &wanted))?;
+                self.turn_ends_ms = caller.now.monotonic_ms + TURN_MS;
+                caller.relay.objects.stir(journal.id, run.weight_bytes());
+                has_taken = true;
+            }
+        }
+        if wanted.len() < count {
+            caller.relay.note_short(journal.id);
+        }
+        Ok(has_taken)
+    }
+}
+
+/// Notes that the bodies in these objects, and no others, are to be asked for.
+pub(super) fn want<'a>(
+    journal: &Journal,
+    rows: &mut Rows,
+    lost: impl Iterator<Item = &'a Usage>,
+) -> Result<()> {
+    let mut stretches = Vec::new();
+    for (&branch, span) in lost.flat_map(|usage| &usage.spans).take(HEADS_MAX) {
+        let last = journal.head_at(rows, Place { branch, seq: span.end - 1 })?;
+        stretches.push(Stretch { first: span.start, last });
+    }
+    if stretches == wanted(rows)? { Ok(()) } else { save(rows, &stretches) }
+}
+
+/// Whether the loss of this object is known, and members are being asked.
+pub(super) fn is_wanted(journal: &Journal, rows: &mut Rows, name: &ObjectName) -> Result<bool> {
+    Ok(Ledger::load(journal, rows)?.is_lost(name) && !wanted(rows)?.is_empty())
+}
+
+fn wanted(rows: &mut Rows) -> Result<Vec<Stretch>> {
+    Ok(rows.get(&row())?.unwrap_or_default())
+}
+
+fn save(rows: &mut Rows, wanted: &[Stretch]) -> Result<()> {
+    if wanted.is_empty() { rows.delete(&row()) } else { rows.put(&row(), &wanted) }
+}
+
+fn row() -> RowKey {
+    RowKey::new(0, Table::Objects).bytes(b"wanted")
+}

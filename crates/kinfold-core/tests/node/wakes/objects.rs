@@ -1,0 +1,276 @@
+//! A relay whose large values and old facts lie in a bucket, which fails.
+
+use kinfold_core::cluster::MemoryBucket;
+use kinfold_core::limits::{OBJECT_BYTES_MAX, UNASKED_WAIT_S};
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use super::{PHOTO_BYTES, RELAY, meter, sync};
+use crate::deletion::pass_days;
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+const MISSING: [(Cause, Option<usize>); 1] = [(Cause::Missing, Some(RELAY))];
+
+/// Phones that cannot reach each other, and one relay with a bucket.
+fn with_bucket(keep: Keep) -> (World, MemoryBucket) {
+    let (mut world, bucket) = (World::new(1), MemoryBucket::default());
+    world.only(&[]);
+    bucket.state().keep = keep;
+    world.peers[RELAY].bucket = Some(bucket.clone());
+    for peer in 0..=RELAY {
+        world.peers[peer].config.direct = Direct::Never;
+        world.restart(peer);
+    }
+    (world, bucket)
+}
+
+/// The same with this many photos, each in an object, which only the owner holds.
+fn with_photos(count: u8) -> (World, MemoryBucket) {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    (0..count).for_each(|number| upload(&mut world, number));
+    assert_eq!(bucket.state().objects.len(), usize::from(count));
+    (world, bucket)
+}
+
+fn upload(world: &mut World, number: u8) {
+    world.put(OWNER, &format!("photo-{number}"), &bytes(number, PHOTO_BYTES));
+    assert_eq!(sync(world, OWNER), []);
+    rest(world);
+}
+
+/// The relay sweeps its mailbox, and runs its errands.
+fn rest(world: &mut World) {
+    let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
+    (0..2).for_each(|_| mailboxes.tend(world.time(RELAY)).unwrap());
+    world.stir(RELAY);
+    world.run_for(15_000);
+}
+
+#[track_caller]
+fn assert_fetches_photos(world: &mut World, count: u8) {
+    assert_eq!(sync(world, SECOND), []);
+    for number in 0..count {
+        let values = world.get(SECOND, &format!("photo-{number}"), Scope::Latest).unwrap();
+        assert!(values == [bytes(number, PHOTO_BYTES)], "photo {number}");
+    }
+}
+
+fn object_bytes(bucket: &MemoryBucket) -> usize {
+    bucket.state().objects.values().map(Vec::len).sum()
+}
+
+fn uploaded_bytes(world: &World) -> usize {
+    world.frames.iter().filter(|(_, to, _)| *to == RELAY).map(|(.., frame)| frame.len()).sum()
+}
+
+/// A note is acknowledged and a rotation commits, with each phone online alone.
+#[track_caller]
+fn assert_notes_and_votes_go_on(world: &mut World) {
+    let (note, rotation) =
+        (world.put(OWNER, "note", b"text"), world.propose(OWNER, Operation::Rotate));
+    (0..6).for_each(|_| world.wake(&[OWNER, SECOND, 2, 3, 4, 5]));
+    assert!(world.acked(OWNER, note) && world.done(OWNER, rotation));
+    assert_eq!(world.settled(SECOND, "note"), [b"text"]);
+}
+
+#[test]
+fn a_large_value_leaves_the_store_in_few_objects_and_restores_its_owner_with_no_upload() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    let video = bytes(1, 10_000_000);
+    world.put(OWNER, "video", &video);
+    world.wake(&[OWNER, 2, 3, 4]);
+    assert_eq!(bucket.state().writes, 3);
+    assert!(bucket.state().objects.values().all(|object| object.len() <= OBJECT_BYTES_MAX));
+    assert!(world.counters(RELAY).held_bytes < 50_000);
+
+    world.frames.clear();
+    bucket.state().reads = 0;
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    (0..6).for_each(|_| world.wake(&[2, 3, 4, NEW]));
+    assert!(world.done(NEW, recovery) && world.settled(NEW, "video") == [video]);
+    assert!(uploaded_bytes(&world) < 200_000 && bucket.state().reads <= 12);
+}
+
+#[test]
+fn with_the_bucket_down_only_the_values_in_it_wait_and_no_wake_that_lacks_them_succeeds() {
+    let (mut world, bucket) = with_photos(1);
+    world.wake(&[2, 3, 4]);
+    bucket.state().is_down = true;
+    assert_notes_and_votes_go_on(&mut world);
+    world.only(&[]);
+    upload(&mut world, 1);
+    assert_eq!((sync(&mut world, 2), sync(&mut world, 5)), (vec![], MISSING.into()));
+
+    world.only(&[5]);
+    bucket.state().is_down = false;
+    rest(&mut world);
+    assert!(world.status(5).bytes > 2 * PHOTO_BYTES as u64, "it goes on in the same wake");
+    assert!(world.counters(RELAY).held_bytes < 50_000);
+    assert_fetches_photos(&mut world, 2);
+}
+
+#[test]
+fn a_read_that_hangs_holds_up_no_note_on_its_link() {
+    let (mut world, bucket) = with_photos(1);
+    bucket.state().hung = Some(Vec::new());
+    world.only(&[OWNER, 2, 3, 4]);
+    let note = world.put(OWNER, "note", b"text");
+    world.run_for(100);
+    assert!(world.acked(OWNER, note));
+
+    let hung = bucket.state().hung.take().unwrap();
+    assert_eq!(hung.len(), 3);
+    hung.into_iter().for_each(|deliver| deliver(Err(Miss::OutOfReach)));
+    world.stir(RELAY);
+    world.run();
+    rest(&mut world);
+    world.assert_equal(&[OWNER, 2, 3, 4]);
+}
+
+#[test]
+fn one_member_refills_only_the_object_that_is_lost_or_rotten() {
+    let harms: [fn(&mut Vec<u8>); 3] =
+        [Vec::clear, |it| it.truncate(700_000), |it| it[1_500_000] ^= 1];
+    for harm in harms {
+        let (mut world, bucket) = with_photos(3);
+        world.wake(&GUARDIANS);
+        harm(bucket.state().objects.values_mut().nth(1).unwrap());
+        bucket.state().objects.retain(|_, object| !object.is_empty());
+        world.only(&[]);
+        world.frames.clear();
+        assert_eq!(sync(&mut world, SECOND), MISSING);
+
+        world.restart(RELAY);
+        meter(&mut world, &[2], true);
+        world.only(&[2]);
+        assert!(uploaded_bytes(&world) < 50_000);
+        world.only(&GUARDIANS);
+        rest(&mut world);
+        assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&uploaded_bytes(&world)));
+        assert_fetches_photos(&mut world, 3);
+        assert!(object_bytes(&bucket) < 3 * PHOTO_BYTES + 50_000);
+        assert!(world.counters(RELAY).held_bytes < 50_000);
+    }
+}
+
+#[test]
+fn a_bucket_that_has_lost_everything_is_refilled_in_one_wake() {
+    let (mut world, bucket) = with_photos(3);
+    bucket.state().objects.clear();
+    assert_eq!((sync(&mut world, 2), sync(&mut world, OWNER)), (MISSING.into(), vec![]));
+    assert_fetches_photos(&mut world, 3);
+}
+
+#[test]
+fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
+    for crashes in [false, true] {
+        let (mut world, bucket) = with_bucket(Keep::Always);
+        let (disk, error) = (world.peers[RELAY].disk.clone(), DiskError::Failed("crash".into()));
+        let crash = move || {
+            disk.set_fault(Some(Fault { point: Point::Write, after: 0, error, lands: false }))
+        };
+        match crashes {
+            true => bucket.state().after_write = Some(Box::new(crash)),
+            false => bucket.state().hides_writes = true,
+        }
+        upload(&mut world, 0);
+        assert!(bucket.state().writes > 0 && world.counters(RELAY).held_bytes > PHOTO_BYTES as u64);
+        bucket.state().hides_writes = false;
+        (0..3).for_each(|_| rest(&mut world));
+        assert!(bucket.state().objects.len() == 1 && world.counters(RELAY).held_bytes < 50_000);
+        assert_fetches_photos(&mut world, 1);
+    }
+}
+
+#[test]
+fn a_listing_finds_a_write_that_came_late_and_spares_the_rest() {
+    let (mut world, bucket) = with_photos(1);
+    let (named, late) = (bucket.state().objects.clone(), [9; 8]);
+    bucket.state().objects.insert((world.journal, late), vec![1]);
+    let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
+    mailboxes.note_listed(world.journal, &[late], world.time(RELAY)).unwrap();
+    rest(&mut world);
+    assert!(bucket.state().objects == named);
+}
+
+#[test]
+fn a_compaction_gives_room_back_and_a_store_that_is_put_back_reads_nothing_wrong() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    world.put(OWNER, "replaced", &bytes(9, 5_000_000));
+    upload(&mut world, 0);
+    world.put(OWNER, "replaced", b"gone");
+    pass_days(&mut world, 0, &ROSTER);
+    let backup = world.peers[RELAY].disk.snapshot();
+    for days in [7, 28, UNASKED_WAIT_S / (24 * 3600), 1] {
+        pass_days(&mut world, days, &ROSTER);
+    }
+    assert!((PHOTO_BYTES..PHOTO_BYTES + 50_000).contains(&object_bytes(&bucket)));
+    assert!(world.counters(RELAY).held_bytes < 100_000);
+
+    world.kill(RELAY);
+    world.peers[RELAY].disk.restore_data(&backup);
+    world.restart(RELAY);
+    world.set_online(RELAY, true);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    (0..8).for_each(|_| world.wake(&[2, 3, 4, NEW]));
+    assert!(world.done(NEW, recovery) && world.settled(NEW, "photo-0") == [bytes(0, PHOTO_BYTES)]);
+    assert!(object_bytes(&bucket) < PHOTO_BYTES + 50_000);
+}
+
+#[test]
+fn the_objects_of_a_deleted_identity_or_a_forgotten_mailbox_go_at_once() {
+    let (mut world, bucket) = with_photos(2);
+    world.only(&ROSTER);
+    world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    [OWNER, SECOND].into_iter().for_each(|it| _ = world.propose(it, Operation::DeleteFinally));
+    pass_days(&mut world, 29, &ROSTER);
+    assert_eq!(bucket.state().objects.len(), 2);
+    pass_days(&mut world, 2, &ROSTER);
+    assert!(world.status(2).phase == Phase::Deleted && bucket.state().objects.is_empty());
+
+    let (mut world, bucket) = with_photos(1);
+    let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
+    mailboxes.forget(world.journal, world.time(RELAY)).unwrap();
+    rest(&mut world);
+    assert!(bucket.state().objects.is_empty() && world.counters(RELAY).held_bytes == 0);
+}
+
+#[test]
+fn the_notes_of_two_devices_leave_after_a_week_and_come_back_in_few_reads() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    world.only(&[OWNER, SECOND, 2, 3, 4]);
+    for number in 0..200 {
+        world.put(usize::from(number / 10 % 2), &format!("note-{number}"), &bytes(number, 400));
+        world.run_for(10);
+    }
+    rest(&mut world);
+    let held_bytes = world.counters(RELAY).held_bytes;
+    for (days, objects) in [(6, 0), (2, 1), (8, 2), (8, 2)] {
+        pass_days(&mut world, days, &[]);
+        rest(&mut world);
+        assert_eq!(bucket.state().writes, objects);
+    }
+    assert!(world.counters(RELAY).held_bytes < held_bytes / 4);
+    assert_eq!(sync(&mut world, 5), []);
+    assert!(world.fact_ids(5).len() == 200 && bucket.state().reads <= 6);
+}
+
+#[test]
+fn an_operator_may_drop_what_is_held_and_friends_then_upload_a_recovery() {
+    let (mut world, bucket) = with_bucket(Keep::UntilHeld);
+    upload(&mut world, 0);
+    (0..2).for_each(|_| world.wake(&ROSTER));
+    upload(&mut world, 1);
+    world.wake(&[2, 3, 4]);
+    assert_eq!(bucket.state().objects.len(), 1);
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    (0..8).for_each(|_| world.wake(&[2, 3, 4, NEW]));
+    assert!(world.done(NEW, recovery));
+    assert!(
+        (0..2).all(|it| world.settled(NEW, &format!("photo-{it}")) == [bytes(it, PHOTO_BYTES)])
+    );
+}

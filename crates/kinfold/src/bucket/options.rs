@@ -1,0 +1,182 @@
+//! A relay's `[bucket]` settings, and the client that they describe.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use kinfold_core::Keep;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::{Certificate, ClientOptions, ObjectStore, RetryConfig};
+use reqwest::Url;
+use serde::{Deserialize, Serialize};
+use zeroize::Zeroizing;
+
+use super::{ANSWER_WAIT, Trouble};
+use crate::files::{cannot, read_text};
+use crate::{Error, Result};
+
+const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
+const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
+const TOKEN: &str = "AWS_SESSION_TOKEN";
+
+/// Where a relay keeps large values and old facts. Set either `folder` or `url`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BucketOptions {
+    /// A folder, which all relays of a service must share.
+    pub folder: Option<PathBuf>,
+    /// An S3 bucket that exists, as `https://HOST/BUCKET`.
+    pub url: Option<String>,
+    /// Its region: `us-east-1`.
+    pub region: Option<String>,
+    /// A file that sets `AWS_ACCESS_KEY_ID` and `AWS_SECRET_ACCESS_KEY`: the environment's.
+    pub credentials_file: Option<PathBuf>,
+    /// The only authorities that may sign its certificate, in PEM: the system's.
+    pub ca_file: Option<PathBuf>,
+    /// For how long facts are kept: [`Keep::Always`].
+    pub keep: Keep,
+}
+
+impl BucketOptions {
+    pub(crate) fn check(&self) -> Result<()> {
+        match (&self.folder, &self.url) {
+            (Some(_), None) => Ok(()),
+            (None, Some(url)) => split_url(url).map(drop),
+            _ => Err(Error::Invalid("`[bucket]` needs either `folder` or `url`".into())),
+        }
+    }
+
+    pub(crate) fn within(self, home: &Path) -> Self {
+        let [folder, credentials_file, ca_file] =
+            [self.folder, self.credentials_file, self.ca_file]
+                .map(|path| path.map(|path| home.join(path)));
+        Self { folder, credentials_file, ca_file, ..self }
+    }
+
+    /// This asks no server.
+    #[expect(
+        deprecated,
+        reason = "links use this provider, and a second would need another C library"
+    )]
+    pub(super) fn client(&self) -> Result<Arc<dyn ObjectStore>> {
+        let unusable = |error| Error::Invalid(format!("`[bucket]`: {}", Trouble::from(error)));
+        if let Some(folder) = &self.folder {
+            std::fs::create_dir_all(folder)
+                .map_err(cannot(format!("make {}", folder.display())))?;
+            let files = LocalFileSystem::new_with_prefix(folder).map_err(unusable)?;
+            return Ok(Arc::new(files.with_fsync(true).with_automatic_cleanup(true)));
+        }
+        let (endpoint, bucket) = split_url(self.url.as_deref().unwrap_or_default())?;
+        let mut client = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+        if let Some(path) = &self.ca_file {
+            let authorities = Certificate::from_pem_bundle(read_text(path)?.as_bytes()).ok();
+            let authorities = authorities.filter(|it| !it.is_empty()).ok_or_else(|| {
+                Error::Invalid(format!("{} holds no certificate in PEM", path.display()))
+            })?;
+            client = authorities.into_iter().fold(client, ClientOptions::with_root_certificate);
+        }
+        let needs_no_roots = self.ca_file.is_some() || endpoint.starts_with("http:");
+        // The library takes the process's provider, and panics if there is none.
+        rustls::crypto::ring::default_provider().install_default().ok();
+        let s3 = AmazonS3Builder::new()
+            .with_client_options(client.with_no_system_certificates(needs_no_roots))
+            .with_endpoint(endpoint)
+            .with_bucket_name(bucket)
+            .with_region(self.region.as_deref().map_or("us-east-1", str::trim))
+            .with_retry(RetryConfig {
+                max_retries: 2,
+                retry_timeout: ANSWER_WAIT,
+                ..Default::default()
+            });
+        Ok(Arc::new(self.with_credentials(s3)?.build().map_err(unusable)?))
+    }
+
+    /// Without any, the library would ask a cloud's metadata address.
+    fn with_credentials(&self, s3: AmazonS3Builder) -> Result<AmazonS3Builder> {
+        let (source, mut values) = match &self.credentials_file {
+            Some(path) => {
+                (path.display().to_string(), assignments(&Zeroizing::new(read_text(path)?)))
+            }
+            None => {
+                let variable = |name| Some((name, std::env::var(name).ok()?.trim().into()));
+                let values = [KEY_ID, SECRET, TOKEN].into_iter().filter_map(variable).collect();
+                ("the environment, for want of `credentials_file`,".into(), Some(values))
+            }
+        };
+        let mut take = |name| {
+            let is_sound =
+                |it: &String| !it.is_empty() && it.bytes().all(|it| it.is_ascii_graphic());
+            values.as_mut()?.remove(name).filter(is_sound)
+        };
+        let (key_id, secret) = take(KEY_ID).zip(take(SECRET)).ok_or_else(|| {
+            Error::Invalid(format!(
+                "`[bucket]`: {source} must set {KEY_ID} and {SECRET}, once each"
+            ))
+        })?;
+        let s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
+        Ok(take(TOKEN).into_iter().fold(s3, AmazonS3Builder::with_token))
+    }
+}
+
+/// Reads them as a shell script, a systemd unit or AWS's own file has them. `None` if one is set twice.
+fn assignments(text: &str) -> Option<BTreeMap<&'static str, String>> {
+    let mut values = BTreeMap::new();
+    for (name, value) in
+        text.trim_start_matches('\u{feff}').lines().filter_map(|it| it.split_once('='))
+    {
+        let name = name.trim().trim_start_matches("export ").trim();
+        if let Some(name) =
+            [KEY_ID, SECRET, TOKEN].into_iter().find(|it| it.eq_ignore_ascii_case(name))
+            && values.insert(name, value.trim().trim_matches(['"', '\'']).into()).is_some()
+        {
+            return None;
+        }
+    }
+    Some(values)
+}
+
+/// The server and the bucket. An error does not repeat the address, which may hold a password.
+fn split_url(url: &str) -> Result<(String, String)> {
+    let parts = Url::parse(url.trim()).ok().and_then(|url| {
+        let bucket = url.path().trim_matches('/');
+        let is_plain = url.username().is_empty() && url.password().or(url.query()).is_none();
+        (is_plain
+            && matches!(url.scheme(), "http" | "https")
+            && !bucket.is_empty()
+            && !bucket.contains('/'))
+        .then(|| (url.origin().ascii_serialization(), bucket.into()))
+    });
+    let why = "`[bucket] url` must be https://HOST/BUCKET, with no key in it, such as \
+               https://s3.eu-west-1.amazonaws.com/my-bucket";
+    parts.ok_or_else(|| Error::Invalid(why.into()))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn credentials_are_read_as_people_save_them() {
+        let expected = BTreeMap::from([(KEY_ID, "id".into()), (SECRET, "a/b=".into())]);
+        for text in [
+            "AWS_ACCESS_KEY_ID=id\nAWS_SECRET_ACCESS_KEY=a/b=",
+            "\u{feff}export AWS_ACCESS_KEY_ID=\"id\"\r\n# AWS_ACCESS_KEY_ID=old\r\nexport AWS_SECRET_ACCESS_KEY='a/b='\r\n",
+            "[default]\naws_access_key_id = id\naws_secret_access_key = a/b= \nregion = x\n",
+        ] {
+            assert_eq!(assignments(text).as_ref(), Some(&expected), "{text}");
+        }
+        assert_eq!(assignments("[a]\naws_access_key_id = 1\n[b]\naws_access_key_id = 2"), None);
+    }
+
+    #[test]
+    fn an_address_names_one_bucket_and_no_key() {
+        let parts = ("https://s3.example.org:9000".into(), "photos".into());
+        assert_eq!(split_url(" HTTPS://s3.example.org:9000/photos/ "), Ok(parts));
+        for url in ["s3://photos", "https://host", "host/photos", "https://id:hunter2@host/photos"]
+        {
+            let error = split_url(url).unwrap_err().to_string();
+            assert!(error.contains("`[bucket] url`") && !error.contains("hunter2"), "{error}");
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! What went wrong with a request to the bucket, in words that hold no secret.
+
+use std::error::Error;
+
+use object_store::RetryError;
+
+/// Why a request has failed.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub(crate) enum Trouble {
+    /// It may pass by itself.
+    #[error("it is out of reach: {0}")]
+    Down(String),
+    #[error("it does not answer in time")]
+    Silent,
+    /// A setting is wrong.
+    #[error("{0}")]
+    Refused(String),
+    #[error(
+        "it has no marker of this relay's key, so it may be the wrong one. \
+         If it is new, run `kinfold relay --mark-bucket` with the same settings"
+    )]
+    Unmarked,
+}
+
+impl From<object_store::Error> for Trouble {
+    /// Of a server's answer it keeps only the status and the code. The rest may repeat the request's headers.
+    fn from(error: object_store::Error) -> Self {
+        let causes = || std::iter::successors(Some(&error as &dyn Error), |it| (*it).source());
+        let request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+        let Some((request, status)) = request.zip(request.and_then(RetryError::status)) else {
+            let cause = causes().last().map(ToString::to_string).unwrap_or_default();
+            return match cause {
+                _ if cause.contains("certificate") => {
+                    Self::Refused(format!("{cause}. Check `url` and `ca_file`"))
+                }
+                _ if cause.contains("redirect") => {
+                    Self::Refused(format!("{cause}. Check `region`"))
+                }
+                _ => Self::Down(cause),
+            };
+        };
+        let code = request.body().and_then(|it| it.split_once("<Code>")?.1.split_once('<'));
+        let code = code.map(|(code, _)| format!(", {code:.60}")).unwrap_or_default();
+        let answer = format!("it answers {status}{code}");
+        match status.as_u16() {
+            401 | 403 => Self::Refused(format!("{answer}. Check the access key")),
+            300..=400 | 404 | 405 => Self::Refused(format!(
+                "{answer}. Check `url` and `region`, and that the bucket exists"
+            )),
+            _ => Self::Down(answer),
+        }
+    }
+}

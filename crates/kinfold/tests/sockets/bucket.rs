@@ -1,0 +1,101 @@
+//! A relay that keeps large values in a folder, and one whose settings for S3 are wrong.
+
+mod story;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::path::PathBuf;
+
+use kinfold::{BucketOptions, JournalId, PeerKey, Relay, RelayOptions};
+
+use self::story::{Family, Hands};
+use crate::cluster::*;
+
+struct Folder(PathBuf, PeerKey);
+
+impl Folder {
+    fn of(&self, journal: JournalId) -> PathBuf {
+        self.0.join(format!("{}/objects/{journal:.2}/{journal}", self.1))
+    }
+}
+
+impl Hands for Folder {
+    fn objects(&self, journal: JournalId) -> BTreeSet<String> {
+        let files = fs::read_dir(self.of(journal)).into_iter().flatten().flatten();
+        files
+            .map(|it| it.file_name().into_string().unwrap())
+            .filter(|it| !it.contains('#'))
+            .collect()
+    }
+
+    fn lose(&self, journal: JournalId, object: &str) {
+        fs::write(self.of(journal).join(object), "").unwrap();
+    }
+
+    /// As a volume that is no longer mounted.
+    fn set_reachable(&self, is_reachable: bool) {
+        let aside = self.0.with_extension("aside");
+        if is_reachable {
+            fs::remove_dir_all(&self.0).and_then(|()| fs::rename(aside, &self.0)).unwrap();
+        } else {
+            fs::rename(&self.0, aside).and_then(|()| fs::create_dir(&self.0)).unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_is_given_a_folder_outlasts_its_outage_and_a_loss_and_empties_it_at_a_deletion()
+ {
+    let cluster = Cluster::start(1).await;
+    let family = Family::found(&cluster).await;
+    cluster.relays[0].close().await.unwrap();
+    let folder = Folder(cluster.home("bucket"), cluster.contacts[0].key);
+    let bucket = BucketOptions { folder: Some(folder.0.clone()), ..BucketOptions::default() };
+    let options = RelayOptions { bucket: Some(bucket), ..cluster.relay_options(0) };
+    let error = Relay::start(options.clone()).await.err().unwrap().to_string();
+    assert!(error.contains("--mark-bucket"), "{error}");
+    tokio::task::block_in_place(|| options.mark_bucket()).unwrap();
+    let relay = Relay::start(options).await.unwrap();
+
+    family.outlast_an_outage_and_a_loss(&folder).await;
+    let is_small = async || (relay.counters().await.unwrap().held_bytes < 100_000).then_some(());
+    eventually("the photos to leave the relay's own disk", is_small).await;
+    let half_written = folder.of(family.journal).join("0123456789abcdef#1");
+    fs::write(&half_written, "left by a crash").unwrap();
+    family.delete(&cluster, &folder).await;
+    assert!(!half_written.exists());
+    relay.close().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wrong_setting_for_s3_is_named_and_no_secret_is() {
+    let (cluster, server) = (Cluster::start(0).await, TcpListener::bind("127.0.0.1:0").unwrap());
+    let (url, file) =
+        (format!("http://{}/photos", server.local_addr().unwrap()), cluster.home("keys"));
+    let bucket = BucketOptions {
+        url: Some(url),
+        credentials_file: Some(file.clone()),
+        ..BucketOptions::default()
+    };
+    let options = RelayOptions { bucket: Some(bucket), ..cluster.relay_options(0) };
+    let assert_names = async |cause: &str| {
+        let error = Relay::start(options.clone()).await.err().unwrap().to_string();
+        assert!(error.contains(cause) && !error.contains("hunter2"), "{error}");
+    };
+    fs::write(&file, "AWS_SECRET_ACCESS_KEY=hunter2\nAWS_SESSION_TOKEN=hunter2\n").unwrap();
+    assert_names("must set AWS_ACCESS_KEY_ID").await;
+    fs::write(&file, fs::read_to_string(&file).unwrap() + "AWS_ACCESS_KEY_ID=id").unwrap();
+    // As S3 does, it repeats the request's headers.
+    let refuses = std::thread::spawn(move || {
+        let stream = server.accept().unwrap().0;
+        let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+        let request = String::from_iter(lines.take_while(|line| !line.is_empty()));
+        assert!(request.contains("hunter2"));
+        write!(&stream, "HTTP/1.0 403 Forbidden\r\n\r\n<Code>SignatureDoesNotMatch</Code>{request}")
+    });
+    assert_names("SignatureDoesNotMatch. Check the access key").await;
+    refuses.join().unwrap().unwrap();
+    assert_names("out of reach").await;
+}

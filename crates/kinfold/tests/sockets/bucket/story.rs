@@ -1,0 +1,135 @@
+//! A family's life on relays whose bucket fails. The service's tests play it on S3 too.
+
+use std::collections::BTreeSet;
+
+use kinfold::{Direct, JournalId, Operation, Phase, Phone, PhoneOptions};
+
+use crate::cluster::*;
+
+const PHOTO_BYTES: usize = 1_500_000;
+const NAMES: [&str; 6] = ["ann", "bo", "cy", "di", "ed", "flo"];
+
+/// The bucket, as its owner sees it.
+pub trait Hands {
+    fn objects(&self, journal: JournalId) -> BTreeSet<String>;
+    fn lose(&self, journal: JournalId, object: &str);
+    fn set_reachable(&self, is_reachable: bool);
+}
+
+/// The owner, and then her five guardians.
+pub struct Family {
+    pub phones: Vec<Phone>,
+    pub journal: JournalId,
+}
+
+impl Family {
+    pub async fn found(cluster: &Cluster) -> Self {
+        let phones = open(cluster, 0).await;
+        let journal = found(&phones[0], &phones[1..]).await;
+        for phone in phones.iter().chain(&phones) {
+            phone.sync(PATIENCE).await.unwrap();
+        }
+        Self { phones, journal }
+    }
+
+    pub async fn upload(&self, number: u8) {
+        let key = format!("photo-{number}");
+        self.phones[0].put(&key.as_str().into(), &vec![number; PHOTO_BYTES]).await.unwrap();
+        self.catch_up(0, &[]).await;
+    }
+
+    /// Wakes `helpers` and then `phone`, until that one has caught up.
+    pub async fn catch_up(&self, phone: usize, helpers: &[usize]) {
+        let wake = async || {
+            for helper in helpers {
+                catches_up(&self.phones[*helper]).await;
+            }
+            catches_up(&self.phones[phone]).await.then_some(())
+        };
+        eventually("a phone to catch up", wake).await;
+    }
+
+    pub async fn outlast_an_outage_and_a_loss(&self, bucket: &impl Hands) {
+        let (ann, before) = (&self.phones[0], bucket.objects(self.journal).len());
+        let await_objects = async |count| {
+            let listed =
+                async || Some(bucket.objects(self.journal)).filter(|it| it.len() == before + count);
+            eventually("the objects", listed).await
+        };
+        self.upload(1).await;
+        await_objects(1).await;
+        self.upload(2).await;
+        // One errand follows another, so by now the first object is the only copy on the relays.
+        await_objects(2).await;
+
+        bucket.set_reachable(false);
+        let note = ann.put(&"note".into(), b"text").await.unwrap();
+        self.upload(3).await;
+        for guardian in &self.phones[1..4] {
+            assert!(!catches_up(guardian).await, "it lacks the photos");
+        }
+        ann.sync(PATIENCE).await.unwrap();
+        acknowledged(ann, note).await;
+        bucket.set_reachable(true);
+        self.catch_up(1, &[]).await;
+
+        let objects = await_objects(3).await;
+        let sent_bytes =
+            || self.phones.iter().map(|it| it.traffic().sent_bytes as usize).sum::<usize>();
+        self.upload(4).await;
+        await_objects(4).await;
+        let sent_before = sent_bytes();
+        bucket.lose(self.journal, objects.first().unwrap());
+        self.catch_up(2, &[1, 0]).await;
+        let refill_bytes = sent_bytes() - sent_before;
+        assert!((PHOTO_BYTES..2 * PHOTO_BYTES).contains(&refill_bytes), "{refill_bytes}");
+        let is_replaced =
+            async || (objects.difference(&await_objects(4).await).count() == 1).then_some(());
+        eventually("a new object in its place", is_replaced).await;
+        self.catch_up(3, &[]).await;
+    }
+
+    pub async fn delete(self, cluster: &Cluster, bucket: &impl Hands) {
+        let Self { phones, journal } = self;
+        phones[0].propose(Operation::Delete).await.unwrap();
+        for phone in std::iter::repeat_n(&phones, 8).flatten() {
+            approve_and_wake(phone).await;
+        }
+        phones[0].propose(Operation::DeleteFinally).await.unwrap();
+        for phone in phones {
+            approve_and_wake(&phone).await;
+            phone.close().await.unwrap();
+        }
+        assert!(!bucket.objects(journal).is_empty());
+        let phones = open(cluster, 31).await;
+        for phone in std::iter::repeat_n(&phones, 8).flatten() {
+            approve_and_wake(phone).await;
+        }
+        assert_eq!(phones[1].status(journal).await.unwrap().phase, Phase::Deleted);
+        eventually("the objects to go", async || bucket.objects(journal).is_empty().then_some(()))
+            .await;
+    }
+}
+
+async fn catches_up(phone: &Phone) -> bool {
+    phone.sync(PATIENCE).await.unwrap().caught_up
+}
+
+async fn approve_and_wake(phone: &Phone) {
+    for question in phone.questions().await.unwrap() {
+        // The owner is only shown them.
+        phone.answer(question.journal, question.id, true).await.ok();
+    }
+    phone.sync(PATIENCE).await.unwrap();
+}
+
+async fn open(cluster: &Cluster, days: u32) -> Vec<Phone> {
+    let mut phones = Vec::new();
+    for name in NAMES {
+        let mut options =
+            PhoneOptions { simulated_sleep_s: days * 24 * 3600, ..cluster.phone_options(name) };
+        (options.listener, options.config.direct) = (None, Direct::Never);
+        phones.push(Phone::open(options).await.unwrap());
+    }
+    phones
+}
