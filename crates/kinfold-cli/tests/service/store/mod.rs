@@ -1,8 +1,9 @@
-//! The cells as relays and operators use them, with no phones.
+//! The cells, as relays and operators use them.
 
 mod contract;
 mod faults;
 mod operator;
+mod phones;
 mod refusals;
 
 use std::collections::BTreeMap;
