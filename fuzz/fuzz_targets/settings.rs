@@ -56,12 +56,19 @@ fn seeds() -> Vec<Vec<u8>> {
         proxy: Some("http://ann:secret@proxy.test:1".into()),
         limits: Some(Limits::phone()),
     };
+    let copies = [("a", "postgresql://ann@a.test:1/mail"), ("b", "host=b.test user=ann")];
     let relay = RelayOptions {
         metrics: listen,
         relays: relays.clone(),
         relay_list: Some("relays.toml".into()),
         operator,
         urgent_mail: Some(UrgentMail { command: vec!["push".into()], ..UrgentMail::default() }),
+        service: Some(kinfold::ServiceOptions {
+            site: "a".into(),
+            cells: [("one".into(), copies.map(|(site, text)| (site.into(), text.into())).into())]
+                .into(),
+            ..Default::default()
+        }),
         ..RelayOptions::default()
     };
     let files = [

@@ -105,6 +105,7 @@ impl Admitting {
         cells: Option<Postgres>,
     ) -> Result<()> {
         let (options, has_files) = (&service.options, cells.is_none());
+        cells.iter().for_each(Postgres::take_duties);
         (self.cells, self.followed) = (cells, Default::default());
         if let Some(operator) = options.pass_issuer()? {
             if has_files && self.admitted.is_none() {

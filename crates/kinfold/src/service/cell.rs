@@ -1,7 +1,8 @@
-//! A relay's connections to one cell: one for its commits, and a pool for reads.
+//! A relay's connections to one cell: one for its commits, and pools for reads.
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
 
 use kinfold_core::Term;
 use parking_lot::{Mutex, RwLock};
@@ -17,9 +18,13 @@ use super::session::{DEADLINE, Session, Values};
 use super::watch::Seen;
 use crate::{Error, Result};
 
-/// Connections for reads. Leaves take only some, so that a save never waits behind a backlog.
+/// Connections for reads from one copy. At the primary leaves take only some, so that a save never waits behind a
+/// backlog.
 const READERS: usize = 6;
 const LEAF_READERS: usize = 4;
+/// A standby that fails to answer in the first of these is left alone for the second.
+const STANDBY_WAIT: Duration = Duration::from_millis(500);
+const STANDBY_REST: Duration = Duration::from_secs(5);
 /// A commit has one more deadline's time for each so many bytes.
 const BYTES_PER_DEADLINE: usize = 8 << 20;
 
@@ -34,25 +39,31 @@ pub struct CellLine {
     pub confirmed: AtomicI64,
     pub seen: Mutex<Seen>,
     pub outbox: Outbox,
-    pub leaf_readers: Semaphore,
 }
 
 /// The connections to one primary, until a write or the watch fails.
 pub struct Link {
-    copy: usize,
     writer: tokio::sync::Mutex<Option<Primary>>,
-    readers: Semaphore,
-    idle: Mutex<Vec<(Session, Term)>>,
+    primary: Pool,
+    leaf_readers: Semaphore,
+    /// The copy in the relay's own site, unless that is the primary, and when it last failed.
+    standby: Option<Pool>,
+    standby_failed: Mutex<Option<Instant>>,
     failure: OnceLock<Error>,
     failed: CancellationToken,
+}
+
+struct Pool {
+    copy: usize,
+    places: Semaphore,
+    idle: Mutex<Vec<(Session, Option<Term>)>>,
 }
 
 impl CellLine {
     pub fn new(copies: Copies, writer: i64) -> Self {
         let link = RwLock::new(Err(Error::Io(format!("cell {} has yet to answer", copies.cell))));
         let (confirmed, seen, outbox) = Default::default();
-        let leaf_readers = Semaphore::new(LEAF_READERS);
-        Self { copies, link, writer, confirmed, seen, outbox, leaf_readers }
+        Self { copies, link, writer, confirmed, seen, outbox }
     }
 
     pub fn link(&self) -> Result<Arc<Link>> {
@@ -62,21 +73,36 @@ impl CellLine {
     /// Asks the primary. A read that fails costs only its own connection, since it may just have been slow.
     pub async fn read(&self, sql: &'static str, values: Values<'_>) -> Result<(Vec<Row>, Term)> {
         let link = self.link()?;
+        let read = link.unless_failed(link.primary.read(&self.copies, sql, values));
+        match self.in_time(read).await?? {
+            (rows, Some(term)) => Ok((rows, term)),
+            (_, None) => Err(link.fail(Error::Io("its primary has become a standby".into()))),
+        }
+    }
+
+    /// The same for leaves.
+    pub async fn read_leaves(&self, sql: &'static str, values: Values<'_>) -> Result<Vec<Row>> {
+        let link = self.link()?;
         let read = async {
-            let _place = link.readers.acquire().await;
-            let idle = link.idle.lock().pop();
-            let (mut session, term) = match idle {
-                Some(reader) => reader,
-                None => match Box::pin(self.copies.all[link.copy].reach(None)).await? {
-                    (session, Some(term)) => (session, term),
-                    (session, None) => return Err(session.fail("it has become a standby")),
-                },
-            };
-            let rows = session.rows(sql, values).await?;
-            link.idle.lock().push((session, term));
-            Ok((rows, term))
+            let _place = link.leaf_readers.acquire().await;
+            self.read(sql, values).await
         };
-        self.in_time(link.unless_failed(read)).await?
+        Ok(self.in_time(read).await??.0)
+    }
+
+    /// Asks the standby in the relay's own site, if there is one and it answers soon. It may be behind.
+    pub async fn read_nearby(&self, sql: &'static str, values: Values<'_>) -> Option<Vec<Row>> {
+        let link = self.link().ok()?;
+        let has_rested = link.standby_failed.lock().is_none_or(|at| at.elapsed() > STANDBY_REST);
+        let standby = link.standby.as_ref().filter(|_| has_rested)?;
+        let Ok(Ok((rows, _))) =
+            timeout(STANDBY_WAIT, standby.read(&self.copies, sql, values)).await
+        else {
+            *link.standby_failed.lock() = Some(Instant::now());
+            standby.idle.lock().clear();
+            return None;
+        };
+        Some(rows)
     }
 
     /// Calls a function that ends in a barrier, and returns once that is in two sites. Its first two values are
@@ -114,17 +140,24 @@ impl CellLine {
         Ok(done)
     }
 
-    pub async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T> {
+    async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let late = |_| Error::Io(format!("cell {} is slow to answer", self.copies.cell));
         timeout(DEADLINE, work).await.map_err(late)
     }
 }
 
 impl Link {
-    pub fn new(primary: Primary) -> Self {
-        let (idle, failure, failed) = Default::default();
-        let (copy, readers) = (primary.index, Semaphore::new(READERS));
-        Self { copy, writer: Some(primary).into(), readers, idle, failure, failed }
+    /// `nearest` is the copy in the relay's own site.
+    pub fn new(primary: Primary, nearest: Option<usize>) -> Self {
+        Self {
+            primary: Pool::new(primary.index),
+            leaf_readers: Semaphore::new(LEAF_READERS),
+            standby: nearest.filter(|copy| *copy != primary.index).map(Pool::new),
+            standby_failed: Mutex::default(),
+            writer: Some(primary).into(),
+            failure: OnceLock::new(),
+            failed: CancellationToken::new(),
+        }
     }
 
     /// Ends it and all that waits for it, and returns the first reason.
@@ -136,5 +169,28 @@ impl Link {
 
     pub async fn unless_failed<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.failed.run_until_cancelled(work).await.unwrap_or_else(|| Err(self.fail(Error::Closed)))
+    }
+}
+
+impl Pool {
+    fn new(copy: usize) -> Self {
+        Self { copy, places: Semaphore::new(READERS), idle: Mutex::default() }
+    }
+
+    async fn read(
+        &self,
+        copies: &Copies,
+        sql: &'static str,
+        values: Values<'_>,
+    ) -> Result<(Vec<Row>, Option<Term>)> {
+        let _place = self.places.acquire().await;
+        let idle = self.idle.lock().pop();
+        let (mut session, term) = match idle {
+            Some(reader) => reader,
+            None => Box::pin(copies.all[self.copy].reach(None)).await?,
+        };
+        let rows = session.rows(sql, values).await?;
+        self.idle.lock().push((session, term));
+        Ok((rows, term))
     }
 }

@@ -1,7 +1,8 @@
 //! An open mailbox whose pieces are in a cell, and its commits until they are part of a swap.
 //!
 //! A head's *base* is the numbers of its leaves and then its first layer. Its *tail* is the other layers, each after
-//! its length. The base, each layer of the tail and each leaf end in a checksum.
+//! its length. The newest is first, because PostgreSQL does not log the end of a row again if that is unchanged.
+//! The base, each layer of the tail and each leaf end in a checksum.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,6 +21,8 @@ const LAYERS_MAX: usize = 12;
 /// How much of one range of rows is fetched ahead.
 const AHEAD_BYTES_MAX: u64 = 256 << 10;
 
+const CHECKSUM_BYTES: usize = size_of::<u64>();
+
 type Numbers = Vec<[u8; 8]>;
 
 /// Some commits of one mailbox, as one change of its rows in the cell.
@@ -28,7 +31,7 @@ pub struct Edit {
     /// Whether all leaves from before it go. With no new base, the head goes too.
     pub wipes: bool,
     pub held_bytes: Option<u64>,
-    /// With a new base the tail is new too. Otherwise it is appended.
+    /// With a new base the tail is new too. Otherwise it goes in front of the old one.
     pub base: Option<Vec<u8>>,
     pub tail: Vec<u8>,
     pub new_leaves: Vec<(LeafName, Bytes)>,
@@ -81,7 +84,7 @@ impl CellDraft {
         let (numbers, first) = split_base(self.id, base)?;
         let mut layers = vec![first];
         while !tail.is_empty() {
-            layers.push(unseal(self.id, take_bytes(&mut tail).unwrap_or_default())?);
+            layers.insert(1, unseal(self.id, take_bytes(&mut tail).unwrap_or_default())?);
         }
         self.open(numbers, false, held_bytes, &layers)
     }
@@ -199,7 +202,8 @@ impl Shelf for CellShelf {
             Some(page) => page,
             None => self.draft.store.read_leaf(name, self.to_fetch(later).map(|(name, _)| name))?,
         };
-        unseal(name.0, &page).map(Vec::from)
+        // Its checksum was checked when it arrived.
+        Ok(page[..page.len() - CHECKSUM_BYTES].into())
     }
 
     fn wish(&self, leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
@@ -233,7 +237,9 @@ impl Shelf for CellShelf {
             edit.base = Some(seal(id, &[&encode(&self.numbers)[..], layer].concat()));
             edit.tail.clear();
         } else {
+            let older = std::mem::take(&mut edit.tail);
             put_bytes(&mut edit.tail, &seal(id, layer));
+            edit.tail.extend(older);
         }
         Ok(())
     }
@@ -248,12 +254,16 @@ pub fn split_base(id: JournalId, base: &[u8]) -> Result<(Numbers, &[u8]), DiskEr
     postcard::take_from_bytes(unseal(id, base)?).map_err(|_| damaged())
 }
 
+pub fn is_sound(id: JournalId, piece: &[u8]) -> bool {
+    unseal(id, piece).is_ok()
+}
+
 pub fn damaged() -> DiskError {
     DiskError::Damaged("part of a mailbox is missing from its cell, or fails its checksum".into())
 }
 
 fn seal(id: JournalId, bytes: &[u8]) -> Vec<u8> {
-    let mut piece = Vec::with_capacity(bytes.len() + size_of::<u64>());
+    let mut piece = Vec::with_capacity(bytes.len() + CHECKSUM_BYTES);
     BinName::from(Bin::Mailbox(id)).seal(bytes, &mut piece);
     piece
 }

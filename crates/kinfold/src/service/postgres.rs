@@ -1,7 +1,7 @@
 //! The [`Cells`] of a service.
 
 use std::pin::pin;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
 use std::task::{Context, Poll, Wake, Waker};
 use std::thread::{self, Thread};
@@ -43,7 +43,8 @@ pub struct Postgres {
 
 pub(super) struct Shared {
     pub key: PeerKey,
-    site: String,
+    pub site: String,
+    pub takes_duties: AtomicBool,
     pub cells: Vec<CellLine>,
     pub partitions: RwLock<Partitions>,
     pub leaves: Leaves,
@@ -71,6 +72,7 @@ impl Postgres {
         let shared = Arc::new(Shared {
             key,
             site: options.site.clone(),
+            takes_duties: false.into(),
             partitions: Partitions::new(copies.len()).into(),
             cells: copies.into_iter().map(|copies| CellLine::new(copies, writer)).collect(),
             leaves: Leaves::new(leaf_cache_bytes),
@@ -102,6 +104,11 @@ impl Postgres {
     /// may have been missed. Call it once. `hear` must not wait.
     pub fn on_news(&self, hear: impl Fn(Option<&[(JournalId, u64)]>) + Send + Sync + 'static) {
         self.shared.hearer.get_or_init(|| Box::new(hear));
+    }
+
+    /// From now on it takes its share of the cells' leases. Only a relay should, and no command.
+    pub fn take_duties(&self) {
+        self.shared.takes_duties.store(true, Relaxed);
     }
 
     /// Each cell's name, and why it is out of reach if it is.

@@ -9,7 +9,7 @@ use itertools::Itertools;
 use kinfold_core::{Cell, DiskError, HeadVersion, JournalId, Opened, Term};
 use tokio_postgres::Row;
 
-use super::draft::{CellDraft, damaged, split_base};
+use super::draft::{CellDraft, damaged, is_sound, split_base};
 use super::leaves::LeafName;
 use super::partitions::partition_of;
 use super::postgres::{Shared, unavailable};
@@ -66,7 +66,7 @@ impl Shared {
         }
     }
 
-    /// Fetches `later` with it. If it is gone, the newest head says whether it should be.
+    /// Fetches `later` with it. If it is gone or rotten, the newest head says whether it should be.
     pub fn read_leaf(
         &self,
         name: LeafName,
@@ -79,35 +79,50 @@ impl Shared {
         if let Some(page) = fetched.map_err(unavailable)? {
             return Ok(page);
         }
-        let sql = "select base from heads where name = $1 and not exists(select from leaves where name = $2)
-            and exists(select from served where number = partition_of($1))";
+        let sql = "select base, (select page from leaves where name = $2) from heads
+            where name = $1 and exists(select from served where number = partition_of($1))";
         let (LeafName(id, number), cell) = (name, self.cell(self.place(&name.0.0).cell));
         let (rows, _) =
             self.wait(cell.read(sql, &[&&id.0[..], &name.to_bytes()])).map_err(unavailable)?;
-        match rows.first().map(|row| column(row, 0)).transpose().map_err(unavailable)? {
-            Some(base) if split_base(id, base)?.0.contains(&number) => Err(damaged()),
+        let row = rows.first().ok_or(DiskError::Replaced)?;
+        match (column(row, 0).map_err(unavailable)?, column(row, 1).map_err(unavailable)?) {
+            (_, Some(page)) if is_sound(id, page) => Ok(Bytes::copy_from_slice(page)),
+            (base, _) if split_base(id, base)?.0.contains(&number) => Err(damaged()),
             _ => Err(DiskError::Replaced),
         }
     }
 
-    /// It caches those that it finds.
+    /// It asks the nearest copy and then the primary, and caches the sound leaves that it finds.
     pub async fn fetch_leaves(&self, names: &[LeafName]) -> Vec<Option<Result<Option<Bytes>>>> {
         let ids = Vec::from_iter(names.iter().map(|name| name.0.0));
         self.by_cell(&ids, async |cell, indexes| {
             let cell = self.cell(cell);
-            let wanted = Vec::from_iter(indexes.iter().map(|index| names[*index].to_bytes()));
             let sql =
                 "select (select page from leaves where name = it) from unnest($1::bytea[]) it";
-            let read = async {
-                let _place = cell.leaf_readers.acquire().await;
-                cell.read(sql, &[&wanted]).await
+            let wanted = Vec::from_iter(indexes.iter().map(|index| names[*index].to_bytes()));
+            let mut pages = vec![None; wanted.len()];
+            let keep = |place: usize, row: Row| -> Result<_> {
+                let page = column::<Option<&[u8]>>(&row, 0)?;
+                let page = page
+                    .filter(|page| is_sound(names[indexes[place]].0, page))
+                    .map(Bytes::copy_from_slice);
+                Ok(page.inspect(|page| self.leaves.keep(names[indexes[place]], page.clone())))
             };
-            let (rows, _) = cell.in_time(read).await??;
-            let keep = |(index, row): (&usize, Row)| {
-                let page = column::<Option<&[u8]>>(&row, 0)?.map(Bytes::copy_from_slice);
-                Ok(page.inspect(|page| self.leaves.keep(names[*index], page.clone())))
-            };
-            indexes.iter().zip(rows).map(keep).collect()
+            for (place, row) in
+                cell.read_nearby(sql, &[&wanted]).await.into_iter().flatten().enumerate()
+            {
+                pages[place] = keep(place, row)?;
+            }
+            let missing = Vec::from_iter(pages.iter().positions(Option::is_none));
+            if !missing.is_empty() {
+                let wanted = Vec::from_iter(missing.iter().map(|place| &wanted[*place]));
+                for (place, row) in
+                    missing.into_iter().zip(cell.read_leaves(sql, &[&wanted]).await?)
+                {
+                    pages[place] = keep(place, row)?;
+                }
+            }
+            Ok(pages)
         })
         .await
     }

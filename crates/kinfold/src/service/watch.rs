@@ -85,7 +85,8 @@ impl Watch<'_> {
         schema::require_cell(session, self.store.key, &cell.copies.cell).await?;
         self.sign_in(session).await?;
         let (mut listening, _) = cell.copies.all[primary.index].reach(None).await?;
-        let link = Arc::new(Link::new(primary));
+        let nearest = cell.copies.all.iter().position(|copy| copy.site == self.store.site);
+        let link = Arc::new(Link::new(primary, nearest));
         cell.write(&link, BARRIER, &[], 0).await?;
         listening.script(LISTEN).await?;
         self.look(&mut listening, false).await?;
@@ -152,19 +153,35 @@ impl Watch<'_> {
                 tell_at = Instant::now() + news::GAP_PER_RELAY * relays as u32;
             } else {
                 schema::refuse_newer(&mut session).await?;
+                let has_lease = self.tend_lease(&mut session, has_lease).await?;
                 self.look(&mut session, has_lease).await?;
                 look_at = Instant::now() + BEAT;
             }
         }
     }
 
+    /// Takes the lease if it is free, but no more than this relay's share of all. Returns whether it then has it.
+    async fn tend_lease(&self, session: &mut Session, has_lease: bool) -> Result<bool> {
+        if !self.store.takes_duties.load(Relaxed) {
+            return Ok(false);
+        }
+        let (cells, relays) = (&self.store.cells, self.cell.seen.lock().relays.max(1) as usize);
+        let others =
+            cells.iter().filter(|cell| cell.seen.lock().has_lease).count() - usize::from(has_lease);
+        let sql = "with noted as (update writers set takes_duties = true where id = $1 and not takes_duties)
+            select case when $2::boolean = $3 then $2 when $3 then pg_try_advisory_lock(fence() + 2)
+                else not pg_advisory_unlock(fence() + 2) end";
+        session
+            .value(sql, &[&self.cell.writer, &has_lease, &(others < cells.len().div_ceil(relays))])
+            .await
+    }
+
     async fn look(&self, session: &mut Session, has_lease: bool) -> Result<()> {
         let sql =
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
-                case when $1 then true else pg_try_advisory_lock(fence() + 2) end,
                 (extract(epoch from clock_timestamp()) * 1000)::bigint
             from cell, sums";
-        let row = session.row(sql, &[&has_lease]).await?;
+        let row = session.row(sql, &[]).await?;
         let seen = Seen {
             partitions_stamp: column(&row, 0)?,
             banned_stamp: column(&row, 1)?,
@@ -172,8 +189,8 @@ impl Watch<'_> {
             held_bytes: column(&row, 3)?,
             mailboxes: column(&row, 4)?,
             relays: column(&row, 5)?,
-            has_lease: column(&row, 6)?,
-            clock: Some((column(&row, 7)?, Instant::now())),
+            has_lease,
+            clock: Some((column(&row, 6)?, Instant::now())),
         };
         if seen.partitions_stamp != self.cell.seen.lock().partitions_stamp {
             let mut claims = Vec::new();

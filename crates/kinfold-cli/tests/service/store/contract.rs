@@ -21,7 +21,13 @@ fn two_relays_share_two_cells() {
     a_commit_is_news_to_the_other(&stores);
 
     let [first, second] = stores;
-    assert!([0, 1].into_iter().all(|cell| first.leads(cell) && !second.leads(cell)));
+    let leases = |store: &Postgres| [0, 1].map(|cell| store.leads(cell));
+    first.take_duties();
+    until("both leases", || (leases(&first) == [true; 2]).then_some(()));
+    second.take_duties();
+    let is_shared =
+        || leases(&first) != leases(&second) && leases(&first).iter().rev().eq(&leases(&second));
+    until("one lease each", || is_shared().then_some(()));
     drop(first);
     until("the lease to pass on", || (second.leads(0) && second.leads(1)).then_some(()));
 }

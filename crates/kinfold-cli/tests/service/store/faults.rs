@@ -6,7 +6,7 @@ use kinfold::{Cells, DiskError};
 use kinfold_fleet::sites::{Server, State};
 
 use super::{Mailbox, await_cells, connect, journal, start_cells};
-use crate::support::until;
+use crate::support::{Rig, until};
 
 /// Cancels each wait for a standby, for longer than a relay waits for a commit.
 const CANCEL_WAITS: &str = "do $$ begin for turn in 1..400 loop
@@ -45,6 +45,19 @@ fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
         repeat.put(b"row", b"1").unwrap();
         assert_eq!(Mailbox::open(&store, journal(partition)).unwrap().opened.version.count, 1);
         rig.await_copies(0).unwrap();
+    }
+    leaves_come_from_the_primary_if_the_nearest_copy_fails(&rig);
+}
+
+/// A standby that is cut off lacks the newest leaves, and one that is silent gives none.
+fn leaves_come_from_the_primary_if_the_nearest_copy_fails(rig: &Rig) {
+    let site = (rig.primary(1).unwrap() + 1) % 3;
+    let (store, standby) = (connect(rig, site), Server::Copy { cell: 1, site });
+    for (byte, state) in [(1, State::Up), (2, State::Cut), (3, State::Silent)] {
+        rig.set(&[standby], state).unwrap();
+        Mailbox::open(&store, journal(1000)).unwrap().fill(byte);
+        let rows = Mailbox::open(&store, journal(1000)).unwrap().all().unwrap();
+        assert_eq!(rows.values().filter(|value| value[0] == byte).count(), 8);
     }
 }
 

@@ -44,7 +44,7 @@ create table partitions (
 );
 create view served as select number, moves, generation from partitions where state = 'open';
 
--- One row for each mailbox. A small commit appends to the tail, which rewrites only this row.
+-- One row for each mailbox. A small commit adds to the tail, which rewrites only this row.
 create table heads (
     count bigint not null,
     tag bigint not null,
@@ -85,12 +85,13 @@ create table writers (
     commits bigint not null default 0,
     held_bytes bigint not null default 0,
     mailboxes bigint not null default 0,
-    seen timestamptz not null default now()
+    seen timestamptz not null default now(),
+    takes_duties boolean not null default false
 ) with (fillfactor = 10, vacuum_truncate = off);
 insert into writers (id) values (0);
 create view sums as
 select sum(held_bytes)::bigint as held_bytes, sum(mailboxes)::bigint as mailboxes,
-    count(*) filter (where id <> 0 and seen > now() - interval '5 s') as relays
+    count(*) filter (where takes_duties and seen > now() - interval '5 s') as relays
 from writers;
 
 create table banned (name bytea primary key);
@@ -147,7 +148,7 @@ begin
         else
             update heads set count = count + 1, tag = swap.after, held_bytes = coalesce(swap.size, held_bytes),
                 base = coalesce(swap.base, base),
-                tail = case when swap.base is null then tail || swap.tail else swap.tail end
+                tail = case when swap.base is null then swap.tail || tail else swap.tail end
             where name = swap.id and tag = swap.before
             returning held_bytes - (select earlier.held_bytes from heads earlier where earlier.name = swap.id)
             into growth;
