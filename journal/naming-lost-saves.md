@@ -73,6 +73,9 @@ A snapshot can only begin to differ at a start. So it is enough to name the star
 | No imprint, or sittings that the vault counts | Stands still | 1 |
 | Past the bound, drop the oldest | Goes on | 2 |
 
+The simulator's kind `repairs` missed the planted bug `snapshot-passes-for-lost` on 1,000 seeds, and on the two that had failed: each write now has other bytes. So the kind `snapshots` plays these
+faults in order. It catches the planted bug on 10 of its first 60 seeds, and its first 300 pass without it.
+
 ## What is left
 
 Some bound must break promise 1 or 2, or refuse saves. Dropping the oldest sitting brings a deleted value back after one lost folder. Refusing would stop a draft, which has nobody to acknowledge it.

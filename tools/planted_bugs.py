@@ -358,7 +358,7 @@ KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
-KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "repairs"}
+KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
 KINDS |= {"relay-skips-a-statement": "releases"}
 
 

@@ -66,6 +66,11 @@ fn a_repair_loses_no_sound_save_and_makes_none() {
 }
 
 #[test]
+fn no_save_from_a_snapshot_is_taken_for_a_lost_one() {
+    hold(Kind::Snapshots, 0..12, &["restore_blocks"]);
+}
+
+#[test]
 fn waits_end_after_months_of_short_wakes() {
     hold(Kind::Months, 0..2, &["compacted"]);
     // Its only relay has no room for the journal.
@@ -101,7 +106,7 @@ fn they_hold_on_seeds_that_have_failed() {
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
     let moves = [551, 2659, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
-    let edits = [7_310_190, 93_000_444].map(|seed| (Kind::Edits, seed));
+    let edits = [7_310_190, 8_100_150, 93_000_444].map(|seed| (Kind::Edits, seed));
     let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
     let repairs = [760, 6_200_232].map(|seed| (Kind::Repairs, seed));
     for (kind, seed) in [&narrow[..], &moves, &edits, &repairs, &people, &honest, &others].concat()

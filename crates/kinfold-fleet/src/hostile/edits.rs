@@ -59,7 +59,7 @@ struct Wish {
 impl Edits {
     pub(super) fn draw(kind: Kind, seed: u64) -> Self {
         let mut dice = Dice::new("edits", seed);
-        let percent = if matches!(kind, Kind::Edits | Kind::Repairs) {
+        let percent = if matches!(kind, Kind::Edits | Kind::Repairs | Kind::Snapshots) {
             50
         } else {
             dice.pick(&[0, 0, 0, 25])

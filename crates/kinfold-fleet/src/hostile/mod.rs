@@ -57,6 +57,8 @@ pub enum Kind {
     Edits,
     /// Every fault, while damage hits the pending saves of users who edit the same keys
     Repairs,
+    /// Devices lose edits, edit on, and are put back from a snapshot of the whole disk.
+    Snapshots,
     /// A few faults, and then months of short wakes and large values
     Months,
     /// A few faults, and then people who say no or whose phones change roles

@@ -148,9 +148,10 @@ impl Plan {
                     self.names.push(format!("spare-{index}"));
                 }
             }
-            Kind::Repairs => {
+            Kind::Repairs | Kind::Snapshots => {
+                let aimed = if kind == Kind::Repairs { Move::Damage } else { Move::Fork };
                 self.add_devices(dice.pick(&[1, 2, 2]));
-                self.moves.extend(vec![Move::Damage; self.moves.len().div_ceil(12)]);
+                self.moves.extend(vec![aimed; self.moves.len().div_ceil(12)]);
                 (self.move_count, self.spins) = (self.move_count.div_ceil(2), false);
             }
             Kind::Edits => {

@@ -51,6 +51,7 @@ pub(super) enum Move {
     Haunt,
     Unseat,
     Damage,
+    Fork,
     Service,
 }
 
@@ -115,6 +116,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Haunt => super::moving::haunt(trial)?,
             Move::Unseat => super::edits::unseat(trial)?,
             Move::Damage => super::repairs::damage(trial)?,
+            Move::Fork => super::repairs::fork(trial)?,
             Move::Service => super::service::strike(trial),
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
@@ -357,7 +359,8 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Service => {}
+        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork | Move::Service => {
+        }
         // A service's relay has no disk.
         Move::FailWrite | Move::FillDisk | Move::Rot
             if trial.world.peers[host].service.is_some() =>
@@ -433,11 +436,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
         // Only a device: it may fork its log (R2), while a guardian could vote twice.
         Move::BlocksBack => {
             let device = trial.dice.pick(&trial.devices);
-            if trial.permit(device, Harm::Unseated) {
-                trial.record("restore_blocks", device, format_args!(""));
-                trial.forward.deceived.insert(device);
-                trial.world.restore_blocks(device);
-            }
+            restore_blocks(trial, device);
         }
         Move::Lose => lose(trial, phone),
         Move::Resign
@@ -478,6 +477,14 @@ pub(super) fn rot(trial: &mut Trial<'_>, host: HostId, pick: u64) {
 pub(super) fn lose(trial: &mut Trial<'_>, phone: HostId) {
     if trial.permit(phone, Harm::Lost) {
         befall(trial, "lose", phone, Fault::Lose);
+    }
+}
+
+pub(super) fn restore_blocks(trial: &mut Trial<'_>, device: HostId) {
+    if trial.permit(device, Harm::Unseated) {
+        trial.record("restore_blocks", device, format_args!(""));
+        trial.forward.deceived.insert(device);
+        trial.world.restore_blocks(device);
     }
 }
 
