@@ -16,9 +16,7 @@ These were argued, unless they have numbers.
 | Question | Built | Not built, and why |
 | --- | --- | --- |
 | How do a key's concurrent values survive, when one device writes them all? | Each further value goes to a log of its own, which follows nothing. The preferred one follows all that those do, so it stays first. | One after the other: the next compaction would destroy all but the last. Under new names: apps would not find them. |
-| How does a second device know what is copied? | A mark with a position for each log, saved after all copies. | Looking in the successor's history alone: it lacks what the founder had replaced, so that would come back. |
-| How does it know which copy its own edit replaces? | By the date and the bytes, against the former journal's history. | A field that names the original: the one that facts have is read as a position in the same journal. A note for each copy doubles the facts. |
-| How does it replace just those? | It replaces all of a key's values, or none. Those that stay are saved again. | A write's list of dismissed writes counts only for logs that have ended. Parents add up along a log, so they cannot differ by key. |
+| How does a second device know what is copied? | A mark with the tip of each log, saved after all copies. | Looking in the successor's history alone: it lacks what the founder had replaced, so that would come back. |
 | When does it copy? | Unasked once, as it joins. Later only when asked. | Always: a thief with a former seat could write into the successor for ever. |
 | Whose invitation may a working device accept? | One that a present device of its identity has signed. | Any that names the identity: a stranger's invitation would be handed all the data. |
 | Where is the claim? | In the genesis, encoded as a variant of its own, so other geneses keep their bytes. | |
@@ -46,8 +44,34 @@ The first build let `status`, `wait` and `sync` look at the successor alone. Scr
 | No device could join once the founder had abandoned the former identity. | The claim is a reserved value of the successor. | Keeping it in the vault, which a recovered phone lacks. |
 | A dropped draft left a summary without its rows, which read as damage. | The summary goes too. | |
 
+## Deleted values that came back
+
+At first a copy was an ordinary save, which a second device matched to its original by date and bytes. An ordinary save replaces all of a key's values, so
+to drop one the device saved the others again. A mark named 512 facts below its tips, and what lay below those was copied. Tests showed four ways back for a deleted value:
+
+1. A value that was saved again outlived the owner's concurrent delete.
+2. A device that was over 512 facts behind took that for a fork.
+3. Two devices copied the same save at once, and the owner deleted one copy. Or one copied what the other had already replaced.
+4. A device with no mark put its older value beside the founder's copy.
+
+| Option | What it ends | Verdict |
+| --- | --- | --- |
+| Name the original as a repair of 0.7.0 did, in the same journal | 1, if only one value stays | Two values that stay would replace each other. |
+| A copy names its former save, and those that it ends | 1 and 3 | Built. It costs 10 bytes a copy, and 8 for each save that it ends. The matching by bytes and the saving again are gone. |
+| Only a save's author copies it | 3 | A lost device's saves would have no copier. |
+| A tag in the mark for every fact | 2 | Up to 4 MB for a journal of small saves. |
+| Leave what is in doubt in the former journal | 2 and 4 | The owner could only give it all up or copy it all, and it would go with its device. |
+| Show it as an orphan in reads of its key | Neither | A lag is far commoner than a fork, and most apps show a key's first value. |
+| Keep it as an orphan under a reserved key | 2 and 4 | Built. Marks are back to tips alone. A short fork now needs the owner's word, where it was copied unasked. |
+
+**A wrong guess.** A device seemed to have no need to end a replaced save that is in doubt, since nobody else would copy it. The model refuted that
+in 11 steps: the founder can get the forked save later, and copy it.
+
+A compaction must drop an ended copy before the write that has ended it, or a new device would show that copy. A copy that stays unsent for a whole
+compaction of its twin still shows, like any put that is concurrent with a delete.
+
 ## The checks
 
-The model has one key and two devices, in 2,249 states. Each of five wrong ways loses a value or brings one back: no wait for the mark, no use of it, the mark
-before the copies, always replacing, and never replacing. The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
+The model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of ten wrong ways loses a value or brings one back.
+The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
 It does not run a successor online. Tests on the real code do, with a thief who succeeds during a recovery and a failure at each write.

@@ -252,8 +252,8 @@ BUGS: dict[str, list[Edit]] = {
     "successor-keeps-one-value": [
         Edit(
             "node/owner/copying.rs",
-            "self.pass.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32",
-            "self.pass.stream + 0 * index.min(COPIED_VALUES_MAX) as u32",
+            ".min(COPIED_VALUES_MAX - 1) as u32",
+            ".min(0 * COPIED_VALUES_MAX) as u32",
         )
     ],
     # R16: an idle link keeps its place at a full relay for good.

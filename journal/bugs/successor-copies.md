@@ -9,5 +9,4 @@ The tester was a model that had not written the code. The tests are in `tests/no
 | replaced-value-returns-beside-other | A key's copies were replaced all or none, so a concurrent value kept an outdated one alive. | All are replaced, and those that stay are saved again. |
 | busy-key-goes-back | The search for an original ended after 4,096 versions. | It reads the whole history, in pages. |
 
-**Left open.** A device may hold a log only up to a fact that no mark names, and be unable to fetch the rest. It cannot tell that from a fork, so it copies what lies above
-the last head that it shares. No value is lost, but one that the first device had replaced can come back.
+These fixes still let deleted values come back. [a-successor.md](../a-successor.md#deleted-values-that-came-back) has the rules that took their place.

@@ -4,7 +4,7 @@ use super::home::record::{Notice, Recall, Record};
 use super::home::timers::Timer;
 use super::owner::values::wards::{CONTEXT, Note};
 
-use super::{Home, Node, upgrade};
+use super::{Home, Node};
 use crate::journal::Journal;
 use crate::rows::Dirty;
 use crate::statement::{Body, Statement};
@@ -39,7 +39,6 @@ impl Node {
         }
         self.catch_up(journal)?;
         self.heed_removal(journal)?;
-        upgrade::deals::note_old(&mut self.guardian(journal.id), journal)?;
 
         if self.home.keeper.record(journal.id)?.behind {
             self.guard_while_behind(journal)?;

@@ -5,7 +5,8 @@ use super::home::record::Former;
 use super::owner::copying::Copied;
 use super::succession::if_readable;
 use crate::journal::Journal;
-use crate::{FormerJournal, JournalId, LogId, Result, Scope, Status};
+use crate::limits::ORPHANS_COUNTED_MAX;
+use crate::{FormerJournal, JournalId, LogId, Phase, Result, Scope, Status};
 
 impl Node {
     /// The journal of the identity that this phone's own succeeds, until it is abandoned.
@@ -24,9 +25,15 @@ impl Node {
         }))
     }
 
-    /// Adds to a successor's `status` what this phone has yet to copy there, or has lost before it could.
+    /// Adds to a successor's `status` its values in doubt, and what this phone has yet to copy there or
+    /// has lost before it could.
     pub(super) fn with_backlog(&mut self, mut status: Status) -> Result<Status> {
         let is_own = self.home.own_journal() == Some(status.journal);
+        if is_own && matches!(status.phase, Phase::Draft | Phase::Active | Phase::Halted) {
+            let doubted = self.with(status.journal, |node, own| node.owner().count_doubted(own))?;
+            status.orphaned_saves =
+                (status.orphaned_saves + doubted).min(ORPHANS_COUNTED_MAX as u64);
+        }
         let Some(&Former { journal: id, owes_copy, .. }) = self.home.former().filter(|_| is_own)
         else {
             return Ok(status);

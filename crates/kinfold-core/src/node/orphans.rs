@@ -19,19 +19,23 @@ impl Node {
 
     /// Up to `count` orphans. Fewer means the end. To go on, pass the last one's `save` as `after`.
     pub fn orphans(&mut self, after: Option<&Head>, count: usize) -> Result<Vec<Orphan>> {
-        self.reading(|node, journal| node.owner().find_orphans(journal, after, count))
+        self.reading(|node, journal| node.owner().page_of_orphans(journal, after, count))
     }
 
     /// The orphans of one key, the latest first. Keeping or discarding any of them ends them all.
     pub fn orphans_of(&mut self, key: &Key) -> Result<Vec<Orphan>> {
-        self.reading(|node, journal| Ok(node.owner().split_orphans(journal, key)?.1))
+        self.reading(|node, journal| {
+            let (_, shown) = node.owner().split_orphans(journal, key)?;
+            Ok([shown, node.owner().doubted_of(journal, key)?].concat())
+        })
     }
 
     /// Makes the put or delete of `orphan` again, as a save of this device.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
             node.beside_orphan(journal, orphan)?;
-            node.owner().repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)
+            let kept = node.owner().repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)?;
+            node.owner().end_doubts(journal, &orphan.key).map(|_| kept)
         })
     }
 
@@ -41,23 +45,33 @@ impl Node {
     pub fn discard_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
             let current = node.beside_orphan(journal, orphan)?;
-            match &distinct_puts(journal, &current)[..] {
-                [] => node.owner().write_mutation(
-                    journal,
-                    &orphan.key,
-                    Lane::Main,
-                    Value::Deleted,
-                    Lost::Keep,
-                ),
-                [only] => node.owner().write_again(journal, &orphan.key, only.place, Lost::Keep),
-                _ => Err(Error::Conflict),
-            }
+            let saved = current.map(|it| node.save_as_it_is(journal, &orphan.key, &it));
+            let saved = saved.transpose()?;
+            saved.or(node.owner().end_doubts(journal, &orphan.key)?).ok_or(Error::Conflict)
         })
     }
 
-    /// The current writes of the orphan's key. It must still be one.
-    fn beside_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<Vec<Write>> {
-        let (current, orphans) = self.owner().split_orphans(journal, &orphan.key)?;
-        orphans.iter().any(|it| it.save == orphan.save).then_some(current).ok_or(Error::Conflict)
+    fn save_as_it_is(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        current: &[Write],
+    ) -> Result<Head> {
+        match &distinct_puts(journal, current)[..] {
+            [] => self.owner().write_mutation(journal, key, Lane::Main, Value::Deleted, Lost::Keep),
+            [only] => self.owner().write_again(journal, key, only.place, Lost::Keep),
+            _ => Err(Error::Conflict),
+        }
+    }
+
+    /// The current writes of the orphan's key, unless all its orphans are values in doubt (R20),
+    /// which do not stand beside those. It must still be an orphan.
+    fn beside_orphan(&mut self, journal: &Journal, orphan: &Orphan) -> Result<Option<Vec<Write>>> {
+        let (current, shown) = self.owner().split_orphans(journal, &orphan.key)?;
+        let doubted = self.owner().doubted_of(journal, &orphan.key)?;
+        match shown.iter().chain(&doubted).any(|it| it.save == orphan.save) {
+            true => Ok((!shown.is_empty()).then_some(current)),
+            false => Err(Error::Conflict),
+        }
     }
 }

@@ -162,28 +162,56 @@ impl Node {
 
     /// What a phone with a former identity does after its duties in the `tended` journal.
     pub(super) fn tend_succession(&mut self, tended: JournalId) -> Result<()> {
-        if !self.home.is_former(tended) {
-            return self.copy_if_owed(tended);
+        let former = self.home.former().map(|former| former.journal);
+        let Some((former, own)) = former.zip(self.home.own_journal()) else { return Ok(()) };
+        if tended == former {
+            self.object_in_former(former)?;
         }
-        // It may have been set aside before it had said its no. It fetches before it signs (R15).
-        if !self.heard(tended).has_fetched || self.home.is_repairing(tended) {
+        // Before a fetch it may not know that it has lost the seat with which it would save. What
+        // is on its way of the former journal may spare it some doubts.
+        if [former, own].contains(&tended)
+            && self.heard(own).has_fetched
+            && !self.heard(former).is_fetching
+        {
+            self.copy_if_owed()?;
+            if_readable(self.settle_doubts(former, own))?;
+        }
+        Ok(())
+    }
+
+    fn settle_doubts(&mut self, former: JournalId, own: JournalId) -> Result<()> {
+        if self.heard(own).is_fetching || [former, own].iter().any(|it| self.home.is_repairing(*it))
+        {
             return Ok(());
         }
-        self.with(tended, |node, former| match node.net.phase(&node.home, former)? {
-            Phase::Active => {
+        self.with(former, |node, former| {
+            node.with(own, |node, own| {
+                node.owner().writer(own)?;
+                let settled = node.owner().settle_doubts(former, own);
+                node.owner().seal(own).and(settled)
+            })
+        })
+    }
+
+    /// It may have been set aside before it had said its no.
+    fn object_in_former(&mut self, id: JournalId) -> Result<()> {
+        if self.home.is_repairing(id) {
+            return Ok(());
+        }
+        self.with(id, |node, former| match node.net.phase(&node.home, former)? {
+            // It fetches before it signs (R15).
+            Phase::Active if node.heard(id).has_fetched => {
                 node.owner().review_consenting(former)?;
-                node.owner().say_objections(former)
+                node.owner().publish_objections(former)
             }
-            _ => Ok(()),
+            _ => node.owner().note_objecting(former),
         })
     }
 
     /// A device that has joined a successor adds what only it holds, as soon as it can. It does so
     /// unasked only once, since a thief may go on saving in the former journal.
-    fn copy_if_owed(&mut self, tended: JournalId) -> Result<()> {
-        let is_owed = self.home.former().is_some_and(|former| former.owes_copy);
-        // Before a fetch it may not know that it has lost the seat with which it would save.
-        if !is_owed || self.home.own_journal() != Some(tended) || !self.heard(tended).has_fetched {
+    fn copy_if_owed(&mut self) -> Result<()> {
+        if !self.home.former().is_some_and(|former| former.owes_copy) {
             return Ok(());
         }
         match self.copy_former(Demand::Mark) {
@@ -293,7 +321,7 @@ impl Node {
                     return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                node.owner().begin_pass(own.id, copied.unwrap_or_default())
+                node.owner().begin_pass(own.id, copied)
             })
         })?;
         let own = self.home.own()?;

@@ -1,23 +1,26 @@
 //! A model of two devices that copy one key into a successor (R20).
 //!
-//! Both hold the key's first value. Each may edit or delete it in the former journal, and hear of the
-//! other's edit or not. The founder then copies, may edit again, and may be lost before all its facts
-//! have left. The second device copies last. `tests/node/succession.rs` holds the code to the rule.
+//! The key's first value is in the founder's log, unless a snapshot has made the founder forget it.
+//! Each device may edit or delete the key in the former journal, and hear of the other's writes or not.
+//! The founder copies, may edit in the successor and copy again, and may be lost before all its facts
+//! have left. `tests/node/successors_copies.rs` holds the code to the rule.
 
 use stateright::{Model, Property};
 
 use crate::{exhaust, refute};
 
-const KEEPS: &str = "a value that nobody has replaced is in the successor";
+const KEEPS: &str = "a value that nobody has replaced is in the successor, or is an orphan";
 const STAYS_GONE: &str = "a value that was replaced does not come back";
 const BESIDE: &str = "the second device's edit stands beside the founder's";
+const ORPHANED: &str = "a forked value is an orphan";
 
 const FOUNDER: usize = 0;
 const SECOND: usize = 1;
-/// The writes are bits: the first value, each device's edit of it, and an edit in the successor.
+/// The saves are bits: the first value, each device's edits, and an edit in the successor.
 const FIRST: u8 = 1;
-const EDITS: [u8; 2] = [2, 4];
-const LATER: u8 = 8;
+const EDITS: [&[u8]; 2] = [&[2], &[4, 8]];
+const LATER: u8 = 16;
+const FOUNDER_PASSES_MAX: usize = 2;
 
 struct Copies(Option<Trap>);
 
@@ -32,8 +35,18 @@ enum Trap {
     MarkFirst,
     /// A copy replaces all that its key has.
     AlwaysReplaces,
-    /// It replaces nothing.
-    NeverReplaces,
+    /// It ends nothing.
+    NeverEnds,
+    /// It ends only the saves whose copies its device has seen.
+    EndsOnlyShown,
+    /// To end one value, it saves the key's others again.
+    SavesAgain,
+    /// A save in the successor replaces one copy, and not the others of the same original.
+    CopiesStandAlone,
+    /// A device copies what lies below a head that it lacks.
+    GuessesFork,
+    /// It skips that.
+    GuessesNoFork,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq, Eq)]
@@ -46,16 +59,19 @@ struct State {
     /// The founder's facts in the successor, and how many of them have reached the second device.
     facts: Vec<Fact>,
     arrived: usize,
-    /// The second device's facts, once it has copied.
-    added: Option<Vec<Fact>>,
+    /// The second device's copies, and the values that it has set aside.
+    added: Option<(Fact, u8)>,
     is_founder_lost: bool,
 }
 
-#[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
-enum Fact {
-    /// It gives the key these values, in place of those.
-    Write(u8, u8),
-    Mark(u8),
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
+struct Fact {
+    /// The saves that it stands for, and those that it ends.
+    values: u8,
+    ends: u8,
+    /// Values that it saves anew, so that they stand for nothing.
+    anew: u8,
+    mark: Option<u8>,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
@@ -68,12 +84,13 @@ enum Step {
     LoseFounder,
 }
 
-fn values<'a>(facts: impl IntoIterator<Item = &'a Fact>) -> u8 {
-    let (all, gone) = facts.into_iter().fold((0, 0), |(all, gone), fact| match fact {
-        Fact::Write(new, old) => (all & !old | new, gone & !new | old),
-        Fact::Mark(_) => (all, gone),
-    });
-    all & !gone
+fn values(facts: &[Fact]) -> u8 {
+    let all = |part: fn(&Fact) -> u8| facts.iter().fold(0, |all, fact| all | part(fact));
+    all(|it| it.values) & !all(|it| it.ends) | all(|it| it.anew)
+}
+
+fn last_mark(facts: &[Fact]) -> Option<u8> {
+    facts.iter().rev().find_map(|fact| fact.mark)
 }
 
 impl State {
@@ -86,24 +103,24 @@ impl State {
         writes & !self.gone(writes) & !self.deletes
     }
 
-    fn write(&mut self, write: u8, replaces: u8, deletes: bool) -> Option<u8> {
-        self.replaced.iter().all(|(made, _)| *made != write).then_some(())?;
-        self.replaced.push((write, replaces));
-        self.deletes |= if deletes { write } else { 0 };
-        Some(write & !self.deletes)
+    fn is_made(&self, write: u8) -> bool {
+        self.replaced.iter().any(|(made, _)| *made == write)
     }
 
-    /// Once all has been copied and has arrived: the successor's values, and those that it should have.
-    fn outcome(&self) -> Option<(u8, u8)> {
-        let added = self.added.as_ref().filter(|_| self.arrived == self.facts.len())?;
-        let founder = if self.is_founder_lost { 0 } else { self.held[FOUNDER] };
-        let marked = self.facts.iter().fold(0, |all, fact| match fact {
-            Fact::Mark(writes) => all | writes,
-            Fact::Write(..) => all,
-        });
-        let has_later = self.facts.len() > 2;
-        let writes = self.held[SECOND] | founder | marked | if has_later { LATER } else { 0 };
-        Some((values(self.facts.iter().chain(added)), self.current(writes)))
+    fn write(&mut self, write: u8, replaces: u8, deletes: bool) -> u8 {
+        self.replaced.push((write, replaces));
+        self.replaced.sort_unstable();
+        self.deletes |= if deletes { write } else { 0 };
+        write & !self.deletes
+    }
+
+    /// Once all has been copied and has arrived: the successor's values, its orphans, and the writes
+    /// that some mark or edit of a living device has accounted for.
+    fn outcome(&self) -> Option<(u8, u8, u8)> {
+        let (added, orphans) = self.added.filter(|_| self.arrived == self.facts.len())?;
+        let later = if self.is_made(LATER) { LATER } else { 0 };
+        let writes = self.held[SECOND] | last_mark(&self.facts).unwrap_or(0) | later;
+        Some((values(&[&self.facts[..], &[added]].concat()), orphans, writes))
     }
 }
 
@@ -112,18 +129,32 @@ impl Copies {
         self.0 == Some(trap)
     }
 
-    fn add(&self, state: &State) -> Option<Fact> {
-        let (seen, held) = (&state.facts[..state.arrived], state.held[SECOND]);
-        let mark =
-            seen.iter().find_map(|it| if let Fact::Mark(all) = it { Some(*all) } else { None });
-        let mark = mark.or(self.has(Trap::NoWait).then_some(0))?;
-        let new = state.current(held) & if self.has(Trap::MarkIgnored) { !0 } else { !mark };
-        let replaced = match self.0 {
-            Some(Trap::AlwaysReplaces) if new != 0 => !0,
-            Some(Trap::NeverReplaces) => 0,
-            _ => state.gone(held),
+    /// What a device copies that has `seen` these facts, and what it sets aside.
+    fn copy(&self, state: &State, held: u8, seen: &[Fact]) -> (Fact, u8) {
+        let mark = last_mark(seen).filter(|_| !self.has(Trap::MarkIgnored)).unwrap_or(0);
+        // A mark names only the tip of the founder's log.
+        let doubted = if mark & !held & EDITS[FOUNDER][0] != 0 { FIRST } else { 0 };
+        let (covered, doubted) = match self.0 {
+            Some(Trap::GuessesFork) => (mark & !doubted, 0),
+            Some(Trap::GuessesNoFork) => (mark | doubted, 0),
+            _ => (mark & !doubted, doubted),
         };
-        Some(Fact::Write(new, values(seen) & replaced))
+        let known = seen.iter().fold(0, |all, fact| all | fact.values | fact.ends);
+        let (new, shown, gone) = (held & !covered & !known, values(seen), state.gone(held));
+        let values = state.current(held) & new & !doubted;
+        let ends = match self.0 {
+            Some(Trap::AlwaysReplaces) if values != 0 => shown,
+            Some(Trap::NeverEnds) => 0,
+            Some(Trap::EndsOnlyShown) => gone & shown,
+            _ if last_mark(seen).is_none() => gone & shown,
+            _ => gone & (shown | new),
+        };
+        let anew = match self.0 {
+            Some(Trap::SavesAgain) if ends & shown != 0 => shown & !ends,
+            Some(Trap::CopiesStandAlone) => values,
+            _ => 0,
+        };
+        (Fact { values, ends, anew, mark: None }, state.current(held) & new & doubted)
     }
 }
 
@@ -132,7 +163,7 @@ impl Model for Copies {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { held: [FIRST; 2], ..State::default() }]
+        Vec::from([FIRST, 0].map(|first| State { held: [first, FIRST], ..State::default() }))
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
@@ -145,33 +176,43 @@ impl Model for Copies {
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = state.clone();
-        let has_begun = !state.facts.is_empty();
-        let has_copied = [has_begun || state.is_founder_lost, state.added.is_some()];
+        let passes = state.facts.iter().filter(|fact| fact.mark.is_some()).count();
+        let has_copied = [passes > 0 || state.is_founder_lost, state.added.is_some()];
         match step {
             Step::Edit { device, deletes } if !has_copied[device] => {
-                next.write(EDITS[device], state.held[device], deletes)?;
-                next.held[device] |= EDITS[device];
+                let edit = *EDITS[device].iter().find(|it| !state.is_made(**it))?;
+                next.write(edit, state.held[device], deletes);
+                next.held[device] |= edit;
             }
-            Step::Hear(device) if !has_copied[device] => {
-                next.held[device] |= state.held[1 - device]
+            Step::Hear(device) if !state.is_founder_lost && state.added.is_none() => {
+                next.held[device] |= state.held[1 - device];
             }
-            Step::Copy(FOUNDER) if !has_copied[FOUNDER] => {
+            Step::Copy(FOUNDER) if passes < FOUNDER_PASSES_MAX && !state.is_founder_lost => {
                 let held = state.held[FOUNDER];
-                next.facts = vec![Fact::Write(state.current(held), 0), Fact::Mark(held)];
-                if self.has(Trap::MarkFirst) {
-                    next.facts.reverse();
-                }
+                let mark = Fact { mark: Some(held), ..Fact::default() };
+                // Its own edit follows these copies, and so replaces them in any case.
+                let copy = Fact { anew: 0, ..self.copy(state, held, &state.facts).0 };
+                next.facts.extend(if self.has(Trap::MarkFirst) {
+                    [mark, copy]
+                } else {
+                    [copy, mark]
+                });
             }
-            Step::Copy(SECOND) if has_begun && !has_copied[SECOND] => {
-                next.added = Some(vec![self.add(state)?]);
+            Step::Copy(SECOND) if passes > 0 && !has_copied[SECOND] => {
+                let seen = &state.facts[..state.arrived];
+                (last_mark(seen).is_some() || self.has(Trap::NoWait)).then_some(())?;
+                next.added = Some(self.copy(state, state.held[SECOND], seen));
             }
-            Step::EditLater { deletes } if has_begun && !state.is_founder_lost => {
-                let old = values(&state.facts);
-                let new = next.write(LATER, old, deletes)?;
-                next.facts.push(Fact::Write(new, old));
+            Step::EditLater { deletes }
+                if passes > 0 && !state.is_founder_lost && !state.is_made(LATER) =>
+            {
+                let ends = values(&state.facts);
+                let values = next.write(LATER, ends, deletes);
+                next.facts.push(Fact { values, ends, ..Fact::default() });
             }
             Step::Send if state.arrived < state.facts.len() => next.arrived += 1,
-            Step::LoseFounder => {
+            // Losing it later only loses pending saves, as with any device.
+            Step::LoseFounder if state.facts.len() <= 2 => {
                 next.facts.truncate(state.arrived);
                 next.is_founder_lost = true;
             }
@@ -183,13 +224,17 @@ impl Model for Copies {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(KEEPS, |_, state: &State| {
-                state.outcome().is_none_or(|(has, should)| should & !has == 0)
+                let outcome = state.outcome();
+                outcome.is_none_or(|(has, orphans, all)| state.current(all) & !has & !orphans == 0)
             }),
             Property::always(STAYS_GONE, |_, state: &State| {
-                state.outcome().is_none_or(|(has, should)| has & !should == 0)
+                state.outcome().is_none_or(|(has, _, all)| has & !state.current(all) == 0)
             }),
             Property::sometimes(BESIDE, |_, state: &State| {
-                state.outcome().is_some_and(|(has, _)| has == LATER | EDITS[SECOND])
+                state.outcome().is_some_and(|(has, ..)| has == LATER | EDITS[SECOND][0])
+            }),
+            Property::sometimes(ORPHANED, |_, state: &State| {
+                state.outcome().is_some_and(|(_, orphans, all)| orphans & state.current(all) != 0)
             }),
         ]
     }
@@ -207,7 +252,12 @@ fn each_wrong_way_to_copy_is_caught() {
         (Trap::MarkIgnored, STAYS_GONE),
         (Trap::MarkFirst, KEEPS),
         (Trap::AlwaysReplaces, KEEPS),
-        (Trap::NeverReplaces, STAYS_GONE),
+        (Trap::NeverEnds, STAYS_GONE),
+        (Trap::EndsOnlyShown, STAYS_GONE),
+        (Trap::SavesAgain, STAYS_GONE),
+        (Trap::CopiesStandAlone, STAYS_GONE),
+        (Trap::GuessesFork, STAYS_GONE),
+        (Trap::GuessesNoFork, KEEPS),
     ] {
         refute(Copies(Some(trap)), property);
     }

@@ -458,6 +458,25 @@ fn a_cancel_that_has_not_left_fails_each_wake_and_keeps_the_former_identity() {
 }
 
 #[test]
+fn a_deletion_that_is_taken_back_unheard_fails_each_wake_of_the_successor() {
+    let mut world = World::new(0);
+    let deletion = world.propose(OWNER, Operation::Delete);
+    world.run();
+    world.only(&[]);
+    world.call(OWNER, |node| node.cancel(deletion)).unwrap();
+    world.call(OWNER, |node| node.succeed(true)).unwrap();
+    world.found(OWNER, &[], &SPARE[..5], 0);
+    world.restart(OWNER);
+    for former_guardians in [&[][..], &GUARDIANS] {
+        world.only(&[]);
+        world.only(&[&SPARE[..5], former_guardians, &[OWNER]].concat());
+        world.run_for(60_000);
+        let shortfalls = world.call(OWNER, |node| Ok(node.outcome())).unwrap().shortfalls;
+        assert_eq!(shortfalls.is_empty(), !former_guardians.is_empty(), "{shortfalls:?}");
+    }
+}
+
+#[test]
 fn the_former_identity_is_kept_until_the_copies_are_acknowledged() {
     let mut world = World::new(1);
     world.put(OWNER, "note", b"safe");

@@ -13,14 +13,24 @@ fn succeed(world: &mut World) {
 }
 
 fn join(world: &mut World) {
+    found(world);
+    wake(world, &[OWNER, SECOND, OWNER]);
+}
+
+fn found(world: &mut World) {
     let devices = world.enlist(OWNER, Role::Device, &[SECOND]);
     let guardians = world.enlist(OWNER, Role::Guardian, &NEXT);
     let holders = Holders { guardians, friends: Vec::new(), threshold: 3, wait_s: 0 };
     world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
-    for device in [OWNER, SECOND, OWNER] {
+}
+
+/// Each device in turn meets the successor's guardians. Then nobody is online.
+fn wake(world: &mut World, devices: &[usize]) {
+    for &device in devices {
         world.only(&[&NEXT[..], &[device]].concat());
         world.run_for(60_000);
     }
+    world.only(&[]);
 }
 
 fn delete(world: &mut World, phone: usize, key: &str) {
@@ -78,8 +88,8 @@ fn a_save_in_the_successor_is_not_taken_for_a_copy_of_a_value_that_was_deleted_b
     assert_eq!(world.settled(OWNER, "alarm"), [b"on"]);
 }
 
-#[test]
-fn one_of_two_concurrent_values_is_replaced_or_deleted_and_the_other_stays() {
+/// Two keys have two values each, of which the second device has seen one, and edited or deleted it.
+fn with_concurrent_values() -> World {
     let mut world = World::new(0);
     world.only(&[]);
     for key in ["edited", "deleted"] {
@@ -92,6 +102,12 @@ fn one_of_two_concurrent_values_is_replaced_or_deleted_and_the_other_stays() {
     world.only(&[]);
     world.put(SECOND, "edited", b"new");
     delete(&mut world, SECOND, "deleted");
+    world
+}
+
+#[test]
+fn one_of_two_concurrent_values_is_replaced_or_deleted_and_the_other_stays() {
+    let mut world = with_concurrent_values();
     succeed(&mut world);
     assert_eq!(world.get(OWNER, "edited", Scope::Latest).unwrap().len(), 2);
     join(&mut world);
@@ -115,9 +131,8 @@ fn a_copy_is_replaced_however_far_back_its_original_is() {
     assert_eq!(world.settled(OWNER, "busy"), [4100u32.to_be_bytes()]);
 }
 
-#[test]
-#[should_panic(expected = "a deleted value is back")]
-fn known_issue_a_deleted_value_that_no_mark_names_stays_gone() {
+/// The second device holds the founder's log only up to a value that the founder has deleted since.
+fn behind_a_delete() -> World {
     let mut world = World::new(0);
     world.only(&[]);
     world.put(OWNER, "gone", b"pending");
@@ -125,9 +140,164 @@ fn known_issue_a_deleted_value_that_no_mark_names_stays_gone() {
     world.only(&[SECOND, GUARDIANS[0]]);
     world.only(&[]);
     delete(&mut world, OWNER, "gone");
+    save_often(&mut world);
+    world
+}
+
+fn save_often(world: &mut World) {
     let puts = |node: &mut Node| (0..600).try_for_each(|_| node.put(&"busy".into(), b"").map(drop));
     world.call(OWNER, puts).unwrap();
+}
+
+fn orphans(world: &mut World, phone: usize) -> Vec<Orphan> {
+    let mut all = Vec::<Orphan>::new();
+    while let Some(next) =
+        world.call(phone, |node| node.orphans(all.last().map(|it| &it.save), 1)).unwrap().pop()
+    {
+        all.push(next);
+    }
+    assert_eq!(world.status(phone).orphaned_saves, all.len() as u64);
+    all.sort_by(|a, b| a.key.cmp(&b.key));
+    all
+}
+
+#[test]
+fn a_deleted_value_that_no_mark_names_stays_gone() {
+    let mut world = behind_a_delete();
+    succeed(&mut world);
+    found(&mut world);
+    wake(&mut world, &[OWNER, SECOND]);
+    assert!(world.get(SECOND, "gone", Scope::Latest).unwrap().is_empty());
+    assert_eq!(orphans(&mut world, SECOND).len(), 1);
+    // The founder holds the rest of that log.
+    wake(&mut world, &[OWNER, SECOND]);
+    for phone in [OWNER, SECOND] {
+        assert!(world.settled(phone, "gone").is_empty());
+        assert_eq!(orphans(&mut world, phone), []);
+    }
+}
+
+#[test]
+fn saves_that_may_be_a_fork_are_orphans_which_outlast_their_device() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    let snapshot = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "discarded", b"forked");
+    world.put(OWNER, "kept", &bytes(1, 100_000));
+    world.only(&[OWNER, SECOND]);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_blocks(&snapshot);
+    world.restart(OWNER);
+    save_often(&mut world);
+    world.put(OWNER, "discarded", &bytes(2, 400_000));
     succeed(&mut world);
     join(&mut world);
-    assert!(world.settled(OWNER, "gone").is_empty(), "a deleted value is back");
+
+    let [discarded, kept] = &orphans(&mut world, OWNER)[..] else { panic!("not two orphans") };
+    assert_eq!((kept.bytes, kept.device), (Some(100_000), world.peers[OWNER].key));
+    assert_eq!(world.call(OWNER, |node| node.orphans_of(&kept.key)), Ok(vec![kept.clone()]));
+    world.call(OWNER, |node| node.discard_orphan(discarded)).unwrap();
+    assert_eq!(world.call(OWNER, |node| node.keep_orphan(discarded)), Err(Error::Conflict));
+    // The other goes on to a further successor.
+    world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+    succeed(&mut world);
+    let [kept] = &orphans(&mut world, OWNER)[..] else { panic!("not one orphan") };
+    world.call(OWNER, |node| node.keep_orphan(kept)).unwrap();
+    assert_eq!(orphans(&mut world, OWNER), []);
+    for (key, value) in [("kept", bytes(1, 100_000)), ("discarded", bytes(2, 400_000))] {
+        assert!(world.get(OWNER, key, Scope::Latest).unwrap() == [value], "{key}");
+    }
+}
+
+#[test]
+fn a_device_with_no_mark_to_go_by_does_not_put_an_older_value_beside_a_copy() {
+    let mut world = World::new(0);
+    world.put(OWNER, "note", b"old");
+    world.run();
+    world.only(&[]);
+    world.put(OWNER, "note", b"new");
+    world.put(SECOND, "list", b"only here");
+    succeed(&mut world);
+    // The mark is in the bulk lane, and so never leaves.
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    world.call(SECOND, |node| node.succeed(true)).unwrap();
+    wake(&mut world, &[SECOND]);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+    assert_eq!(world.settled(SECOND, "list"), [b"only here"]);
+    assert_eq!(orphans(&mut world, SECOND).len(), 1);
+}
+
+#[test]
+fn a_copy_brings_back_no_value_that_the_owner_has_ended_unheard() {
+    let mut world = with_concurrent_values();
+    succeed(&mut world);
+    found(&mut world);
+    wake(&mut world, &[OWNER]);
+    delete(&mut world, OWNER, "edited");
+    world.put(OWNER, "deleted", b"later");
+    wake(&mut world, &[SECOND, OWNER, SECOND]);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(world.settled(phone, "edited"), [b"new"]);
+        assert_eq!(world.settled(phone, "deleted"), [b"later"]);
+    }
+}
+
+/// Both devices copy the same saves of the second's, and neither has seen the other's copies.
+fn copied_twice() -> World {
+    let mut world = World::new(0);
+    world.only(&[]);
+    succeed(&mut world);
+    for key in ["same", "deleted after", "deleted before", "edited before"] {
+        world.put(SECOND, key, &bytes(1, 10_000));
+    }
+    world.only(&[SECOND, GUARDIANS[0]]);
+    world.only(&[OWNER, GUARDIANS[0]]);
+    world.only(&[]);
+    delete(&mut world, SECOND, "deleted before");
+    (0..200u8).for_each(|count| _ = world.put(SECOND, "edited before", &[count]));
+    found(&mut world);
+    wake(&mut world, &[OWNER]);
+    assert_eq!(world.call(OWNER, |node| node.succeed(true)).unwrap().copied, 4);
+    delete(&mut world, OWNER, "deleted after");
+    wake(&mut world, &[SECOND, OWNER, SECOND]);
+    world
+}
+
+fn assert_copied_once(world: &mut World, phone: usize) {
+    assert!(world.settled(phone, "same") == [bytes(1, 10_000)]);
+    assert!(world.settled(phone, "edited before") == [[199]]);
+    for key in ["deleted after", "deleted before"] {
+        assert!(world.settled(phone, key).is_empty(), "{key}");
+    }
+}
+
+#[test]
+fn two_copies_of_one_save_show_as_one_and_end_together() {
+    let mut world = copied_twice();
+    [OWNER, SECOND].into_iter().for_each(|phone| assert_copied_once(&mut world, phone));
+}
+
+#[test]
+fn a_compaction_drops_an_ended_copy_before_what_has_ended_it() {
+    let mut world = copied_twice();
+    let everyone = [&NEXT[..], &[OWNER, SECOND]].concat();
+    let mut copies = Vec::new();
+    for _ in 0..2 {
+        world.only(&everyone);
+        world.propose(OWNER, Operation::Compact);
+        for days in [0, 31, 1] {
+            crate::deletion::pass_days(&mut world, days, &everyone);
+            world.run_for(60_000);
+            world.approve_all(&NEXT);
+            world.run_for(60_000);
+        }
+        // It makes its index of what is left.
+        world.peers[SECOND].disk.wipe();
+        world.restart(SECOND);
+        wake(&mut world, &[SECOND]);
+        assert_copied_once(&mut world, SECOND);
+        copies.push(world.get(SECOND, "deleted after", Scope::History).unwrap().len());
+    }
+    assert_eq!(copies, [1, 0]);
 }

@@ -39,8 +39,8 @@ pub(super) struct Home {
     pub due: BTreeSet<JournalId>,
     /// Whether the index has facts of other devices that wait for a commit.
     pub index_unsynced: bool,
-    /// Whether this device's objections stand against a compaction or a deletion.
-    pub is_objecting: bool,
+    /// The journals in which this device's objections stand against a compaction or a deletion.
+    pub objecting: BTreeSet<JournalId>,
     /// The seat whose recovery was whole when this device last looked.
     pub whole_seat: Option<crate::SeatKey>,
     pub events: Vec<Event>,

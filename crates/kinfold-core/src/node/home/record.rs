@@ -95,10 +95,6 @@ pub(in crate::node) struct GuardianRecord {
     pub taken_over: u64,
     /// The guardian changes of whose handovers it has held a quorum, by the epochs that they began.
     pub handed: Vec<u64>,
-    /// The guardian changes up to this epoch may come from an earlier release, which owed no handovers.
-    pub old_deals_up_to: u64,
-    /// It has been upgraded, and has yet to fetch all that a peer has.
-    pub may_find_old_deals: bool,
     pub notice: Option<Notice>,
     /// As a leaver: when it may drop the data even if some of the new set lack it.
     pub free_at_s: Option<u64>,

@@ -106,7 +106,7 @@ impl Node {
                 upkeep: Default::default(),
                 due: BTreeSet::new(),
                 index_unsynced: false,
-                is_objecting: false,
+                objecting: Default::default(),
                 whole_seat: None,
                 events: Vec::new(),
                 held: Vec::new(),

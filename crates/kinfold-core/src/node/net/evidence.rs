@@ -62,9 +62,8 @@ pub(in crate::node) struct PeerEvidence {
 impl Net {
     pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
         let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
-        // A former journal may have no peer left, so it counts only while a cancel has to go out.
-        let followed =
-            followed.filter(|id| !home.is_former(**id) || home.open_cancel_in(**id).is_some());
+        // A former journal may have no peer left, so it counts only while a no has to go out.
+        let followed = followed.filter(|id| !home.is_former(**id) || home.says_no_in(**id));
         let contact = |key| Contact { key, address: self.address_of(home, key) };
         judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
     }
@@ -246,7 +245,7 @@ impl Net {
         self.keep_home_peers(home, (id, topic), &mut peers);
         if home.own_journal() == Some(id) || home.is_former(id) {
             // A guardian may look for a cancel or an objection in any one mailbox of the home.
-            if (home.is_objecting || home.open_cancel_in(id).is_some())
+            if home.says_no_in(id)
                 && !home.home_of(id).all(|mailbox| peers.contains(&(mailbox, Standing::Level)))
             {
                 peers.retain(|(_, standing)| *standing != Standing::Level);

@@ -1,30 +1,35 @@
 //! Copying the values of a former identity into its successor (R20).
 //!
-//! A copy is an ordinary fact with the original's date. A device that has copied all that it holds
-//! then writes a *mark* with its heads of the former journal. So another device copies only what lies
+//! A copy has its original's date, and names it. A device that has copied all that it holds then
+//! writes a *mark* with its heads of the former journal. So another device copies only what lies
 //! beyond the marks, and never brings back what the owner has since replaced or deleted.
+
+mod doubts;
+pub(in crate::node) mod origin;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
+use self::doubts::Doubt;
+use self::origin::{ENDS_MAX, Origin, SaveId};
 use super::values::body::{Mutation, UNDATED, Value};
 use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
 use super::values::write::Lost;
+use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
-use crate::ids::{decode, encode};
+use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
 use crate::node::Home;
 use crate::node::home::heard::Heard;
 use crate::proposal::Span;
+use crate::rows::Rows;
 use crate::{Entry, Head, JournalId, Key, Lane, Result, SaveState, Scope, Version};
 
 const MARKS: &str = "kinfold:copied";
-/// A mark names this many facts below its tips at most, for a device that does not hold those tips.
-const LOWER_HEADS_MAX: usize = 512;
-/// How many keys, or versions of one, are listed at a time.
+/// How many keys are listed at a time.
 const PAGE_KEYS: usize = 4096;
 /// A step takes no further key once it has written this much. The store holds it in memory.
 const STEP_BYTES: u64 = 4 << 20;
@@ -38,17 +43,16 @@ pub(in crate::node) struct Copied(BTreeSet<Head>);
 pub(in crate::node) struct Pass {
     /// What the device keeps in memory is of one journal, so the former one has its own.
     reading: OwnerState,
-    copied: Copied,
-    /// The facts held here that those marks cover, once the first step has looked.
-    covered: Option<Cut>,
+    /// What the successor's marks say, if it has any.
+    copied: Option<Copied>,
     /// The stream for copies that replace their key's values. Those above it follow nothing, so
     /// that a copy there stands beside the key's other values.
     stream: u32,
     /// The last fact that it has written in each stream and lane.
     tips: BTreeMap<(u32, Lane), Head>,
     last_log: Option<(u32, Lane)>,
-    stage: Stage,
-    /// The keys of that stage that are listed and not yet copied, and the last that was listed.
+    stages: &'static [Stage],
+    /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
     listed: Option<Key>,
     /// How many values and deletes it has copied.
@@ -57,17 +61,26 @@ pub(in crate::node) struct Pass {
 
 #[derive(Clone, Copy, PartialEq)]
 enum Stage {
-    /// It goes through the successor's keys, for those that the former journal has deleted.
     Deletes,
     Values,
-    Notes,
+    /// One of the library's own contexts.
+    Reserved(&'static str),
 }
 
-/// Which journal a value is in.
-#[derive(Clone, Copy)]
-enum Side {
-    Former,
-    Successor,
+const STAGES: [Stage; 5] = [
+    Stage::Deletes,
+    Stage::Values,
+    Stage::Reserved(doubts::NOTES),
+    Stage::Reserved(doubts::VALUES),
+    Stage::Reserved(wards::CONTEXT),
+];
+
+/// How far the marks reach into the former journal that this phone holds.
+#[derive(Default)]
+struct Reach {
+    covered: Cut,
+    /// Their heads that it lacks.
+    lacked: Vec<Head>,
 }
 
 /// One step of a pass.
@@ -76,6 +89,30 @@ struct Copying<'a, 'b> {
     former: &'a mut Journal,
     successor: &'a mut Journal,
     pass: &'a mut Pass,
+    reach: Reach,
+}
+
+impl Reach {
+    fn of(copied: Option<&Copied>, former: &Journal, rows: &mut Rows) -> Result<Self> {
+        let mut reach = Self::default();
+        for head in copied.iter().flat_map(|it| &it.0) {
+            let Some(place) = former.find(rows, head)? else {
+                reach.lacked.push(*head);
+                continue;
+            };
+            // The start of a fork lies in another branch of the same log.
+            let below = former.closure(rows, place)?.ancestors;
+            let is_in_log = |it: &Place| former.root.branches[it.branch].tip.log == head.log;
+            below.places().filter(is_in_log).for_each(|it| _ = reach.covered.raise(it));
+        }
+        Ok(reach)
+    }
+
+    /// The heads that cover `save` unless their log has forked, which this phone cannot see.
+    fn above(&self, save: Head) -> Vec<Head> {
+        let may_cover = |it: &Head| *it == save || (it.log == save.log && it.seq > save.seq);
+        self.lacked.iter().copied().filter(may_cover).collect()
+    }
 }
 
 impl Copied {
@@ -119,15 +156,18 @@ impl Owner<'_> {
 
     /// Begins to copy what is [open](Self::open_former) and not yet `copied`. A pass that is cut
     /// short does no harm, since the next copies no value twice.
-    pub(in crate::node) fn begin_pass(&self, successor: JournalId, copied: Copied) -> Result<Pass> {
+    pub(in crate::node) fn begin_pass(
+        &self,
+        successor: JournalId,
+        copied: Option<Copied>,
+    ) -> Result<Pass> {
         Ok(Pass {
             reading: OwnerState::new(),
             copied,
-            covered: None,
             stream: self.home.keeper.record(successor)?.device.stream,
             tips: BTreeMap::new(),
             last_log: None,
-            stage: Stage::Deletes,
+            stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
             count: 0,
@@ -141,7 +181,8 @@ impl Owner<'_> {
         successor: &mut Journal,
         pass: &mut Pass,
     ) -> Result<bool> {
-        let is_done = Copying { owner: self, former, successor, pass }.step();
+        let reach = Reach::of(pass.copied.as_ref(), former, &mut self.home.rows)?;
+        let is_done = Copying { owner: self, former, successor, pass, reach }.step();
         let last = pass.tips.keys().map(|(stream, _)| *stream).fold(pass.stream, u32::max);
         self.home.keeper.record_mut(successor.id)?.device.stream = last;
         self.seal(successor).and(is_done)
@@ -158,16 +199,14 @@ impl Copying<'_, '_> {
             owner.write_mutation(successor, &mark, Lane::Main, Value::Deleted, Lost::Keep)?;
             owner.seal(successor)?;
         }
-        if self.pass.covered.is_none() {
-            self.pass.covered = Some(self.find_covered()?);
-        }
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
             let Some(Entry { key, versions, .. }) = self.next_entry()? else {
                 return self.write_mark(&mark).map(|()| true);
             };
-            match self.pass.stage {
-                Stage::Notes => self.copy_note(&key, versions)?,
+            match self.pass.stages[0] {
+                Stage::Reserved(wards::CONTEXT) => self.copy_note(&key, versions)?,
+                Stage::Reserved(_) => self.copy_key(&key, &versions)?,
                 _ if key.context.starts_with(RESERVED) => {}
                 Stage::Values => self.copy_key(&key, &versions)?,
                 Stage::Deletes => {
@@ -181,154 +220,179 @@ impl Copying<'_, '_> {
     }
 
     fn next_entry(&mut self) -> Result<Option<Entry>> {
-        while self.pass.page.is_empty() {
-            let (listed, stage) = (self.pass.listed.take(), self.pass.stage);
+        while self.pass.page.is_empty()
+            && let [stage, later @ ..] = self.pass.stages
+        {
+            let listed = self.pass.listed.take();
             let after = listed.as_ref();
-            let page = match stage {
-                Stage::Deletes => self.owner.all_entries(self.successor, after, PAGE_KEYS),
-                Stage::Values => self.read(|owner, it| owner.all_entries(it, after, PAGE_KEYS)),
-                Stage::Notes => self.read(|owner, former| {
+            let page = self.read(|owner, former| match stage {
+                Stage::Deletes => keys_with_deletes(former, &mut owner.home.rows, after),
+                Stage::Values => owner.all_entries(former, after, PAGE_KEYS),
+                Stage::Reserved(context) => {
                     let after = after.map(|key| key.name.as_str());
-                    owner.entries(former, wards::CONTEXT, "", after, PAGE_KEYS, Scope::Latest)
-                }),
-            }?;
-            match (page.last(), stage) {
-                (Some(last), _) => self.pass.listed = Some(last.key.clone()),
-                (None, Stage::Deletes) => self.pass.stage = Stage::Values,
-                (None, Stage::Values) => self.pass.stage = Stage::Notes,
-                (None, Stage::Notes) => break,
+                    owner.entries(former, context, "", after, PAGE_KEYS, Scope::Latest)
+                }
+            })?;
+            match page.last() {
+                Some(last) => self.pass.listed = Some(last.key.clone()),
+                None => self.pass.stages = later,
             }
             self.pass.page = page.into();
         }
         Ok(self.pass.page.pop_front())
     }
 
-    fn find_covered(&mut self) -> Result<Cut> {
-        let (former, rows, mut covered) =
-            (&*self.former, &mut self.owner.home.rows, Cut::default());
-        for head in &self.pass.copied.0 {
-            let Some(place) = former.find(rows, head)? else { continue };
-            // The start of a fork lies in another branch of the same log.
-            let below = former.closure(rows, place)?.ancestors;
-            let is_in_log = |it: &Place| former.root.branches[it.branch].tip.log == head.log;
-            below.places().filter(is_in_log).for_each(|it| _ = covered.raise(it));
-        }
-        Ok(covered)
-    }
-
     fn is_covered(&mut self, save: &Head) -> Result<bool> {
-        let Some(covered) = self.pass.covered.as_ref().filter(|it| it.places().next().is_some())
-        else {
-            return Ok(false);
-        };
-        Ok(self.former.find(&mut self.owner.home.rows, save)?.is_some_and(|it| covered.has(it)))
+        let (covered, rows) = (&self.reach.covered, &mut self.owner.home.rows);
+        Ok(covered.places().next().is_some()
+            && self.former.find(rows, save)?.is_some_and(|it| covered.has(it)))
     }
 
     fn write_mark(&mut self, mark: &Key) -> Result<()> {
         // Another device may open what this one cannot, such as the other side of a halted journal.
         let unreadable = self.read(|owner, former| owner.unreadable(former))?;
-        let (former, rows) = (&*self.former, &mut self.owner.home.rows);
-        let (mut tips, mut lower) = (Vec::new(), Vec::new());
-        for Place { branch, seq } in former.root.local.indexed.places() {
-            let top = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
-            let start = former.root.branches[branch].start;
-            let settled = former.root.settled.get(branch).clamp(start, top.max(start));
-            // Another device most likely holds a log up to its settled part, or to a fact near its tip.
-            let depths =
-                (1..=LOWER_HEADS_MAX as u64).map(|depth| (depth, top.saturating_sub(depth)));
-            let below = [(0, settled)].into_iter().chain(depths).filter(|(_, seq)| *seq > start);
-            lower.extend(below.map(|(depth, seq)| (depth, Place { branch, seq })));
-            tips.extend((top > start).then_some(Place { branch, seq: top }));
-        }
-        lower.sort_by_key(|(depth, _)| *depth);
-        tips.extend(lower.into_iter().take(LOWER_HEADS_MAX).map(|(_, place)| place));
-        let heads = tips.into_iter().map(|place| former.head_at(rows, place));
-        let mut copied = Copied(heads.collect::<Result<_>>()?);
         // This mark replaces the device's last, which may have named what its data folder has lost.
-        let lacked = former.not_held(rows, &Vec::from_iter(self.pass.copied.0.iter().copied()))?;
-        let last_of_logs = BTreeMap::from_iter(lacked.into_iter().map(|head| (head.log, head)));
-        copied.0.extend(last_of_logs.into_values());
+        let last_of_logs = BTreeMap::from_iter(self.reach.lacked.iter().map(|it| (it.log, *it)));
+        let mut copied = Copied(last_of_logs.into_values().collect());
+        for Place { branch, seq } in self.former.root.local.indexed.places() {
+            let seq = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
+            if seq > self.former.root.branches[branch].start {
+                copied
+                    .0
+                    .insert(self.former.head_at(&mut self.owner.home.rows, Place { branch, seq })?);
+            }
+        }
         // It follows every copy. In the main lane, later saves would wait for the large ones.
-        let (now_s, copies) =
-            (self.owner.home.now.wall_s, self.pass.tips.values().copied().collect());
-        self.write(
-            (self.pass.stream, Lane::Bulk),
-            mark,
-            Value::Whole(&encode(&copied)),
-            now_s,
-            copies,
-        )
+        let copies = self.pass.tips.values().copied().collect();
+        self.write_own(Lane::Bulk, mark, &encode(&copied), copies)
     }
 
     /// Brings a key in line with its `current` values in the former journal, if that has any write
     /// of it beyond the marks.
     fn copy_key(&mut self, key: &Key, current: &[Version]) -> Result<()> {
-        let mut values = Vec::new();
+        let mut uncovered = Vec::new();
         for version in current {
-            if !self.is_covered(&version.save)? {
-                values.push((Side::Former, version));
-            }
+            uncovered.extend((!self.is_covered(&version.save)?).then_some(version));
         }
-        if values.is_empty() && !self.has_uncovered_write(key)? {
+        if uncovered.is_empty() && !self.has_uncovered_write(key)? {
             return Ok(());
         }
-        for index in (0..values.len()).rev() {
-            if self.is_in_history(Side::Successor, key, values[index])? {
-                values.remove(index);
+        let (newest, mut known) = (self.owner.newest(self.successor, key)?, BTreeSet::new());
+        self.owner.visit_history(self.successor, key, newest.clone(), |write| {
+            known.extend(write.ends(true));
+        })?;
+        let (held, orphans) = self.owner.current(self.successor, key, newest, Scope::Latest)?;
+        let shown = BTreeSet::from_iter(held.iter().chain(&orphans).filter_map(Write::copy_of));
+        let (mut ends, is_behind) = self.compare(key, current, &known, &shown)?;
+        let mut values = Vec::new();
+        for version in uncovered.into_iter().filter(|it| !known.contains(&SaveId::of(it.save.fact)))
+        {
+            let above = self.reach.above(version.save);
+            match above.is_empty() && !is_behind {
+                true => values.push(version),
+                false => self.set_aside(version, &Doubt::new(key, version, above))?,
             }
         }
-        let (held, mut kept) = (latest(self.owner, self.successor, key)?, Vec::new());
-        for version in &held {
-            let copy = (Side::Successor, version);
-            if self.has_twin(Side::Former, current, copy)?
-                || !self.is_in_history(Side::Former, key, copy)?
-            {
-                kept.push(copy);
-            }
-        }
-        // To name an orphan would settle it (R11).
-        let has_orphan = held.iter().any(|it| it.state == SaveState::Orphaned);
-        let is_outdated = kept.len() < held.len() && !has_orphan;
-        self.pass.count += values.len().max(is_outdated.into()) as u64;
-        if is_outdated {
-            // A write replaces all of a key's values or none, so those that stay are saved again.
-            let is_preferred = kept.first().is_some_and(|(_, it)| it.save == held[0].save);
-            let place = if is_preferred { 0 } else { values.len() };
-            values.splice(place..place, kept);
-        }
-        match is_outdated || (held.is_empty() && !values.is_empty()) {
-            true => self.replace(key, &held, &values),
-            false => self.add_beside(key, &values).map(drop),
-        }
+        // Those that show come last, and so go in one fact with what replaces them.
+        ends.sort_by_key(|it| shown.contains(it));
+        let ends_shown = ends.last().is_some_and(|it| shown.contains(it));
+        self.pass.count += values.len().max(ends_shown.into()) as u64;
+        self.write_copies(key, &held, &values, &ends)
     }
 
     fn has_uncovered_write(&mut self, key: &Key) -> Result<bool> {
         let newest = self.read(|owner, former| owner.newest(former, key))?;
-        Ok(newest
-            .iter()
-            .any(|write| !self.pass.covered.as_ref().is_some_and(|it| it.has(write.place))))
+        Ok(newest.iter().any(|write| !self.reach.covered.has(write.place)))
     }
 
-    /// Gives `key` these `values` in place of those `held`. The first is preferred.
-    fn replace(&mut self, key: &Key, held: &[Version], values: &[(Side, &Version)]) -> Result<()> {
-        let (mut parents, stream) = (self.parents_to_replace(held)?, self.pass.stream);
-        let Some((preferred, others)) = values.split_first() else {
-            let now_s = self.owner.home.now.wall_s;
-            return self.write((stream, Lane::Main), key, Value::Deleted, now_s, parents);
-        };
-        // It stays preferred, since it follows all that the others do.
-        parents.extend(self.add_beside(key, others)?);
-        self.copy(stream, key, *preferred, parents).map(drop)
-    }
-
-    /// Adds `values` in logs that follow nothing. Returns the facts that come before them there.
-    fn add_beside(&mut self, key: &Key, values: &[(Side, &Version)]) -> Result<Vec<Head>> {
-        let mut below = BTreeMap::new();
-        for (index, value) in values.iter().enumerate().rev() {
-            let stream = self.pass.stream + 1 + index.min(COPIED_VALUES_MAX - 2) as u32;
-            below.insert(stream, self.copy(stream, key, *value, Vec::new())?);
+    /// Compares the former history of `key` with the saves that are `known` to the successor.
+    ///
+    /// Returns the replaced puts to end: those that are `shown` there, and those that another device
+    /// may be copying now. Also whether a device that has left no mark held saves that this one lacks.
+    fn compare(
+        &mut self,
+        key: &Key,
+        current: &[Version],
+        known: &BTreeSet<SaveId>,
+        shown: &BTreeSet<SaveId>,
+    ) -> Result<(Vec<SaveId>, bool)> {
+        let (has_mark, mut ends, mut lacked) =
+            (self.pass.copied.is_some(), Vec::new(), known.clone());
+        // The others wait for the first mark.
+        if !has_mark && known.is_empty() {
+            return Ok((ends, false));
         }
-        Ok(below.into_values().flatten().collect())
+        current.iter().for_each(|it| _ = lacked.remove(&SaveId::of(it.save.fact)));
+        let (former, reach) = (&*self.former, &self.reach);
+        let mut reader = reader_of(former, self.owner.home, &mut self.pass.reading);
+        let newest = reader.newest(former, key)?;
+        reader.visit_history(former, key, newest, |write| {
+            let (id, save) = (SaveId::of(write.fact), write.head(former));
+            let is_new = !lacked.remove(&id) && !reach.covered.has(write.place);
+            if write.bytes.is_some()
+                && current.iter().all(|it| it.save != save)
+                && (shown.contains(&id) || (is_new && has_mark))
+            {
+                ends.push(id);
+            }
+        })?;
+        Ok((ends, !has_mark && !lacked.is_empty()))
+    }
+
+    /// Adds `values` to those `held` for `key`, and `ends` some former saves. The first is preferred.
+    fn write_copies(
+        &mut self,
+        key: &Key,
+        held: &[Write],
+        values: &[&Version],
+        ends: &[SaveId],
+    ) -> Result<()> {
+        let (first, now_s) = (self.pass.stream, self.owner.home.now.wall_s);
+        // A write in the device's own stream replaces all that the key has, and dismisses nothing.
+        let replaces_all = held.iter().all(|it| {
+            (it.bytes.is_none() || it.copy_of().is_some_and(|of| ends.contains(&of)))
+                && it.dismissed.as_ref().is_some_and(Vec::is_empty)
+        });
+        let stream_of = |index: usize| {
+            first + (index + usize::from(!replaces_all)).min(COPIED_VALUES_MAX - 1) as u32
+        };
+        let mut lists = ends.rchunks(ENDS_MAX).map(|it| Origin { original: None, ends: it.into() });
+        let Some(origin) = lists.next().or(values.first().map(|_| Origin::default())) else {
+            return Ok(());
+        };
+        for more in lists {
+            self.write((first + 1, Lane::Main), (key, Value::Deleted), now_s, &more, Vec::new())?;
+        }
+        let (mut parents, mut below) = (self.owner.seen(self.successor)?, BTreeMap::new());
+        parents.extend(held.iter().map(|it| it.head(self.successor)));
+        for (index, value) in values.iter().enumerate().skip(1).rev() {
+            let stream = stream_of(index);
+            below.insert(stream, self.copy(stream, key, value, Vec::new(), Vec::new())?);
+        }
+        // It stays preferred, since it follows all that the others do.
+        parents.extend(below.into_values().flatten());
+        parents.retain(|_| replaces_all);
+        match values.first() {
+            Some(value) => self.copy(stream_of(0), key, value, origin.ends, parents).map(drop),
+            None => self.write(
+                (stream_of(0), Lane::Main),
+                (key, Value::Deleted),
+                now_s,
+                &origin,
+                parents,
+            ),
+        }
+    }
+
+    /// Saves a value that is in `doubt` where no read of its key finds it, unless that has been done.
+    fn set_aside(&mut self, value: &Version, doubt: &Doubt) -> Result<()> {
+        let [note, key] = [doubts::NOTES, doubts::VALUES].map(|it| Key::new(it, doubt.name()));
+        if self.owner.newest(self.successor, &key)?.is_empty() {
+            self.write_own(Lane::Main, &note, &encode(doubt), Vec::new())?;
+            let note = self.pass.tips[&(self.pass.stream, Lane::Main)];
+            self.copy(self.pass.stream, &key, value, Vec::new(), vec![note])?;
+        }
+        Ok(())
     }
 
     /// Copies another phone's note of a ward. Its revocations would be delivered once this phone
@@ -341,51 +405,10 @@ impl Copying<'_, '_> {
             && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, &current[0]))?)
         {
             let note = encode(&Note { revocations: Vec::new(), ..note });
-            let (parents, now_s) = (self.parents_to_replace(&[])?, self.owner.home.now.wall_s);
-            self.write((self.pass.stream, Lane::Main), key, Value::Whole(&note), now_s, parents)?;
+            let parents = self.owner.seen(self.successor)?;
+            self.write_own(Lane::Main, key, &note, parents)?;
         }
         Ok(())
-    }
-
-    /// Whether the history of `key` on that `side` has a twin of `value`.
-    fn is_in_history(&mut self, side: Side, key: &Key, value: (Side, &Version)) -> Result<bool> {
-        let mut after = None;
-        loop {
-            let page = self.read_on(side, |owner, journal| {
-                let newest = owner.newest(journal, key)?;
-                let puts = owner.earlier_puts(journal, key, newest, after.as_ref(), PAGE_KEYS)?;
-                owner.versions(journal, puts)
-            })?;
-            let is_found = self.has_twin(side, &page, value)?;
-            if is_found || page.len() < PAGE_KEYS {
-                return Ok(is_found);
-            }
-            after = page.last().map(|last| last.save);
-        }
-    }
-
-    /// Whether one of some `versions` on that `side` has the date and the bytes of `value`.
-    fn has_twin(
-        &mut self,
-        side: Side,
-        versions: &[Version],
-        value: (Side, &Version),
-    ) -> Result<bool> {
-        for version in versions {
-            let mut is_same = (version.bytes, version.saved_s) == (value.1.bytes, value.1.saved_s);
-            for index in 0..chunks(version) {
-                is_same =
-                    is_same && self.chunk((side, version), index)? == self.chunk(value, index)?;
-            }
-            if is_same {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
-    fn parents_to_replace(&mut self, held: &[Version]) -> Result<Vec<Head>> {
-        Ok([self.owner.seen(self.successor)?, held.iter().map(|it| it.save).collect()].concat())
     }
 
     /// Copies one value into `stream`. Returns the fact before its last, if this pass wrote that.
@@ -393,15 +416,17 @@ impl Copying<'_, '_> {
         &mut self,
         stream: u32,
         key: &Key,
-        (side, version): (Side, &Version),
+        version: &Version,
+        ends: Vec<SaveId>,
         parents: Vec<Head>,
     ) -> Result<Option<Head>> {
-        let saved_s = version.saved_s.unwrap_or(UNDATED);
-        let is_large = chunks(version) > 1;
+        let chunks = version.bytes.div_ceil(CHUNK_BYTES as u64);
+        let is_large = chunks > 1;
         let log = (stream, if is_large { Lane::Bulk } else { Lane::Main });
         let (mut spans, mut whole) = (Vec::new(), Vec::new());
-        for index in 0..chunks(version) {
-            whole = self.chunk((side, version), index)?;
+        for index in 0..chunks {
+            let chunk = self.read(|owner, former| owner.chunk(former, &version.save, index))?;
+            whole = chunk.unwrap_or_default();
             if is_large {
                 let parents = if index == 0 { parents.clone() } else { Vec::new() };
                 Span::extend(&mut spans, self.write_fact(log, true, &whole, parents)?.seq);
@@ -412,20 +437,28 @@ impl Copying<'_, '_> {
             false => Value::Whole(&whole),
         };
         let before = self.pass.tips.get(&log).copied();
-        self.write(log, key, value, saved_s, parents)?;
+        let origin = Origin { original: Some(SaveId::of(version.save.fact)), ends };
+        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
         Ok(before)
+    }
+
+    /// Saves a value of the library's own, which is no copy.
+    fn write_own(&mut self, lane: Lane, key: &Key, value: &[u8], parents: Vec<Head>) -> Result<()> {
+        let (log, now_s) = ((self.pass.stream, lane), self.owner.home.now.wall_s);
+        self.write(log, (key, Value::Whole(value)), now_s, &Origin::default(), parents)
     }
 
     fn write(
         &mut self,
         log: (u32, Lane),
-        key: &Key,
-        value: Value<'_>,
+        (key, value): (&Key, Value<'_>),
         saved_s: u64,
+        origin: &Origin,
         parents: Vec<Head>,
     ) -> Result<()> {
         let imprint = self.owner.home.imprint(saved_s);
-        let plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
+        let mut plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
+        encode_into(&mut plain, origin);
         self.write_fact(log, false, &plain, parents).map(drop)
     }
 
@@ -448,22 +481,6 @@ impl Copying<'_, '_> {
         Ok(head)
     }
 
-    fn chunk(&mut self, (side, version): (Side, &Version), index: u64) -> Result<Vec<u8>> {
-        let chunk = self.read_on(side, |owner, journal| owner.chunk(journal, &version.save, index));
-        Ok(chunk?.unwrap_or_default())
-    }
-
-    fn read_on<T>(
-        &mut self,
-        side: Side,
-        read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T,
-    ) -> T {
-        match side {
-            Side::Former => self.read(read),
-            Side::Successor => read(self.owner, self.successor),
-        }
-    }
-
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {
         read(&mut reader_of(self.former, self.owner.home, &mut self.pass.reading), self.former)
     }
@@ -479,6 +496,21 @@ fn latest(owner: &mut Owner<'_>, journal: &Journal, key: &Key) -> Result<Vec<Ver
     owner.reduce(journal, key, newest, Scope::Latest, 0)
 }
 
-fn chunks(version: &Version) -> u64 {
-    version.bytes.div_ceil(CHUNK_BYTES as u64)
+/// A page of the keys whose last write in some branch is a delete, without their values.
+fn keys_with_deletes(
+    journal: &Journal,
+    rows: &mut Rows,
+    after: Option<&Key>,
+) -> Result<Vec<Entry>> {
+    let (context, name) = after.map_or(("", ""), |it| (&it.context, &it.name));
+    let (mut keys, mut page) = (Keys::at(journal, context, name), Vec::new());
+    while page.len() < PAGE_KEYS
+        && let Some(key) = keys.key(rows)?
+    {
+        if Some(&key) != after && keys.newest(rows)?.iter().any(|it| it.bytes.is_none()) {
+            page.push(Entry { key, versions: Vec::new(), more: false });
+        }
+        keys.skip();
+    }
+    Ok(page)
 }

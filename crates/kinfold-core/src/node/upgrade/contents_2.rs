@@ -207,7 +207,6 @@ impl From<GuardianRecord> for record::GuardianRecord {
             answers: old.answers,
             stance: old.stance,
             taken_over: old.taken_over,
-            may_find_old_deals: true,
             notice: old.resigned_until_s.map(|_| record::Notice::Keeps),
             free_at_s: old.free_at_s,
             ..Self::default()

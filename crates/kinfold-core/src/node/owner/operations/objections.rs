@@ -162,16 +162,19 @@ impl Owner<'_> {
         Ok(open.any(|name| objections.contains(&name)) || self.objects_to_waits(journal)?)
     }
 
+    /// Notes whether it does, since a wake must then reach all the journal's mailboxes.
+    pub(in crate::node) fn note_objecting(&mut self, journal: &Journal) -> Result<()> {
+        match self.home.device(journal).is_some() && self.opposes_destruction(journal)? {
+            true => self.home.objecting.insert(journal.id),
+            false => self.home.objecting.remove(&journal.id),
+        };
+        Ok(())
+    }
+
     /// Says what this device objects to, if that has changed. It vouches for no fact, so a device
     /// that is catching up does it too.
     pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
-        self.home.is_objecting =
-            self.home.device(journal).is_some() && self.opposes_destruction(journal)?;
-        self.say_objections(journal)
-    }
-
-    /// The part of that which a device also does in its former identity (R20).
-    pub(in crate::node) fn say_objections(&mut self, journal: &mut Journal) -> Result<()> {
+        self.note_objecting(journal)?;
         let Some(device) = self.home.device(journal) else { return Ok(()) };
         let (named, seat) = (self.own_objections(journal)?, device.seat.key);
         let said =
@@ -199,6 +202,11 @@ impl Owner<'_> {
 }
 
 impl Home {
+    /// Whether this device cancels or objects to a compaction or a deletion in journal `id`.
+    pub(in crate::node) fn says_no_in(&self, id: JournalId) -> bool {
+        self.objecting.contains(&id) || self.open_cancel_in(id).is_some()
+    }
+
     /// The owner's last cancel, unless that has won.
     pub(in crate::node) fn open_cancel(&self) -> Option<&OpenOperation> {
         self.open_cancel_in(self.own_journal()?)

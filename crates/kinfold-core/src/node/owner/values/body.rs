@@ -10,6 +10,7 @@ use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
 use crate::node::home::stretches::{Imprint, Sitting, Stretch};
+use crate::node::owner::copying::origin::{ENDS_MAX, Origin};
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
 
@@ -41,7 +42,13 @@ pub(in crate::node::owner) struct Mutation<'a> {
     /// It follows that list, in a copy that a repair of 0.7.0 made: the write that it stands for.
     #[serde(skip)]
     pub original: Option<Head>,
+    /// It follows that list, in a successor's copy.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
+
+/// The fields of a write that follow its clock.
+type End = (Option<Sitting>, Option<Dismissed>, Option<Head>, Option<Origin>);
 
 /// The writes of its key that a write replaces, whether or not they are its ancestors (R5). Its author
 /// cannot name a parent that went with its data folder, nor an orphan, which would settle a thief's
@@ -143,9 +150,9 @@ impl<'a> Mutation<'a> {
             return Some(mutation);
         }
         let (saved_s, rest) = postcard::take_from_bytes(rest).ok()?;
-        let (sitting, dismissed, original) = decode_end(rest)?;
+        let (sitting, dismissed, original, origin) = decode_end(rest)?;
         let saved_s = (saved_s != UNDATED).then_some(saved_s);
-        Some(Self { saved_s, sitting, dismissed, original, ..mutation })
+        Some(Self { saved_s, sitting, dismissed, original, origin, ..mutation })
     }
 }
 
@@ -163,20 +170,26 @@ pub(super) fn encode_end(
 }
 
 /// Decodes the end of a write, in a fact or in the index.
-pub(super) fn decode_end(
-    rest: &[u8],
-) -> Option<(Option<Sitting>, Option<Dismissed>, Option<Head>)> {
+pub(super) fn decode_end(rest: &[u8]) -> Option<End> {
     match rest {
-        [] => Some((None, None, None)),
+        [] => Some((None, None, None, None)),
         [IMPRINTED, rest @ ..] => {
-            let (sitting, list) = decode::<(Sitting, Dismissed)>(rest)?;
-            (list.len() <= STRETCHES_MAX).then_some((Some(sitting), Some(list), None))
+            let ((sitting, list), rest) = postcard::take_from_bytes::<(_, Dismissed)>(rest).ok()?;
+            let origin = if rest.is_empty() { None } else { Some(decode::<Origin>(rest)?) };
+            let fits = origin.iter().all(|it| it.ends.len() <= ENDS_MAX);
+            (fits && list.len() <= STRETCHES_MAX).then_some((
+                Some(sitting),
+                Some(list),
+                None,
+                origin,
+            ))
         }
         _ => {
             let (logs, rest) = postcard::take_from_bytes::<Vec<(LogId, u64)>>(rest).ok()?;
             let original = if rest.is_empty() { None } else { Some(decode(rest)?) };
-            (logs.len() <= DISMISSED_MAX)
-                .then(|| (None, Some(logs.into_iter().map(Stretch::up_to).collect()), original))
+            (logs.len() <= DISMISSED_MAX).then(|| {
+                (None, Some(logs.into_iter().map(Stretch::up_to).collect()), original, None)
+            })
         }
     }
 }

@@ -112,7 +112,7 @@ impl Owner<'_> {
                 writes.push(write);
             }
         }
-        let (current, _) = self.rank(journal, writes)?;
+        let (mut current, replaced) = self.rank(journal, writes)?;
         let mut shown = Vec::new();
         for orphan in self.rank(journal, orphans)?.0 {
             let (named, live) = (orphan.stretch(journal), self.live(journal)?);
@@ -124,6 +124,7 @@ impl Owner<'_> {
             }
             shown.extend((!is_dismissed).then_some(orphan));
         }
+        self.drop_ended_copies(journal, key, replaced, [&mut current, &mut shown])?;
         Ok((current, shown))
     }
 

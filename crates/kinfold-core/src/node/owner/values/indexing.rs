@@ -206,9 +206,20 @@ impl Indexing {
 
 impl Write {
     fn new(place: Place, fact: FactId, key_number: u64, mutation: Mutation<'_>) -> Self {
-        let Mutation { value, saved_s, sitting, dismissed, original, .. } = mutation;
+        let Mutation { value, saved_s, sitting, dismissed, original, origin, .. } = mutation;
         let bytes = value.bytes();
         let chunks = if let Value::Chunks { spans, .. } = value { spans } else { Vec::new() };
-        Self { place, fact, key_number, bytes, chunks, saved_s, sitting, dismissed, original }
+        Self {
+            place,
+            fact,
+            key_number,
+            bytes,
+            chunks,
+            saved_s,
+            sitting,
+            dismissed,
+            original,
+            origin,
+        }
     }
 }

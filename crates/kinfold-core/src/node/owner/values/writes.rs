@@ -11,6 +11,7 @@ use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
 use crate::node::home::stretches::{Imprint, Sitting, Stretch, Which};
+use crate::node::owner::copying::origin::Origin;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
 use crate::rows::{RowKey, Rows, Table, unreadable};
@@ -38,6 +39,9 @@ pub(in crate::node) struct Write {
     /// It follows that list, in a copy that a repair of 0.7.0 made.
     #[serde(skip)]
     pub original: Option<Head>,
+    /// It follows that list, in a successor's copy.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
 }
 
 /// A way through the keys, which only moves forward.
@@ -249,6 +253,7 @@ impl NewWrites {
         encode_into(&mut self.entry, write);
         encode_end(&mut self.entry, write.sitting, write.dismissed.as_ref());
         write.original.inspect(|original| encode_into(&mut self.entry, original));
+        write.origin.as_ref().inspect(|origin| encode_into(&mut self.entry, origin));
         let (key, value) = self.entry.split_at(key_bytes);
         self.newest.add(rows, key, value)
     }
@@ -320,10 +325,11 @@ fn visit_from(
 fn read_write(journal: &Journal, value: &[u8]) -> Result<Write> {
     let held = |write: &Write| write.place.seq > 0 && journal.root.local.indexed.has(write.place);
     let (write, rest) = postcard::take_from_bytes(value).map_err(|_| unreadable())?;
-    let write = decode_end(rest).map(|(sitting, dismissed, original)| Write {
+    let write = decode_end(rest).map(|(sitting, dismissed, original, origin)| Write {
         sitting,
         dismissed,
         original,
+        origin,
         ..write
     });
     write.filter(held).ok_or_else(unreadable)

@@ -11,6 +11,7 @@ use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
+use crate::node::owner::copying::origin::{Ended, SaveId};
 use crate::node::owner::values::writes::{AllWrites, Write};
 use crate::proposal::Span;
 use crate::rows::{Table, unreadable};
@@ -39,6 +40,10 @@ struct Step<'a> {
     named: Named,
     is_forked: Vec<bool>,
     finds: Finds,
+    /// Of the key that it is at: the copies that settled writes follow, and the originals of the
+    /// copies that would show if those went (R20).
+    replaced_copies: Vec<Write>,
+    standing: Vec<SaveId>,
 }
 
 impl Owner<'_> {
@@ -100,7 +105,8 @@ impl Owner<'_> {
         }
         let is_forked = logs().map(|log| branches[&log] > 1).collect();
         let named = self.home.named_by_waiting(journal, false)?;
-        Ok(Step { journal, released, named, is_forked, finds })
+        let (replaced_copies, standing) = Default::default();
+        Ok(Step { journal, released, named, is_forked, finds, replaced_copies, standing })
     }
 
     /// Sorts the writes of the keys `from` there on. Returns where to go on, unless that was all.
@@ -118,9 +124,10 @@ impl Owner<'_> {
             && writes.visit_key(&mut self.home.rows, |write| {
                 work = work.saturating_sub(1);
                 if !journal.root.settled.has(write.place) {
+                    step.standing.extend(write.copy_of());
                     step.keep(write);
                 } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
-                    step.bury(write);
+                    step.note_replaced(write);
                 } else {
                     settled.push(write);
                 }
@@ -129,9 +136,10 @@ impl Owner<'_> {
             if settled.len() > 1 {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
                 let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
-                replaced.into_iter().for_each(|write| step.bury(write));
+                replaced.into_iter().for_each(|write| step.note_replaced(write));
                 settled = current;
             }
+            step.sort_copies(&mut settled);
             settled.drain(..).for_each(|write| step.keep(write));
         }
         Ok(writes.rest().or_else(|| step.begins_recount().then(Vec::new)))
@@ -139,6 +147,27 @@ impl Owner<'_> {
 }
 
 impl Step<'_> {
+    fn note_replaced(&mut self, write: Write) {
+        if write.origin.is_some() { self.replaced_copies.push(write) } else { self.bury(write) }
+    }
+
+    /// Takes the ended copies out of a key's `current` writes. Each goes before what has ended it.
+    fn sort_copies(&mut self, current: &mut Vec<Write>) {
+        let (replaced, mut ended) = (std::mem::take(&mut self.replaced_copies), Ended::default());
+        replaced.iter().for_each(|write| ended.add(write, true));
+        current.iter().for_each(|write| ended.add(write, false));
+        let hidden = Vec::from_iter(current.extract_if(.., |write| ended.has(write)));
+        let is_held = |it: &&Write| !has(&self.released, it.head(self.journal).log, it.place.seq);
+        let mut standing = std::mem::take(&mut self.standing);
+        standing.extend(hidden.iter().filter(is_held).filter_map(Write::copy_of));
+        for (writes, is_replaced) in [(replaced, true), (hidden, false)] {
+            for write in writes {
+                let is_needed = write.ends(is_replaced).any(|it| standing.contains(&it));
+                if is_needed { self.keep(write) } else { self.bury(write) }
+            }
+        }
+    }
+
     fn bury(&mut self, Write { place, chunks, bytes, .. }: Write) {
         let (branch, finds) = (&self.journal.root.branches[place.branch], &mut self.finds);
         let log = branch.tip.log;

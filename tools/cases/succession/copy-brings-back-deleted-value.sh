@@ -1,6 +1,6 @@
 #!/bin/bash
 # A value that the owner has seen and deleted in a successor must not come back when another device copies its own edit (R20).
-source "$(dirname "$(realpath "$0")")/../../faults/json.bash"
+source "$(dirname "$0")/../../../known-issues/faults/json.bash"
 die() { echo "SET-UP FAILED: $*"; exit 2; }
 CONTROL=${CONTROL:-0}
 # Ann (a) with tablet (b) and guardians g1..g5.
