@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, list, moving, operations, orphans, passes, people, recovery, relay,
-    requests, running, service, sign_in, space, stale, status, succession,
+    care, chain, data, folders, list, moving, operations, orphans, passes, people, push_token,
+    recovery, relay, requests, running, service, sign_in, space, stale, status, succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -203,6 +203,8 @@ pub enum Command {
     Relay(relay::Run),
     /// Print the journal's id for the relays' operator, or issue or use a pass for it
     Pass(passes::Passes),
+    /// Show, set or remove the token to which relays send this phone's pushes
+    PushToken(push_token::Token),
     /// Drop a journal from a relay, and refuse it there from now on
     Ban(passes::Ban),
     /// Sign or check the list of relays that phones follow
@@ -289,6 +291,7 @@ impl Command {
             Self::Resign(command) => command.run(globals),
             Self::Wards => care::wards(globals),
             Self::Pass(command) => command.run(globals),
+            Self::PushToken(command) => command.run(globals),
             Self::Ban(command) => command.run(globals),
             Self::RelayList(command) => command.run(),
             Self::Service(command) => command.run(globals),

@@ -158,11 +158,14 @@ pub const PUSH_TOKEN_BYTES_MAX: usize = 2048;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.
 pub const PUSH_NOTES_MAX: usize = 1 << 18;
-/// The most journals for which a relay remembers that one guardian's receipt is needed. One wake
-/// serves them all.
-pub const PUSH_WANTS_MAX: usize = 64;
-/// A relay stops pushing a phone for one thing after this many periods of its budget: a day.
-pub const PUSH_WANT_PERIODS_MAX: u64 = 24;
+/// The most journals that a guardian's record names as waiting for its receipt. Past that, it is pushed
+/// until it wakes, since one wake serves them all.
+pub const PUSH_WANTS_MAX: usize = 4;
+/// The most visible pushes for questions that a phone gets in 8 hours, and the most for one journal.
+/// Further ones wait, up to as many journals' again.
+pub const PUSH_QUESTIONS_MAX: usize = 8;
+/// See [`PUSH_QUESTIONS_MAX`].
+pub const PUSH_JOURNAL_QUESTIONS_MAX: usize = 2;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have once its chain is half full.

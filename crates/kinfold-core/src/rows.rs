@@ -86,6 +86,8 @@ pub(crate) enum Table {
     Forgotten = 31,
     /// Number 0, in a mailbox: its objects, and the facts whose bodies those have lost.
     Objects = 38,
+    /// Number 0: this phone's push token, and what each relay has said to it.
+    PushToken = 35,
     /// Number 0, by journal id and local number: rows that a repair could not place yet.
     Parked = 40,
     /// Number 0: a move has left rows out of the store.

@@ -41,6 +41,10 @@ impl<T: Copy + Ord> Timers<T> {
         self.by_timer.contains_key(&timer)
     }
 
+    pub fn len(&self) -> usize {
+        self.by_timer.len()
+    }
+
     pub fn next(&self) -> Option<u64> {
         self.by_time.first().map(|(at_ms, _)| *at_ms)
     }

@@ -15,7 +15,7 @@ use crate::journal::Holding;
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
-use crate::{Head, JournalId, LogId, Pass, Request, SeatKey, Turns};
+use crate::{Head, JournalId, LogId, Pass, PushRefusal, PushToken, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 5;
@@ -122,6 +122,25 @@ pub(crate) enum Message {
     Elsewhere,
     /// From a mailbox, after an answer: facts that it holds, but whose bodies its bucket has lost.
     Wanted(Vec<Stretch>),
+    /// From a relay, in its first frame: it takes push tokens. `book` changes when it may have lost them.
+    TakesTokens {
+        book: [u8; 4],
+    },
+    /// To such a relay: where to send the pushes for the key that this link has proved.
+    Register(Box<Registration>),
+    /// Its answer, once that is stored.
+    Registered {
+        serial: u32,
+        refusal: Option<PushRefusal>,
+    },
+}
+
+/// A phone's push token, or its removal.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Registration {
+    /// Random, and new each time that the app sets or removes a token.
+    pub serial: u32,
+    pub token: Option<PushToken>,
 }
 
 /// The facts of one log from position `first` up to `last`.
@@ -316,7 +335,14 @@ impl Message {
 
     /// Whether its loss would cost nothing but time. A peer that does not know it may then skip it.
     fn is_hint(&self) -> bool {
-        matches!(self, Self::Missed | Self::Wanted(_))
+        matches!(
+            self,
+            Self::Missed
+                | Self::Wanted(_)
+                | Self::TakesTokens { .. }
+                | Self::Register(_)
+                | Self::Registered { .. }
+        )
     }
 
     /// Whether it is a part of a journal.

@@ -12,6 +12,7 @@ mod moving;
 mod names;
 mod operations;
 mod phone;
+mod push;
 mod python;
 mod questions;
 mod records;

@@ -51,7 +51,9 @@ pub use look_up::{LookUpOptions, look_up};
 pub use net::{Listener, Proxy, Traffic, process_traffic};
 pub use phone::{Events, Notice, Phone, PhoneOptions, Put};
 #[cfg(feature = "relay")]
-pub use relay::{Admission, Relay, RelayOptions, UrgentMail};
+pub use relay::{
+    Admission, ApnsOptions, FcmOptions, Relay, RelayOptions, UrgentMail, WebPushOptions,
+};
 pub use relay_list::{RELAYS_MAX, RelayList};
 #[cfg(feature = "relay")]
 pub use service::ServiceOptions;

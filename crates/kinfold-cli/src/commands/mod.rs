@@ -11,6 +11,7 @@ pub mod orphans;
 pub mod passes;
 pub mod people;
 pub mod pipes;
+pub mod push_token;
 pub mod recovery;
 pub mod relay;
 pub mod requests;

@@ -72,6 +72,9 @@ calls! { session, phone;
     shortfalls() -> Vec<Shortfall> = phone.call(|node| Ok(node.outcome().shortfalls));
     notices(at_most: Duration) -> Vec<Option<Event>> = session.notices(at_most);
     relays() -> Vec<Contact> = phone.relays();
+    set_push_token(token: PushToken) -> () = phone.set_push_token(&token);
+    remove_push_token() -> () = phone.remove_push_token();
+    push_status() -> PushStatus = phone.push_status();
 
     card() -> Card = phone.card();
     create_identity() -> JournalId = phone.create_identity();

@@ -15,6 +15,7 @@ mod old_disks;
 mod passes;
 mod people;
 mod pipes;
+mod pushes;
 mod recovering;
 mod relays;
 mod saving;

@@ -57,6 +57,12 @@ impl Node {
             Message::Found { seatings, next } => {
                 self.net.on_found(&mut self.home, link, &seatings, next)
             }
+            Message::TakesTokens { book } => {
+                self.net.on_takes_tokens(&mut self.home, link, book)?
+            }
+            Message::Registered { serial, refusal } => {
+                self.net.on_registered(&mut self.home, link, serial, refusal)?
+            }
             _ => self.home.counters.refused += 1,
         }
         Ok(())

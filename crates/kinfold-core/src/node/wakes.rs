@@ -1,13 +1,30 @@
-//! The calls that begin a wake and say what it came to.
+//! The calls that have a phone woken, begin a wake and say what it came to.
 
 mod completeness;
 
 use super::Node;
+use super::net::Net;
 use super::net::channel::{Channel, State};
 use super::net::evidence::TopicEvidence;
-use crate::{Cause, Contact, Outcome, PeerKey, Shortfall};
+use crate::{Cause, Contact, Outcome, PeerKey, PushStatus, PushToken, Result, Shortfall};
 
 impl Node {
+    /// Sets or replaces the token to which relays send this phone's pushes. They get it in this wake or
+    /// the next. The same token again costs nothing.
+    pub fn set_push_token(&mut self, token: &PushToken) -> Result<()> {
+        self.net.set_push_token(&mut self.home, Some(token))
+    }
+
+    /// Has the relays drop this phone's push token, in this wake or the next.
+    pub fn remove_push_token(&mut self) -> Result<()> {
+        self.net.set_push_token(&mut self.home, None)
+    }
+
+    /// Which relays have taken the push token, and why any has refused it.
+    pub fn push_status(&mut self) -> Result<PushStatus> {
+        Net::push_status(&mut self.home)
+    }
+
     /// Forgets what peers have shown so far, and asks each of them again. Going online does the
     /// same, so this is for a wake that begins while the phone is online already.
     pub fn begin_wake(&mut self) {

@@ -109,10 +109,16 @@ impl Cells for Alone {
     fn recorded_phones(
         &self,
         _: Cell,
-        _: Option<PeerKey>,
-        _: usize,
+        last: Option<PeerKey>,
+        count: usize,
     ) -> Result<Vec<PeerKey>, DiskError> {
-        Ok(Vec::new())
+        let mut phones = Vec::new();
+        while phones.len() < count
+            && let Some(next) = self.depot.next_phone(phones.last().copied().or(last))?
+        {
+            phones.push(next);
+        }
+        Ok(phones)
     }
 
     fn leads(&self, _: Cell) -> bool {

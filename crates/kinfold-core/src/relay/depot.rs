@@ -74,6 +74,11 @@ pub trait Depot: Send + Sync {
     /// The first mailbox after `id`, in an order of the depot's choice.
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError>;
 
+    /// The same for the phones that have a bin. With none, a restart forgets the planned pushes.
+    fn next_phone(&self, _phone: Option<PeerKey>) -> Result<Option<PeerKey>, DiskError> {
+        Ok(None)
+    }
+
     /// How many mailboxes have rows.
     fn mailbox_count(&self) -> Result<u64, DiskError>;
 
@@ -111,6 +116,13 @@ impl StoreDepot {
         let [a, b, c, d, e, f, g, h, ..] = Hash::of("kinfold 1 stint", &(now.wall_s, now.boot)).0;
         Self(self.0, Stint { id: u64::from_le_bytes([a, b, c, d, e, f, g, h]), ..self.1 })
     }
+
+    /// The id of the first bin after `last` whose prefix starts with `kind`.
+    fn next_name(&self, last: Option<Bin>, kind: u8) -> Result<Option<[u8; 32]>, DiskError> {
+        let from = last.map_or(vec![kind], |bin| [prefix(bin), vec![u8::MAX; 64]].concat());
+        let first = lock(&self.0).store.scan(&from, &[kind + 1], 1)?.pop();
+        Ok(first.and_then(|(key, _)| key.get(1..)?.first_chunk().copied()))
+    }
 }
 
 impl Depot for StoreDepot {
@@ -124,7 +136,7 @@ impl Depot for StoreDepot {
 
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {
         let mut shared = lock(&self.0);
-        shared.store.delete(&prefix(bin), &[prefix(bin), vec![u8::MAX]].concat())?;
+        shared.store.delete(&prefix(bin), &[prefix(bin), vec![u8::MAX; 64]].concat())?;
         shared.recount()
     }
 
@@ -133,9 +145,11 @@ impl Depot for StoreDepot {
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
-        let from = id.map_or(Vec::new(), |id| [prefix(Bin::Mailbox(id)), vec![u8::MAX]].concat());
-        let first = lock(&self.0).store.scan(&from, &[1], 1)?.pop();
-        Ok(first.and_then(|(key, _)| Some(JournalId(*key.get(1..)?.first_chunk()?))))
+        Ok(self.next_name(id.map(Bin::Mailbox), 0)?.map(JournalId))
+    }
+
+    fn next_phone(&self, phone: Option<PeerKey>) -> Result<Option<PeerKey>, DiskError> {
+        Ok(self.next_name(phone.map(Bin::Seats), 1)?.map(PeerKey))
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {

@@ -47,6 +47,9 @@ struct State {
     refills: BTreeMap<JournalId, OpenGaps>,
     /// The mailboxes that another relay has changed, and that the visit is to load.
     stale: BTreeSet<JournalId>,
+    /// The answer to the phone's push token, and whether a mailbox has known the phone as a member.
+    registered: Option<Message>,
+    is_member: bool,
     idle_since_ms: Option<u64>,
     /// When the same phone made its next link.
     redialled_ms: Option<u64>,
@@ -137,6 +140,23 @@ impl Inbox {
         lock(&self.0).waker.iter().for_each(Waker::wake_by_ref);
     }
 
+    /// Posts the answer to a push token.
+    pub fn note_registered(&self, serial: u32, refusal: Option<crate::PushRefusal>) {
+        let mut state = lock(&self.0);
+        let before = state.due_ms();
+        state.registered = Some(Message::Registered { serial, refusal });
+        state.has_new_prompt = true;
+        state.wake_if_sooner(before);
+    }
+
+    pub fn note_member(&self) {
+        lock(&self.0).is_member = true;
+    }
+
+    pub fn is_member(&self) -> bool {
+        lock(&self.0).is_member
+    }
+
     pub fn note_redial(&self, now_ms: u64) {
         let mut state = lock(&self.0);
         state.redialled_ms = Some(now_ms);
@@ -159,6 +179,7 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, held: &mut Held, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
+        state.registered.take().inspect(|answer| session.send_general(answer));
         for (id, gaps) in std::mem::take(&mut state.refills) {
             Message::Refilling(gaps).write(held.writer(session, id));
         }

@@ -217,6 +217,7 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Pass(pass));
         }
         if access == Access::Full && relay.waking.get().is_some() {
+            caller.inbox.note_member();
             Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
         }
         if access == Access::Full

@@ -51,7 +51,10 @@ pub use self::node::RelayNode;
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName};
 pub use self::passes::PassTerms;
 pub use self::visit::{Blocking, Visit};
-pub use self::waking::{PhonePush, PushBudget, PushReason, Turns, Waking};
+pub use self::waking::{
+    PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns,
+    Waking,
+};
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
 use crate::{Counters, DiskError, JournalId, PeerKey, Result, Time};

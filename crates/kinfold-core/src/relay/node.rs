@@ -7,12 +7,12 @@ use std::task::{Wake, Waker};
 use super::commits::Round;
 use super::mailbox::Replica;
 use super::{
-    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, PushBudget, StoreDepot, TEND_MS,
-    Turns, Visit, Waking, lock,
+    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, PushBudget, PushFate, PushWays,
+    StoreDepot, TEND_MS, Turns, Visit, Waking, lock,
 };
 use crate::limits::Limits;
 use crate::timers::Timers;
-use crate::{Counters, FactId, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
+use crate::{Counters, FactId, Hash, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
 
 /// A link has its place from its frame until the next flush.
 const PLACES: usize = 4;
@@ -75,7 +75,9 @@ impl RelayNode {
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
     pub fn wake_phones(&mut self, budget: PushBudget, turns: Turns) {
-        let waking = Waking::new(budget, self.counters().held_bytes > 0, self.now);
+        let seed = Hash::of("kinfold 1 planner", &(self.now.wall_s, self.now.boot)).0;
+        let ways = PushWays { wakes_by_key: true, ..PushWays::default() };
+        let waking = Waking::new(budget, ways, u32::from_le_bytes(seed.as_chunks().0[0]));
         self.mailboxes.wake_phones(waking.clone());
         self.waking = Some((waking, turns));
     }
@@ -144,9 +146,10 @@ impl RelayNode {
             }
         }
         if let Some((waking, turns)) = &self.waking {
-            outputs.extend(
-                waking.take(*turns, now).into_iter().map(|it| Output::UrgentMail(it.phone)),
-            );
+            for push in self.mailboxes.plan_pushes(*turns, now)? {
+                outputs.push(Output::UrgentMail(push.phone));
+                waking.report(push, PushFate::Delivered, now.monotonic_ms);
+            }
         }
         if self.mailboxes.wants_tending() {
             self.timers.arm(Timer::Tend, now.monotonic_ms + TEND_MS);

@@ -11,7 +11,7 @@ use super::cache::Shared;
 use super::checkout::Tick;
 use super::held::Held;
 use super::line::{DialRank, Ticket};
-use super::waking::Heard;
+use super::waking::Presence;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
 use crate::sync::{BUSY_MS, Batch, Session};
 use crate::wire::Message;
@@ -57,7 +57,7 @@ pub struct Visit {
     /// When its frames were last taken.
     answered_ms: u64,
     counters: Counters,
-    heard: Option<Heard>,
+    presence: Option<Presence>,
 }
 
 /// The messages of one frame about one journal, or about none. With no messages, it stands for news
@@ -111,7 +111,7 @@ impl Visit {
             is_over: false,
             answered_ms: now_ms,
             counters: Counters::default(),
-            heard: relay.waking.get().map(|waking| waking.note_link(peer, now_ms)),
+            presence: Presence::new(relay),
         };
         if visit.number.is_none() {
             visit.turn_away(Message::Busy { retry_ms: BUSY_MS });
@@ -121,7 +121,7 @@ impl Visit {
 
     /// Takes one frame. A malformed one ends the visit.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
-        self.heard.iter().for_each(|heard| heard.set(now.monotonic_ms));
+        self.presence.iter_mut().for_each(|it| it.note_frame(&mut self.session, now.monotonic_ms));
         self.counters.frames_received += 1;
         self.counters.bytes_received += frame.len() as u64;
         let offset = Some(self.session.arrived_bytes());

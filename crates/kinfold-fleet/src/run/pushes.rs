@@ -9,7 +9,7 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
-use kinfold::{PeerKey, UrgentMail};
+use kinfold::{PeerKey, PushReason, UrgentMail};
 use serde::Deserialize;
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Runtime};
@@ -29,6 +29,7 @@ struct Batch {
 #[derive(Deserialize)]
 struct Push {
     phone: PeerKey,
+    reason: PushReason,
 }
 
 impl PushService {
@@ -66,6 +67,8 @@ async fn take(
     phones: Sender<PeerKey>,
 ) -> anyhow::Result<Response<String>> {
     let batch: Batch = serde_json::from_slice(&request.collect().await?.to_bytes())?;
-    batch.pushes.into_iter().try_for_each(|push| phones.send(push.phone))?;
+    // A visible push wakes nothing until a person acts on it.
+    let mut silent = batch.pushes.into_iter().filter(|push| !push.reason.is_visible());
+    silent.try_for_each(|push| phones.send(push.phone))?;
     Ok(Response::default())
 }

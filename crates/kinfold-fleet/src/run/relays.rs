@@ -35,7 +35,7 @@ struct Slot {
 /// What the runner tells a relay's process, which answers each with its [`Usage`].
 #[derive(Serialize, Deserialize)]
 enum Order {
-    Serve { home: PathBuf, listen: SocketAddr, relays: Vec<Contact>, mail: Option<UrgentMail> },
+    Serve { home: PathBuf, listen: SocketAddr, relays: Vec<Contact>, mail: Box<Option<UrgentMail>> },
     StartMeter,
     ReadMeter,
 }
@@ -48,7 +48,7 @@ pub fn serve() -> anyhow::Result<()> {
         match order {
             Order::Serve { home, listen, relays, mail } => {
                 let options =
-                    RelayOptions { listen, relays, urgent_mail: mail, ..RelayOptions::new(home) };
+                    RelayOptions { listen, relays, urgent_mail: *mail, ..RelayOptions::new(home) };
                 _relay = Some(runtime.block_on(Relay::start(options))?);
             }
             Order::StartMeter => meter = Meter::start()?,
@@ -130,7 +130,7 @@ impl Slot {
         let (child, answers) = Child::spawn("relay", index, &[])?;
         self.process = Some((child, Box::new(answers)));
         let (home, listen) = (self.home.clone(), self.port.local_addr()?);
-        self.ask(&Order::Serve { home, listen, relays, mail }).map(drop)
+        self.ask(&Order::Serve { home, listen, relays, mail: mail.into() }).map(drop)
     }
 
     /// Sends SIGKILL, so that the relay neither commits nor says goodbye.

@@ -11,6 +11,7 @@ const UPTIME: ClockId = ClockId::Boottime;
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
 const UPTIME: ClockId = ClockId::Monotonic;
 
+#[derive(Clone)]
 pub struct Clock {
     start: Instant,
     offset_s: i64,

@@ -9,7 +9,7 @@ mod door;
 mod host;
 mod listener;
 mod liveness;
-mod names;
+pub(crate) mod names;
 mod network;
 mod proxy;
 mod reader;

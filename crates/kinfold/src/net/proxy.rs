@@ -3,11 +3,11 @@
 use std::str::FromStr;
 use std::{fmt, io};
 
+use http::Uri;
+use http::uri::Authority;
 use percent_encoding::percent_decode_str;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use ureq::http::Uri;
-use ureq::http::uri::Authority;
 
 use super::bounds::PROXY_ANSWER_BYTES_MAX;
 use crate::Error;

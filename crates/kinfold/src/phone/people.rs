@@ -2,8 +2,8 @@
 
 use kinfold_core::{
     Acceptance, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId, Operation,
-    OperationId, OperationState, Pass, PeerKey, Question, RecoveryLink, RecoveryProgress, Request,
-    Role, Status, View,
+    OperationId, OperationState, Pass, PeerKey, PushStatus, PushToken, Question, RecoveryLink,
+    RecoveryProgress, Request, Role, Status, View,
 };
 
 use super::{Phone, forward};
@@ -17,6 +17,13 @@ impl Phone {
         fn abandon_identity() -> ();
         /// Takes the operator's pass for this phone's journal, with which relays give it mailboxes.
         fn set_pass(pass: &Pass) -> ();
+        /// Sets or replaces the token to which relays send this phone's pushes. They get it in this wake
+        /// or the next. Call it at each launch: the same token again costs nothing.
+        fn set_push_token(token: &PushToken) -> ();
+        /// Has the relays drop this phone's push token, in this wake or the next.
+        fn remove_push_token() -> ();
+        /// Which relays have taken the push token, and why any has refused it.
+        fn push_status() -> PushStatus;
         /// An invitation to take a seat in this phone's identity. Several people can use one.
         fn invite(role: Role) -> Invitation;
         /// Accepts an invitation. The acceptance goes back to the owner by hand.

@@ -159,7 +159,10 @@ impl Keeper {
         users.recv().ok();
         match stop {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),
-            Stop::Close => Ok(mailboxes.tend(service.clock.now())),
+            Stop::Close => {
+                let now = service.clock.now();
+                Ok(mailboxes.tend(now).and_then(|()| mailboxes.close_pushes(now)))
+            }
             Stop::Panic => Ok(Err(Error::Io("the relay panicked".into()))),
             Stop::Disk(error) => Err(error),
         }

@@ -26,7 +26,7 @@ pub use self::admission::Admission;
 use self::descriptors::Sockets;
 use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
-pub use self::urgent::UrgentMail;
+pub use self::urgent::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};
 use self::waits::Waits;
 use crate::bucket::OpenBucket;
 use crate::driver::Clock;
@@ -96,7 +96,7 @@ impl Relay {
                 meter: Arc::new(Meter::new()),
                 proxy: Arc::default(),
             },
-            pusher: urgent::Pusher::start(&options, clock.now())?,
+            pusher: urgent::Pusher::start(&options, clock.clone())?,
             clock,
             waits: Waits::new(options.disk_threads_max)?,
             bucket: options

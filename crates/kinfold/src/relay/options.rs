@@ -116,13 +116,7 @@ impl RelayOptions {
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
             service: self.service.map(|service| service.within(folder)),
-            urgent_mail: self.urgent_mail.map(|mut mail| {
-                // A bare name is looked for in `PATH`.
-                if let Some(program) = mail.command.first_mut().filter(|it| it.contains('/')) {
-                    *program = folder.join(&program).to_string_lossy().into_owned();
-                }
-                UrgentMail { token_file: mail.token_file.map(|path| folder.join(path)), ..mail }
-            }),
+            urgent_mail: self.urgent_mail.map(|mail| mail.within(folder)),
             ..self
         }
     }

@@ -1,5 +1,6 @@
 //! A phone's links: frames in, frames out, and noticing a peer that has stopped.
 
+mod push_token;
 mod receive;
 
 pub(in crate::node) use self::receive::Notice;
@@ -28,11 +29,12 @@ pub(in crate::node) struct Link {
     pub retry_ms: u64,
     /// Its pace when it last had a turn for which another waited.
     pub bytes_per_s: Option<u64>,
+    registering: push_token::Registering,
 }
 
 impl Link {
     pub fn is_idle(&self) -> bool {
-        self.asked == 0 && self.session.is_idle()
+        self.asked == 0 && self.session.is_idle() && self.registering.awaited_ms.is_none()
     }
 }
 
@@ -53,6 +55,7 @@ impl Net {
             given_ms: now_ms,
             retry_ms: 0,
             bytes_per_s: None,
+            registering: Default::default(),
         };
         self.links.insert(link, state);
         if is_over {
@@ -82,16 +85,16 @@ impl Net {
     /// Hands every link's frames to the runtime.
     pub(in crate::node) fn write_frames(&mut self, home: &mut Home) {
         let now_ms = home.now.monotonic_ms;
-        for (link, Link { session, asked, .. }) in &mut self.links {
+        for (link, Link { session, asked, registering, .. }) in &mut self.links {
             if self.hurry {
                 session.urge(now_ms);
             }
             let frames = session.take_frames(now_ms, &mut home.counters);
             home.outputs.extend(frames.into_iter().map(|frame| Output::Send(*link, frame)));
-            home.timers.set(
-                Timer::Link(*link),
-                session.stall_ms(*asked > 0).into_iter().chain(session.confirm_ms()).min(),
-            );
+            registering.awaited_ms.take_if(|until_ms| *until_ms <= now_ms);
+            let waits =
+                [session.stall_ms(*asked > 0), session.confirm_ms(), registering.awaited_ms];
+            home.timers.set(Timer::Link(*link), waits.into_iter().flatten().min());
         }
     }
 

@@ -135,8 +135,14 @@ impl Visit {
         }
         let Some(id) = batch.id else {
             for message in batch.messages {
-                if let Message::Seek(from) = message {
-                    self.relay.answer_seek(&mut self.session, from, now)?;
+                match (message, &self.presence) {
+                    (Message::Seek(from), _) => {
+                        self.relay.answer_seek(&mut self.session, from, now)?
+                    }
+                    (Message::Register(new), Some(presence)) => {
+                        presence.register(self.session.peer, new, &self.inbox, now.monotonic_ms)
+                    }
+                    _ => {}
                 }
             }
             return Ok(None);

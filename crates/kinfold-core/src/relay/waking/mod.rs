@@ -1,130 +1,245 @@
-//! Which phones a relay asks its operator's push service to wake, and when.
+//! Which phones a relay has woken by a push, and when. docs/pushes.md has the rules.
 //!
-//! A mailbox only leaves a note of whom its journal waits for. Whoever calls [`Waking::take`] reads
-//! the notes, and keeps each phone's budget. A push is a hint: all of this may be lost.
+//! Links and mailboxes only leave notes. Whoever calls [`Mailboxes::plan_pushes`] works them into each
+//! phone's *record* in the store, which has its token, what waits for it and the pushes that it has
+//! had. A push is returned only once the swap that adds it to the record is durable. So any number of
+//! relays can plan at once, and none has to remember anything.
 
 mod budget;
+#[cfg(test)]
+mod model;
 mod needs;
 mod plan;
+mod record;
+mod round;
 #[cfg(test)]
 mod tests;
+mod timing;
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::{Arc, Mutex, Weak};
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 pub use self::budget::{PushBudget, Turns};
 use self::plan::Plan;
-use super::lock;
+use self::record::{Change, Sent};
+use super::{Inbox, Mailboxes, lock};
 use crate::limits::PUSH_NOTES_MAX;
-use crate::{JournalId, PeerKey, Time};
+use crate::sync::Session;
+use crate::wire::{Message, Registration};
+use crate::{Hash, PeerKey, PushRefusal, PushToken, Result, Time};
 
-/// The phones that a relay's journals wait for, and the pushes that each has had.
+/// A push must not begin to leave any later than this after the time at which it was planned.
+pub const PUSH_WAIT_MS: u64 = 60_000;
+/// It has then left within this, or never.
+pub const PUSH_REQUEST_MS: u64 = 10_000;
+
+/// The notes that wait to be planned, and when to look at each phone again.
 pub struct Waking {
+    takes_tokens: bool,
     notes: Mutex<Vec<Note>>,
     plan: Mutex<Plan>,
+    /// A count from the plan, which is locked while the store is waited for.
+    phones: AtomicUsize,
 }
 
-/// A wish that one phone be woken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+/// How a relay's pushes can reach a phone.
+#[derive(Default)]
+pub struct PushWays {
+    /// If it has a provider: whether it can deliver to a token.
+    pub by_token: Option<TokenCheck>,
+    /// Whether the operator wakes the other phones, given their keys.
+    pub wakes_by_key: bool,
+    /// Whether the operator can show them a visible push too.
+    pub shows_by_key: bool,
+}
+
+type TokenCheck = Box<dyn Fn(&PushToken) -> Result<(), PushRefusal> + Send>;
+
+/// A wish that one phone be woken. Say what became of it with [`Waking::report`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize)]
 pub struct PhonePush {
     /// The phone.
     pub phone: PeerKey,
     /// The most urgent of the things that wait for it.
     pub reason: PushReason,
+    /// Where it goes. Without a token, it goes to the operator.
+    #[serde(skip)]
+    pub token: Option<PushToken>,
+    /// Whether a visible push may still be on its way to the phone, which this must not replace.
+    #[serde(skip)]
+    pub follows_visible: bool,
+    /// The serial number of the token's registration, and how long ago that was made.
+    #[serde(skip)]
+    registered: Option<(u32, u64)>,
+    #[serde(skip)]
+    sent: Sent,
 }
 
 /// Why a phone should wake, the most urgent first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum PushReason {
+    /// Visible: its person has a question to answer, or something to object to.
+    Question,
     /// An agreement or a recovery waits for it.
     Agreement,
     /// A save waits for this guardian's receipt.
     Receipt,
     /// This device's saves are acknowledged, and it has not heard.
     Acknowledgement,
+    /// Visible: saves wait for this guardian, and silent pushes have not woken it for days.
+    Reminder,
 }
 
-/// The monotonic time of the last frame on one link.
-#[derive(Clone, Default)]
-pub(super) struct Heard(Arc<AtomicU64>);
-
-enum Note {
-    /// A phone has connected.
-    Link(PeerKey, Heard),
-    /// Since that monotonic time, the journal needs this of the phone, which has named these turns.
-    Need(PeerKey, JournalId, Need, u64, Option<Turns>),
+/// What became of a push. Of two ways that it took, the greater fate counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord)]
+pub enum PushFate {
+    /// It has surely not been sent on, so it spends no turn.
+    Undelivered {
+        /// The least wait before this phone's next.
+        retry_ms: u64,
+    },
+    /// The same, and the token is dead.
+    Dead {
+        /// For how long it has been, if the provider says. Otherwise 0.
+        for_ms: u64,
+    },
+    /// It may have been sent on.
+    Unknown,
+    /// The service has taken it.
+    Delivered,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Need {
-    Agreement,
-    Receipt,
-    /// Its receipt, if one of those who are asked first does not come.
-    SpareReceipt,
-    NoReceipt,
-    Acknowledgement,
+/// Something that has happened to one phone, at a monotonic time.
+pub(super) struct Note {
+    phone: PeerKey,
+    at_ms: u64,
+    event: Event,
+}
+
+enum Event {
+    /// Frames have come on a link.
+    Heard(Arc<Heard>),
+    /// The phone has sent this, on a link that waits for the answer.
+    Register(Box<Registration>, Weak<Inbox>),
+    Change(Change),
+}
+
+/// When a link's last frame came. A busy link has one note at a time.
+#[derive(Default)]
+struct Heard {
+    at_ms: AtomicU64,
+    is_noted: AtomicBool,
+}
+
+/// One link's part in pushes.
+pub(super) struct Presence {
+    waking: Arc<Waking>,
+    heard: Arc<Heard>,
+    /// Until it has been sent.
+    book: Option<[u8; 4]>,
+}
+
+impl PushReason {
+    /// Whether the phone shows it to its person. Only the others count against the budget.
+    pub fn is_visible(self) -> bool {
+        matches!(self, Self::Question | Self::Reminder)
+    }
 }
 
 impl Waking {
-    /// `is_restart` says that this relay may have pushed before, and has forgotten whom.
-    pub fn new(budget: PushBudget, is_restart: bool, now: Time) -> Arc<Self> {
-        let plan = Mutex::new(Plan::new(budget, is_restart, now));
-        Arc::new(Self { notes: Mutex::default(), plan })
+    /// `seed` should differ among the relays of a service, or they repeat each other's reads.
+    pub fn new(budget: PushBudget, ways: PushWays, seed: u32) -> Arc<Self> {
+        let takes_tokens = ways.by_token.is_some();
+        let plan = Mutex::new(Plan::new(budget, ways, seed));
+        Arc::new(Self { takes_tokens, notes: Mutex::default(), plan, phones: 0.into() })
     }
 
-    /// The pushes that are due, the most urgent first. `turns` are for phones that have named none.
-    /// Call it several times a second, or else after each frame and at [`next_ms`](Self::next_ms).
-    pub fn take(&self, turns: Turns, now: Time) -> Vec<PhonePush> {
-        let notes = std::mem::take(&mut *lock(&self.notes));
-        let mut plan = lock(&self.plan);
-        notes.into_iter().for_each(|note| plan.read(note, now.monotonic_ms));
-        plan.take(turns, now)
+    /// Takes what became of a push. One that is never reported counts as sent at the last moment.
+    pub fn report(&self, push: PhonePush, fate: PushFate, now_ms: u64) {
+        let (phone, change) = (push.phone, Change::Fate(Box::new(push), fate));
+        self.note([Note { phone, at_ms: now_ms, event: Event::Change(change) }]);
     }
 
-    /// Takes back the last push to `phone`, which has surely not left. It is due again if it is still
-    /// wanted.
-    pub fn give_back(&self, phone: PeerKey) {
-        lock(&self.plan).give_back(phone);
-    }
-
-    /// The monotonic time at which a push may next be due.
+    /// The monotonic time at which to plan again.
     pub fn next_ms(&self) -> Option<u64> {
-        lock(&self.plan).next_ms()
+        let noted_ms = lock(&self.notes).first().map(|note| note.at_ms);
+        noted_ms.or_else(|| lock(&self.plan).next_ms())
     }
 
-    /// How many phones it keeps track of.
+    /// How many phones it has a push planned for.
     pub fn phones(&self) -> usize {
-        lock(&self.plan).phones()
+        self.phones.load(SeqCst)
     }
 
-    /// The link of `phone` must keep what this returns up to date.
-    pub(super) fn note_link(&self, phone: PeerKey, now_ms: u64) -> Heard {
-        let heard = Heard(Arc::new(now_ms.into()));
-        self.note([Note::Link(phone, heard.clone())]);
-        heard
-    }
-
-    fn note(&self, new: impl IntoIterator<Item = Note>) {
+    pub(super) fn note(&self, new: impl IntoIterator<Item = Note>) -> bool {
         let mut notes = lock(&self.notes);
-        if notes.len() < PUSH_NOTES_MAX {
-            notes.extend(new);
-        }
+        let has_room = notes.len() < PUSH_NOTES_MAX;
+        notes.extend(new.into_iter().filter(|_| has_room));
+        has_room
     }
 }
 
-impl Heard {
-    pub fn set(&self, now_ms: u64) {
-        self.0.store(now_ms, Relaxed);
+impl Mailboxes {
+    /// The pushes that are due, the most urgent first. `turns` are for phones that have named none.
+    /// Call it several times a second, or else at [`Waking::next_ms`], on a thread that may wait for the store.
+    pub fn plan_pushes(&self, turns: Turns, now: Time) -> Result<Vec<PhonePush>> {
+        self.with_plan(now, |plan| plan.take(&*self.depot, turns, now.monotonic_ms))
     }
 
-    fn ms(&self) -> u64 {
-        self.0.load(Relaxed)
+    /// Stores all notes and plans no push. Call it before the relay stops.
+    pub fn close_pushes(&self, now: Time) -> Result<()> {
+        self.with_plan(now, |plan| plan.close(&*self.depot, now.monotonic_ms))
     }
 
-    fn has_link(&self) -> bool {
-        Arc::strong_count(&self.0) > 1
+    fn with_plan<T: Default>(
+        &self,
+        now: Time,
+        work: impl FnOnce(&mut Plan) -> Result<T>,
+    ) -> Result<T> {
+        let Some(waking) = self.waking.get() else { return Ok(T::default()) };
+        let mut plan = lock(&waking.plan);
+        plan.begin(self.depot.clock_ms(now), !self.is_half_full(), now);
+        let notes = std::mem::take(&mut *lock(&waking.notes));
+        notes.into_iter().for_each(|note| plan.hold(note));
+        work(&mut plan).inspect(|_| waking.phones.store(plan.phones(), SeqCst))
+    }
+}
+
+impl Presence {
+    /// There is none if the relay sends no pushes.
+    pub fn new(relay: &Mailboxes) -> Option<Self> {
+        let waking = relay.waking.get()?.clone();
+        let book = || Hash::of("kinfold 1 book of tokens", &relay.depot.stint()).0.as_chunks().0[0];
+        Some(Self { book: waking.takes_tokens.then(book), waking, heard: Arc::default() })
+    }
+
+    /// Notes a frame. The answer to the first says that this relay takes tokens, if it does.
+    pub fn note_frame(&mut self, session: &mut Session, now_ms: u64) {
+        self.book.take().inspect(|&book| session.send_general(&Message::TakesTokens { book }));
+        self.heard.at_ms.store(now_ms, SeqCst);
+        if !self.heard.is_noted.swap(true, SeqCst) {
+            let event = Event::Heard(self.heard.clone());
+            if !self.waking.note([Note { phone: session.peer, at_ms: now_ms, event }]) {
+                self.heard.is_noted.store(false, SeqCst);
+            }
+        }
+    }
+
+    /// Takes the token of `phone`, which must be the key that the link has proved.
+    pub fn register(&self, phone: PeerKey, new: Box<Registration>, inbox: &Arc<Inbox>, at_ms: u64) {
+        self.waking.note([Note {
+            phone,
+            at_ms,
+            event: Event::Register(new, Arc::downgrade(inbox)),
+        }]);
+    }
+}
+
+impl PushWays {
+    fn check(&self, token: &PushToken) -> Result<(), PushRefusal> {
+        self.by_token.as_ref().ok_or(PushRefusal::NoProvider)?(token)
     }
 }

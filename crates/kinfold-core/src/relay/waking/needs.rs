@@ -3,15 +3,26 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::{Need, Note, Turns, Waking};
+use super::record::{Change, Need, Question};
+use super::{Event, Note, Turns, Waking};
 use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
+use crate::proposal::Motion;
 use crate::relay::checkout::Post;
 use crate::roster::Seat;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Kind, Letter};
 use crate::sync::newcomer_phones;
 use crate::{PeerKey, Result, Role};
+
+type Needs = Vec<(PeerKey, Need, Urge)>;
+
+#[derive(PartialEq)]
+enum Urge {
+    Now,
+    Spare,
+    NoMore,
+}
 
 impl Waking {
     /// Keeps the turns that `member` names in its mailbox, where they outlast a restart.
@@ -49,15 +60,25 @@ impl Waking {
             receipts(journal, &mut needs);
             acknowledgements(journal, settled, &mut needs);
         }
-        journal.news.iter().for_each(|news| agreement(journal, news, &mut needs));
-        needs.retain(|(phone, need)| *phone != source || *need == Need::NoReceipt);
+        for news in &journal.news {
+            agreement(journal, news, &mut needs);
+            questions(journal, rows, news, &mut needs)?;
+        }
+        needs.retain(|(phone, _, urge)| *phone != source || *urge == Urge::NoMore);
         if needs.is_empty() {
             return Ok(None);
         }
         let named = named_turns(rows)?;
-        let note = |(to, need)| Note::Need(to, journal.id, need, now_ms, named.get(&to).copied());
+        let note = |(phone, need, urge)| {
+            let (is_spare, turns) = (urge == Urge::Spare, named.get(&phone).copied());
+            let change = match urge {
+                Urge::Now | Urge::Spare => Change::Wanted { need, is_spare, turns },
+                Urge::NoMore => Change::Unwanted(need),
+            };
+            Note { phone, at_ms: now_ms, event: Event::Change(change) }
+        };
         let (waking, notes) = (self.clone(), Vec::from_iter(needs.into_iter().map(note)));
-        Ok(Some(Box::new(move || waking.note(notes))))
+        Ok(Some(Box::new(move || _ = waking.note(notes))))
     }
 }
 
@@ -66,14 +87,14 @@ fn named_turns(rows: &mut Rows) -> Result<BTreeMap<PeerKey, Turns>> {
 }
 
 /// Asks as many guardians as the pending saves lack receipts, and keeps the rest as spares.
-fn receipts(journal: &Journal, needs: &mut Vec<(PeerKey, Need)>) {
+fn receipts(journal: &Journal, needs: &mut Needs) {
     let (root, circle) = (&journal.root, &journal.epoch.circle);
     let pending =
         || journal.live_branches().map(|(tip, _)| tip).filter(|tip| !root.settled.has(*tip));
-    let mut lacking = Vec::new();
+    let (need, mut lacking) = (Need::Receipt { journal: start(journal.id.0) }, Vec::new());
     for (seat, cover) in circle.guardians.iter().zip(&root.covers) {
         if pending().all(|tip| cover.has(tip)) || journal.is_revoked(seat.key) {
-            needs.push((seat.phone(), Need::NoReceipt));
+            needs.push((seat.phone(), need, Urge::NoMore));
         } else {
             lacking.push((journal.count(cover), seat.phone()));
         }
@@ -83,22 +104,24 @@ fn receipts(journal: &Journal, needs: &mut Vec<(PeerKey, Need)>) {
     let holders = |tip| root.covers.iter().filter(|cover| cover.has(tip)).count();
     let wanted = circle.quorum().saturating_sub(pending().map(holders).min().unwrap_or(0));
     needs.extend(lacking.into_iter().enumerate().map(|(place, (_, phone))| {
-        (phone, if place < wanted { Need::Receipt } else { Need::SpareReceipt })
+        (phone, need, if place < wanted { Urge::Now } else { Urge::Spare })
     }));
 }
 
 /// A device is told once all that it wrote in one log is settled.
-fn acknowledgements(journal: &Journal, before: &Cut, needs: &mut Vec<(PeerKey, Need)>) {
+fn acknowledgements(journal: &Journal, before: &Cut, needs: &mut Needs) {
     for (tip, branch) in journal.live_branches() {
         if journal.root.settled.has(tip) && !before.has(tip) {
             let author = journal.epoch.devices.iter().find(|it| it.number == branch.tip.log.seat);
-            needs.extend(author.map(|device| (device.seat.phone(), Need::Acknowledgement)));
+            needs.extend(
+                author.map(|device| (device.seat.phone(), Need::Acknowledgement, Urge::Now)),
+            );
         }
     }
 }
 
 /// Guardians are woken for each step, and devices for what a person may want to know or stop.
-fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
+fn agreement(journal: &Journal, news: &News, needs: &mut Needs) {
     let epoch = &journal.epoch;
     let (guardians, devices) = match news {
         // Only a new set of guardians has anything to do after a commit.
@@ -106,7 +129,7 @@ fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
         News::Statement(statement) => match &statement.body {
             Body::Proposal(proposal) => {
                 let newcomers = newcomer_phones(epoch, proposal).into_iter();
-                needs.extend(newcomers.map(|phone| (phone, Need::Agreement)));
+                needs.extend(newcomers.map(|phone| (phone, Need::Agreement, Urge::Now)));
                 (true, proposal.question().is_some())
             }
             Body::Stance(stance) => (stance.asks_since(epoch.generation), true),
@@ -127,6 +150,57 @@ fn agreement(journal: &Journal, news: &News, needs: &mut Vec<(PeerKey, Need)>) {
         Role::Friend => false,
     };
     if guardians || devices {
-        needs.extend(epoch.seats().filter(is_woken).map(|(_, it)| (it.phone(), Need::Agreement)));
+        needs.extend(
+            epoch.seats().filter(is_woken).map(|(_, it)| (it.phone(), Need::Agreement, Urge::Now)),
+        );
     }
+}
+
+/// A question is shown to the guardians that have not answered it, and to the devices that did not ask it.
+/// An objection is shown to the guardians that have not said no.
+fn questions(journal: &Journal, rows: &mut Rows, news: &News, needs: &mut Needs) -> Result<()> {
+    let News::Statement(statement) = news else { return Ok(()) };
+    let (named, is_objection) = match &statement.body {
+        Body::Proposal(proposal) => {
+            let ends_waits = |it: &&_| journal.ended_by(it).next().is_some();
+            let is_asked = match proposal.change().filter(ends_waits) {
+                Some(change) => journal.lacks_consent(rows, change)?,
+                None => proposal.question().is_some(),
+            };
+            (Vec::from_iter(is_asked.then(|| proposal.question_id())), false)
+        }
+        Body::Stance(stance) => {
+            let open =
+                stance.requests.iter().filter(|(it, _)| it.generation == journal.epoch.generation);
+            (open.map(|(request, _)| request.id()).collect(), false)
+        }
+        Body::Objections(questions) => (questions.clone(), true),
+        _ => return Ok(()),
+    };
+    if named.is_empty() {
+        return Ok(());
+    }
+    let poll = journal.poll(rows)?;
+    for (id, proposal) in poll.proposals.iter().filter(|(_, it)| named.contains(&it.question_id()))
+    {
+        let is_shown = |(role, seat): &(Role, &Seat)| match (role, &proposal.motion) {
+            (Role::Guardian, _) => {
+                !journal.is_revoked(seat.key)
+                    && !poll.decliners.contains(&(*id, seat.key))
+                    && (is_objection || !poll.approvers.contains(&(*id, seat.key)))
+            }
+            (Role::Device, Motion::Change { proposer, .. }) if *proposer == seat.key => false,
+            (role, _) => *role == Role::Device && !is_objection,
+        };
+        let id = start(proposal.question_id().0) ^ u64::from(is_objection);
+        let need = Need::Question(Question { journal: start(journal.id.0), id });
+        needs.extend(
+            journal.epoch.seats().filter(is_shown).map(|(_, it)| (it.phone(), need, Urge::Now)),
+        );
+    }
+    Ok(())
+}
+
+fn start(id: [u8; 32]) -> u64 {
+    u64::from_le_bytes(id.as_chunks().0[0])
 }

@@ -1,246 +1,347 @@
-//! When each phone that is waited for gets its next push.
+//! One relay's timers, and its *look* at a phone: read the record, work the notes in, spend a turn if
+//! one is due, and swap. A look whose swap is lost has had no effect, and is made again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::sync::Weak;
+use std::sync::atomic::Ordering::SeqCst;
 
-use super::{Heard, Need, Note, PhonePush, PushBudget, PushReason, Turns};
-use crate::limits::{PUSH_WANT_PERIODS_MAX, PUSH_WANTS_MAX};
+use super::budget::Pace;
+use super::record::{Change, Need, Record};
+use super::round::Round;
+use super::timing::{Next, Timing};
+use super::{Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns};
+use crate::relay::{Cells, Inbox, RecordSwap};
 use crate::timers::Timers;
-use crate::{PeerKey, Time};
+use crate::wire::Registration;
+use crate::{DiskError, PeerKey, PushRefusal, Result, Time};
+
+/// The most phones whose notes wait, the most whose notes are stored at a time, and the most notes for one.
+const HELD_PHONES_MAX: usize = 1 << 21;
+const NOTED_PHONES_MAX: usize = 16_384;
+const PHONE_NOTES_MAX: usize = 64;
+/// Anybody can make keys, so a relay makes a record for one that is in no journal only this often.
+const STRANGER_MS: u64 = 100;
+const STRANGERS_AT_ONCE: u64 = 1_000;
 
 pub(super) struct Plan {
     budget: PushBudget,
     pace: Pace,
-    phones: BTreeMap<PeerKey, Phone>,
-    /// When to look at each phone again.
-    timers: Timers<PeerKey>,
-    /// The phones whose push waits only for the relay's own rate, in the order in which they go.
-    line: BTreeSet<(Place, PeerKey)>,
-    /// The monotonic microsecond up to which that rate is used up.
+    ways: PushWays,
+    id: u32,
+    /// What turns a monotonic time into a record's.
+    offset_ms: Option<i64>,
+    takes_strangers: bool,
+    /// The notes that are not yet in the store, or not for good.
+    held: BTreeMap<PeerKey, Vec<Note>>,
+    /// When to store those.
+    looks: Timers<PeerKey>,
+    /// When a push is due for a question or an agreement, and when for a save.
+    due: [Timers<PeerKey>; 2],
+    round: Round,
+    /// Up to when the relay's rates of pushes and of strangers are used up.
     spent_us: u64,
-    /// After a restart: its wall time.
-    restarted_s: Option<u64>,
+    strangers_ms: u64,
 }
 
-/// Whether it is only for a save, and since when it has waited.
-type Place = (bool, u64);
-
-/// The waits that follow from a budget. Each doc gives the default.
-struct Pace {
-    /// With some slack, since a push may take longer on its way than the one after it.
-    period_ms: u64,
-    /// For a phone that is connected to do its part unasked: 5 s.
-    grace_ms: u64,
-    /// For a push to wake its phone, before another relay tries: 90 s.
-    turn_ms: u64,
-    /// From one beat of a phone to its next: 30 minutes. A phone that cannot be pushed at once
-    /// waits for its beat, or all that were once woken together would stay together.
-    beat_ms: u64,
+/// What follows from a look, once its swap has won.
+struct Look {
+    phone: PeerKey,
+    push: Option<PhonePush>,
+    next: Option<Next>,
+    answer: Option<(Weak<Inbox>, u32, Option<PushRefusal>)>,
 }
 
-#[derive(Default)]
-struct Phone {
-    heard: Option<Heard>,
-    turns: Option<Turns>,
-    wants: Vec<Want>,
-    /// This relay's pushes in the last period, oldest first.
-    pushed_ms: Vec<u64>,
-    /// The beats before which it gets no push at all, and none for a receipt.
-    turn_beat_ms: u64,
-    rest_beat_ms: u64,
-    place: Option<Place>,
-}
-
-#[derive(Clone, Copy)]
-struct Want {
-    /// The start of the journal's id, for a receipt.
-    journal: u64,
-    reason: PushReason,
-    /// A phone that is heard from this late has done what it can.
-    done_ms: u64,
-    due_ms: u64,
+#[derive(Clone, Copy, PartialEq)]
+enum Occasion {
+    Round,
+    Notes,
+    /// Only now may it push, since the relay's rate has room.
+    Due,
 }
 
 impl Plan {
-    pub fn new(budget: PushBudget, is_restart: bool, now: Time) -> Self {
-        let period_ms = u64::from(budget.period_s) * 1000;
-        let grace_ms = (period_ms / 720).clamp(1_000, 5_000);
-        let pace = Pace {
-            period_ms: period_ms + grace_ms,
-            grace_ms,
-            turn_ms: (period_ms / 40).min(90_000),
-            beat_ms: period_ms / u64::from(budget.pushes.max(1)),
-        };
-        let (phones, timers, line) = Default::default();
-        let restarted_s = is_restart.then_some(now.wall_s);
-        Self { budget, pace, phones, timers, line, spent_us: 0, restarted_s }
+    pub fn new(budget: PushBudget, ways: PushWays, id: u32) -> Self {
+        let (held, looks, due, round) = Default::default();
+        let (pace, offset_ms, takes_strangers) = (Pace::new(&budget), None, false);
+        let (spent_us, strangers_ms) = (0, 0);
+        Self {
+            budget,
+            pace,
+            ways,
+            id,
+            offset_ms,
+            takes_strangers,
+            held,
+            looks,
+            due,
+            round,
+            spent_us,
+            strangers_ms,
+        }
+    }
+
+    /// Without a clock in the store, the wall clock is read only once, so that a jump frees no turn.
+    pub fn begin(&mut self, store_ms: Option<u64>, takes_strangers: bool, now: Time) {
+        let offset = |at_ms: u64| at_ms.min(1 << 60).cast_signed() - now.monotonic_ms.cast_signed();
+        let wall = offset(now.wall_s.saturating_mul(1000));
+        self.offset_ms = store_ms.map(offset).or(self.offset_ms).or(Some(wall));
+        self.takes_strangers = takes_strangers;
     }
 
     pub fn phones(&self) -> usize {
-        self.phones.len()
+        self.due.iter().map(Timers::len).sum()
     }
 
     pub fn next_ms(&self) -> Option<u64> {
-        let line_ms = self.line.first().map(|_| self.spent_us.div_ceil(1000));
-        self.timers.next().into_iter().chain(line_ms).min()
+        let due_ms = self.due.iter().filter_map(Timers::next).min();
+        let due_ms = due_ms.map(|at_ms| at_ms.max(self.spent_us.div_ceil(1000)));
+        [due_ms, self.looks.next(), Some(self.round.next_ms)].into_iter().flatten().min()
     }
 
-    pub fn read(&mut self, note: Note, now_ms: u64) {
-        // Strangers can connect under any number of keys, and saves must not crowd out agreements.
-        let (key, eighths) = match note {
-            Note::Link(key, _) => (key, 4),
-            Note::Need(key, _, Need::NoReceipt, ..) => (key, 0),
-            Note::Need(key, _, Need::Agreement, ..) => (key, 8),
-            Note::Need(key, ..) => (key, 7),
-        };
-        let has_room =
-            self.phones.len().saturating_mul(8) < self.budget.phones_max.saturating_mul(eighths);
-        let phone = if has_room {
-            Some(self.phones.entry(key).or_default())
-        } else {
-            self.phones.get_mut(&key)
-        };
-        let Some(phone) = phone else { return };
-        let look_ms = match note {
-            Note::Link(_, heard) => {
-                phone.heard = Some(heard);
-                Some(now_ms + self.pace.period_ms)
-            }
-            Note::Need(_, id, need, at_ms, turns) => {
-                phone.turns = turns;
-                let journal = u64::from_le_bytes(std::array::from_fn(|index| id.0[index]));
-                phone.need(journal, need, at_ms, &self.pace)
-            }
-        };
-        look_ms.into_iter().for_each(|at_ms| self.timers.arm(key, at_ms));
-    }
-
-    pub fn give_back(&mut self, key: PeerKey) {
-        if let Some(phone) = self.phones.get_mut(&key)
-            && let Some(at_ms) = phone.pushed_ms.pop()
-        {
-            phone.turn_beat_ms = 0;
-            self.timers.arm(key, at_ms);
+    pub fn hold(&mut self, note: Note) {
+        if self.held.len() >= HELD_PHONES_MAX && !self.held.contains_key(&note.phone) {
+            return note.let_go();
         }
+        self.looks.arm(note.phone, note.look_ms(&self.pace));
+        let notes = self.held.entry(note.phone).or_default();
+        notes.extract_if(.., |old| note.replaces(old)).for_each(|old| old.let_go());
+        if notes.len() >= PHONE_NOTES_MAX {
+            let is_minor = |it: &Note| matches!(it.need(), Some(Need::Receipt { .. }));
+            notes.remove(notes.iter().position(is_minor).unwrap_or(0)).let_go();
+        }
+        notes.reserve_exact(1);
+        notes.push(note);
     }
 
-    pub fn take(&mut self, turns: Turns, now: Time) -> Vec<PhonePush> {
-        let (now_ms, mut pushes) = (now.monotonic_ms, Vec::new());
-        while let Some(key) = self.timers.pop(now_ms) {
-            self.look(key, turns, now);
-        }
+    pub fn take(&mut self, store: &dyn Cells, turns: Turns, now_ms: u64) -> Result<Vec<PhonePush>> {
+        let found = self.round.take(store, &self.pace, now_ms)?.into_iter();
+        let mut phones = BTreeMap::from_iter(found.map(|phone| (phone, Occasion::Round)));
+        let noted = std::iter::from_fn(|| self.looks.pop(now_ms)).take(NOTED_PHONES_MAX);
+        noted.for_each(|phone| _ = phones.entry(phone).or_insert(Occasion::Notes));
+
         // A second's worth may go at once.
+        let each_us = (1_000_000 / u64::from(self.budget.pushes_per_s_max.max(1))).max(1);
         self.spent_us = self.spent_us.max(now_ms.saturating_sub(1000) * 1000);
-        while self.spent_us <= now_ms * 1000
-            && let Some(&(_, key)) = self.line.first()
-        {
-            // It may have woken by itself while it stood in line.
-            if let Some(reason) = self.look(key, turns, now) {
-                self.phones.entry(key).or_default().pushed_ms.push(now_ms);
-                self.spent_us += 1_000_000 / u64::from(self.budget.pushes_per_s_max.max(1));
-                pushes.push(PhonePush { phone: key, reason });
-                self.look(key, turns, now);
-            }
-        }
-        pushes
+        let room = (now_ms * 1000 + each_us).saturating_sub(self.spent_us) / each_us;
+        let due = std::iter::from_fn(|| self.due.iter_mut().find_map(|it| it.pop(now_ms)));
+        phones.extend(due.take(room as usize).map(|phone| (phone, Occasion::Due)));
+
+        let mut pushes = self.look_at_all(store, phones, turns, now_ms)?;
+        self.spent_us += each_us * pushes.len() as u64;
+        pushes.sort_by_key(|push| push.reason);
+        Ok(pushes)
     }
 
-    /// Puts a phone in line if a push is due, and says why. Otherwise it sets its timer, or forgets it.
-    fn look(&mut self, key: PeerKey, turns: Turns, now: Time) -> Option<PushReason> {
-        let (now_ms, pace, phone) = (now.monotonic_ms, &self.pace, self.phones.get_mut(&key)?);
-        let place = phone.place.take().inspect(|place| _ = self.line.remove(&(*place, key)));
-        phone.forget_old(now_ms, pace);
-        let heard_ms = phone.heard.as_ref().map(Heard::ms);
-        if phone.wants.is_empty() {
-            let is_linked = phone.heard.as_ref().is_some_and(Heard::has_link);
-            let last_ms =
-                heard_ms.max(phone.pushed_ms.last().copied()).max(is_linked.then_some(now_ms));
-            match last_ms.map(|at_ms| at_ms + pace.period_ms).filter(|until_ms| *until_ms > now_ms)
-            {
-                Some(until_ms) => self.timers.arm(key, until_ms),
-                None => drop(self.phones.remove(&key)),
+    pub fn close(&mut self, store: &dyn Cells, now_ms: u64) -> Result<()> {
+        let phones = self.held.keys().map(|phone| (*phone, Occasion::Notes)).collect();
+        self.look_at_all(store, phones, Turns::ALL, now_ms).map(drop)
+    }
+
+    fn look_at_all(
+        &mut self,
+        store: &dyn Cells,
+        phones: BTreeMap<PeerKey, Occasion>,
+        turns: Turns,
+        now_ms: u64,
+    ) -> Result<Vec<PhonePush>> {
+        if phones.is_empty() {
+            return Ok(Vec::new());
+        }
+        let records = store.records(&Vec::from_iter(phones.keys().copied()));
+        let (mut done, mut failed) = (Vec::new(), Vec::new());
+        let (mut swaps, mut swapping) = (Vec::new(), Vec::new());
+        for ((phone, occasion), record) in phones.into_iter().zip(records) {
+            match record.map(|from| (self.look(phone, &from, occasion, turns, now_ms), from)) {
+                Ok(((look, to), from)) if to == from => done.push(look),
+                Ok(((look, to), from)) => {
+                    swaps.push(RecordSwap { phone, from, to });
+                    swapping.push(look);
+                }
+                Err(error) => failed.push((phone, Some(error))),
             }
-            return None;
+        }
+        let swapped = if swaps.is_empty() { Vec::new() } else { store.swap_records(&swaps) };
+        for (look, swapped) in swapping.into_iter().zip(swapped) {
+            match swapped {
+                Ok(true) => done.push(look),
+                lost => failed.push((look.phone, lost.err())),
+            }
+        }
+        let pushes = done.into_iter().filter_map(|look| self.finish(look, now_ms)).collect();
+        for (phone, error) in &failed {
+            let again_ms = now_ms + if error.is_some() { self.pace.grace_ms } else { 1 };
+            self.looks.arm(*phone, again_ms);
+        }
+        let mut errors = failed.into_iter().filter_map(|(_, error)| error);
+        errors
+            .find(|it| !matches!(it, DiskError::Unavailable(_)))
+            .map_or(Ok(pushes), |it| Err(it.into()))
+    }
+
+    /// Returns the record to swap in too.
+    fn look(
+        &mut self,
+        phone: PeerKey,
+        from: &[u8],
+        occasion: Occasion,
+        turns: Turns,
+        now_ms: u64,
+    ) -> (Look, Vec<u8>) {
+        let (mut record, now_ms) = (Record::read(from), self.dated(now_ms));
+        record.forget_old(now_ms, &self.pace);
+        let mut look = Look { phone, push: None, next: None, answer: None };
+        self.work_in_notes(&mut record, &mut look);
+
+        let has_token = record.token().is_some_and(|token| self.ways.check(token).is_ok());
+        if !has_token && !self.ways.wakes_by_key {
+            record.wants.clear();
+        }
+        let (pace, can_show) = (&self.pace, has_token || self.ways.shows_by_key);
+        let next = |record: &Record| Timing { phone, record, pace, turns, can_show, now_ms }.next();
+        if let Some(due) =
+            next(&record).filter(|it| it.at_ms <= now_ms && occasion == Occasion::Due)
+        {
+            let push = record.spend(phone, (due.reason, due.kind), now_ms);
+            look.push = Some(PhonePush { token: push.token.filter(|_| has_token), ..push });
         }
 
-        let period = phone.turns.unwrap_or(turns).period(&self.budget, key, now.wall_s);
-        let start_ms = now_ms.saturating_sub((now.wall_s - period.start_s) * 1000);
-        let end_ms = now_ms + (period.end_s - now.wall_s).max(1) * 1000;
-        // A turn is free once this relay has pushed less often in the last period than it may now.
-        let turn_ms = match phone.pushed_ms.len().checked_sub(period.turns) {
-            None => 0,
-            Some(oldest) => {
-                phone.pushed_ms.get(oldest).map_or(end_ms, |at_ms| at_ms + pace.period_ms)
-            }
-        };
-        let gap_ms = u64::from(self.budget.phone_gap_s).max(1) * 1000;
-        let free_ms = turn_ms.max(phone.pushed_ms.last().map_or(0, |at_ms| at_ms + gap_ms));
-        // Without a rest, a guardian's turns would go within minutes and leave none for later saves.
-        let rested_ms = heard_ms.map_or(0, |at_ms| at_ms + pace.beat_ms / 2);
-        let beat_from = |from_ms: u64| {
-            from_ms + (end_ms as i64 - from_ms as i64).rem_euclid(pace.beat_ms.max(1) as i64) as u64
-        };
-        // A turn that comes free just after a beat may still use it.
-        let late_ms = pace.beat_ms / 5;
-        if turn_ms > now_ms.max(phone.turn_beat_ms + late_ms) {
-            phone.turn_beat_ms = beat_from(turn_ms.saturating_sub(late_ms));
+        // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.
+        if record.bytes() != from {
+            record.planner = self.id;
         }
-        if rested_ms > now_ms.max(phone.rest_beat_ms) {
-            phone.rest_beat_ms = beat_from(rested_ms);
-        }
-        // It may have used this period's turns. Periods end at all times, which spreads the pushes.
-        let has_forgotten =
-            self.restarted_s.is_some_and(|at_s| (period.start_s..period.end_s).contains(&at_s));
-        let ready_ms = |want: &Want| {
-            let rested_ms = if want.reason == PushReason::Receipt { phone.rest_beat_ms } else { 0 };
-            let wanted_ms = want.due_ms.max(rested_ms).max(phone.turn_beat_ms).max(start_ms);
-            match has_forgotten && want.reason != PushReason::Agreement {
-                true => end_ms,
-                false => free_ms.max(wanted_ms + period.earlier_turns * pace.turn_ms),
+        look.next = match next(&record) {
+            next if record.planner == self.id => next,
+            Some(next) if occasion == Occasion::Round || self.has_timer(phone) => {
+                Some(Next { at_ms: next.at_ms + pace.grace_ms, ..next })
             }
+            _ => None,
         };
-        let ready = phone.wants.iter().filter(|want| ready_ms(want) <= now_ms);
-        let Some(reason) = ready.map(|want| want.reason).min() else {
-            self.timers.arm(key, phone.wants.iter().map(ready_ms).fold(end_ms, u64::min));
-            return None;
-        };
-        let place =
-            (reason != PushReason::Agreement, place.map_or(now_ms, |(_, since_ms)| since_ms));
-        phone.place = Some(place);
-        self.line.insert((place, key));
-        Some(reason)
+        (look, record.bytes())
+    }
+
+    fn work_in_notes(&mut self, record: &mut Record, look: &mut Look) {
+        let Some(mut notes) = self.held.remove(&look.phone) else { return };
+        let heard_ms = notes.iter_mut().filter_map(Note::hear).max().map(|it| self.dated(it));
+        // First for what the record had, which new needs may be merged into, and then for those.
+        heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
+        for Note { at_ms, event, .. } in &notes {
+            match event {
+                Event::Heard(_) => {}
+                Event::Change(change) => record.change(change, self.dated(*at_ms), &self.pace),
+                Event::Register(new, inbox) => {
+                    let is_member = inbox.upgrade().is_some_and(|it| it.is_member());
+                    let refusal = self.register(record, new, is_member, *at_ms).err();
+                    look.answer = Some((inbox.clone(), new.serial, refusal));
+                }
+            }
+        }
+        heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
+        self.held.insert(look.phone, notes);
+    }
+
+    fn register(
+        &mut self,
+        record: &mut Record,
+        new: &Registration,
+        is_member: bool,
+        at_ms: u64,
+    ) -> Result<(), PushRefusal> {
+        if let Some(token) = &new.token {
+            let checked = token.check().map_err(|_| PushRefusal::Malformed);
+            // The token that it replaces goes all the same.
+            checked
+                .and_then(|()| self.ways.check(token))
+                .inspect_err(|_| record.registered = None)?;
+            if !is_member && record.registered.is_none() {
+                let spent_ms = self.strangers_ms.max(at_ms) + STRANGER_MS;
+                if !self.takes_strangers || spent_ms > at_ms + STRANGERS_AT_ONCE * STRANGER_MS {
+                    return Err(PushRefusal::NoRoom);
+                }
+                self.strangers_ms = spent_ms;
+            }
+        }
+        record.register(new, is_member, self.dated(at_ms))
+    }
+
+    fn finish(&mut self, look: Look, now_ms: u64) -> Option<PhonePush> {
+        let Look { phone, push, next, answer } = look;
+        if let Some((inbox, serial, refusal)) = answer {
+            inbox.upgrade().inspect(|inbox| inbox.note_registered(serial, refusal));
+        }
+        let mut notes = self.held.remove(&phone).unwrap_or_default();
+        notes.retain(|note| note.may_be_overtaken(now_ms, &self.pace));
+        self.looks.set(phone, notes.iter().map(|note| note.look_ms(&self.pace)).min());
+        self.held.extend((!notes.is_empty()).then_some((phone, notes)));
+
+        self.due.iter_mut().for_each(|timers| timers.cancel(phone));
+        if let Some(Next { at_ms, reason, .. }) = next {
+            // Saves must not crowd out agreements.
+            let (line, kept) = match reason <= PushReason::Agreement {
+                true => (0, 0),
+                false => (1, self.budget.phones_max / 8),
+            };
+            if self.phones() + kept < self.budget.phones_max {
+                let at_ms = at_ms.saturating_add_signed(-self.offset_ms.unwrap_or(0));
+                self.due[line].arm(phone, at_ms);
+            }
+        }
+        push
+    }
+
+    fn has_timer(&self, phone: PeerKey) -> bool {
+        self.due.iter().any(|timers| timers.is_armed(phone))
+    }
+
+    fn dated(&self, monotonic_ms: u64) -> u64 {
+        monotonic_ms.saturating_add_signed(self.offset_ms.unwrap_or(0))
     }
 }
 
-impl Phone {
-    /// Takes a journal's need, and says when it is due.
-    fn need(&mut self, journal: u64, need: Need, at_ms: u64, pace: &Pace) -> Option<u64> {
-        let (reason, journal) = match need {
-            Need::Agreement => (PushReason::Agreement, 0),
-            Need::Acknowledgement => (PushReason::Acknowledgement, 0),
-            Need::Receipt | Need::SpareReceipt | Need::NoReceipt => (PushReason::Receipt, journal),
-        };
-        self.forget_old(at_ms, pace);
-        let known = self.wants.iter().position(|it| (it.reason, it.journal) == (reason, journal));
-        let known = known.map(|index| self.wants.swap_remove(index));
-        if need == Need::NoReceipt
-            || (reason == PushReason::Receipt && self.wants.len() >= PUSH_WANTS_MAX)
-        {
-            return None;
+impl Note {
+    /// When it should be stored.
+    fn look_ms(&self, pace: &Pace) -> u64 {
+        match &self.event {
+            Event::Heard(_) | Event::Change(Change::Unwanted(_)) => self.at_ms + 2 * pace.settle_ms,
+            // It only frees a turn a little sooner, so it waits for the record's next write.
+            Event::Change(Change::Fate(push, PushFate::Delivered)) if !push.reason.is_visible() => {
+                self.at_ms + pace.period_ms
+            }
+            _ => self.at_ms,
         }
-        // A spare waits until two relays have each had a turn with the others.
-        let wait_ms = pace.grace_ms + if need == Need::SpareReceipt { 2 * pace.turn_ms } else { 0 };
-        let due_ms = known.map_or(u64::MAX, |known| known.due_ms).min(at_ms + wait_ms);
-        // A guardian shows by its receipt that it is done, unless it can give none.
-        let done_ms = at_ms + if reason == PushReason::Receipt { pace.grace_ms } else { 1 };
-        self.wants.reserve_exact(1);
-        self.wants.push(Want { journal, reason, done_ms, due_ms });
-        Some(due_ms)
     }
 
-    fn forget_old(&mut self, now_ms: u64, pace: &Pace) {
-        let heard_ms = self.heard.as_ref().map(Heard::ms);
-        let kept_ms = PUSH_WANT_PERIODS_MAX * pace.period_ms;
-        self.wants.retain(|want| heard_ms < Some(want.done_ms) && now_ms < want.done_ms + kept_ms);
-        self.pushed_ms.retain(|at_ms| now_ms < at_ms + pace.period_ms);
+    /// Whether it ends needs that another relay may have noted earlier, and has yet to store.
+    fn may_be_overtaken(&self, now_ms: u64, pace: &Pace) -> bool {
+        matches!(self.event, Event::Heard(_) | Event::Change(Change::Unwanted(_)))
+            && now_ms < self.at_ms + pace.settle_ms
+    }
+
+    fn replaces(&self, old: &Self) -> bool {
+        match (&self.event, &old.event) {
+            (Event::Heard(new), Event::Heard(old)) => std::sync::Arc::ptr_eq(new, old),
+            (Event::Register(..), Event::Register(..)) => true,
+            _ => self.need().is_some() && self.need() == old.need(),
+        }
+    }
+
+    fn need(&self) -> Option<Need> {
+        match self.event {
+            Event::Change(Change::Wanted { need, .. } | Change::Unwanted(need)) => Some(need),
+            _ => None,
+        }
+    }
+
+    /// If it stands for a link's frames: when the last of them came. The next one makes a new note.
+    fn hear(&mut self) -> Option<u64> {
+        let Event::Heard(heard) = &self.event else { return None };
+        self.let_go();
+        self.at_ms = heard.at_ms.load(SeqCst);
+        Some(self.at_ms)
+    }
+
+    fn let_go(&self) {
+        if let Event::Heard(heard) = &self.event {
+            heard.is_noted.store(false, SeqCst);
+        }
     }
 }

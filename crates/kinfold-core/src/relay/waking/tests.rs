@@ -1,9 +1,16 @@
-//! The plan of pushes, given the notes that mailboxes would leave.
+//! The plan of pushes, given the notes that links and mailboxes would leave.
 
+mod service;
+
+use self::service::Service;
+use super::PushReason::{Acknowledgement, Agreement, Receipt, Reminder};
+use super::budget::Pace;
+use super::record::{Need, Question};
 use super::*;
-use crate::{Contact, Hash};
 
 const HOUR_S: u64 = 3600;
+const DAY_S: u64 = 24 * HOUR_S;
+const RECEIPT: Need = Need::Receipt { journal: 0 };
 
 fn phone(number: u32) -> PeerKey {
     PeerKey(Hash::of("phone", &number).0)
@@ -13,151 +20,275 @@ fn time(second: u64) -> Time {
     Time { monotonic_ms: second * 1000, ..Time::at(1_800_000_000 + second) }
 }
 
-fn turns(place: u8, count: u8) -> Turns {
-    let contact = |it| Contact { key: PeerKey([it; 32]), address: None };
-    Turns::of(PeerKey([place; 32]), &Vec::from_iter((0..count).map(contact)))
+fn service(relays: usize) -> Service {
+    Service::new(relays, PushBudget::default())
 }
 
-fn relay(budget: PushBudget) -> Arc<Waking> {
-    Waking::new(budget, false, time(0))
+fn wanted(need: Need) -> Event {
+    Event::Change(Change::Wanted { need, is_spare: false, turns: None })
 }
 
-fn need(relay: &Waking, number: u32, need: Need, second: u64) {
-    relay.note([Note::Need(phone(number), JournalId::default(), need, second * 1000, None)]);
+fn heard(second: u64) -> Event {
+    Event::Heard(Arc::new(Heard { at_ms: (second * 1000).into(), is_noted: true.into() }))
 }
 
-/// Each push of a lone relay in these seconds, with its time.
-fn pushes(relay: &Waking, seconds: std::ops::Range<u64>) -> Vec<(u64, PhonePush)> {
-    let take = |at| relay.take(turns(0, 1), time(at)).into_iter().map(move |push| (at, push));
-    seconds.flat_map(take).collect()
+fn token(serial: u32) -> Option<PushToken> {
+    Some(PushToken::Fcm { token: serial.to_string() })
+}
+
+fn registers(serial: u32) -> Event {
+    Event::Register(Box::new(Registration { serial, token: token(serial) }), Weak::new())
 }
 
 #[test]
 fn a_phone_that_never_wakes_gets_its_budget_from_all_relays_together_and_then_no_more() {
+    let pace = Pace::new(&PushBudget::default());
     for count in [1, 2, 3, 8] {
-        let relays = Vec::from_iter((0..count).map(|_| relay(PushBudget::default())));
-        relays.iter().for_each(|relay| need(relay, 0, Need::Agreement, 0));
-        let mut times = Vec::new();
-        for second in (0..30 * HOUR_S).step_by(5) {
-            for (place, relay) in (0..).zip(&relays) {
-                times.extend(relay.take(turns(place, count), time(second)).iter().map(|_| second));
-            }
+        let (keys, mut times) =
+            (Vec::from_iter((0..count).map(|it| PeerKey([it; 32]))), Vec::new());
+        for own in &keys {
+            let relay = Service { turns: Turns::among(*own, &keys), ..service(1) };
+            relay.note(0, 0, 0, wanted(Need::Agreement));
+            times.extend(relay.times(0..30 * HOUR_S, Agreement));
+            assert_eq!(relay.relays[0].waking.get().unwrap().phones(), 0);
         }
+        times.sort();
         let period =
-            |at: &u64| turns(0, count).period(&PushBudget::default(), phone(0), time(*at).wall_s);
-        let in_one_period = |three: &[u64]| period(&three[0]).start_s == period(&three[2]).start_s;
+            |at| Turns::among(keys[0], &keys).period(&pace, phone(0), time(at).wall_s * 1000);
+        let in_one_period = |three: &[u64]| period(three[0]).end_ms == period(three[2]).end_ms;
         assert!(!times.windows(3).any(in_one_period), "{count} relays: {times:?}");
         assert!(count > 2 || times.windows(3).all(|three| three[2] - three[0] >= HOUR_S));
         assert!((44..=50).contains(&times.len()), "{count} relays: {times:?}");
-        assert!(relays.iter().all(|relay| relay.phones() == 0));
     }
 }
 
 #[test]
-fn a_push_that_is_given_back_spends_no_turn() {
-    let relay = relay(PushBudget::default());
-    need(&relay, 0, Need::Agreement, 0);
-    for start in (0..300).step_by(60) {
-        assert_eq!(pushes(&relay, start..start + 60).len(), 1, "from second {start}");
-        relay.give_back(phone(0));
+fn a_service_keeps_the_budget_through_restarts_lost_swaps_and_changes_of_lease() {
+    let (mut service, mut rng, mut times) =
+        (service(3), crate::crypto::Rng::new([1; 32]), Vec::new());
+    lock(&service.store).faults = Some(crate::crypto::Rng::new([2; 32]));
+    for start in (0..2 * DAY_S).step_by(200) {
+        let [restarted, told] = [(); 2].map(|()| rng.below(3) as usize);
+        service.relays[restarted] = service.relay(start as u32 + 3, rng.below(2) == 0);
+        service.note(told, 0, start, wanted(Need::Agreement));
+        times.extend(service.times(start..start + 200, Agreement));
     }
-    assert_eq!(pushes(&relay, 300..HOUR_S / 2).len(), 2);
+    assert!(
+        times.len() > 70 && times.windows(3).all(|three| three[2] - three[0] >= HOUR_S),
+        "{times:?}"
+    );
 }
 
 #[test]
-fn the_second_relay_pushes_only_if_the_first_push_was_lost() {
+fn a_planned_push_outlasts_the_relay_that_planned_it() {
+    let mut service = service(2);
+    service.note(1, 0, 1, wanted(Need::Acknowledgement));
+    assert_eq!(service.pushes(1..3), []);
+    service.relays.pop();
+    assert_eq!(service.times(3..HOUR_S, Acknowledgement), [96, 161]);
+}
+
+#[test]
+fn a_push_that_was_not_delivered_spends_no_turn() {
+    let mut relay = Service { fate: PushFate::Undelivered { retry_ms: 30_000 }, ..service(1) };
+    relay.note(0, 0, 0, wanted(Need::Agreement));
+    let tries = relay.times(0..600, Agreement);
+    let waits = Vec::from_iter(tries.windows(2).map(|two| two[1] - two[0]));
+    let is_about = |(wait, least): (&u64, u64)| (least..=least * 5 / 4 + 1).contains(wait);
+    assert!(waits.len() == 5 && waits.iter().zip([30, 30, 40, 80, 160]).all(is_about), "{waits:?}");
+    relay.fate = PushFate::Unknown;
+    assert_eq!(relay.pushes(600..HOUR_S).len(), 2);
+}
+
+#[test]
+fn the_second_push_follows_only_if_the_first_was_lost() {
+    let keys = [0, 1].map(|it| PeerKey([it; 32]));
+    let separate = || keys.map(|own| Service { turns: Turns::among(own, &keys), ..service(2) });
     for (arrives, expected) in [(true, 1), (false, 2)] {
-        let (relays, mut count) = ([(); 2].map(|()| relay(PushBudget::default())), 0);
-        relays.iter().for_each(|relay| need(relay, 0, Need::Acknowledgement, 0));
-        for second in 0..600 {
-            count += (0..)
-                .zip(&relays)
-                .map(|(it, relay)| relay.take(turns(it, 2), time(second)).len())
-                .sum::<usize>();
-            if arrives && second == 70 {
-                relays.iter().for_each(|relay| drop(relay.note_link(phone(0), second * 1000)));
-            }
+        for services in [Vec::from(separate()), vec![service(2)]] {
+            let count = |service: &Service| {
+                service.note(0, 0, 0, wanted(Need::Acknowledgement));
+                let first = service.pushes(0..60).len();
+                arrives.then(|| service.note(1, 0, 60, heard(60)));
+                first + service.pushes(60..600).len()
+            };
+            assert_eq!(services.iter().map(count).sum::<usize>(), expected);
         }
-        assert_eq!(count, expected);
     }
 }
 
 #[test]
-fn a_guardian_rests_between_saves_but_not_for_an_agreement() {
-    let relay = relay(PushBudget::default());
-    for number in [0, 1] {
-        drop(relay.note_link(phone(number), 0));
-        need(&relay, number, Need::Receipt, 10);
+fn a_busy_guardian_is_pushed_evenly_and_costs_few_writes() {
+    let (relay, mut times) = (service(1), Vec::new());
+    for second in (0..DAY_S).step_by(60) {
+        relay.note(0, 0, second, wanted(Need::Receipt { journal: second }));
+        times.extend(relay.times(second..second + 60, Receipt));
     }
-    need(&relay, 1, Need::Agreement, 10);
-    let first = |number| {
-        move |(at, push): &(u64, PhonePush)| {
-            (push.phone == phone(number)).then_some((*at, push.reason))
-        }
-    };
-    let pushes = pushes(&relay, 10..HOUR_S);
-    let (at, reason) = pushes.iter().find_map(first(0)).unwrap();
-    assert!((15 * 60..=45 * 60).contains(&at) && reason == PushReason::Receipt);
-    assert_eq!(pushes.iter().find_map(first(1)), Some((15, PushReason::Agreement)));
+    assert_eq!(times[..2], [5, 70]);
+    assert!(
+        times[3..].windows(2).all(|two| (two[1] - two[0]).abs_diff(HOUR_S / 2) < 10),
+        "{times:?}"
+    );
+    assert!(times.len() >= 46 && lock(&relay.store).writes < 3 * times.len());
 }
 
 #[test]
-fn a_phone_that_answers_on_its_link_or_is_no_longer_needed_gets_no_push() {
-    let relay = relay(PushBudget::default());
-    let [answers, _dead] = [0, 1].map(|number| relay.note_link(phone(number), 0));
-    [0, 1].into_iter().for_each(|number| need(&relay, number, Need::Agreement, 10));
-    answers.set(11_000);
-    need(&relay, 2, Need::SpareReceipt, 10);
-    let mut all = pushes(&relay, 10..100);
-    need(&relay, 2, Need::NoReceipt, 100);
-    all.extend(pushes(&relay, 100..HOUR_S));
+fn a_guardian_waits_for_its_beat_between_saves_but_not_for_an_agreement() {
+    for (need, reason, range) in
+        [(RECEIPT, Receipt, 106..1905), (Need::Agreement, Agreement, 105..106)]
+    {
+        let relay = service(1);
+        relay.note(0, 0, 0, wanted(RECEIPT));
+        assert_eq!(relay.times(0..30, Receipt), [5]);
+        relay.note(0, 0, 30, heard(30));
+        assert_eq!(relay.pushes(30..100), []);
+        relay.note(0, 0, 100, wanted(need));
+        assert!(range.contains(&relay.times(100..HOUR_S, reason)[0]));
+    }
+}
+
+#[test]
+fn a_phone_that_answers_at_any_relay_or_is_no_longer_needed_gets_no_push() {
+    let service = service(2);
+    service.note(1, 0, 11, heard(11));
+    service.note(1, 1, 9, heard(9));
+    service.note(1, 2, 11, Event::Change(Change::Unwanted(RECEIPT)));
+    assert_eq!(service.pushes(11..12), []);
+    [0, 1].into_iter().for_each(|number| service.note(0, number, 10, wanted(Need::Agreement)));
+    service.note(0, 2, 10, wanted(RECEIPT));
+    let all = service.pushes(12..HOUR_S);
     assert!(!all.is_empty() && all.iter().all(|(_, push)| push.phone == phone(1)), "{all:?}");
 }
 
 #[test]
+fn an_idle_wake_and_the_same_token_again_write_nothing() {
+    let relay = service(1);
+    for second in [0, 100] {
+        relay.note(0, 0, second, heard(second));
+        relay.note(0, 0, second, registers(1));
+        relay.pushes(second..second + 100);
+    }
+    assert_eq!(lock(&relay.store).writes, 1);
+}
+
+#[test]
 fn at_the_relays_rate_agreements_go_first() {
-    let relay = relay(PushBudget { pushes_per_s_max: 10, ..PushBudget::default() });
-    (0..1000).for_each(|number| need(&relay, number, Need::Receipt, 0));
-    let mut all = pushes(&relay, 0..10);
-    need(&relay, 1000, Need::Agreement, 10);
-    all.extend(pushes(&relay, 10..120));
+    let budget = PushBudget { pushes_per_s_max: 10, phone_gap_s: 300, ..PushBudget::default() };
+    let relay = Service::new(1, budget);
+    (0..1000).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    let mut all = relay.pushes(0..10);
+    relay.note(0, 1000, 10, wanted(Need::Agreement));
+    all.extend(relay.pushes(10..120));
     assert_eq!(all.len(), 1001);
     assert!(all.windows(12).all(|pushes| pushes[0].0 < pushes[11].0));
     assert_eq!(all.iter().find(|(_, push)| push.phone == phone(1000)).unwrap().0, 15);
 }
 
 #[test]
-fn after_a_restart_the_pushes_for_saves_are_spread_over_an_hour() {
-    let relay = Waking::new(PushBudget { pushes: 1, ..PushBudget::default() }, true, time(0));
-    (0..6000).for_each(|number| need(&relay, number, Need::Receipt, 0));
-    need(&relay, 6000, Need::Agreement, 0);
-    let all = pushes(&relay, 0..HOUR_S + 1);
-    assert_eq!(all.len(), 6001);
-    assert!(all.contains(&(5, PhonePush { phone: phone(6000), reason: PushReason::Agreement })));
+fn after_an_outage_the_pushes_for_saves_are_spread_over_the_beat() {
+    let mut relay = Service::new(1, PushBudget { pushes: 1, ..PushBudget::default() });
+    (0..6000).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    relay.pushes(0..1);
+    relay.relays = vec![relay.relay(1, true)];
+    relay.note(0, 6000, HOUR_S, wanted(Need::Agreement));
+    let all = relay.pushes(HOUR_S..2 * HOUR_S + 10);
+    assert_eq!(std::collections::BTreeSet::from_iter(all.iter().map(|it| it.1.phone)).len(), 6001);
+    assert!(all.iter().any(|(at, push)| (*at, push.reason) == (HOUR_S + 5, Agreement)));
     let in_minute = |minute| all.iter().filter(|(at, _)| at / 60 == minute).count();
-    assert!((0..60).map(in_minute).all(|count| count < 150));
+    assert!((60..120).map(in_minute).all(|count| count < 150));
 }
 
 #[test]
 fn guardians_that_were_woken_together_do_not_stay_together() {
-    let relay = relay(PushBudget::default());
+    let relay = service(1);
     for number in 0..3000 {
-        drop(relay.note_link(phone(number), 0));
-        need(&relay, number, if number % 2 == 0 { Need::Receipt } else { Need::Agreement }, 10);
+        relay.note(0, number, 10, wanted(if number % 2 == 0 { RECEIPT } else { Need::Agreement }));
     }
-    let all = pushes(&relay, 10..4 * HOUR_S);
+    let all = relay.pushes(10..4 * HOUR_S);
     let in_minute = |minute| all.iter().filter(|(at, _)| at / 60 == minute).count();
-    // The agreements have their first pushes at once, and a fifth of them are just past a beat.
+    // All have their first pushes at once, and a fifth of them are just past a beat.
     assert!(all.len() > 20_000 && (10..240).map(in_minute).all(|count| count < 500));
 }
 
 #[test]
 fn strangers_and_saves_leave_room_for_agreements() {
-    let relay = relay(PushBudget { phones_max: 80, ..PushBudget::default() });
-    (0..100).for_each(|number| drop(relay.note_link(phone(number), 0)));
-    (100..200).for_each(|number| need(&relay, number, Need::Receipt, 0));
-    (200..300).for_each(|number| need(&relay, number, Need::Agreement, 0));
-    let all = pushes(&relay, 0..10);
-    let agreements = all.iter().filter(|(_, push)| push.reason == PushReason::Agreement).count();
-    assert_eq!((relay.phones(), all.len(), agreements), (80, 40, 10));
+    let relay = Service::new(1, PushBudget { phones_max: 80, ..PushBudget::default() });
+    (0..100).for_each(|number| relay.note(0, number, 0, heard(0)));
+    (100..200).for_each(|number| relay.note(0, number, 0, wanted(RECEIPT)));
+    relay.pushes(0..1);
+    (200..300).for_each(|number| relay.note(0, number, 1, wanted(Need::Agreement)));
+    let all = relay.pushes(1..10);
+    assert_eq!((all.len(), all.iter().filter(|it| it.1.reason == Agreement).count()), (80, 10));
+}
+
+#[test]
+fn strangers_get_records_at_a_bounded_rate_and_for_a_month() {
+    let relay = service(1);
+    (0..2000).for_each(|number| relay.note(0, number, 0, registers(1)));
+    relay.pushes(0..1);
+    assert_eq!(lock(&relay.store).rows.len(), 1000);
+    relay.pushes(32 * DAY_S..32 * DAY_S + 10);
+    assert!(lock(&relay.store).rows.is_empty());
+}
+
+#[test]
+fn a_late_word_that_a_token_is_dead_drops_no_newer_one() {
+    for (newer, for_ms, kept) in [(None, 0, None), (Some(2), 0, token(2)), (None, 60_000, token(1))]
+    {
+        let relay = service(1);
+        relay.note(0, 0, 0, registers(1));
+        relay.note(0, 0, 0, wanted(Need::Agreement));
+        relay.pushes(0..1);
+        let push = relay.relays[0].plan_pushes(Turns::ALL, time(5)).unwrap().remove(0);
+        newer.inspect(|serial| relay.note(0, 0, 6, registers(*serial)));
+        relay.pushes(6..7);
+        relay.relays[0].waking.get().unwrap().report(push, PushFate::Dead { for_ms }, 7_000);
+        assert_eq!(relay.pushes(7..HOUR_S)[0].1.token, kept);
+    }
+}
+
+#[test]
+fn a_question_is_shown_once_and_outside_the_budget() {
+    let relay = service(1);
+    relay.note(0, 0, 0, wanted(Need::Agreement));
+    assert_eq!(relay.pushes(0..100).len(), 2);
+    for (second, shown) in [(100, vec![105]), (1000, vec![])] {
+        relay.note(0, 0, second, wanted(Need::Question(Question { journal: 1, id: 1 })));
+        assert_eq!(relay.times(second..second + 900, PushReason::Question), shown);
+    }
+    let later = relay.pushes(1900..HOUR_S + 1800);
+    assert!(
+        !later.is_empty()
+            && later.iter().all(|(_, it)| it.reason == Agreement && it.follows_visible)
+    );
+}
+
+#[test]
+fn a_flood_of_questions_is_bounded_and_hides_no_other_journals() {
+    for (journals, most) in [(1, 6), (100, 24)] {
+        let (relay, mut shown) = (service(1), 0);
+        let ask = |second, journal| {
+            relay.note(0, 0, second, wanted(Need::Question(Question { journal, id: second })))
+        };
+        for minute in 0..23 * 60 {
+            ask(minute * 60, minute % journals);
+            shown += relay.pushes(minute * 60..minute * 60 + 60).len();
+        }
+        assert_eq!(shown, most);
+        ask(23 * HOUR_S, 1000);
+        assert!(journals > 1 || relay.pushes(23 * HOUR_S..23 * HOUR_S + 6).len() == 1);
+    }
+}
+
+#[test]
+fn a_guardian_that_sleeps_for_days_is_reminded_weekly_while_saves_wait() {
+    for end in [heard(20 * DAY_S), Event::Change(Change::Unwanted(RECEIPT))] {
+        let relay = service(1);
+        relay.note(0, 0, 0, wanted(RECEIPT));
+        let times = relay.times(0..20 * DAY_S, Reminder);
+        assert_eq!(Vec::from_iter(times.iter().map(|at| at / DAY_S)), [3, 10, 17]);
+        assert!(times.windows(2).all(|two| two[1] - two[0] >= 7 * DAY_S));
+        relay.note(0, 0, 20 * DAY_S, end);
+        assert_eq!(relay.pushes(20 * DAY_S..30 * DAY_S), []);
+    }
 }

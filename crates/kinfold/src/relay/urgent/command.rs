@@ -2,57 +2,50 @@
 
 use std::io;
 use std::process::{ExitStatus, Stdio};
-use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::PeerKey;
+use kinfold_core::{PUSH_REQUEST_MS, PushFate};
 use rustix::process::{Pid, Signal, kill_process_group, test_kill_process_group};
 use tokio::process::Command;
 use tokio::sync::mpsc::Receiver;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout_at};
 
-use super::{Counts, Queued, WAIT_MAX};
+use super::queue::Queued;
 
 /// Commands that run at once.
 const RUNNING_MAX: usize = 16;
 /// A command that runs longer is killed, with all that it has started.
-const RUN_MAX: Duration = Duration::from_secs(10);
+const RUN_MAX: Duration = Duration::from_millis(PUSH_REQUEST_MS);
 /// How often the relay looks whether what a command left running has ended.
 const GROUP_POLL: Duration = Duration::from_millis(20);
 
 /// Runs `words` for the pushes that are queued, until the queue's sender is dropped.
-pub async fn serve(
-    words: Vec<String>,
-    gap: Duration,
-    mut queue: Receiver<Queued>,
-    counts: Arc<Counts>,
-) {
+pub async fn serve(words: Vec<String>, gap: Duration, mut queue: Receiver<Queued>) {
     let Some((program, arguments)) = words.split_first() else { return };
     let mut running = JoinSet::new();
-    while let Some((push, planned)) = queue.recv().await.filter(|_| !queue.is_closed()) {
-        if planned.elapsed() > WAIT_MAX {
-            counts.note(1, false);
-            continue;
-        }
+    while let Some(queued) = queue.recv().await.filter(|_| !queue.is_closed()) {
         if running.len() >= RUNNING_MAX {
             running.join_next().await;
         }
-        let (mut command, counts) = (Command::new(program), counts.clone());
-        command.args(arguments).arg(push.phone.to_string());
-        running.spawn(async move { counts.note(1, run(command, push.phone).await) });
-        sleep(gap).await;
+        if queued.may_leave() {
+            let mut command = Command::new(program);
+            command.args(arguments).arg(queued.push.phone.to_string());
+            running.spawn(run(command, queued));
+            sleep(gap).await;
+        }
     }
 }
 
-/// Says whether it succeeded.
-async fn run(command: Command, phone: PeerKey) -> bool {
+/// One that fails may have sent its push first.
+async fn run(command: Command, mut queued: Queued) {
+    queued.fate = PushFate::Unknown;
+    let phone = queued.push.phone;
     match run_for(RUN_MAX, command).await {
-        Ok(status) if status.success() => return true,
+        Ok(status) if status.success() => queued.fate = PushFate::Delivered,
         Ok(status) => tracing::warn!(?phone, %status, "the urgent mail command failed"),
         Err(error) => tracing::warn!(?phone, %error, "the urgent mail command failed"),
     }
-    false
 }
 
 /// Returns once the command and all that it started have ended, or are killed at `limit`.

@@ -1,52 +1,33 @@
-//! Handing a relay's pushes to the operator: over HTTP, to a command or to a callback.
+//! Delivering a relay's pushes: to APNs, FCM or Web Push, or to the operator's service, command or callback.
 
+mod apns;
 mod command;
+mod fcm;
+mod keys;
 mod post;
+mod provider;
+mod queue;
+mod settings;
+mod web;
+mod web_push;
 
-use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kinfold_core::{PhonePush, PushBudget, PushReason, Time, Turns, Waking};
-use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
-use tokio::time::Instant;
+use kinfold_core::{PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking};
+use serde::Serialize;
 
+use self::provider::Providers;
+use self::queue::{Desk, Queue};
+pub use self::settings::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};
 use super::RelayOptions;
-use super::keeper::Service;
-use crate::Result;
+use super::keeper::{Service, Stop};
+use crate::driver::Clock;
+use crate::{Hook, Result, files};
 
-/// How often the relay works out which pushes are due.
-const PLAN_EVERY: Duration = Duration::from_millis(250);
-/// Pushes that wait for the service, or for the command. The last quarter is kept for agreements.
-/// Further ones are dropped, and the phone gets its next push or wakes by itself.
-const WAITING_MAX: usize = 16_384;
-/// A push that has waited this long is dropped, so that a service that comes back meets no flood.
-const WAIT_MAX: Duration = Duration::from_secs(60);
-
-/// How a relay has phones woken, when a save or an agreement waits for them.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct UrgentMail {
-    /// The push service, to which batches are posted as JSON: none.
-    pub url: Option<String>,
-    /// A file with a bearer token for that service, read for each request: none.
-    pub token_file: Option<PathBuf>,
-    /// A program and its arguments, run for each push with no shell. The phone's key in hex is
-    /// added last.
-    pub command: Vec<String>,
-    /// The least time between any two runs of it: 20.
-    pub gap_ms: u32,
-    /// The most pushes that all relays together send one phone in `period_s`: 2.
-    pub pushes: u32,
-    /// The period of that budget: 3,600. Both must be the same on all relays.
-    pub period_s: u32,
-    /// The least time between two pushes from this relay to one phone: 300.
-    pub phone_gap_s: u32,
-    /// The most pushes from this relay in a second: 500.
-    pub pushes_per_s_max: u32,
-}
+/// How often the relay stores its notes, and works out which pushes are due.
+const PLAN_EVERY: Duration = Duration::from_millis(100);
 
 /// What became of the pushes since the relay started.
 #[derive(Default, Serialize)]
@@ -55,111 +36,83 @@ pub(super) struct Counts {
     pushes_delivered: AtomicU64,
     pushes_dropped: AtomicU64,
     push_requests_failed: AtomicU64,
+    push_tokens_dead: AtomicU64,
 }
 
 /// A relay's plan of pushes, and the queues that they go into.
 pub(super) struct Pusher {
     pub waking: Arc<Waking>,
     pub counts: Arc<Counts>,
-    queues: Vec<mpsc::Sender<Queued>>,
-}
-
-/// A push, and when it was planned.
-type Queued = (PhonePush, Instant);
-
-impl Default for UrgentMail {
-    fn default() -> Self {
-        let PushBudget { pushes, period_s, phone_gap_s, pushes_per_s_max, .. } =
-            PushBudget::default();
-        let (url, token_file, command) = Default::default();
-        Self {
-            url,
-            token_file,
-            command,
-            gap_ms: 20,
-            pushes,
-            period_s,
-            phone_gap_s,
-            pushes_per_s_max,
-        }
-    }
-}
-
-impl UrgentMail {
-    /// Says what is wrong with these settings. With a callback, they need name no other way out.
-    pub(super) fn check(&self, has_callback: bool) -> Result<(), &'static str> {
-        if self.command.is_empty() && self.url.is_none() && !has_callback {
-            Err("`urgent_mail` needs a `url` or a `command`")
-        } else if self.url.as_deref().is_some_and(|url| !post::is_url(url)) {
-            Err("`url` must start with http:// or https://, and name a host")
-        } else if !(1..=60).contains(&self.pushes) {
-            Err("`pushes` must be from 1 to 60")
-        } else if self.period_s == 0 || self.pushes_per_s_max == 0 {
-            Err("`period_s` and `pushes_per_s_max` must be at least 1")
-        } else {
-            Ok(())
-        }
-    }
+    desk: Arc<Desk>,
+    providers: Arc<Providers>,
+    post: Option<Queue>,
+    command: Option<Queue>,
+    callback: Option<Hook<PeerKey>>,
 }
 
 impl Pusher {
     /// There is none if the options name nobody to hand pushes to.
-    pub fn start(options: &RelayOptions, now: Time) -> Result<Option<Self>> {
-        let usual = options.on_urgent_mail.as_ref().map(|_| UrgentMail::default());
+    pub fn start(options: &RelayOptions, clock: Clock) -> Result<Option<Self>> {
+        let callback = options.on_urgent_mail.clone();
+        let usual = callback.as_ref().map(|_| UrgentMail::default());
         let Some(mail) = options.urgent_mail.clone().or(usual) else { return Ok(None) };
-        let UrgentMail { pushes, period_s, phone_gap_s, pushes_per_s_max, .. } = mail;
-        let budget =
-            PushBudget { pushes, period_s, phone_gap_s, pushes_per_s_max, ..PushBudget::default() };
-        let (counts, mut queues) = (Arc::<Counts>::default(), Vec::new());
-        let mut queue = || {
-            let (sender, receiver) = mpsc::channel(WAITING_MAX);
-            queues.push(sender);
-            receiver
+        let providers = Arc::new(Providers::start(&mail)?);
+        let post =
+            mail.url.clone().map(|url| post::start(url, mail.token_file.as_deref())).transpose()?;
+        let gap = Duration::from_millis(mail.gap_ms.into());
+        let command = (!mail.command.is_empty())
+            .then(|| Queue::start(|queue| command::serve(mail.command.clone(), gap, queue)));
+
+        // Queued pushes hold the plan, which must not hold their queues open in turn.
+        let asked = Arc::downgrade(&providers);
+        let check =
+            move |token: &PushToken| asked.upgrade().map_or(Ok(()), |it| it.queue(token).map(drop));
+        let ways = PushWays {
+            by_token: (!providers.is_empty()).then(|| Box::new(check) as _),
+            wakes_by_key: post.is_some() || command.is_some() || callback.is_some(),
+            shows_by_key: post.is_some(),
         };
-        let is_restart = options.data.read_dir().is_ok_and(|mut files| files.next().is_some());
-        let waking = Waking::new(budget, is_restart, now);
-        if let Some(url) = mail.url {
-            let is_only_way = mail.command.is_empty() && options.on_urgent_mail.is_none();
-            let waking = is_only_way.then(|| waking.clone());
-            post::start(url, mail.token_file.as_deref(), queue(), counts.clone(), waking)?;
-        }
-        if !mail.command.is_empty() {
-            let gap = Duration::from_millis(mail.gap_ms.into());
-            tokio::spawn(command::serve(mail.command, gap, queue(), counts.clone()));
-        }
-        Ok(Some(Self { waking, counts, queues }))
+        let seed = u32::from_le_bytes(files::entropy()?.as_chunks().0[0]);
+        let (waking, counts) = (Waking::new(mail.budget(), ways, seed), Arc::<Counts>::default());
+        let desk = Arc::new(Desk { waking: waking.clone(), counts: counts.clone(), clock });
+        Ok(Some(Self { waking, counts, desk, providers, post, command, callback }))
     }
 
-    fn hand_over(&self, push: PhonePush) {
+    fn hand_over(&self, push: PhonePush, planned_ms: u64) {
         self.counts.pushes_planned.fetch_add(1, Relaxed);
-        let kept = if push.reason == PushReason::Agreement { 0 } else { WAITING_MAX / 4 };
-        for queue in &self.queues {
-            if queue.capacity() <= kept || queue.try_send((push, Instant::now())).is_err() {
-                self.counts.pushes_dropped.fetch_add(1, Relaxed);
+        let planned = self.desk.admit(push, planned_ms);
+        let PhonePush { phone, reason, token, .. } = &planned.push;
+        if let Some(token) = token {
+            return self.providers.queue(token).into_iter().for_each(|queue| queue.add(&planned));
+        }
+        self.post.iter().for_each(|queue| queue.add(&planned));
+        // These get only a key, so they would take a visible push for a silent one.
+        if !reason.is_visible() {
+            self.command.iter().for_each(|queue| queue.add(&planned));
+            if let Some(callback) = self.callback.as_ref().filter(|_| planned.may_leave()) {
+                callback.call(phone);
+                planned.note(PushFate::Delivered);
             }
         }
     }
 }
 
-/// Hands over the pushes that are due, for as long as the relay has its mailboxes open.
+/// Hands over the pushes that are due, for as long as the relay runs.
 pub(super) async fn plan(service: Weak<Service>) {
     loop {
         tokio::time::sleep(PLAN_EVERY).await;
         let Some(service) = service.upgrade() else { return };
         let Some(pusher) = &service.pusher else { return };
-        if service.opening().is_ok() {
-            let turns = Turns::of(service.credentials.key, &service.settings.directory.relays());
-            for push in pusher.waking.take(turns, service.clock.now()) {
-                service.options.on_urgent_mail.iter().for_each(|hook| hook.call(&push.phone));
-                pusher.hand_over(push);
-            }
+        let Ok(opening) = service.opening() else { continue };
+        let turns = Turns::of(service.credentials.key, &service.settings.directory.relays());
+        let now = service.clock.now();
+        let stop = service.stop.clone();
+        let planned = service.waits.spawn(move || {
+            let planned = opening.mailboxes.plan_pushes(turns, now);
+            planned.map_err(|error| stop.send(Stop::Disk(error))).unwrap_or_default()
+        });
+        for push in planned.await.unwrap_or_default() {
+            pusher.hand_over(push, now.monotonic_ms);
         }
-    }
-}
-
-impl Counts {
-    fn note(&self, pushes: usize, are_delivered: bool) {
-        let count = if are_delivered { &self.pushes_delivered } else { &self.pushes_dropped };
-        count.fetch_add(pushes as u64, Relaxed);
     }
 }

@@ -32,7 +32,7 @@ use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use kinfold_core::{Bin, Depot, DiskError, JournalId, Stint, Store};
+use kinfold_core::{Bin, Depot, DiskError, JournalId, PeerKey, Stint, Store};
 use parking_lot::Mutex;
 
 pub(crate) use self::bin::OpenBin;
@@ -149,6 +149,15 @@ impl Depot for FileDepot {
         let mut shards = self.shared.shards[after.map_or(0, Name::shard)..].iter();
         Ok(shards
             .find_map(|shard| shard.lock().range(range).next().map(|(name, _)| JournalId(name.1))))
+    }
+
+    fn next_phone(&self, phone: Option<PeerKey>) -> Result<Option<PeerKey>, DiskError> {
+        let after = phone.map(|phone| Name::from(Bin::Seats(phone)));
+        let range =
+            (after.map_or(Bound::Included(Name(true, [0; 32])), Bound::Excluded), Bound::Unbounded);
+        let mut shards = self.shared.shards[after.map_or(0, Name::shard)..].iter();
+        Ok(shards
+            .find_map(|shard| shard.lock().range(range).next().map(|(name, _)| PeerKey(name.1))))
     }
 
     fn mailbox_count(&self) -> Result<u64, DiskError> {

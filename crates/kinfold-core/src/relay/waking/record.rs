@@ -1,0 +1,277 @@
+//! What the store keeps about one phone, and how each event changes it.
+//!
+//! Times are milliseconds since 1970, by the store's clock if it has one.
+
+use serde::{Deserialize, Serialize};
+
+use super::budget::Pace;
+use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushFate, PushReason, Turns};
+use crate::ids::{decode, encode};
+use crate::limits::{PUSH_QUESTIONS_MAX, PUSH_WANTS_MAX};
+use crate::wire::Registration;
+use crate::{PeerKey, PushRefusal, PushToken};
+
+/// The first byte of a record. One of another version counts as none.
+const VERSION: u8 = 1;
+const DAY_MS: u64 = 24 * 3_600_000;
+/// A token goes this long after its phone last sent it. FCM's expire then too.
+const TOKEN_MS: u64 = 270 * DAY_MS;
+/// The same for a phone that has never been a member of a journal here.
+const STRANGER_TOKEN_MS: u64 = 31 * DAY_MS;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Record {
+    pub registered: Option<Registered>,
+    pub turns: Option<Turns>,
+    pub wants: Vec<Want>,
+    /// The pushes that still count, oldest first.
+    pub sent: Vec<Sent>,
+    /// The first silent push since the phone was last heard, and whether there was a visible one.
+    pub unanswered_ms: Option<u64>,
+    pub is_showing: bool,
+    /// Undelivered pushes in a row, and until when they hold back the next.
+    pub failures: u8,
+    pub quiet_ms: u64,
+    /// The relay that keeps a timer for this phone.
+    pub planner: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Registered {
+    serial: u32,
+    /// There is none once it is dead.
+    token: Option<PushToken>,
+    /// When the phone first sent it, and on which day it last did.
+    first_ms: u64,
+    last_ms: u64,
+    is_member: bool,
+}
+
+/// Something that waits for the phone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Want {
+    pub need: Need,
+    /// When it last had news, and when its first push is due.
+    pub noted_ms: u64,
+    pub due_ms: u64,
+}
+
+/// A journal is named by the start of its id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Need {
+    Question(Question),
+    Agreement,
+    Receipt {
+        journal: u64,
+    },
+    /// Receipts in so many journals that the record no longer says which.
+    Receipts,
+    Acknowledgement,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Question {
+    pub journal: u64,
+    pub id: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Sent {
+    pub kind: Kind,
+    /// When it was planned, and by when it has left.
+    pub at_ms: u64,
+    pub left_ms: u64,
+}
+
+/// Each kind has a bound of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) enum Kind {
+    Silent,
+    Question(Question),
+    Reminder,
+}
+
+/// Making one twice is the same as making it once.
+#[derive(Clone, Debug)]
+pub(super) enum Change {
+    /// A spare is pushed only if one of those who are asked first does not come.
+    Wanted {
+        need: Need,
+        is_spare: bool,
+        turns: Option<Turns>,
+    },
+    Unwanted(Need),
+    Fate(Box<PhonePush>, PushFate),
+}
+
+impl Record {
+    pub fn read(bytes: &[u8]) -> Self {
+        bytes.strip_prefix(&[VERSION]).and_then(decode).unwrap_or_default()
+    }
+
+    /// None, if nothing in it is of any more use.
+    pub fn bytes(&self) -> Vec<u8> {
+        let is_idle = self.wants.is_empty() && self.sent.is_empty() && self.unanswered_ms.is_none();
+        if is_idle && self.registered.is_none() { Vec::new() } else { encode(&(VERSION, self)) }
+    }
+
+    pub fn token(&self) -> Option<&PushToken> {
+        self.registered.as_ref()?.token.as_ref()
+    }
+
+    pub fn register(
+        &mut self,
+        new: &Registration,
+        is_member: bool,
+        now_ms: u64,
+    ) -> Result<(), PushRefusal> {
+        let is_member = is_member || self.registered.as_ref().is_some_and(|it| it.is_member);
+        let same = self.registered.as_ref().filter(|it| it.serial == new.serial);
+        if same.is_some_and(|it| it.token.is_none()) {
+            return Err(PushRefusal::Dead);
+        }
+        let Registration { serial, token } = new.clone();
+        // All phones register again after a restart, which should cost few writes.
+        let (first_ms, last_ms) = (same.map_or(now_ms, |it| it.first_ms), now_ms - now_ms % DAY_MS);
+        if token.as_ref() != self.token() {
+            (self.failures, self.quiet_ms) = (0, 0);
+        }
+        let registered = Registered { serial, token, first_ms, last_ms, is_member };
+        self.registered = Some(registered).filter(|it| it.token.is_some());
+        Ok(())
+    }
+
+    pub fn hear(&mut self, at_ms: u64, pace: &Pace) {
+        // A guardian shows by its receipt that it is done, unless it can give none.
+        let done_ms = |want: &Want| match want.need {
+            Need::Receipt { .. } => want.noted_ms + pace.grace_ms,
+            _ => want.noted_ms + 1,
+        };
+        self.wants.retain(|want| at_ms < done_ms(want));
+        self.unanswered_ms.take_if(|since_ms| *since_ms <= at_ms);
+        self.is_showing &= self.sent.iter().any(|it| it.kind != Kind::Silent && it.at_ms > at_ms);
+    }
+
+    pub fn change(&mut self, change: &Change, at_ms: u64, pace: &Pace) {
+        match *change {
+            Change::Wanted { need, is_spare, turns } => {
+                let due_ms = at_ms + pace.grace_ms + if is_spare { pace.spare_ms } else { 0 };
+                self.turns = turns;
+                self.registered.iter_mut().for_each(|it| it.is_member = true);
+                self.want(Want { need, noted_ms: at_ms, due_ms }, pace);
+            }
+            Change::Unwanted(need) => {
+                self.wants.retain(|want| want.need != need || want.noted_ms > at_ms);
+            }
+            Change::Fate(ref push, fate) => self.settle(push, fate, at_ms, pace),
+        }
+    }
+
+    fn want(&mut self, new: Want, pace: &Pace) {
+        let is_receipt = |want: &Want| matches!(want.need, Need::Receipt { .. });
+        if let Need::Question(question) = new.need {
+            let journal_of = |want: &Want| match want.need {
+                Need::Question(it) => Some(it.journal),
+                _ => None,
+            };
+            if self.sent.iter().all(|it| it.kind != Kind::Question(question)) {
+                self.wants.retain(|want| journal_of(want) != Some(question.journal));
+                let has_room =
+                    self.wants.iter().filter_map(journal_of).count() < PUSH_QUESTIONS_MAX;
+                self.wants.extend(has_room.then_some(new));
+            }
+        } else if let Some(all) = self.wants.iter_mut().find(|it| it.need == Need::Receipts)
+            && is_receipt(&new)
+        {
+            // So a busy guardian's record is not written for each save.
+            if new.noted_ms > all.noted_ms + pace.period_ms {
+                all.noted_ms = new.noted_ms;
+            }
+        } else if let Some(known) = self.wants.iter_mut().find(|it| it.need == new.need) {
+            known.noted_ms = known.noted_ms.max(new.noted_ms);
+            known.due_ms = known.due_ms.min(new.due_ms);
+        } else if is_receipt(&new)
+            && self.wants.iter().filter(|it| is_receipt(it)).count() >= PUSH_WANTS_MAX
+        {
+            let merged = self.wants.extract_if(.., |it| is_receipt(it));
+            let due_ms = merged.map(|it| it.due_ms).fold(new.due_ms, u64::min);
+            self.wants.push(Want { need: Need::Receipts, due_ms, ..new });
+        } else {
+            self.wants.push(new);
+        }
+    }
+
+    /// Adds a push. Until its fate is known, it counts as leaving at the last moment that it may.
+    pub fn spend(
+        &mut self,
+        phone: PeerKey,
+        (reason, kind): (PushReason, Kind),
+        now_ms: u64,
+    ) -> PhonePush {
+        let sent = Sent { kind, at_ms: now_ms, left_ms: now_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS };
+        self.sent.push(sent);
+        let follows_visible = self.is_showing;
+        match kind {
+            Kind::Silent => _ = self.unanswered_ms.get_or_insert(now_ms),
+            _ => self.is_showing = true,
+        }
+        let registered =
+            self.registered.as_ref().map(|it| (it.serial, now_ms.saturating_sub(it.first_ms)));
+        PhonePush { phone, reason, token: self.token().cloned(), follows_visible, registered, sent }
+    }
+
+    fn settle(&mut self, push: &PhonePush, fate: PushFate, at_ms: u64, pace: &Pace) {
+        let Some(index) = self.sent.iter().position(|it| *it == push.sent) else { return };
+        let (serial, age_ms) = push.registered.unzip();
+        let is_same_token = self.registered.as_ref().map(|it| it.serial) == serial;
+        if fate < PushFate::Unknown {
+            self.sent.remove(index);
+            self.unanswered_ms.take_if(|since_ms| *since_ms == push.sent.at_ms);
+        } else {
+            self.sent[index].left_ms = at_ms.max(push.sent.at_ms);
+        }
+        match fate {
+            PushFate::Delivered => {
+                (self.failures, self.quiet_ms) = (0, 0);
+                if let Kind::Question(question) = push.sent.kind {
+                    self.wants.retain(|want| want.need != Need::Question(question));
+                }
+            }
+            PushFate::Undelivered { retry_ms } if is_same_token => {
+                self.quiet_ms = at_ms + pace.backoff_ms(self.failures, retry_ms, push.phone);
+                self.failures = self.failures.saturating_add(1);
+            }
+            // A token that the app was given after it died may have come back to life. It has a day to.
+            PushFate::Dead { for_ms } if is_same_token && age_ms >= Some(for_ms.min(DAY_MS)) => {
+                self.registered.iter_mut().for_each(|it| it.token = None);
+            }
+            PushFate::Dead { .. } if is_same_token => self.quiet_ms = at_ms + pace.beat_ms,
+            _ => {}
+        }
+    }
+
+    /// Drops what no longer counts. Times that a wrong clock has put far ahead become the present.
+    pub fn forget_old(&mut self, now_ms: u64, pace: &Pace) {
+        let mend = |at_ms: &mut u64| {
+            if *at_ms > now_ms + pace.ahead_ms_max {
+                *at_ms = now_ms;
+            }
+            *at_ms
+        };
+        self.wants.retain_mut(|want| {
+            mend(&mut want.due_ms);
+            now_ms < mend(&mut want.noted_ms) + pace.kept_ms(want.need)
+        });
+        self.sent.retain_mut(|sent| {
+            mend(&mut sent.at_ms);
+            now_ms < mend(&mut sent.left_ms) + pace.remembered_ms(sent.kind)
+        });
+        self.unanswered_ms.take_if(|since_ms| mend(since_ms) + TOKEN_MS <= now_ms);
+        self.registered.take_if(|it| {
+            mend(&mut it.first_ms);
+            mend(&mut it.last_ms) + if it.is_member { TOKEN_MS } else { STRANGER_TOKEN_MS }
+                <= now_ms
+        });
+        mend(&mut self.quiet_ms);
+    }
+}
