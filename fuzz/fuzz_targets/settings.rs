@@ -1,4 +1,4 @@
-//! The text files that people edit. The first byte of an input says which, and the rest is the file.
+//! The files that people edit or give. The first byte of an input says which, and the rest is the file.
 //!
 //! A phone or relay starts with settings that load, except for their paths, ports and commands.
 
@@ -27,7 +27,7 @@ use settings::Settings;
 use tokio::runtime::Runtime;
 
 /// Each kind of file: its name, and a reader that returns whether it was accepted.
-const FILES: [(&str, Reader); 7] = [
+const FILES: [(&str, Reader); 8] = [
     ("phone.toml", phone),
     ("relay.toml", relay),
     ("relays.toml", relay_list),
@@ -35,6 +35,7 @@ const FILES: [(&str, Reader); 7] = [
     ("scenario.toml", |path, _| generate::Scenario::load(path, &[]).is_ok()),
     ("machines.toml", |path, _| scale::scenario::Scenario::load(path).is_ok()),
     ("script.jsonl", |path, _| Script::load(path).is_ok()),
+    ("backup", |path, _| kinfold::service::check_backup(path, PeerKey([0; 32])).is_ok()),
 ];
 
 /// It also gets the number of a scene to play.
@@ -80,7 +81,8 @@ fn seeds() -> Vec<Vec<u8>> {
         include_str!("../../scenarios/machines/full.toml").into(),
         include_str!("../../scripts/every-step.jsonl").into(),
     ];
-    let mut seeds = Vec::new();
+    let backup = [&[FILES.len() as u8 - 1][..], b"kinfold service backup\n\x01", &[0; 44]];
+    let mut seeds = vec![backup.concat()];
     for (kind, text) in (0..).zip(files) {
         let input = |text: &str| [&[kind], text.as_bytes()].concat();
         assert!(read(&input(&text)), "the seed for {} is refused", FILES[usize::from(kind)].0);

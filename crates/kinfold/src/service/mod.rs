@@ -21,7 +21,7 @@ mod session;
 mod watch;
 
 pub use self::lists::{Followed, List};
-pub use self::operator::{CellStatus, CopyStatus, ServiceOperator, ServiceStatus};
+pub use self::operator::{CellStatus, CopyStatus, ServiceOperator, ServiceStatus, check_backup};
 pub use self::options::ServiceOptions;
 pub use self::postgres::Postgres;
 

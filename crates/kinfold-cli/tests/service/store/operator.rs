@@ -38,6 +38,8 @@ fn partitions_move_under_writes_and_a_killed_move_resumes() {
     assert_eq!(stores[1].seats(phone, journal(0), 9).unwrap(), [(journal(9), 1)]);
     assert_eq!(stores[1].follow(List::Banned, &mut Followed::default()).unwrap(), [journal(9)]);
 
+    a_move_waits_for_a_commit_that_has_begun(&rig, &stores[0]);
+
     let confirmed = thread::scope(|scope| {
         let mover = std::sync::Arc::new(scope.spawn(|| move_to_and_fro(&rig)));
         let writers = [0, 1].map(|writer| {
@@ -61,6 +63,22 @@ fn partitions_move_under_writes_and_a_killed_move_resumes() {
             .unwrap();
         assert_eq!(sums, format!("{}|{}", found["mailboxes"], found["held_bytes"]));
     }
+}
+
+/// The commit has found the partition open, and is then held up for a second.
+fn a_move_waits_for_a_commit_that_has_begun(rig: &Rig, store: &Postgres) {
+    let slow = "create function slow() returns trigger language plpgsql as 'begin perform pg_sleep(1); return new; end';
+        create trigger slow after update on kinfold.heads execute function slow()";
+    let mut mailbox = Mailbox::open(store, journal(10)).unwrap();
+    assert!(mailbox.put(b"early", b"").unwrap());
+    rig.sql(0, slow).unwrap();
+    let has_won = thread::scope(|scope| {
+        scope.spawn(|| rig.operate(&["move", "10", "--to", "cell1"]).unwrap());
+        mailbox.put(b"late", b"") == Ok(true)
+    });
+    rig.sql(0, "drop function slow cascade").unwrap();
+    let rows = until("the mailbox", || Mailbox::open(store, journal(10)).ok()).all().unwrap();
+    assert!(rows.len() > usize::from(has_won));
 }
 
 /// Kills each move a little later than the last, once it is under way.

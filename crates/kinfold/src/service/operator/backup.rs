@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::path::Path;
 
+use kinfold_core::PeerKey;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ServiceOperator;
@@ -32,7 +33,7 @@ impl ServiceOperator {
         let folder = whole_path.parent().unwrap_or(path);
         let file = tempfile::NamedTempFile::new_in(folder).map_err(failed)?;
         let (mut cells, mut out) = (self.hold_cells().await?, BufWriter::new(file.as_file()));
-        out.write_all(&self.header()?).map_err(failed)?;
+        out.write_all(&header(self.key()?)).map_err(failed)?;
         for (number, owner) in self.finish_moves(&mut cells).await?.into_iter().enumerate() {
             let cell = &mut cells
                 [owner.ok_or_else(|| Error::Invalid(format!("no cell has partition {number}")))?];
@@ -57,18 +58,10 @@ impl ServiceOperator {
     /// Replaces every partition with the file's, and gives it a new generation. It first reads the whole file, and
     /// changes nothing if that is damaged.
     pub async fn restore(&self, path: &Path) -> Result<()> {
-        let failed = |error: io::Error| match error.kind() {
-            io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
-                Error::Invalid(format!("{} is damaged or cut short", path.display()))
-            }
-            _ => cannot(format!("read {}", path.display()))(error),
-        };
-        let mut file = self.open_backup(path)?;
-        for number in 0..PARTITIONS {
-            while read_record(&mut file, number).map_err(failed)?.is_some() {}
-        }
+        let (key, failed) = (self.key()?, |error| unreadable(path, error));
+        check_backup(path, key)?;
         self.init().await?;
-        let (mut cells, mut file) = (self.hold_cells().await?, self.open_backup(path)?);
+        let (mut cells, mut file) = (self.hold_cells().await?, open_backup(path, key)?);
         self.finish_moves(&mut cells).await?;
         for (number, rows) in survey(&mut cells).await?.into_iter().enumerate() {
             let (index, moves) = rows.first().map_or((0, 0), |(index, part)| (*index, part.moves));
@@ -82,26 +75,42 @@ impl ServiceOperator {
         }
         Ok(())
     }
+}
 
-    fn header(&self) -> Result<Vec<u8>> {
-        Ok([MAGIC, &[schema::VERSION as u8], &self.key()?.0].concat())
+/// Reads a whole file, and fails unless it is a sound backup of the service with this key.
+pub fn check_backup(path: &Path, key: PeerKey) -> Result<()> {
+    let mut file = open_backup(path, key)?;
+    for number in 0..PARTITIONS {
+        while read_record(&mut file, number).map_err(|error| unreadable(path, error))?.is_some() {}
     }
+    Ok(())
+}
 
-    fn open_backup(&self, path: &Path) -> Result<BufReader<File>> {
-        let (expected, mut header) = (self.header()?, Vec::new());
-        let file = File::open(path)
-            .and_then(|it| (&it).take(expected.len() as u64).read_to_end(&mut header).and(Ok(it)));
-        let file = file.map_err(cannot(format!("read {}", path.display())))?;
-        let why = match header.strip_prefix(MAGIC) {
-            _ if header == expected => return Ok(BufReader::new(file)),
-            Some([version, ..]) if i32::from(*version) != schema::VERSION => {
-                "needs a newer program"
-            }
-            Some([_, ..]) => "is the backup of a service with another key",
-            _ => "is no backup of a service",
-        };
-        Err(Error::Invalid(format!("{} {why}", path.display())))
+fn unreadable(path: &Path, error: io::Error) -> Error {
+    match error.kind() {
+        io::ErrorKind::UnexpectedEof | io::ErrorKind::InvalidData => {
+            Error::Invalid(format!("{} is damaged or cut short", path.display()))
+        }
+        _ => cannot(format!("read {}", path.display()))(error),
     }
+}
+
+fn header(key: PeerKey) -> Vec<u8> {
+    [MAGIC, &[schema::VERSION as u8], &key.0].concat()
+}
+
+fn open_backup(path: &Path, key: PeerKey) -> Result<BufReader<File>> {
+    let (expected, mut header) = (header(key), Vec::new());
+    let file = File::open(path)
+        .and_then(|it| (&it).take(expected.len() as u64).read_to_end(&mut header).and(Ok(it)));
+    let file = file.map_err(cannot(format!("read {}", path.display())))?;
+    let why = match header.strip_prefix(MAGIC) {
+        _ if header == expected => return Ok(BufReader::new(file)),
+        Some([version, ..]) if i32::from(*version) != schema::VERSION => "needs a newer program",
+        Some([_, ..]) => "is the backup of a service with another key",
+        _ => "is no backup of a service",
+    };
+    Err(Error::Invalid(format!("{} {why}", path.display())))
 }
 
 fn write_record(out: &mut impl Write, partition: usize, record: &[u8]) -> io::Result<()> {

@@ -3,6 +3,8 @@
 mod backup;
 mod founding;
 mod held;
+#[cfg(test)]
+mod model;
 mod moving;
 mod status;
 
@@ -11,6 +13,7 @@ use std::time::{Duration, Instant};
 
 use kinfold_core::PeerKey;
 
+pub use self::backup::check_backup;
 use self::held::Held;
 pub use self::status::{CellStatus, CopyStatus, ServiceStatus};
 use super::copies::Copies;
