@@ -348,6 +348,27 @@ BUGS: dict[str, list[Edit]] = {
         )
     ],
 }
+# The bugs that only relays with a shared store can show.
+SERVICE_BUGS: dict[str, list[Edit]] = {
+    "confirm-a-lost-swap": [
+        Edit("relay/checkout.rs", "if !is_change && read_term", "if read_term"),
+    ],
+    "confirm-an-unknown-commit": [
+        Edit("relay/checkout.rs", "answer.map_or(Outcome::Unknown,", "answer.map_or(Outcome::Kept,")
+    ],
+    "answer-from-the-cache": [
+        Edit("relay/mailbox.rs", "needs_check = true", "needs_check = false")
+    ],
+    "answer-from-an-earlier-read": [Edit("relay/checkout.rs", "came_at < read_at", "true")],
+    "news-before-the-commit": [
+        Edit(
+            "relay/mailbox/keeping.rs",
+            "stake.post(posts);",
+            "posts.into_iter().for_each(|post| post());",
+        )
+    ],
+}
+BUGS |= SERVICE_BUGS
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
@@ -360,6 +381,7 @@ KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
 KINDS |= {"relay-skips-a-statement": "releases"}
+KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 
 
 def copy_source(to: Path) -> None:
@@ -395,7 +417,7 @@ def build_with(copy: Path, edits: list[Edit]) -> Path:
 @contextmanager
 def failures(program: Path, kind: str, seeds: str) -> Iterator[Iterator[str]]:
     """Runs seeds, and gives the simulator's line about each that fails."""
-    command = [str(program), "fleet", "hostile", "--kind", kind, "--seeds", seeds]
+    command = [str(program), "fleet", "hostile", "--kind", *kind.split(), "--seeds", seeds]
     with subprocess.Popen(
         command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
     ) as simulator:

@@ -28,6 +28,13 @@ fn change_then_recover() {
 }
 
 #[test]
+fn the_scripts_play_on_a_service() {
+    for name in ["never-together", "two-recoveries", "change-then-recover"] {
+        check_on(name, Relaying { cells: Some(2), ..Relaying::new(6) }, true);
+    }
+}
+
+#[test]
 fn every_step() {
     check("every-step", 2, true);
     check("every-step", 0, true);
@@ -66,9 +73,13 @@ fn one_seed_gives_one_history() {
 
 #[cfg(test)]
 fn check(name: &str, relays: u16, expect: bool) {
+    check_on(name, Relaying::new(relays), expect);
+}
+
+#[cfg(test)]
+fn check_on(name: &str, relaying @ Relaying { relays, .. }: Relaying, expect: bool) {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("sim-{name}-{relays}.jsonl"));
-    std::fs::write(&path, history(name, Options { seed: 0, relaying: Relaying::new(relays) }))
-        .unwrap();
+    std::fs::write(&path, history(name, Options { seed: 0, relaying })).unwrap();
     let mut checker = Command::new("python3");
     checker.arg(root().join("tools/check_history.py"));
     checker.arg(root().join(format!("scripts/{name}.jsonl"))).arg(path);

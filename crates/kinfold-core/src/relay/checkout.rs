@@ -8,6 +8,11 @@ use std::sync::{Arc, Mutex};
 use super::{Cell, Draft, HeadVersion, Inbox, Swap, Term, lock};
 use crate::{DiskError, JournalId};
 
+/// A relay that has swapped one head this often, with no pause in which another relay could have read it
+/// and swapped it, leaves it alone for as long as this many commits take.
+const STREAK_SWAPS_MAX: u32 = 16;
+const REST_COMMITS: u64 = 4;
+
 /// Orders the arrivals of frames and the starts of reads, within one relay.
 pub type Tick = u64;
 
@@ -46,6 +51,8 @@ struct State {
     /// The highest count that news has named.
     heard: u64,
     is_void: bool,
+    /// How many swaps it has sent with no such pause, and when it sent the last.
+    streak: (u32, u64),
 }
 
 struct Step {
@@ -133,13 +140,25 @@ impl Checkout {
         (step.stake.clone(), is_new)
     }
 
-    /// Its part in a commit that is about to begin.
-    pub fn send(&self) -> Option<Swap> {
+    /// Whether it sits out a commit that is about to begin. One takes about `commit_ms`.
+    pub fn rests(&self, commit_ms: u64, now_ms: u64) -> bool {
+        let (swaps, last_ms) = &mut lock(&self.state).streak;
+        if *last_ms + REST_COMMITS * commit_ms <= now_ms {
+            *swaps = 0;
+        }
+        *swaps >= STREAK_SWAPS_MAX
+    }
+
+    /// Its part in that commit.
+    pub fn send(&self, now_ms: u64) -> Option<Swap> {
         let mut state = lock(&self.state);
         let step = state.next.take()?;
         lock(&step.stake.state).is_sent = true;
         state.sent = Some(step);
         let edit = state.draft.as_mut().and_then(|draft| draft.take());
+        if edit.is_some() {
+            state.streak = (state.streak.0 + 1, now_ms);
+        }
         Some(Swap { id: self.id, from: state.version, edit })
     }
 

@@ -19,6 +19,8 @@ const PROBE_MS: u64 = 250;
 /// relay lets work gather for this long between the commits of one cell.
 const BURST_COMMITS: u64 = 8;
 const PACE_MS: u64 = 10;
+/// Slower commits count as taking this long, so that no mailbox rests until its phones are told `busy`.
+const COMMIT_MS_MAX: u64 = 100;
 
 #[derive(Default)]
 pub(super) struct Commits {
@@ -44,6 +46,9 @@ struct Queue {
     failed_ms: Option<u64>,
     /// When all commits so far would have begun, at the pace that is allowed.
     paced_ms: u64,
+    /// When the last commit began, if the next was due as it ended. And the last such time between two.
+    followed_ms: Option<u64>,
+    commit_ms: u64,
 }
 
 type Joined = (Arc<Checkout>, Shared);
@@ -203,10 +208,19 @@ impl Mailboxes {
             (queue.began_ms.is_none() && queue.is_needed()).then(|| {
                 queue.began_ms = Some(now.monotonic_ms);
                 queue.paced_ms = queue.paced_ms.max(now.monotonic_ms) + PACE_MS;
-                std::mem::take(&mut queue.joined)
+                if let Some(at_ms) = queue.followed_ms.take() {
+                    queue.commit_ms = now.monotonic_ms.saturating_sub(at_ms);
+                }
+                (std::mem::take(&mut queue.joined), queue.commit_ms.clamp(PACE_MS, COMMIT_MS_MAX))
             })
         });
-        let Some(mut joined) = taken else { return Ok(None) };
+        let Some((mut joined, commit_ms)) = taken else { return Ok(None) };
+        let rests = |(checkout, _): &mut Joined| checkout.rests(commit_ms, now.monotonic_ms);
+        let resting = Vec::from_iter(joined.extract_if(.., rests));
+        self.commits.with(cell, |queue| {
+            queue.is_urged |= !resting.is_empty();
+            queue.joined.extend(resting);
+        });
         joined.sort_by_key(|(checkout, _)| checkout.id);
         let mut round = Round { cell, joined: Vec::new(), swaps: Vec::new(), answer: None };
         for (checkout, shared) in joined {
@@ -214,7 +228,7 @@ impl Mailboxes {
             let mut mailbox = (!self.depot.is_shared()).then(|| lock(&shared));
             let saved = mailbox.iter_mut().try_for_each(|it| it.save_or_forget(self, now));
             self.commits.watch(saved)?;
-            let swap = checkout.send();
+            let swap = checkout.send(now.monotonic_ms);
             drop(mailbox);
             match swap {
                 Some(swap) => {
@@ -238,7 +252,7 @@ impl Mailboxes {
     pub(super) fn end_round(&self, Round { cell, joined, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
         let before = self.commits.with(cell, |queue| {
-            queue.began_ms = None;
+            queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
             std::mem::replace(&mut queue.failed_ms, failed_ms)
         });
         if before.is_some() && failed_ms.is_none() {

@@ -27,6 +27,8 @@ pub struct RelayNode {
     visits: BTreeMap<LinkId, Visit>,
     /// The links whose visits have something to do.
     ready: Arc<Mutex<BTreeSet<LinkId>>>,
+    /// The links that have ended before their visits.
+    parted: BTreeSet<LinkId>,
     timers: Timers<Timer>,
     /// The commits that are on their way.
     rounds: BTreeMap<Cell, Round>,
@@ -69,8 +71,8 @@ impl RelayNode {
 
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
-        let (visits, ready, timers, rounds) = Default::default();
-        Self { mailboxes, visits, ready, timers, rounds, now, waking: None }
+        let (visits, ready, parted, timers, rounds) = Default::default();
+        Self { mailboxes, visits, ready, parted, timers, rounds, now, waking: None }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
@@ -102,8 +104,12 @@ impl RelayNode {
 
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
-        self.visits.remove(&link);
-        self.timers.cancel(Timer::Link(link));
+        if self.visits.get(&link).is_some_and(Visit::may_take_again) {
+            self.parted.insert(link);
+        } else {
+            self.visits.remove(&link);
+            self.timers.cancel(Timer::Link(link));
+        }
     }
 
     /// Takes one frame. A malformed one ends the link.
@@ -130,13 +136,18 @@ impl RelayNode {
         while let Some(link) = { lock(&self.ready).pop_first() } {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;
-            outputs.extend(visit.take_frames(now).into_iter().map(|it| Output::Send(link, it)));
+            let has_parted = self.parted.remove(&link);
+            let frames = visit.take_frames(now).into_iter().filter(|_| !has_parted);
+            outputs.extend(frames.map(|frame| Output::Send(link, frame)));
             self.timers.cancel(Timer::Link(link));
             if visit.is_over() {
                 self.visits.remove(&link);
                 outputs.push(Output::Close(link));
             } else if let Some(at_ms) = visit.next_timer() {
                 self.timers.arm(Timer::Link(link), at_ms);
+            }
+            if has_parted {
+                self.link_down(link);
             }
             for cell in self.mailboxes.take_due_cells(now) {
                 match self.mailboxes.depot.is_shared() {

@@ -75,6 +75,37 @@ fn five_guardians_race_on_five_relays_and_none_is_told_busy() {
 }
 
 #[test]
+fn a_stream_of_saves_on_one_relay_keeps_out_no_save_on_another() {
+    for offset_ms in 200..210 {
+        let (mut world, service) = founded(1);
+        world.only(&[OWNER, SECOND]);
+        let mut save = None;
+        for ms in 0..700 {
+            if ms % 2 == 0 {
+                world.put(OWNER, "stream", b"more");
+            }
+            if ms == offset_ms {
+                save = Some(world.put(SECOND, "note", b"hello"));
+            }
+            world.run_for(1);
+        }
+        assert!(stored(&world, &service).contains(&save.unwrap().fact), "at {offset_ms} ms");
+    }
+}
+
+#[test]
+fn a_relay_stores_what_a_phone_sent_before_it_hung_up_though_the_swap_is_lost() {
+    let (mut world, service) = founded(1);
+    world.only(&[OWNER, SECOND]);
+    let saves = [OWNER, SECOND].map(|phone| world.put(phone, "note", b"hello"));
+    world.run_for(1);
+    service.take_trips();
+    world.only(&[]);
+    assert!(service.take_trips().lost_swaps > 0);
+    assert!(saves.iter().all(|save| stored(&world, &service).contains(&save.fact)));
+}
+
+#[test]
 fn a_guardian_of_many_wards_costs_one_round_trip_for_heads_and_one_for_leaves() {
     let (mut world, service) = unfounded(1);
     for ward in SPARE {

@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Blocking, Cell, Visit};
+use kinfold_core::{Blocking, CELL_WAIT_MS, Cell, Visit};
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::keeper::{Opening, Service, Stop};
 use crate::Result;
@@ -71,6 +71,10 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
             biased;
             (received, reader) = &mut next, if guest.visit.takes_frames() => {
                 next.set(read(reader));
+                if received.is_err() && guest.visit.may_take_again() {
+                    tokio::spawn(guest.finish(bell));
+                    return received.map(drop);
+                }
                 match received? {
                     Received::Frame(frame) => Some(frame),
                     Received::Arriving(bytes) => {
@@ -129,13 +133,27 @@ impl Guest {
 
     /// Queues what the visit has to say, and returns whether the connection goes on.
     fn answer(&mut self, connection: &Connection) -> bool {
+        self.take_frames().into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
+    }
+
+    /// Goes on after the connection has ended, until what the phone sent is stored or refused.
+    async fn finish(mut self: Box<Self>, bell: Arc<Bell>) -> io::Result<()> {
+        while self.visit.may_take_again() {
+            timeout(Duration::from_millis(CELL_WAIT_MS), bell.0.notified()).await.ok();
+            self = self.work(None).await?;
+            self.take_frames();
+        }
+        Ok(())
+    }
+
+    fn take_frames(&mut self) -> Vec<Vec<u8>> {
         let now = self.service.clock.now();
         let frames = self.visit.take_frames(now);
         for cell in self.opening.mailboxes.take_due_cells(now) {
             let (service, opening) = (self.service.clone(), self.opening.clone());
             self.service.waits.spawn(move || commit(Watched(service), &opening, cell));
         }
-        frames.into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
+        frames
     }
 }
 

@@ -6,9 +6,10 @@
 //! | Ends an answer with a digest | The mailbox has had that digest since the question came |
 //! | Says `Changed` | The mailbox has had that digest |
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Service;
+use super::rows::Content;
 use crate::limits::Limits;
 use crate::sync::{Access, Intake, Quota};
 use crate::wire::{Done, Header, Message, short_name};
@@ -22,6 +23,8 @@ pub(in crate::cluster) struct Audit(BTreeMap<LinkId, Link>);
 struct Link {
     named: BTreeMap<[u8; 4], JournalId>,
     arrived_bytes: u64,
+    /// The journals of which `NeedsUpgrade` has ended all talk. `None` stands for all.
+    ended: BTreeSet<Option<JournalId>>,
     /// The goods that the store has yet to hold, each with the end of its frame.
     uploads: Vec<(u64, JournalId, Vec<u8>)>,
     /// For each open question, the store's last number when it came.
@@ -65,8 +68,8 @@ impl Audit {
         let Some(link) = self.0.get_mut(&link) else { return Ok(()) };
         let (header, messages) = link.read(frame).ok_or("a relay sent a malformed frame")?;
         for (id, message) in messages {
-            use Message::{Busy, Changed, Denied, Full, Holds, Missed, NeedsUpgrade, Unadmitted};
-            if matches!(message, Busy { .. } | Missed | Full { .. } | NeedsUpgrade(_)) {
+            use Message::{Busy, Changed, Denied, Full, Holds, Missed, Unadmitted};
+            if matches!(message, Busy { .. } | Missed | Full { .. }) {
                 link.uploads.retain(|(_, of, _)| *of != id);
             }
             let questions = link.questions.entry(id).or_default();
@@ -86,6 +89,8 @@ impl Audit {
                 ));
             }
         }
+        let ended = &link.ended;
+        link.uploads.retain(|(_, id, _)| !ended.contains(&None) && !ended.contains(&Some(*id)));
         match link.uploads.iter().find(|(end, ..)| *end <= u64::from(header.received_bytes)) {
             Some((.., lost)) => Err(format!(
                 "it confirmed an upload that the store lacks: {:.200}",
@@ -106,6 +111,7 @@ impl Link {
                     id = Some(new);
                 }
                 Message::ForKnown(name) => id = self.named.get(&name).copied(),
+                Message::NeedsUpgrade(_) => drop(self.ended.insert(id)),
                 message => read.extend(id.map(|id| (id, message))),
             }
         }
@@ -116,8 +122,8 @@ impl Link {
 impl Service {
     /// Whether these are goods that the mailbox lacks, if need be together with what comes before them.
     fn lacks(&self, id: JournalId, goods: &[u8]) -> bool {
-        let offer = || {
-            let (mut journal, mut rows) = self.state().head(id).content.journal(id)?;
+        let offer = |state: &Content| {
+            let (mut journal, mut rows) = state.journal(id)?;
             let limits = Limits::relay();
             let intake = Intake {
                 journal: &mut journal,
@@ -131,6 +137,10 @@ impl Service {
             };
             intake.take(Message::read(goods)?.0).ok()
         };
-        offer().is_some_and(|taken| taken.has_stored || taken.has_missed)
+        let states = self.state().history.as_ref().map(|it| it.latest(id)).unwrap_or_default();
+        states
+            .iter()
+            .rev()
+            .all(|it| offer(it).is_some_and(|taken| taken.has_stored || taken.has_missed))
     }
 }

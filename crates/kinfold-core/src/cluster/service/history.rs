@@ -13,7 +13,8 @@ pub(super) struct History {
     /// The digest of each state that each mailbox has had, with the number of its swap.
     digests: BTreeMap<JournalId, Vec<(u64, Digest)>>,
     pub mirror: MemoryDisk,
-    mirrored: BTreeMap<JournalId, Content>,
+    /// The states of each mailbox's last swap.
+    latest: BTreeMap<JournalId, Vec<Content>>,
 }
 
 impl History {
@@ -21,8 +22,15 @@ impl History {
     pub fn note(&mut self, id: JournalId, number: u64, states: &[Content]) {
         let digests = states.iter().filter_map(|it| Some((number, it.journal(id)?.0.digest())));
         self.digests.entry(id).or_default().extend(digests);
-        let copied = states.last().map_or(Ok(()), |last| self.copy(id, last));
+        let before = self.latest.insert(id, states.to_vec()).and_then(|mut it| it.pop());
+        let before = before.unwrap_or_default();
+        let copied = states.last().map_or(Ok(()), |last| self.copy(id, &before, last));
         assert_eq!(copied, Ok(()), "a fault has struck the mirror");
+    }
+
+    /// The states of a mailbox's last swap. One may have a statement that the next has displaced.
+    pub fn latest(&self, id: JournalId) -> Vec<Content> {
+        self.latest.get(&id).cloned().unwrap_or_else(|| vec![Content::default()])
     }
 
     /// Whether the mailbox had `digest` when the store's last number was `since`, or has had it later.
@@ -33,10 +41,9 @@ impl History {
         last.is_some_and(|(_, had)| had == digest)
     }
 
-    fn copy(&mut self, id: JournalId, content: &Content) -> Result<(), DiskError> {
+    fn copy(&self, id: JournalId, before: &Content, content: &Content) -> Result<(), DiskError> {
         let depot = StoreDepot::new(self.mirror.store())?;
-        let before = self.mirrored.insert(id, content.clone()).unwrap_or_default();
-        content.write_changes(&before, &mut *depot.open(Bin::Mailbox(id))?)?;
+        content.write_changes(before, &mut *depot.open(Bin::Mailbox(id))?)?;
         depot.sync()
     }
 }

@@ -21,6 +21,14 @@ use crate::{DiskError, Error, JournalId, Lane, Result, Time};
 const UNSAVED_JOURNALS_MAX: usize = 4;
 
 impl Visit {
+    /// Whether a lost swap may still have it take goods again. Go on working until then, even once the
+    /// link has ended: a phone on an errand hangs up as soon as it has sent them.
+    pub fn may_take_again(&self) -> bool {
+        let offsets = self.batches.iter().filter_map(|batch| batch.offset);
+        let has_goods = offsets.chain(self.held.first_offset()).next().is_some();
+        has_goods && !self.is_over && self.relay.depot.is_shared()
+    }
+
     /// Sends what the cells have committed, and lines up again what they have refused.
     pub(super) fn settle(&mut self, now: Time) {
         let (link, is_shared) =
