@@ -37,7 +37,7 @@ fn no_server_outlives_a_launcher_that_is_killed() {
 }
 
 /// How many processes work in `dir` or below it.
-fn processes_in(dir: &Path) -> usize {
+pub fn processes_in(dir: &Path) -> usize {
     let processes = std::fs::read_dir("/proc").unwrap().flatten();
     processes
         .flat_map(|it| it.path().join("cwd").read_link())

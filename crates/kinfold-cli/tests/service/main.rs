@@ -6,6 +6,11 @@ mod bucket;
 #[allow(dead_code)]
 #[path = "../../../kinfold/tests/sockets/cluster.rs"]
 mod cluster;
+mod commands;
+mod crowd;
+mod drill;
+mod failures;
 mod launcher;
 mod store;
 mod support;
+mod witness;

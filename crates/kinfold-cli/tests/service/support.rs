@@ -2,14 +2,19 @@
 
 use std::ops::Deref;
 use std::path::Path;
+use std::process::{Command, Output};
+use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use kinfold_fleet::sites::{Plan, Service};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kinfold");
+/// The top of the repository.
+pub const ROOT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");
 /// How long a step may take before it counts as stuck. It is far more than any target.
-const PATIENCE: Duration = Duration::from_secs(240);
+pub const PATIENCE: Duration = Duration::from_secs(240);
 /// The lines of each server's log that a failed test shows.
 const LOG_LINES: usize = 15;
 
@@ -45,10 +50,48 @@ impl Drop for Rig {
                     eprintln!("{server}: {line:.240}");
                 }
             }
-            eprintln!("KINFOLD_KEEP=1 keeps {:?}", self.dir.path());
-            self.dir.disable_cleanup(std::env::var_os("KINFOLD_KEEP").is_some());
+        }
+        if std::env::var_os("KINFOLD_KEEP").is_some() {
+            eprintln!("kept {:?}", self.dir.path());
+            self.dir.disable_cleanup(true);
         }
     }
+}
+
+/// A thread that repeats a step, with a pause before each, until this is stopped or dropped.
+pub struct Repeater(Sender<()>, JoinHandle<()>);
+
+impl Repeater {
+    pub fn start(pause: Duration, mut step: impl FnMut() + Send + 'static) -> Self {
+        let (alive, watch) = channel();
+        let repeat = move || {
+            while watch.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
+                step();
+            }
+        };
+        Self(alive, std::thread::spawn(repeat))
+    }
+
+    /// Waits for the last step, and fails if any did.
+    pub fn stop(self) {
+        drop(self.0);
+        self.1.join().unwrap();
+    }
+}
+
+/// Runs `command`, which must succeed, and returns what it printed.
+#[track_caller]
+pub fn output(command: &mut Command) -> String {
+    let Output { status, stdout, stderr } = command.output().unwrap();
+    let [stdout, stderr] = [stdout, stderr].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    stdout
+}
+
+/// Has `tools/check_history.py` judge a history, and returns its figures.
+pub fn check_history(script: &Path, history: &Path, options: &[&str]) -> String {
+    let checker = Path::new(ROOT).join("tools/check_history.py");
+    output(Command::new("python3").args([&checker, script, history]).args(options))
 }
 
 /// Tries `step` until it gives something.
@@ -57,7 +100,9 @@ pub fn until<T>(what: &str, mut step: impl FnMut() -> Option<T>) -> T {
     let start = Instant::now();
     loop {
         if let Some(found) = step() {
-            eprintln!("{:5.1} s for {what}", start.elapsed().as_secs_f64());
+            if start.elapsed().as_secs() > 1 {
+                eprintln!("{:5.1} s for {what}", start.elapsed().as_secs_f64());
+            }
             return found;
         }
         assert!(start.elapsed() < PATIENCE, "waited in vain for {what}");

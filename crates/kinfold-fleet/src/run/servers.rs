@@ -1,5 +1,6 @@
 //! What a run asks of its servers, whether they are separate relays or a service.
 
+use anyhow::ensure;
 use kinfold::{Contact, UrgentMail};
 
 use super::folder::Folder;
@@ -28,7 +29,8 @@ pub fn start(
     mail: Option<UrgentMail>,
 ) -> anyhow::Result<Box<dyn Servers>> {
     let relays = relaying.relays.into();
-    let Some(cells) = relaying.cells.filter(|_| relays > 0) else {
+    ensure!(relays > 0 || relaying.is_direct(), "phones that do not listen need a relay");
+    let Some(cells) = relaying.cells else {
         return Ok(Box::new(Relays::start(folder, relays, mail)?));
     };
     let mut plan = Plan::new(cells.into(), relays);

@@ -26,7 +26,7 @@ const POLL: Duration = Duration::from_millis(250);
 /// A server that has ended by itself this often will not be ready.
 const EXITS_MAX: u32 = 5;
 /// The lines of a stuck server's log that an error shows.
-const LOG_LINES: usize = 8;
+const LOG_LINES: usize = 12;
 
 impl Service {
     /// Starts a service in `dir`, or the one that is there again, and waits until all of it is ready.
@@ -208,7 +208,9 @@ impl Service {
             if exits >= EXITS_MAX || start.elapsed() > PATIENCE {
                 let path = self.folder(server).join("log");
                 let log = String::from_utf8_lossy(&std::fs::read(&path)?).into_owned();
-                let end = log.lines().tail(LOG_LINES).join("\n");
+                // Python's tracebacks would push the cause out of sight.
+                let end =
+                    log.lines().filter(|line| !line.starts_with("  ")).tail(LOG_LINES).join("\n");
                 bail!("{server} is not ready: {error:#}\n{path:?} ends with:\n{end}");
             }
             std::thread::sleep(POLL);
