@@ -1,0 +1,473 @@
+"""The real phones and relays of a run, and the wires between them."""
+
+from __future__ import annotations
+
+import asyncio
+import base64
+import builtins
+import json
+import os
+import random
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+from collections import defaultdict
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from .common import (
+    Entry,
+    Stop,
+    digest,
+)
+
+if TYPE_CHECKING:
+    from .world import World
+
+
+class Wire:
+    """One phone's path to one relay. Modes: open, refuse, hole, slow, or a number of bytes until it breaks."""
+
+    mode: str | int
+    ends: builtins.set[asyncio.StreamWriter]
+
+    def __init__(self, loop: asyncio.AbstractEventLoop, port: int) -> None:
+        self.loop, self.target, self.mode, self.ends = loop, port, "open", set()
+        self.server = asyncio.run_coroutine_threadsafe(
+            asyncio.start_server(self.carry, "127.0.0.1", 0), loop
+        ).result()
+        self.port = self.server.sockets[0].getsockname()[1]
+
+    def set(self, mode: str | int) -> None:
+        old, self.mode = self.mode, mode
+        if mode == "refuse" or old == "hole":
+            self.loop.call_soon_threadsafe(self.abort)
+
+    def abort(self) -> None:
+        for end in list(self.ends):
+            end.transport.abort()
+
+    async def carry(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        ends, left = [writer], [None]
+        try:
+            if self.mode != "refuse":
+                far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.target)
+                ends.append(far_writer)
+                self.ends.update(ends)
+                await asyncio.gather(
+                    self.pump(reader, far_writer, ends, left),
+                    self.pump(far_reader, writer, ends, left),
+                )
+        except OSError:
+            pass
+        for end in ends:
+            self.ends.discard(end)
+            end.transport.abort()
+
+    async def pump(
+        self,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        ends: list[asyncio.StreamWriter],
+        left: list[Any],
+    ) -> None:
+        spoiled = False
+        try:
+            while data := await reader.read(1 << 16):
+                mode = self.mode
+                if mode == "hole":
+                    spoiled = True
+                    continue
+                if spoiled or mode == "refuse":
+                    break
+                if mode == "slow":
+                    await asyncio.sleep(0.03)
+                if isinstance(mode, int):
+                    left[0] = (random.randint(1, mode) if left[0] is None else left[0]) - len(data)
+                    if left[0] < 0:
+                        writer.write(data[: left[0]])
+                        break
+                writer.write(data)
+                await writer.drain()
+            else:
+                writer.write_eof()
+                return
+        except (OSError, RuntimeError):
+            pass
+        for end in ends:
+            end.close()
+
+
+class Node:
+    process: Any
+    hurt: bool
+    backups: dict[str, Path]
+
+    def __init__(self, w: World, name: str) -> None:
+        self.w, self.name, self.lock, self.process = w, name, threading.RLock(), None
+        self.paused = self.full = self.gone = False
+        self.backups, self.skew_s, self.homes = {}, 0, 0
+        self.home = self.new_home()
+        self.socket = (
+            socket.socket()
+        )  # Bound but not listening: nobody takes the port while the node is down.
+        self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        self.socket.bind(("127.0.0.1", 0))
+        self.port = self.socket.getsockname()[1]
+
+    def new_home(self) -> Path:
+        self.homes += 1
+        mount = self.w.folder / "homes" / f"{self.name}.{self.homes}"
+        mount.mkdir(parents=True)
+        if self.w.can_mount:
+            self.w.mount(mount, 0, "size=600m")
+        return mount / "h"
+
+    def spawn(self, *words: str, **notes: Any) -> None:
+        command, env = self.w.program(self)
+        with open(self.w.folder / "logs" / f"{self.name}.log", "ab") as log:
+            log.write(f"--- start at {self.w.now()} day {self.w.day}\n".encode())
+            log.flush()
+            self.process = subprocess.Popen(
+                [*command, *words],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                env=env,
+            )
+        self.w.note("up", n=self.name, **notes)
+        self.process.stdout.readline()
+
+    def stop(self, how: signal.Signals = signal.SIGKILL) -> None:
+        process, self.process = self.process, None
+        if process is None:
+            return
+        if process.poll() is not None:
+            self.w.note("died", n=self.name, rc=process.returncode)
+        else:
+            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{process.pid}/status").read_text())
+            self.w.note("memory", n=self.name, mib=int(peak[1]) >> 10 if peak else 0)
+            process.send_signal(signal.SIGKILL if self.paused else how)
+            try:
+                process.wait(40)
+            except subprocess.TimeoutExpired:
+                self.w.note("stall", what=f"{self.name} ignored SIGTERM for 40 s")
+                process.kill()
+                process.wait()
+        process.stdin.close()
+        process.stdout.close()
+        self.paused = False
+        self.w.note("down", n=self.name)
+
+    def pause(self, on: bool) -> None:
+        with self.lock:
+            if self.process and self.process.poll() is None and on != self.paused:
+                self.process.send_signal(signal.SIGSTOP if on else signal.SIGCONT)
+                self.paused = on
+                self.w.note("fault", kind="pause" if on else "resume", n=self.name)
+
+    def squeeze(self, spare: int | None) -> None:
+        """Leaves `spare` bytes free on its disk, or with None gives the room back."""
+        with self.lock:
+            if self.gone or (spare is None and not self.full):
+                return
+            stat = os.statvfs(self.home.parent)
+            size = (stat.f_blocks - stat.f_bfree) * stat.f_frsize + (spare or 0)
+            self.w.note("fault", kind="room" if spare is None else "disk_full", n=self.name)
+            self.full = spare is not None
+            self.w.mount(
+                self.home.parent, 32, "size=600m" if spare is None else f"size={max(size, 4096)}"
+            )
+
+    def back_up(self, kind: str) -> None:
+        to = self.w.folder / "backups" / f"{self.name}.{kind}"
+        shutil.rmtree(to, ignore_errors=True)
+        for part in ("data", "vault") if kind == "home" else ("data",):
+            if (self.home / part).exists():
+                shutil.copytree(self.home / part, to / part)
+        self.backups[kind] = to
+        self.w.note("backup", kind=kind, n=self.name)
+
+    def harm(self, kind: str, r: random.Random) -> None:
+        self.squeeze(None)
+        self.w.note("fault", kind=kind, n=self.name)
+        files = sorted(
+            f for f in (self.home / "data").rglob("*") if f.is_file() and f.stat().st_size
+        )
+        if kind == "flip" and files:
+            for path in r.choice([files, [r.choice(files)]]):
+                with open(path, "r+b") as file:
+                    for _ in range(r.choice([1, 3, 20])):
+                        at = file.seek(r.randrange(path.stat().st_size))
+                        byte = file.read(1)[0] ^ 1 << r.randrange(8)
+                        file.seek(at)
+                        file.write(bytes([byte]))
+        elif kind == "tear" and files:
+            path = r.choice(files)
+            if r.random() < 0.4:
+                path.unlink()
+            else:
+                os.truncate(path, r.randrange(path.stat().st_size))
+        elif kind in ("wipe", "old_data", "old_home"):
+            for part in ("data", "vault") if kind == "old_home" else ("data",):
+                shutil.rmtree(self.home / part, ignore_errors=True)
+                if kind != "wipe" and (self.backups[kind[4:]] / part).exists():
+                    shutil.copytree(self.backups[kind[4:]] / part, self.home / part)
+
+
+class Relay(Node):
+    def __init__(self, w: World, name: str) -> None:
+        super().__init__(w, name)
+        self.config = self.home / "relay.toml"
+        self.home.mkdir()
+        self.config.write_text(
+            f'listen = "127.0.0.1:{self.port}"\ndisk_threads_max = 8\ncache_bytes = 8388608\n'
+            + w.relay_limits
+        )
+        self.key = subprocess.check_output(
+            [w.binary, "relay", "--config", self.config, "--contact"], text=True
+        ).split("@")[0]
+
+    def start(self) -> None:
+        if self.process and self.process.poll() is not None:
+            self.stop()
+        if not self.process:
+            self.spawn("relay", "--config", str(self.config), "--until-stdin-ends")
+
+
+class Phone(Node):
+    owner: Any  # An `Owner`, or None for a phone that only guards.
+    status: Any
+    removed_s: float | None
+    removed_round: int
+
+    def __init__(self, w: World, name: str, owner: Owner | None = None) -> None:
+        super().__init__(w, name)
+        self.owner, self.metered, self.hurt, self.rotten, self.off = (
+            owner,
+            False,
+            False,
+            False,
+            False,
+        )
+        self.away = False  # It is switched off, maybe through several calms.
+        self.removed_s = None
+        self.out = False  # It has been, or is being, removed as a device.
+        self.stale = False  # Its vault was put back, and it has no new seat as a device.
+        self.status, self.wires = None, [Wire(w.loop, relay.port) for relay in w.relays]
+        self.pace = w.r.choice([1, 1, 1, 0.3, 0.08])
+        self.init()
+        self.key = self.call("status")["out"]["phone"]
+        w.by_key[self.key] = self
+        w.note("phone", n=name, key=self.key)
+        w.phones.append(self)
+
+    def init(self) -> None:
+        relays = [
+            f"--relay={relay.key}@127.0.0.1:{wire.port}"
+            for relay, wire in zip(self.w.relays, self.wires)
+        ]
+        if self.call(
+            "init",
+            self.name,
+            *relays,
+            *[f"--listen=127.0.0.1:{self.port}"] * ("listen" in self.w.has),
+        )["rc"]:
+            raise Stop("init failed")
+        with open(self.home / "phone.toml", "a") as file:
+            file.write(self.w.limits)
+
+    def serve(self, metered: bool = False) -> None:
+        with self.lock:
+            if not self.process and not self.gone and not self.off:
+                self.metered = metered
+                self.spawn(
+                    "--home",
+                    str(self.home),
+                    "serve",
+                    "--until-stdin-ends",
+                    *["--metered"] * metered,
+                    metered=metered,
+                )
+
+    def call(
+        self,
+        *words: str,
+        data: bytes = b"",
+        kill_s: float | None = None,
+        limit: str = "3s",
+        locked: bool = True,
+        **notes: Any,
+    ) -> Entry:
+        """Runs the program once, and records it. `rc` is None if this script killed it."""
+        with self.lock if locked else threading.Lock():
+            if self.gone or self.off:
+                return {"rc": -1, "out": None, "err": "gone"}
+            if locked:
+                self.pause(False)
+            if locked and self.process and self.process.poll() is not None:
+                self.stop()
+            command, env = self.w.program(self)
+            entry = dict(
+                n=self.name,
+                I=self.owner and self.owner.name,
+                a=[x if len(x) < 150 else x[:24] for x in words],
+                t0=self.w.now(),
+                served=bool(self.process),
+                **notes,
+            )
+            child = subprocess.Popen(
+                [*command, "--home", str(self.home), "--json", "-q", "--timeout", limit, *words],
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.PIPE,
+                env=env,
+            )
+            try:
+                out, err = child.communicate(data, timeout=kill_s or 75)
+                entry.update(rc=child.returncode, err=err.decode(errors="replace").strip()[-600:])
+                lines = out.splitlines()
+                entry["out"] = (
+                    json.loads(lines[-1])
+                    if lines and (not child.returncode or words[0] == "sync")
+                    else None
+                )
+            except subprocess.TimeoutExpired:
+                child.kill()
+                child.wait()
+                for pipe in filter(None, (child.stdin, child.stdout, child.stderr)):
+                    try:
+                        pipe.close()
+                    except OSError:
+                        pass
+                entry.update(rc=None, out=None, err="killed" if kill_s else "hung")
+            whole = entry["out"]
+            if whole is not None:
+                entry["out"] = self.summarize(words, whole)
+            self.w.note("call", **entry)
+            if words[0] == "status" and whole:
+                self.status = entry["out"]
+                self.w.learn(entry["out"])
+            return dict(entry, whole=whole)
+
+    def summarize(self, words: tuple[str, ...], out: Entry) -> Any:
+        def name(key: str) -> str:
+            return self.w.by_key[key].name if key in self.w.by_key else key[:8]
+
+        def version(v: Entry) -> list[Any]:
+            return [
+                v["fact"][:12],
+                v["bytes"],
+                v["state"][0],
+                name(v["device"]),
+                int(v["may_be_outdated"]),
+            ]
+
+        def journal(j: Entry | None) -> Entry | None:
+            if j:
+                members = [
+                    [
+                        name(m["phone"]),
+                        m["role"],
+                        m["trouble"],
+                        m["needs_seat"],
+                        m["receipted_facts"],
+                    ]
+                    for m in j["members"]
+                ]
+                kept = "epoch phase role facts bytes pending_facts lost_facts orphaned_saves threshold large_values_wait deleting_s"
+                return dict(
+                    {k: j[k] for k in kept.split()},
+                    I=self.w.by_journal.get(j["journal"]),
+                    members=members,
+                )
+            return None
+
+        if words[0] == "list":
+            return {e["key"]: [version(v) for v in e["versions"]] for e in out["keys"]}
+        if words[0] == "get":
+            return {
+                "version": version(out["version"]),
+                "sum": digest(base64.b64decode(out["base64"])),
+                "replaces": out.get("replaces"),
+            }
+        if words[0] == "status":
+            return {
+                "phone": out["phone"],
+                "own": journal(out["own"]),
+                "held": [journal(j) for j in out["held"]],
+                "operations": out["operations"],
+            }
+        if words[0] == "chain":
+            return [
+                [
+                    c["proposal"]["prior"][:12],
+                    digest(json.dumps(c["proposal"], sort_keys=True).encode()),
+                ]
+                for c in out["commits"]
+            ]
+        if words[0] == "sync":
+            return {
+                "caught_up": out["caught_up"],
+                "got": out["traffic"]["received_bytes"],
+                "causes": [
+                    [s["cause"], bool(s["peer"]), [self.w.by_journal.get(j) for j in s["journals"]]]
+                    for s in out["shortfalls"]
+                ],
+            }
+        if words[0] == "health":
+            return {
+                "recoverable": out["recoverable"],
+                "threshold": out["threshold"],
+                "guardians": [[name(g["phone"]), g["trouble"]] for g in out["guardians"]],
+            }
+        if words[0] == "export":
+            folder = Path(words[1])
+            sums = {
+                str(f.relative_to(folder)): [f.stat().st_size, digest(f.read_bytes())]
+                for f in folder.rglob("*")
+                if f.is_file()
+            }
+            return {
+                "files": {k: v for k, v in sums.items() if not k.startswith("kinfold-set-aside")},
+                "aside": [[it["key"], *sums[it["path"]]] for it in out["set_aside"]],
+            }
+        return {
+            k: v[:24] if isinstance(v, str) and len(v) > 150 and k != "why" else v
+            for k, v in out.items()
+            if k != "journals"
+        }
+
+    def own(self) -> Entry:
+        return (self.status or {}).get("own") or {}
+
+    def held(self, owner: Owner) -> Entry:
+        return next((j for j in (self.status or {}).get("held", []) if j["I"] == owner.name), {})
+
+
+class Owner:
+    sizes: defaultdict[tuple[str, str], set[Any]]
+    devices: list[Phone]
+    guardians: list[Phone]
+    friends: list[Phone]
+    bad: dict[Phone, Any]
+    sets: list[tuple[list[Phone], int]]
+    deal: Any
+    recovery: Any
+    identity: Any
+
+    def __init__(self, name: str) -> None:
+        self.name, self.epoch, self.threshold, self.sizes = name, -1, 3, defaultdict(set)
+        self.devices, self.guardians, self.friends = [], [], []
+        self.bad = {}  # The seats that must be replaced, and why.
+        self.sets = []  # Each set of guardians, with its threshold, that may have been in force since the last calm.
+        self.deal, self.recovery, self.batches, self.deleting, self.identity = (
+            None,
+            None,
+            0,
+            False,
+            None,
+        )
