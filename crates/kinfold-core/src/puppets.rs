@@ -230,6 +230,7 @@ impl Call {
                 tags,
             });
             let ask = Ask {
+                seen: None,
                 holds: [0; 8],
                 is_live: true,
                 wants_pass: false,
@@ -287,7 +288,7 @@ impl Call {
         match (message, self.fetches.get_mut(&id)) {
             (Message::Statement(_) | Message::Has(_) | Message::Changed(_), _) => {}
             // A relay that has been restarted says so. Each fetch is checked against the upload anyway.
-            (Message::Refilling { .. }, _) => {}
+            (Message::Refilling { .. } | Message::Stamp(_) | Message::Born(_), _) => {}
             (Message::Run(run), Some(fetch)) => {
                 let mut bodies = (run.first..).zip(&run.bodies);
                 if (run.log, run.first) != (LOG, fetch.next)

@@ -126,8 +126,8 @@ pub(crate) enum Table {
     Handovers = 71,
     /// On a device: the challenges as of which it is complete.
     Complete = 72,
-    /// On a holder: since when each mailbox of its ward has been out of service.
-    Lapses = 73,
+    /// The last stamp of each mailbox.
+    Stamps = 73,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

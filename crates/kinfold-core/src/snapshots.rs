@@ -30,6 +30,7 @@ const IDENTITY: IdentityId = IdentityId([0xa2; 32]);
 const HASH: Hash = Hash([0xa3; 32]);
 const AUTHOR: SeatKey = SeatKey([0xa4; 32]);
 const PROPOSAL: ProposalId = ProposalId { recovery: true, hash: HASH };
+const STAMP: crate::wire::Stamp = crate::wire::Stamp { generation: [9; 4], version: 300 };
 const HEAD: Head = Head {
     log: LogId { seat: 1, stream: 2, lane: Lane::Bulk },
     seq: 300,
@@ -45,6 +46,7 @@ fn messages() {
         let detail =
             Some(Detail { chain: 3, salt: [5; 4], tips, chunks, has_no_room: true, shelves, tags });
         Message::Ask(Box::new(Ask {
+            seen: Some(STAMP),
             holds: [4; 8],
             is_live: true,
             wants_pass: false,
@@ -98,7 +100,10 @@ fn messages() {
             worst: Some(crate::wire::Gap::Lost),
             recent: Some(crate::wire::Gap::Downtime),
             lacks_device: true,
+            is_alias: false,
         }),
+        Message::Stamp(STAMP),
+        Message::Born(1_800_000_000),
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
         Message::Wanted(vec![crate::wire::Stretch { first: 2, last: HEAD }]),

@@ -133,6 +133,10 @@ pub(crate) enum Message {
         serial: u32,
         refusal: Option<PushRefusal>,
     },
+    /// From a mailbox, before an answer: its stamp, unless the asker has brought that.
+    Stamp(Stamp),
+    /// From a relay, before it denies a journal that it lacks: the wall time at which its store was made, wiped or restored.
+    Born(u64),
 }
 
 /// A phone's push token, or its removal.
@@ -142,6 +146,17 @@ pub(crate) struct Registration {
     pub serial: u32,
     pub token: Option<PushToken>,
 }
+
+/// One state of one mailbox.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub generation: Generation,
+    /// How often the mailbox has stored something in this generation.
+    pub version: u64,
+}
+
+/// A mailbox draws a new one whenever it is founded or lost.
+pub(crate) type Generation = [u8; 4];
 
 /// The facts of one log from position `first` up to `last`.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -174,6 +189,8 @@ pub(crate) struct OpenGaps {
     pub recent: Option<Gap>,
     /// No device of the journal has asked since the mailbox was filled anew, so it may not be the home.
     pub lacks_device: bool,
+    /// It was dialled by the key of a relay that it has replaced, so it may be another of the asker's mailboxes too.
+    pub is_alias: bool,
 }
 
 /// Why a mailbox may lack acknowledged facts or commits, the worst last.
@@ -211,6 +228,8 @@ pub(crate) struct Ask {
     pub turns: Option<Turns>,
     /// The asker's own request to recover, which lets it read the commits.
     pub claim: Option<Request>,
+    /// The last stamp that this mailbox has given the asker.
+    pub seen: Option<Stamp>,
     /// Without it, the asker wants only the digest.
     pub detail: Option<Detail>,
 }

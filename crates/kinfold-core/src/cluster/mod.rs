@@ -454,7 +454,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             (None, Mode::Stepwise) => return None,
         };
         let (now, host) = (self.time(id), &mut self.peers[id]);
-        host.service.iter().for_each(|(service, _)| service.set_time(now.monotonic_ms));
+        host.service.iter().for_each(|(service, _)| service.set_time(now));
         host.end().into_iter().for_each(|end| end.set_time(now));
         let result = opened.and_then(|()| work(host, &mut self.apps));
         self.weather.watch(id, &host.disk);

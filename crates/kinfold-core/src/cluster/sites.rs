@@ -11,7 +11,8 @@ const SHUN_US: u64 = 600 * SECOND_US;
 impl<W: Weather, A: Apps> Cluster<W, A> {
     /// Has a site fail or come back, with its relays.
     pub fn set_site(&mut self, service: &Service, index: usize, site: Site) {
-        service.set_time(self.start.monotonic_ms + self.now_us() / MILLISECOND_US);
+        let monotonic_ms = self.start.monotonic_ms + self.now_us() / MILLISECOND_US;
+        service.set_time(crate::Time { monotonic_ms, ..self.time(0) });
         service.set_site(index, site);
         for id in 0..self.peers.len() {
             let Some((_, own)) = self.peers[id].service else { continue };

@@ -21,7 +21,8 @@ impl Node {
         }
         let (metered, hurry) = (self.net.metered, self.net.hurry);
         let gate = Arc::new(Gate::new(&self.home.config.limits));
-        self.net = Net { online, metered, hurry, gate, ..Net::default() };
+        let stamps = std::mem::take(&mut self.net.stamps);
+        self.net = Net { stamps, online, metered, hurry, gate, ..Net::default() };
         self.home.timers = Timers::default();
         self.home.outputs.clear();
         self.set_upkeep(online);

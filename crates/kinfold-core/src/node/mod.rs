@@ -234,6 +234,7 @@ impl Node {
         self.home.check_not_spent()?;
         self.home.timers.cancel(Timer::Commit);
         self.save_summaries()?;
+        self.net.save_stamps(&mut self.home)?;
         self.home.totals.is_untidy |= std::mem::take(&mut self.home.rows.has_dropped);
         if self.home.totals != self.totals_stored && !self.home.keeper.moving().is_frozen() {
             self.home.rows.put(&RowKey::new(0, Table::Totals), &self.home.totals)?;

@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Mailboxes, Stint, lock};
+use crate::wire::{Gap, OpenGaps};
 use crate::{Config, Contact, JournalId, PeerKey, Time, mailboxes};
 
 #[derive(Default)]
@@ -14,6 +15,8 @@ pub(super) struct Absences {
     /// The uptime after which the relay has stood still, unless it is put off before.
     due_ms: Option<u64>,
     key: PeerKey,
+    /// The keys of the relays whose mailboxes it has taken over, and for which it answers too.
+    old_keys: Vec<PeerKey>,
     /// Each list by which phones have picked mailboxes since the relay was opened, the newest last.
     lists: Vec<List>,
 }
@@ -46,20 +49,22 @@ pub(super) struct Listing {
     pub placing: Option<Placing>,
 }
 
-impl List {
-    fn mailboxes(&self, id: JournalId) -> BTreeSet<PeerKey> {
-        let listed = mailboxes(&id.0, &self.relays, Config::default().mailboxes);
-        listed.iter().map(|relay| relay.key).collect()
-    }
-}
-
 impl Absences {
     fn check(&mut self, now: Time) {
         self.pauses += u64::from(self.due_ms.take_if(|due_ms| *due_ms < now.boot.up_ms).is_some());
     }
 
+    /// The journal's mailboxes, with this relay under its present key.
+    fn mailboxes(&self, list: &List, id: JournalId) -> BTreeSet<PeerKey> {
+        let listed = mailboxes(&id.0, &list.relays, Config::default().mailboxes);
+        listed
+            .iter()
+            .map(|it| if self.old_keys.contains(&it.key) { self.key } else { it.key })
+            .collect()
+    }
+
     fn moves(&self, list: &List, id: JournalId) -> bool {
-        !list.relays.is_empty() && !list.mailboxes(id).contains(&self.key)
+        !list.relays.is_empty() && !self.mailboxes(list, id).contains(&self.key)
     }
 }
 
@@ -79,6 +84,24 @@ impl Mailboxes {
         absences.key = key;
         if absences.lists.last().map_or(!relays.is_empty(), |last| *last != list) {
             absences.lists.push(list);
+        }
+    }
+
+    /// Has a list that names any of these keys count as one that names this relay. Call it before the first visit.
+    pub fn answer_for(&self, old_keys: Vec<PeerKey>) {
+        lock(&self.absences).old_keys = old_keys;
+    }
+
+    /// What a phone is told of `gaps` if it has dialled an `old_key`.
+    pub(super) fn under_key(&self, old_key: Option<PeerKey>, gaps: OpenGaps) -> OpenGaps {
+        let Some(key) = old_key else { return gaps };
+        let leaves_out = |list: &&List| list.relays.iter().all(|it| it.key != key);
+        let moved = lock(&self.absences).lists.last().filter(leaves_out).map(|_| Gap::Moved);
+        OpenGaps {
+            worst: moved.or(gaps.worst),
+            recent: moved.or(gaps.recent),
+            is_alias: true,
+            ..gaps
         }
     }
 
@@ -133,9 +156,11 @@ impl Mailboxes {
         let later = unseen.iter().map(|list| list.version);
         let versions = Vec::from_iter(before.map(|it| it.version).into_iter().chain(later));
         let skips = versions.windows(2).any(|pair| pair[1].saturating_sub(pair[0]) > 1);
-        let placing =
-            lists.last().map(|it| Placing { version: it.version, mailboxes: it.mailboxes(id) });
-        let mut former = BTreeSet::from_iter(unseen.iter().flat_map(|list| list.mailboxes(id)));
+        let placing = lists
+            .last()
+            .map(|it| Placing { version: it.version, mailboxes: absences.mailboxes(it, id) });
+        let mut former =
+            BTreeSet::from_iter(unseen.iter().flat_map(|list| absences.mailboxes(list, id)));
         former.extend(before.into_iter().flat_map(|it| &it.mailboxes));
         Some(Listing {
             number,

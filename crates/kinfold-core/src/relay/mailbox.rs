@@ -19,7 +19,7 @@ use crate::sync::{
     Access, Intake, Push, Reader, Session, UNHURRIED_MS, answer, is_source, named_phones, on_beat,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Gap, Message, Witness};
+use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Role, Time};
 
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
@@ -112,6 +112,12 @@ impl Mailbox {
     pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
         self.with(caller.relay, caller.now, |mailbox, replica| {
             mailbox.effects.needs_check = true;
+            // Saves that come ahead of a question could make up the version that it brings.
+            if let [_, .., Message::Ask(ask)] = &messages[..]
+                && replica.journal.root.chain > 0
+            {
+                mailbox.check_gaps((&replica.journal, &mut replica.rows), caller, ask.seen)?;
+            }
             let mut messages = messages.into_iter().peekable();
             while let Some(message) = messages.next() {
                 match message {
@@ -237,15 +243,7 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Forgotten(heads));
         }
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
-        if journal.root.chain > 0 {
-            let mut gaps = caller.gaps(self.id, rows)?;
-            if gaps.note_asker((journal, rows), caller.session.peer)? {
-                self.tell_of(&gaps);
-            }
-            if gaps.to_tell() != Default::default() {
-                caller.session.send(self.id, &Message::Refilling(gaps.to_tell()));
-            }
-        }
+        self.show_gaps((journal, rows), caller, ask.seen)?;
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
             caller.send_full(self.id, false);
@@ -262,6 +260,44 @@ impl Mailbox {
         }
         offers.note(journal, caller.session.peer, ask.detail.filter(|_| access == Access::Full));
         Ok(())
+    }
+
+    /// Tells the caller how far its word counts, given the stamp that the caller has `seen` before.
+    fn show_gaps(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        caller: &mut Caller,
+        seen: Option<Stamp>,
+    ) -> Result<()> {
+        if journal.root.chain == 0 {
+            caller.session.send(self.id, &Message::Born(caller.relay.depot.born_s(self.id)));
+            return Ok(());
+        }
+        let (gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
+        if is_member && seen != Some(gaps.stamp()) {
+            caller.session.send(self.id, &Message::Stamp(gaps.stamp()));
+        }
+        let gaps = caller.relay.under_key(caller.session.old_key, gaps.to_tell());
+        if gaps != Default::default() {
+            caller.session.send(self.id, &Message::Refilling(gaps));
+        }
+        Ok(())
+    }
+
+    /// Its gaps, and whether the caller is a member. Only a member's stamp can open one.
+    fn check_gaps(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        caller: &Caller,
+        seen: Option<Stamp>,
+    ) -> Result<(Gaps, bool)> {
+        let mut gaps = caller.gaps(self.id, rows)?;
+        let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
+        if is_member && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)? {
+            self.tell_of(&gaps);
+            self.await_commit();
+        }
+        Ok((gaps, is_member))
     }
 
     fn on_outdated(
@@ -359,6 +395,7 @@ impl Mailbox {
             }
         }
         if taken.has_stored || taken.has_stored_facts {
+            Gaps::count_version(rows)?;
             self.await_commit();
         }
         let mut may_have_room = false;

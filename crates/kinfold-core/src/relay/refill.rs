@@ -4,10 +4,13 @@
 //! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
 //! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap. Time closes none.
 
+mod lineage;
+
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::lineage::Lineage;
 use super::absence::{Listing, Placing};
 use super::forgetting;
 use super::{Mailboxes, Stint};
@@ -15,7 +18,7 @@ use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{Gap, OpenGaps, Witness};
+use crate::wire::{Gap, OpenGaps, Stamp, Witness};
 use crate::{Head, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
@@ -29,9 +32,11 @@ pub(super) struct Gaps {
     listing: u64,
     has_moved: bool,
     open: BTreeMap<Gap, Refill>,
-    /// No device has asked since a phone filled it anew. This has a row of its own.
+    /// No device has asked since a phone filled it anew. This and the next have a row of their own.
     #[serde(skip)]
     lacks_device: bool,
+    #[serde(skip)]
+    lineage: Lineage,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -58,18 +63,19 @@ impl Gaps {
         let Listing { number: listing, has_moved, placing, .. } =
             relay.listing(id, 0, None).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
-        let gaps = Self { stint: relay.stint(id, now), listing, has_moved, ..Self::default() };
+        let mut gaps = Self { stint: relay.stint(id, now), listing, has_moved, ..Self::default() };
+        gaps.renew(rows, None, now)?;
         gaps.save(rows).map(|()| gaps)
     }
 
     pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
-        gaps.lacks_device = rows.get(&lacks_device_row())?.unwrap_or_default();
+        (gaps.lacks_device, gaps.lineage) = rows.get(&lineage_row())?.unwrap_or_default();
         let stint = relay.stint(id, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let mut has_changed = before != stint;
         if before.folder != stint.folder {
-            gaps.begin(rows, Gap::Lost, now)?;
+            gaps.lose(rows, None, now)?;
         } else if before != stint {
             // Neither what was said before covers it, nor the days that an earlier gap has lasted.
             gaps.open.insert(Gap::Downtime, Refill::new(now));
@@ -99,29 +105,58 @@ impl Gaps {
             worst: moved.or(self.open.keys().next_back().copied()),
             recent: moved.or(recent.map(|(gap, _)| *gap)),
             lacks_device: self.lacks_device,
+            is_alias: false,
         }
     }
 
     /// Notes that the mailbox has just got the genesis of a journal that is not new.
     pub fn begin_anew(&mut self, rows: &mut Rows, now: Time) -> Result<()> {
         self.lacks_device = true;
-        rows.put(&lacks_device_row(), &true)?;
-        self.begin(rows, Gap::Lost, now)
+        self.lose(rows, None, now)
     }
 
-    /// Notes that `phone` asks. Returns whether that changes what there is to tell.
+    /// Notes that a member asks, and what it has `seen` here. Returns whether that changes what there is to tell.
     pub fn note_asker(
         &mut self,
         (journal, rows): (&Journal, &mut Rows),
-        phone: PeerKey,
+        (phone, seen): (PeerKey, Option<Stamp>),
+        now: Time,
     ) -> Result<bool> {
         let is_first =
             self.lacks_device && journal.epoch.devices.iter().any(|it| it.seat.phone() == phone);
-        if is_first {
-            self.lacks_device = false;
-            rows.delete(&lacks_device_row())?;
+        self.lacks_device &= !is_first;
+        let has_gone_back = seen.is_some_and(|seen| !self.lineage.accounts_for(seen));
+        if has_gone_back {
+            self.lose(rows, seen, now)?;
+        } else if is_first {
+            self.save_lineage(rows)?;
         }
-        Ok(is_first)
+        Ok(is_first || has_gone_back)
+    }
+
+    pub fn stamp(&self) -> Stamp {
+        self.lineage.stamp
+    }
+
+    /// Notes that the mailbox has stored something.
+    pub fn count_version(rows: &mut Rows) -> Result<()> {
+        let mut row: (bool, Lineage) = rows.get(&lineage_row())?.unwrap_or_default();
+        row.1.stamp.version += 1;
+        rows.put(&lineage_row(), &row)
+    }
+
+    fn lose(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
+        self.renew(rows, seen, now)?;
+        self.begin(rows, Gap::Lost, now)
+    }
+
+    fn renew(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
+        self.lineage.renew(seen, (self.stint, now.wall_s, now.boot));
+        self.save_lineage(rows)
+    }
+
+    fn save_lineage(&self, rows: &mut Rows) -> Result<()> {
+        rows.put(&lineage_row(), &(self.lacks_device, &self.lineage))
     }
 
     /// The witnesses so far must speak again, since they have left something out.
@@ -193,6 +228,6 @@ fn placing_row() -> RowKey {
     RowKey::new(0, Table::Forgotten).bytes(b"placing")
 }
 
-fn lacks_device_row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"no device")
+fn lineage_row() -> RowKey {
+    RowKey::new(0, Table::Forgotten).bytes(b"line")
 }

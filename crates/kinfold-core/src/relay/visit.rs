@@ -83,6 +83,12 @@ pub enum Blocking {
 }
 
 impl Visit {
+    /// Says that the phone has dialled a key that the relay [answers for](Mailboxes::answer_for).
+    pub fn under_old_key(mut self, key: Option<PeerKey>) -> Self {
+        self.session.old_key = key;
+        self
+    }
+
     /// Takes a link whose peer has proved `peer`. With too many links, it says `busy` and is over.
     pub fn new(
         relay: &Arc<Mailboxes>,

@@ -112,6 +112,7 @@ impl Inquiry {
             tags: Vec::new(),
         };
         let ask = Ask {
+            seen: None,
             holds: [0; 8],
             is_live: false,
             wants_pass: false,

@@ -37,6 +37,8 @@ pub(crate) type Batch = (Option<JournalId>, Vec<Message>);
 /// All offsets count the bytes of frames since the link began.
 pub(crate) struct Session {
     pub peer: PeerKey,
+    /// On a relay: the old key that the peer has dialled, if it has dialled one.
+    pub old_key: Option<PeerKey>,
     /// Receipts from the peer that wait for the facts that they name.
     pub parked: Vec<(JournalId, Statement)>,
     /// When the peer last confirmed or sent anything, or else began to owe a confirmation.
@@ -121,6 +123,7 @@ impl Session {
         let gate = gate.clone();
         Self {
             peer,
+            old_key: None,
             parked,
             heard_ms: now_ms,
             gate,

@@ -6,6 +6,7 @@ use crate::world::*;
 
 mod bad_relays;
 mod completeness;
+mod generations;
 mod many_logs;
 mod objects;
 mod passes;

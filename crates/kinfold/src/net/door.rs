@@ -109,7 +109,8 @@ impl ResolvesServerCert for Hosts {
         let has_room = host.connections.available_permits() > 0
             && host.takes_dial.get().is_none_or(|takes| takes(tls::dial_rank(&hello)));
         self.handshakes.lock().refused += u64::from(!has_room);
-        has_room.then(|| host.credentials.signer.clone())
+        has_room
+            .then(|| host.old_key(hello.server_name()).unwrap_or(&host.credentials).signer.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -190,9 +191,12 @@ impl Door {
         let socket = hello.into_stream(self.acceptor.config().clone()).await?;
         let (host, serve) = self.hosts.get(socket.get_ref().1.server_name()).ok_or_else(offline)?;
         let place = host.connections.clone().try_acquire_owned().map_err(io::Error::other)?;
+        let old_key = host.old_key(socket.get_ref().1.server_name()).map(|it| it.key);
         let socket = Box::new(tls::Socket::from(socket));
-        let served =
-            serve(Reader::new(&host, Side::Accepted, (tls::proved_key(&socket)?, rank), socket));
+        let mut reader =
+            Reader::new(&host, Side::Accepted, (tls::proved_key(&socket)?, rank), socket);
+        reader.old_key = old_key;
+        let served = serve(reader);
         host.spawn(async move {
             let _held = (place, counted);
             served.await;

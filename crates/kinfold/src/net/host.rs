@@ -16,7 +16,7 @@ use super::directory::Directory;
 use super::liveness::Side;
 use super::reader::Reader;
 use super::record::Kind;
-use super::tls::Credentials;
+use super::tls::{Credentials, server_name};
 use super::traffic::Meter;
 use super::{Listener, Proxy, dial};
 
@@ -34,6 +34,8 @@ pub struct Settings {
 /// One period online. Cutting it ends all its connections at once.
 pub struct Host {
     pub credentials: Credentials,
+    /// On a relay: the keys of those that it has replaced, which it proves to whoever dials them.
+    pub old_keys: OnceLock<Vec<Credentials>>,
     pub bounds: Bounds,
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
@@ -62,6 +64,7 @@ impl Host {
         let bounds = settings.bounds;
         Arc::new(Self {
             credentials,
+            old_keys: OnceLock::new(),
             bounds,
             directory: settings.directory.clone(),
             meter: settings.meter.clone(),
@@ -75,6 +78,16 @@ impl Host {
             runtime: settings.runtime.clone(),
             cut: switch.child_token(),
         })
+    }
+
+    pub(super) fn server_names(&self) -> impl Iterator<Item = String> {
+        let all = self.old_keys.get().into_iter().flatten().chain([&self.credentials]);
+        all.map(|it| server_name(it.key))
+    }
+
+    /// The old key that a dialler has named, if it has named one.
+    pub(super) fn old_key(&self, name: Option<&str>) -> Option<&Credentials> {
+        self.old_keys.get()?.iter().find(|it| Some(&*server_name(it.key)) == name)
     }
 
     /// Runs `task` until it ends or the host is cut.

@@ -17,7 +17,6 @@ use super::bounds::BACKLOG;
 use super::door::{Door, Entry, Handshakes, Hosts};
 use super::host::Host;
 use super::reader::Reader;
-use super::tls;
 use crate::Result;
 use crate::files::cannot;
 
@@ -62,15 +61,18 @@ impl Listener {
         host: &Arc<Host>,
         serve: impl Fn(Reader) -> Pin<Box<dyn Future<Output = ()> + Send>> + Send + Sync + 'static,
     ) {
-        let name = tls::server_name(host.credentials.key);
-        self.hosts.by_name.write().insert(name, (host.clone(), Arc::new(serve)));
+        let serve = Arc::new(serve);
+        for name in host.server_names() {
+            self.hosts.by_name.write().insert(name, (host.clone(), serve.clone()));
+        }
     }
 
     pub(crate) fn remove(&self, host: &Arc<Host>) {
-        let name = tls::server_name(host.credentials.key);
         let mut hosts = self.hosts.by_name.write();
-        if hosts.get(&name).is_some_and(|(listed, _)| Arc::ptr_eq(listed, host)) {
-            hosts.remove(&name);
+        for name in host.server_names() {
+            if hosts.get(&name).is_some_and(|(listed, _)| Arc::ptr_eq(listed, host)) {
+                hosts.remove(&name);
+            }
         }
     }
 }

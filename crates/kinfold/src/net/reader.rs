@@ -27,6 +27,8 @@ pub struct Reader {
     /// What the side that dialled said of itself.
     pub rank: DialRank,
     pub connection: Arc<Connection>,
+    /// The relay's old key that the peer has dialled, if it has dialled one.
+    pub old_key: Option<PeerKey>,
     /// How this side has dialled it.
     pub(super) way: Option<Way>,
     side: Side,
@@ -70,6 +72,7 @@ impl Reader {
             peer,
             rank,
             connection,
+            old_key: None,
             way: None,
             side,
             socket,

@@ -50,7 +50,7 @@ impl RelayOptions {
     /// The key whose passes the relay requires, if it does.
     pub(crate) fn pass_issuer(&self) -> Result<Option<PeerKey>> {
         let is_local = self.listen.ip().to_canonical().is_loopback() && !self.proxy_protocol;
-        match (self.admission, self.operator) {
+        match (self.admission, self.pass_key.or(self.operator)) {
             (Some(Admission::Open), _) => Ok(None),
             (_, Some(operator)) => Ok(Some(operator)),
             (None, None) if is_local => Ok(None),
@@ -107,6 +107,7 @@ impl Admitting {
         let (options, has_files) = (&service.options, cells.is_none());
         cells.iter().for_each(Postgres::take_duties);
         (self.cells, self.followed) = (cells, Default::default());
+        mailboxes.answer_for(service.old_keys.iter().map(|it| it.key).collect());
         if let Some(operator) = options.pass_issuer()? {
             if has_files && self.admitted.is_none() {
                 self.admitted = Some(admit(options, mailboxes)?);
@@ -126,7 +127,9 @@ impl Admitting {
     /// tried again each time.
     pub fn follow(&mut self, service: &Service, mailboxes: &Mailboxes) -> Result<()> {
         let listed = service.settings.directory.relays();
-        mailboxes.trust_relays(listed.iter().chain(&service.options.relays).map(|relay| relay.key));
+        let relays = listed.iter().chain(&service.options.relays).map(|relay| relay.key);
+        let old = service.old_keys.iter().map(|it| it.key);
+        mailboxes.trust_relays(relays.chain(old).chain(service.options.operator));
         let has_left = |relay: &&Contact| listed.iter().all(|it| it.key != relay.key);
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());

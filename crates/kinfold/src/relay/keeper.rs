@@ -31,6 +31,7 @@ pub struct Service {
     pub options: RelayOptions,
     pub secret: SigningSecret,
     pub credentials: Credentials,
+    pub old_keys: Vec<Credentials>,
     pub settings: Settings,
     pub clock: Clock,
     pub waits: Waits,
@@ -125,6 +126,7 @@ impl Keeper {
         };
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
+        host.old_keys.get_or_init(|| service.old_keys.clone());
         let (asked, shared) = (Arc::downgrade(&mailboxes), service.clone());
         let takes_dial =
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));

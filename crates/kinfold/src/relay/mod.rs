@@ -110,6 +110,7 @@ impl Relay {
             disk_failures: 0.into(),
             tended_ms: 0.into(),
             turned_ms: 0.into(),
+            old_keys: options.old_keys(credentials.key)?,
             options,
             secret,
             credentials,

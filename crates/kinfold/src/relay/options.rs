@@ -8,7 +8,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Contact, PeerKey};
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::net::{Bounds, Entry};
+use crate::net::{Bounds, Credentials, Entry};
 use crate::relay_list::check_relays;
 use crate::{Admission, BucketOptions, Error, Hook, Result, ServiceOptions, UrgentMail, files};
 
@@ -20,6 +20,8 @@ pub struct RelayOptions {
     pub data: PathBuf,
     /// The relay's key, which is made if it is missing: `relay.key`. Keep it outside `data`.
     pub key_file: PathBuf,
+    /// The key files of the relays whose mailboxes this one has imported, and for which it answers too: none.
+    pub old_key_files: Vec<PathBuf>,
     /// Where phones connect: `127.0.0.1:7440`.
     pub listen: SocketAddr,
     /// Where to serve `/metrics` and `/health` over HTTP, to anyone who can connect: nowhere.
@@ -30,8 +32,10 @@ pub struct RelayOptions {
     /// A [`RelayList`](crate::RelayList) file. It is read again each second,
     /// and handed to phones.
     pub relay_list: Option<PathBuf>,
-    /// The key that signs passes and `relay_list`.
+    /// The key that signs `relay_list`, and passes unless there is a `pass_key`.
     pub operator: Option<PeerKey>,
+    /// A key that signs passes and no list: none. The passes of `operator` still count.
+    pub pass_key: Option<PeerKey>,
     /// Who may found a mailbox. If it is not set, a pass is needed, except on loopback with no `operator`.
     pub admission: Option<Admission>,
     /// The journals that need no pass, which the relay notes by itself: `key_file` with `.admitted` added.
@@ -107,10 +111,28 @@ impl RelayOptions {
         check_relays(&self.relays)
     }
 
+    /// Unlike `key_file`, none of these is made if it is missing.
+    pub(super) fn old_keys(&self, own: PeerKey) -> Result<Vec<Credentials>> {
+        let open = |path: &PathBuf| {
+            let invalid = |why| {
+                Error::Invalid(format!("`old_key_files` names {}, which {why}", path.display()))
+            };
+            let secret = path
+                .exists()
+                .then(|| files::open_key_file(path))
+                .ok_or(invalid("does not exist"))??;
+            Some(Credentials::new(&secret))
+                .filter(|it| it.key != own)
+                .ok_or(invalid("holds the same key as `key_file`"))
+        };
+        self.old_key_files.iter().map(open).collect()
+    }
+
     fn within(self, folder: &Path) -> Self {
         Self {
             data: folder.join(self.data),
             key_file: folder.join(self.key_file),
+            old_key_files: self.old_key_files.iter().map(|path| folder.join(path)).collect(),
             bucket: self.bucket.map(|bucket| bucket.within(folder)),
             relay_list: self.relay_list.map(|path| folder.join(path)),
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
@@ -133,6 +155,8 @@ impl Default for RelayOptions {
             relays: Vec::new(),
             relay_list: None,
             operator: None,
+            pass_key: None,
+            old_key_files: Vec::new(),
             admission: None,
             admitted_file: None,
             banned_file: None,

@@ -210,3 +210,54 @@ async fn a_bad_line_among_the_bans_neither_lifts_one_nor_keeps_the_relay_down() 
     assert_eq!(causes(&ann).await, [Cause::Banned]);
     assert!(cluster.relay_options(0).set_banned(journal, false).is_err());
 }
+
+#[tokio::test]
+async fn a_key_for_passes_signs_them_beside_the_operator() {
+    let issuer = SigningSecret::from_bytes([3; 32]);
+    let with_key = |options: &mut RelayOptions| {
+        require_passes(options);
+        options.pass_key = Some(PeerKey(issuer.public()));
+    };
+    let cluster = Cluster::start_with(1, with_key).await;
+    let guardians = cluster.guardians().await;
+    for (name, signer) in [("ann", &issuer), ("bo", &operator())] {
+        let owner = cluster.phone(name).await;
+        let journal = found(&owner, &guardians).await;
+        assert_eq!(causes(&owner).await, [Cause::NoPass]);
+        owner.set_pass(&Pass::issue(journal, signer)).await.unwrap();
+        assert_eq!(causes(&owner).await, []);
+    }
+}
+
+#[tokio::test]
+async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload() {
+    let mut cluster = Cluster::start(1).await;
+    let mut options = cluster.phone_options("ann");
+    options.operator = Some(PeerKey(operator().public()));
+    let (ann, guardians) = (Phone::open(options).await.unwrap(), cluster.guardians().await);
+    found(&ann, &guardians).await;
+    ann.put(&"film".into(), &vec![7; 1 << 20]).await.unwrap();
+    acknowledge(&ann, &guardians).await;
+    let (mut options, list) = (cluster.relay_options(0), cluster.home("relays.toml"));
+    require_passes(&mut options);
+    options.old_key_files = vec![std::mem::replace(&mut options.key_file, cluster.home("new.key"))];
+    options.relay_list = Some(list.clone());
+    let sent_bytes = ann.traffic().sent_bytes;
+    // The first list names the old key, and the second the new one. The guardian follows neither.
+    for (version, left) in [(1, &[][..]), (2, &[Cause::Refilling])] {
+        let listed = vec![cluster.relays[0].contact()];
+        kinfold::RelayList::sign(version, listed.clone(), &operator())
+            .unwrap()
+            .save(&list)
+            .unwrap();
+        cluster.relays[0].close().await.unwrap();
+        cluster.relays[0] = Relay::start(options.clone()).await.unwrap();
+        let report = ann.sync(PATIENCE).await.unwrap();
+        assert_eq!((report.shortfalls, report.level), (Vec::new(), listed));
+        assert_eq!(causes(&guardians[0]).await, left);
+    }
+    let before = ann.traffic();
+    assert!(before.sent_bytes - sent_bytes < 50_000);
+    assert_eq!(causes(&ann).await, []);
+    assert_eq!(ann.traffic().connections, before.connections + 1);
+}

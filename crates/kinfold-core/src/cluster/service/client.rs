@@ -163,6 +163,10 @@ impl Cells for Client {
         self.service.state().partitions[partition(&id.0)].1
     }
 
+    fn born_s(&self, _: JournalId) -> u64 {
+        self.service.state().born_s
+    }
+
     fn next_mailbox(
         &self,
         cells: &[Cell],

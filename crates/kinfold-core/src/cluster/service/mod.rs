@@ -62,6 +62,9 @@ pub struct Trips {
 #[derive(Default)]
 struct State {
     now_ms: u64,
+    /// The wall time now, and when it was last restored.
+    wall_s: u64,
+    born_s: u64,
     /// Each with the time at which that began.
     sites: [(Site, u64); SITES],
     cells: Vec<CellState>,
@@ -187,6 +190,7 @@ impl Service {
     pub fn restore(&self, backup: &Backup) {
         let state = &mut *self.state();
         let number = state.number();
+        state.born_s = state.wall_s;
         let before = std::mem::replace(&mut state.kept, backup.clone());
         state.held_bytes = backup.heads.values().map(|head| head.content.bytes()).sum();
         state.partitions.iter_mut().for_each(|(_, generation)| *generation = number);
@@ -217,9 +221,9 @@ impl Service {
         std::mem::take(&mut self.state().trips)
     }
 
-    pub(super) fn set_time(&self, now_ms: u64) {
+    pub(super) fn set_time(&self, now: crate::Time) {
         let mut state = self.state();
-        state.now_ms = now_ms;
+        (state.now_ms, state.wall_s) = (now.monotonic_ms, now.wall_s);
         state.review();
     }
 

@@ -3,6 +3,9 @@
 //! Only the home's word counts for having caught up. This is the whole rule of when it changes, and
 //! the model check drives this very code.
 
+#[cfg(test)]
+mod model;
+
 use serde::{Deserialize, Serialize};
 
 use crate::token::{Certainty, OperatorTag};
@@ -46,6 +49,12 @@ impl JournalHome {
             Certainty::Chosen => has_device || self.has(mailbox),
             Certainty::Sure => self.has(mailbox),
         }
+    }
+
+    /// Its certainty, given which mailboxes have shown that the members use them.
+    pub fn confirmed_by(&self, is_in_use: impl Fn(PeerKey) -> bool) -> Certainty {
+        let is_sure = !self.mailboxes.is_empty() && self.keys().all(is_in_use);
+        if is_sure { Certainty::Sure } else { self.certainty }
     }
 
     /// The home of journal `id` under the phone's present list. Only its own operator's signed list

@@ -269,6 +269,7 @@ impl Net {
         let has_source = sources.any(|source| source.trouble.is_none());
         let claim = home.keeper.own().request_for(id).cloned();
         let (wants_pass, turns) = (self.wants_pass(home, id, link)?, self.turns_of(home, link));
+        let seen = self.last_stamp(home, journal, link)?;
         let has_no_room = self.has_no_room(home, journal);
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
@@ -312,6 +313,7 @@ impl Net {
             wants_pass,
             turns,
             claim,
+            seen,
             detail,
         };
         state.session.send(id, &Message::Ask(Box::new(ask)));

@@ -30,6 +30,10 @@ pub(in crate::node) struct Channel {
     pub recent_gap: Option<Gap>,
     /// Only holders have asked that mailbox since it was filled anew.
     pub lacks_device: bool,
+    /// It may be the same mailbox as another, under a second key.
+    pub is_alias: bool,
+    /// The wall time at which its store began, if it has lacked the journal.
+    pub born_s: u64,
     /// What this phone has answered to its gaps.
     pub witnessed: Option<Witness>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
@@ -144,6 +148,8 @@ impl Channel {
             gap: None,
             recent_gap: None,
             lacks_device: false,
+            is_alias: false,
+            born_s: 0,
             witnessed: None,
             denied_chain: 0,
             has_long_been_empty: false,

@@ -18,10 +18,7 @@ impl Net {
             self.channels_of(id)
                 .any(|it| it.reader.peer == key && is_in_use(it) && !it.lacks_device)
         };
-        if guess.certainty < Certainty::Sure
-            && !guess.mailboxes.is_empty()
-            && guess.keys().all(confirms)
-        {
+        if guess.confirmed_by(confirms) > guess.certainty {
             home.keeper.record_mut(id)?.home.certainty = Certainty::Sure;
         }
         Ok(())

@@ -23,6 +23,7 @@ mod refill;
 pub(super) mod relays;
 mod search;
 mod serve;
+mod stamps;
 mod versions;
 mod waits;
 mod wanted;
@@ -62,6 +63,7 @@ pub(super) struct Net {
     pub search_wait_ms: u64,
     pub errands: errands::Errands,
     pub channels: usize,
+    pub stamps: stamps::Unsaved,
 }
 
 #[derive(Default)]

@@ -103,6 +103,7 @@ impl Net {
         let is_news = channel.gap.is_none() && gaps.worst.is_some();
         (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
         channel.lacks_device = gaps.lacks_device;
+        channel.is_alias |= gaps.is_alias;
         if is_news {
             // Their last answers may be from before the gap, on links that have died since.
             let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
@@ -112,9 +113,11 @@ impl Net {
     }
 
     /// Whether the peer on `channel` has denied this phone, and holds each commit that this phone has
-    /// held or was invited after. An empty mailbox denies everyone.
+    /// held or was invited after. An empty mailbox denies everyone. That will do for a draft, unless its
+    /// store is younger than the invitation.
     pub(super) fn denies_with_reason(&self, home: &Home, id: JournalId, channel: &Channel) -> bool {
         channel.trouble == Some(Cause::Denied)
+            && (channel.denied_chain > 0 || !is_younger_than_invitation(home, id, channel))
             && home.keeper.record(id).is_ok_and(|record| {
                 channel.denied_chain >= record.invited.map_or(0, |it| it.1).max(record.chain)
             })
@@ -139,7 +142,8 @@ impl Net {
         link: LinkId,
     ) -> Result<()> {
         let record = home.keeper.record(id)?;
-        let is_invited = record.invited.is_some_and(|(_, chain)| chain > 0);
+        let is_invited = record.invited.is_some_and(|(_, chain)| chain > 0)
+            || self.channels_of(id).any(|it| is_younger_than_invitation(home, id, it));
         let Some(seat) = record.unseated.filter(|_| is_invited) else { return Ok(()) };
         let before = home.rows.get::<BTreeMap<SeatKey, u64>>(&empty_until())?.unwrap_or_default();
         let mut ends = before.clone();
@@ -244,9 +248,12 @@ impl Net {
         let mut sources = topic.channels.iter().filter(|it| self.has_a_say(home, id, it));
         // While all of them were down, a commit may have gone through a spare.
         let has_spare = self.next_spare(home, id, &[]).is_some();
-        let has_source = sources.any(|it| {
-            has_all(it) && self.is_current(home, id, topic, it) && !(has_spare && it.gap.is_some())
-        });
+        let has_source = topic.channels.iter().all(|it| !it.is_alias)
+            && sources.any(|it| {
+                has_all(it)
+                    && self.is_current(home, id, topic, it)
+                    && !(has_spare && it.gap.is_some())
+            });
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
         } else if self.speaks_for_guardians(home, journal) {
@@ -273,6 +280,10 @@ impl Net {
                 && record.guardian.next_closing <= epoch.number
         })
     }
+}
+
+fn is_younger_than_invitation(home: &Home, id: JournalId, channel: &Channel) -> bool {
+    home.keeper.record(id).is_ok_and(|it| it.invited_s.is_some_and(|at_s| at_s < channel.born_s))
 }
 
 fn ungiven() -> RowKey {

@@ -62,12 +62,12 @@ fn a_phone_that_was_seated_in_its_sleep_does_not_take_wiped_relays_for_no_seat()
 }
 
 #[test]
-#[should_panic(expected = "caught up without its seat")]
-fn known_issue_a_guardian_that_slept_through_the_founding_takes_wiped_relays_for_a_draft() {
+fn a_guardian_that_slept_through_the_founding_does_not_take_wiped_relays_for_a_draft() {
     let mut world = World::unfounded(2, |_| {});
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
     world.wake(&[OWNER, 2, 3, 4]);
+    world.pass(1);
     wipe_both(&mut world);
     assert!(!sync(&mut world, 6).is_empty(), "caught up without its seat");
 }

@@ -54,6 +54,7 @@ pub struct FileDepot {
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
     stint: OnceLock<Stint>,
+    born_s: u64,
 }
 
 struct Shared {
@@ -96,7 +97,12 @@ impl FileDepot {
             (Purge::open(&log.folder)?.into(), Default::default());
         let shared = Shared { shards, log, salt, held_bytes, mailbox_count, purge };
         shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
-        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
+        Ok(Self {
+            shared: Arc::new(shared),
+            saved: Mutex::new(saved),
+            stint: OnceLock::new(),
+            born_s: stint::born_s(dir),
+        })
     }
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
@@ -120,6 +126,10 @@ impl Depot for FileDepot {
 
     fn stint(&self) -> Stint {
         self.stint.get().copied().unwrap_or_default()
+    }
+
+    fn born_s(&self) -> u64 {
+        self.born_s
     }
 
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {

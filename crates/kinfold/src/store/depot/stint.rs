@@ -41,6 +41,14 @@ pub(super) fn begin(
     Ok((Stint { folder: number, id: random()? }, is_kept))
 }
 
+/// When the folder's lock was made, which each wipe or copy does anew. It is 0 if the file system does not tell.
+pub(super) fn born_s(folder: &Path) -> u64 {
+    let made = folder.join("lock").metadata().and_then(|it| it.created());
+    made.ok()
+        .and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok())
+        .map_or(0, |it| it.as_secs())
+}
+
 /// The number of the relay's last folder, which is kept at `path`, outside of it.
 pub(super) fn noted(path: &Path) -> Result<Option<u64>, DiskError> {
     let text = match std::fs::read(path) {

@@ -77,6 +77,10 @@ impl Net {
             Message::Forgotten(heads) => self.on_forgotten(home, journal, link, &heads)?,
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Wanted(wanted) => self.on_wanted(home, journal, link, wanted)?,
+            Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
+            Message::Born(wall_s) => {
+                self.channel(journal.id, link).into_iter().for_each(|it| it.born_s = wall_s)
+            }
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
             Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
             Message::DiskFull => {

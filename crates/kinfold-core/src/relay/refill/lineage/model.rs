@@ -1,0 +1,157 @@
+//! One mailbox takes saves, is copied, and is put back with or without its store being told.
+
+use stateright::{Checker, Model, Property};
+
+use super::{Lineage, Stamp};
+
+/// What the rule leaves out.
+#[derive(Clone, Copy, PartialEq)]
+enum Without {
+    Nothing,
+    Version,
+    Generation,
+    StoresWord,
+    FormerGenerations,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Mailbox {
+    lineage: Lineage,
+    /// One bit for each.
+    saves: u8,
+    is_lost: bool,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    mailbox: Mailbox,
+    copy: Mailbox,
+    acknowledged: u8,
+    /// Each phone's last stamp, and the saves that the mailbox then had.
+    seen: [Option<(Stamp, u8)>; 2],
+    faults: u8,
+    /// The mailbox has gone back unannounced, and then has taken a save too.
+    is_unaware: bool,
+    has_gone_on: bool,
+    has_misled: bool,
+    has_refilled_in_vain: bool,
+    /// The phones whose stamps a refill has made up for.
+    covered: [bool; 2],
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    Save,
+    Copy,
+    PutBack { is_announced: bool },
+    Refill,
+    Ask(usize),
+}
+
+impl Without {
+    fn lose(self, state: &mut State, seen: Option<Stamp>) {
+        let ended = [seen, Some(state.mailbox.lineage.stamp)].map(|it| it.map(|it| it.generation));
+        for (covered, seen) in state.covered.iter_mut().zip(state.seen) {
+            *covered |= seen.is_some_and(|(it, _)| ended.contains(&Some(it.generation)));
+        }
+        state.mailbox.lineage.renew(seen, state.faults);
+        state.mailbox.lineage.former.retain(|_| self != Self::FormerGenerations);
+        (state.mailbox.is_lost, state.is_unaware, state.has_gone_on) = (true, false, false);
+    }
+
+    fn ask(self, state: &mut State, phone: usize) {
+        if let Some((seen, _)) = state.seen[phone] {
+            let is_same = seen.generation == state.mailbox.lineage.stamp.generation;
+            let skips = self == if is_same { Self::Version } else { Self::Generation };
+            if !skips && !state.mailbox.lineage.accounts_for(seen) {
+                state.has_refilled_in_vain |= state.covered[phone];
+                self.lose(state, Some(seen));
+            }
+        }
+        let owed = match (state.is_unaware, state.has_gone_on) {
+            (false, _) => state.acknowledged,
+            (true, false) => state.seen[phone].map_or(0, |(_, saves)| saves),
+            (true, true) => 0,
+        };
+        let Mailbox { lineage, saves, is_lost } = &state.mailbox;
+        state.has_misled |= !is_lost && owed & !saves != 0;
+        (state.seen[phone], state.covered[phone]) = (Some((lineage.stamp, *saves)), false);
+    }
+}
+
+impl Model for Without {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        vec![State::default()]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        if state.has_misled || state.has_refilled_in_vain {
+            return;
+        }
+        steps.extend([Step::Ask(0), Step::Ask(1)]);
+        steps.extend((state.acknowledged < 0b111).then_some(Step::Save));
+        steps.extend((!state.is_unaware).then_some(Step::Copy));
+        steps.extend(state.mailbox.is_lost.then_some(Step::Refill));
+        let faults = [true, false].map(|is_announced| Step::PutBack { is_announced });
+        steps.extend(faults.into_iter().filter(|_| state.faults < 2));
+    }
+
+    fn next_state(&self, state: &State, step: Step) -> Option<State> {
+        let mut next = state.clone();
+        match step {
+            Step::Save => {
+                next.mailbox.saves |= state.acknowledged + 1;
+                next.acknowledged |= state.acknowledged + 1;
+                next.mailbox.lineage.stamp.version += 1;
+                next.has_gone_on = state.is_unaware;
+            }
+            Step::Copy => next.copy = state.mailbox.clone(),
+            Step::PutBack { is_announced } => {
+                (next.mailbox, next.faults) = (state.copy.clone(), state.faults + 1);
+                (next.is_unaware, next.has_gone_on, next.covered) =
+                    (!is_announced, false, [false; 2]);
+                if is_announced && *self != Self::StoresWord {
+                    self.lose(&mut next, None);
+                }
+            }
+            Step::Refill => {
+                next.mailbox.lineage.stamp.version +=
+                    u64::from(state.mailbox.saves != state.acknowledged);
+                (next.mailbox.saves, next.mailbox.is_lost) = (state.acknowledged, false);
+            }
+            Step::Ask(phone) => self.ask(&mut next, phone),
+        }
+        Some(next)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always("no phone is misled", |_, state: &State| !state.has_misled),
+            Property::always("one refill is enough", |_, state: &State| {
+                !state.has_refilled_in_vain
+            }),
+        ]
+    }
+}
+
+fn broken(rule: Without) -> Vec<&'static str> {
+    let checker = rule.checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.discoveries().into_keys().collect()
+}
+
+#[test]
+fn a_mailbox_that_went_back_is_not_current_for_a_phone_that_has_seen_more() {
+    assert_eq!(broken(Without::Nothing), [""; 0]);
+}
+
+#[test]
+fn each_condition_is_needed() {
+    for rule in [Without::Version, Without::Generation, Without::StoresWord] {
+        assert_eq!(broken(rule), ["no phone is misled"]);
+    }
+    assert_eq!(broken(Without::FormerGenerations), ["one refill is enough"]);
+}

@@ -1,0 +1,118 @@
+//! A mailbox that has gone back is lost, on a folder and in a service, and a service has no downtime.
+
+use kinfold_core::cluster::{Backup, SITES, Site};
+
+use super::refills::*;
+use super::*;
+use crate::service::{founded, unfounded};
+
+const LOST: [(Cause, Option<usize>); 1] = [(Cause::Refilling, Some(RELAY))];
+
+fn assert_a_quorum_mends_it(world: &mut World) {
+    assert_eq!(sync(world, SECOND), LOST);
+    world.wake(&[2, 3, 4]);
+    world.only(&[]);
+    assert_eq!(sync(world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let disk = world.peers[RELAY].disk.snapshot();
+    // It has no acknowledged fact that the copy lacks.
+    world.put(SECOND, "other", b"pending");
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.put(SECOND, "other", b"too");
+    world.restart(SECOND);
+    save_without_the_second_device(&mut world);
+    world.peers[RELAY].disk.restore_data(&disk);
+    world.restart(RELAY);
+    assert_a_quorum_mends_it(&mut world);
+}
+
+#[test]
+fn a_new_version_costs_no_write() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.put(OWNER, "note", b"new");
+    let before = world.counters(OWNER).store_commits;
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert_eq!(sync(&mut world, OWNER), []);
+    assert_eq!(world.counters(OWNER).store_commits, before);
+}
+
+/// A stolen device that brings false stamps, or a bad relay, can do the same and no more.
+#[test]
+fn a_recovery_ends_though_its_mailbox_is_lost_anew_before_each_wake() {
+    let (mut world, service) = founded(1);
+    save_without_the_second_device(&mut world);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    for phone in [2, 3, 4, SPARE[0]].repeat(6) {
+        service.restore(&service.back_up());
+        assert_ne!(sync(&mut world, phone), []);
+    }
+    assert!(world.done(SPARE[0], recovery));
+    assert_eq!(world.settled(SPARE[0], "note"), [b"new"]);
+}
+
+#[test]
+fn a_service_that_was_restored_or_wiped_is_no_evidence() {
+    for wipes in [false, true] {
+        let (mut world, service) = founded(1);
+        let backup = if wipes { Backup::default() } else { service.back_up() };
+        save_without_the_second_device(&mut world);
+        service.restore(&backup);
+        assert_a_quorum_mends_it(&mut world);
+    }
+}
+
+#[test]
+fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
+    let (mut world, _) = founded(1);
+    world.set_online(RELAY + SECOND, false);
+    save_without_the_second_device(&mut world);
+    for relay in RELAY..world.peers.len() {
+        world.restart(relay);
+        world.set_online(relay, relay == RELAY + SECOND);
+    }
+    // With a second mailbox that is down, any downtime would fail the wake.
+    let config = &mut world.peers[SECOND].config;
+    config.relays.push(Contact { key: PeerKey([100; 32]), address: Some("gone:1".into()) });
+    config.is_list_signed = true;
+    world.restart(SECOND);
+    let now = world.time(RELAY + SECOND);
+    world.peers[RELAY + SECOND].relay.as_ref().unwrap().mailboxes().expect_within(2_000, now);
+    world.pass(3);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_site_that_is_cut_off_sends_its_phones_to_one_that_has_the_save() {
+    let (mut world, service) = founded(1);
+    world.only(&[]);
+    world.set_site(&service, SECOND % SITES, Site::Cut);
+    world.only(&[OWNER, 2, 3, 5]);
+    let save = world.put(OWNER, "note", b"new");
+    world.run_for(5_000);
+    assert!(world.acked(OWNER, save));
+    world.only(&[]);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_first_guardian_tells_a_wiped_service_from_a_draft() {
+    let (mut world, service) = unfounded(1);
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+    assert_eq!(sync(&mut world, 5), []);
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.only(&[]);
+    world.pass(1);
+    world.restart(RELAY);
+    service.restore(&Backup::default());
+    assert_eq!(sync(&mut world, 6), [(Cause::Denied, Some(RELAY))]);
+}
