@@ -69,6 +69,9 @@ One file for each design decision: the problem, the options that were tried, the
 ## Sync, and what a phone may claim
 
 - [A ward's mailboxes, and gaps that time does not close](a-wards-mailboxes.md)
+- [One home for each journal](one-home.md)
+- [Stamps: noticing a mailbox that has gone back](stamps.md)
+- [A service's addresses and old keys](a-services-addresses.md)
 - [A wire that can grow](a-wire-that-can-grow.md)
 - [Catch-up: do each byte's work once](catch-up.md)
 - [Telling the owner that a guardian has failed](failed-guardians.md)

@@ -1,7 +1,7 @@
 # A ward's mailboxes, and gaps that time does not close
 
 **Decision:** no gap ends by time, and a holder counts only its ward's mailboxes. After 30 days, a gap or an outage is reported to
-a holder and no longer fails its wake. [The rule](../docs/protocol/sync.md#what-counts-for-a-ward) is in `node/net/wards.rs` and `refill.rs`.
+a holder and no longer fails its wake. [One home](one-home.md) has since replaced the outages and the devices' word.
 
 ## The problem
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plant each known bug in a copy of the source, and require the hostile simulator to catch it.
+"""Plant each known bug in a copy of the source, and require the hostile simulator or a test to catch it.
 
 Exits 1 if a bug goes unnoticed, or if the code that it replaces has changed.
 """
@@ -17,6 +17,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
+TARGET = ROOT / "target" / "planted"
 CORE = Path("crates/kinfold-core/src")
 
 
@@ -383,6 +384,28 @@ KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "sna
 KINDS |= {"relay-skips-a-statement": "releases"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 
+HOME = "node/home/journal_home.rs"
+# These need an order of wakes that no seed draws, so each has a test in tests/node that must fail.
+TESTED: dict[str, tuple[str, Edit]] = {
+    "any-list-moves-the-home": (
+        "new_apps_do_not_move_the_home_for_devices_either",
+        Edit(HOME, "(self.is_ours && config.is_list_signed)", "self.is_ours"),
+    ),
+    "a-guessed-home-counts": (
+        "guardians_that_do_not_know_the_home_say_so_until_a_token_names_it",
+        Edit(HOME, "Certainty::Guessed => has_device,", "Certainty::Guessed => true,"),
+    ),
+    "a-version-may-go-back": (
+        "a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back",
+        Edit("relay/refill/lineage.rs", "seen.version <= self.stamp.version", "true"),
+    ),
+    "a-restore-is-no-loss": (
+        "a_service_that_was_restored_or_wiped_is_no_evidence",
+        Edit("relay/refill.rs", "if before.folder != stint.folder {", "if false {"),
+    ),
+}
+BUGS |= {name: [edit] for name, (_, edit) in TESTED.items()}
+
 
 def copy_source(to: Path) -> None:
     listed = subprocess.run(
@@ -393,25 +416,35 @@ def copy_source(to: Path) -> None:
         shutil.copy(ROOT / name, to / name)
 
 
+def cargo(copy: Path, *words: str) -> subprocess.CompletedProcess[str]:
+    command = ["cargo", "--locked", *words]
+    environment = os.environ | {"CARGO_TARGET_DIR": str(TARGET)}
+    return subprocess.run(
+        command, cwd=copy, env=environment, capture_output=True, check=False, text=True
+    )
+
+
 def build(copy: Path, program: Path) -> Path:
-    target = ROOT / "target" / "planted"
-    command = ["cargo", "build", "--quiet", "--locked", "--package", "kinfold-cli"]
-    environment = os.environ | {"CARGO_TARGET_DIR": str(target)}
-    built = subprocess.run(command, cwd=copy, env=environment, capture_output=True, check=False)
+    built = cargo(copy, "build", "--quiet", "--package", "kinfold-cli")
     if built.returncode:
-        sys.exit(built.stderr.decode())
-    return Path(shutil.copy(target / "debug" / "kinfold", program))
+        sys.exit(built.stderr)
+    return Path(shutil.copy(TARGET / "debug" / "kinfold", program))
 
 
-def build_with(copy: Path, edits: list[Edit]) -> Path:
+@contextmanager
+def planting(copy: Path, edits: list[Edit]) -> Iterator[None]:
     files = [copy / CORE / edit.file for edit in edits]
     sound = {file: file.read_text() for file in files}
     for edit, file in zip(edits, files):
         file.write_text(edit.apply(file.read_text()))
-    program = build(copy, copy / "planted")
+    yield
     for file, source in sound.items():
         file.write_text(source)
-    return program
+
+
+def failed_test(copy: Path, test: str) -> str | None:
+    ran = cargo(copy, "test", "--package", "kinfold-core", "--test", "node", test)
+    return next((line for line in ran.stdout.splitlines() if line.endswith("... FAILED")), None)
 
 
 @contextmanager
@@ -460,7 +493,11 @@ def main() -> int:
         sound = build(copy, copy / "sound")
         for name, edits in chosen.items():
             kind = KINDS.get(name, "honest")
-            failure = catch(build_with(copy, edits), sound, kind, args.seeds)
+            with planting(copy, edits):
+                if name in TESTED:
+                    failure = failed_test(copy, TESTED[name][0])
+                else:
+                    failure = catch(build(copy, copy / "planted"), sound, kind, args.seeds)
             missed += failure is None
             print(f"{name}: {(failure or 'NOT CAUGHT')[:140]}", flush=True)
     return 1 if missed else 0

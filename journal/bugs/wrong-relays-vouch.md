@@ -44,7 +44,7 @@ nothing. A cure needs relays that ask each other, or saves that wait for both. T
 
 **A list that no relay knows.** If a new app drops one of two relays, the other has seen only a restart, and a phone that was set up with that app has only ever had one relay. Both hear what they hear when an only relay restarts, which
 must fail no wake. A phone that remembered its earlier app's relays could do better for itself. With a signed list the relay knows, as above.
-The test is `known_issue_a_relay_that_a_new_app_has_left_alone_does_not_close_its_own_downtime`.
+[One home](../one-home.md) has since cured that, because tokens name both relays.
 
 ## A first seat
 
@@ -57,7 +57,7 @@ The test is `a_phone_that_was_seated_in_its_sleep_does_not_take_wiped_relays_for
 **Cost.** An invited phone's `sync` exits with 5 until the founder's first wake. If its circle is gone, it does so for 30 days or until the phone resigns. The two tests of unused acceptances now expect that.
 
 **Left.** A phone that was invited to a draft still takes empty mailboxes at their word. They are empty for as long as the owner gathers guardians, so the same rule would fail the wakes of every first guardian.
-The test is `known_issue_a_guardian_that_slept_through_the_founding_takes_wiped_relays_for_a_draft`.
+It now [compares the store's age](../stamps.md) with its invitation's date.
 
 ## Left, by reading
 
