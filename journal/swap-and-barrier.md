@@ -42,3 +42,6 @@ In the simulator, a cold relay serves a guardian of 7 wards, with 80 new facts e
 
 `fleet sim` on `scenarios/site-lost.toml` with 12 relays and one cell has a site dead for an hour, and another cut off for an hour. All notes were on time, in both faults, and 98.3% of the photos.
 On three separate relays, all of both were.
+
+In one `fleet run` on PostgreSQL, with 6 relays and 2 cells on a busy machine, 12 phones made 10 saves a second while a primary's site was cut off for 35 s.
+All 600 were acknowledged, the slowest after 28.9 s.
