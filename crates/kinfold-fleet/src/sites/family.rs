@@ -1,10 +1,12 @@
 //! A process's descendants, as Linux shows them in `/proc`.
 
 use std::fs;
-use std::net::SocketAddr;
+use std::io::{self, Read, Write};
+use std::net::SocketAddrV4;
 
 use rustix::param::{clock_ticks_per_second, page_size};
 use rustix::process::Pid;
+use socket2::{Socket, Type};
 
 /// The children of a process. One that has ended has none.
 pub fn children(parent: Pid) -> Vec<Pid> {
@@ -49,36 +51,67 @@ pub fn resident_bytes(ancestor: Pid) -> u64 {
     (own + shared_max) * page_size() as u64
 }
 
-/// The machine's TCP sockets at one moment.
-pub struct Sockets(String);
+/// Whether a descendant holds the socket with this inode.
+pub fn holds_socket(ancestor: Pid, inode: u32) -> bool {
+    let name = format!("socket:[{inode}]");
+    let holds = |id: Pid| {
+        let mut files = fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
+        files.any(|file| fs::read_link(file.path()).is_ok_and(|to| to.as_os_str() == &*name))
+    };
+    let mut found = false;
+    descend(ancestor, &mut |id| found = found || holds(id));
+    found
+}
 
-impl Sockets {
-    pub fn list() -> Self {
-        Self(fs::read_to_string("/proc/net/tcp").unwrap_or_default())
+/// The inode of the local TCP socket with these two ends, by the one request of `sock_diag(7)` that
+/// names a single socket. `/proc/net/tcp` lists them all, which can take a second.
+pub fn socket_inode(own: SocketAddrV4, peer: SocketAddrV4) -> io::Result<u32> {
+    const AF_NETLINK: i32 = 16;
+    const NETLINK_SOCK_DIAG: i32 = 4;
+    const SOCK_DIAG_BY_FAMILY: [u8; 2] = 20_u16.to_ne_bytes();
+    const NLM_F_REQUEST: [u8; 2] = 1_u16.to_ne_bytes();
+    const TCP_OVER_IPV4: [u8; 4] = [2, 6, 0, 0];
+    let header =
+        [&72_u32.to_ne_bytes()[..], &SOCK_DIAG_BY_FAMILY, &NLM_F_REQUEST, &[0; 8]].concat();
+    let (any_state, any_interface, any_cookie) = ([0xff; 4], [0; 4], [0xff; 8]);
+    let ports = [own, peer].map(|end| end.port().to_be_bytes()).concat();
+    let hosts = [own, peer].map(|end| [&end.ip().octets()[..], &[0; 12]].concat()).concat();
+    let parts =
+        [&header[..], &TCP_OVER_IPV4, &any_state, &ports, &hosts, &any_interface, &any_cookie];
+
+    let mut kernel = Socket::new(AF_NETLINK.into(), Type::DGRAM, Some(NETLINK_SOCK_DIAG.into()))?;
+    kernel.write_all(&parts.concat())?;
+    let mut answer = [0; 88];
+    kernel.read_exact(&mut answer)?;
+    match answer {
+        [.., a, b, c, d] if answer[4..6] == SOCK_DIAG_BY_FAMILY => {
+            Ok(u32::from_ne_bytes([a, b, c, d]))
+        }
+        _ => Err(io::ErrorKind::NotFound.into()),
     }
+}
 
-    /// Which of `ancestors` has a descendant that holds the socket with these two ends.
-    pub fn holder<T>(
-        &self,
-        ends: [SocketAddr; 2],
-        mut ancestors: impl Iterator<Item = (T, Pid)>,
-    ) -> Option<T> {
-        let ends = ends.map(|end| match end {
-            SocketAddr::V4(end) => {
-                format!("{:08X}:{:04X}", u32::from_ne_bytes(end.ip().octets()), end.port())
-            }
-            SocketAddr::V6(_) => end.to_string(),
-        });
-        let inode = self.0.split_once(&ends.join(" "))?.1.split_whitespace().nth(6)?;
-        let name = format!("socket:[{inode}]");
-        let holds = |id: Pid| {
-            let mut files = fs::read_dir(format!("/proc/{id}/fd")).into_iter().flatten().flatten();
-            files.any(|file| fs::read_link(file.path()).is_ok_and(|to| to.as_os_str() == &*name))
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::net::{SocketAddr, TcpListener, TcpStream};
+    use std::os::fd::OwnedFd;
+    use std::process::Command;
+
+    use super::*;
+
+    #[test]
+    fn a_connection_is_traced_to_the_descendant_that_holds_it() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let dialled = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        let (Ok(SocketAddr::V4(own)), Ok(SocketAddr::V4(peer))) =
+            (dialled.local_addr(), dialled.peer_addr())
+        else {
+            panic!("loopback has IPv4");
         };
-        ancestors.find_map(|(holder, ancestor)| {
-            let mut found = false;
-            descend(ancestor, &mut |id| found = found || holds(id));
-            found.then_some(holder)
-        })
+        let (inode, me) = (socket_inode(own, peer).unwrap(), rustix::process::getpid());
+        let mut child = Command::new("cat").stdin(OwnedFd::from(dialled)).spawn().unwrap();
+        assert!(holds_socket(me, inode) && !holds_socket(Pid::from_child(&child), inode));
+        assert!(socket_inode(own, own).is_err());
+        child.kill().and_then(|()| child.wait()).unwrap();
     }
 }

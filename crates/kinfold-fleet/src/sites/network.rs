@@ -5,7 +5,6 @@
 //! drops whatever comes for them, unanswered, so keepalives and retransmissions fail as on a cut
 //! cable. That needs no right, and touches no socket but the gate's own.
 
-use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::io;
 use std::net::{Shutdown, SocketAddr};
@@ -14,6 +13,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use anyhow::Context;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use rustix::process::Pid;
 use socket2::{SockRef, TcpKeepalive};
@@ -21,8 +21,7 @@ use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Builder, Runtime};
 
-use super::family::Sockets;
-use super::{Server, State};
+use super::{Server, State, family};
 
 const THREADS: usize = 2;
 const BACKLOG: u32 = 4096;
@@ -37,7 +36,7 @@ const HEAL_POLL: (Duration, usize) = (Duration::from_millis(500), 240);
 pub enum Dialler {
     Phones,
     Server(Server),
-    /// Any etcd or copy. Which one is looked up only when it matters.
+    /// Any etcd or copy. Which one is looked up for each connection.
     Peers,
 }
 
@@ -83,7 +82,7 @@ struct Gate {
 
 /// One connection through a gate.
 struct Flow {
-    dialler: Mutex<Dialler>,
+    dialler: Dialler,
     near: TcpStream,
     target: Server,
     far: OnceLock<TcpStream>,
@@ -136,9 +135,8 @@ impl Network {
             let parted = targets.iter().all(|(target, _)| map.parts(gate.dialler, *target));
             deafen(SockRef::from(&gate.listener), parted && !targets.is_empty())?;
         }
-        let sockets = LazyCell::new(Sockets::list as _);
         let mut flows = map.flows.iter().filter_map(Weak::upgrade);
-        flows.try_for_each(|flow| map.apply(&flow, &sockets).map(drop))
+        flows.try_for_each(|flow| map.apply(&flow).map(drop))
     }
 
     /// The bytes that a server has sent. Those of an etcd or a copy are only its answers, which
@@ -175,14 +173,37 @@ impl Shared {
 
     /// Carries a connection to its end. If anything fails, both of its ends are reset.
     async fn pass(self: Arc<Self>, gate: Arc<Gate>, near: TcpStream, turn: usize) {
-        let Some((flow, address)) = self.map.lock().enter(&gate, near, turn) else { return };
+        let dialler = match gate.dialler {
+            Dialler::Peers => self.trace(&near).await.map_or(Dialler::Peers, Dialler::Server),
+            known => known,
+        };
+        let Some((flow, address)) = self.map.lock().enter(&gate, dialler, near, turn) else {
+            return;
+        };
         if self.carry(&flow, address).await.is_err() {
             flow.sockets().for_each(|socket| drop(socket.set_linger(Some(Duration::ZERO))));
         }
     }
 
+    /// The etcd or copy that has dialled. Other connections must not wait for this search.
+    async fn trace(&self, near: &TcpStream) -> Option<Server> {
+        let (SocketAddr::V4(from), SocketAddr::V4(to)) =
+            (near.peer_addr().ok()?, near.local_addr().ok()?)
+        else {
+            return None;
+        };
+        let inode = family::socket_inode(from, to).ok()?;
+        let wardens =
+            self.map.lock().servers.iter().map(|(it, place)| (*it, place.warden)).collect_vec();
+        let search = move || {
+            let mut peers = wardens.into_iter().filter(|it| !matches!(it.0, Server::Relay(_)));
+            Some(peers.find(|(_, warden)| family::holds_socket(*warden, inode))?.0)
+        };
+        tokio::task::spawn_blocking(search).await.ok()?
+    }
+
     async fn carry(&self, flow: &Flow, address: SocketAddr) -> io::Result<()> {
-        let is_parted = || self.map.lock().apply(flow, &LazyCell::new(Sockets::list as _));
+        let is_parted = || self.map.lock().apply(flow);
         let mut polls = 0..HEAL_POLL.1;
         while is_parted()? {
             polls.next().ok_or(io::ErrorKind::TimedOut)?;
@@ -193,8 +214,7 @@ impl Shared {
         // A cut may have begun meanwhile.
         is_parted()?;
         flow.sockets().try_for_each(|socket| socket.set_tcp_nodelay(true))?;
-        let dialler = *flow.dialler.lock();
-        let sent = match dialler {
+        let sent = match flow.dialler {
             Dialler::Phones => {
                 self.phone_connections.fetch_add(1, Relaxed);
                 self.phone_bytes.clone()
@@ -228,6 +248,7 @@ impl Map {
     fn enter(
         &mut self,
         gate: &Gate,
+        dialler: Dialler,
         near: TcpStream,
         turn: usize,
     ) -> Option<(Arc<Flow>, SocketAddr)> {
@@ -235,7 +256,6 @@ impl Map {
         let living: Vec<_> = targets.iter().filter(|it| self.state(it.0).is_running()).collect();
         let &(target, address) =
             turn.checked_rem(living.len()).map(|index| living[index]).or(targets.first())?;
-        let dialler = gate.dialler.into();
         let flow = Arc::new(Flow { dialler, near, target, far: OnceLock::new() });
         if self.flows.len() == self.flows.capacity() {
             self.flows.retain(|flow| flow.strong_count() > 0);
@@ -245,20 +265,8 @@ impl Map {
     }
 
     /// Makes a connection lose or carry its packets. Returns whether it loses them.
-    fn apply(&self, flow: &Flow, sockets: &LazyCell<Sockets>) -> io::Result<bool> {
-        let mut dialler = flow.dialler.lock();
-        let is_parting = |place: &Place| matches!(place.state, State::Cut | State::Silent);
-        let matters = self.servers.values().any(is_parting);
-        if *dialler == Dialler::Peers
-            && matters
-            && let (Ok(from), Ok(to)) = (flow.near.peer_addr(), flow.near.local_addr())
-        {
-            let peers = self.servers.iter().filter(|it| !matches!(it.0, Server::Relay(_)));
-            let holder = sockets.holder([from, to], peers.map(|(it, place)| (*it, place.warden)));
-            *dialler = holder.map_or(Dialler::Peers, Dialler::Server);
-        }
-        // One that has closed its socket already may be on either side.
-        let parted = self.parts(*dialler, flow.target) || *dialler == Dialler::Peers && matters;
+    fn apply(&self, flow: &Flow) -> io::Result<bool> {
+        let parted = self.parts(flow.dialler, flow.target);
         for socket in flow.sockets() {
             // An end that gave up during a cut is found out after it.
             match parted {
