@@ -8,6 +8,7 @@ use super::layout::cell_name;
 use super::recipe::Recipe;
 use super::secrets::Secrets;
 use super::{Layout, Server, programs};
+use crate::relaying::SITES;
 
 /// The name of the relays' role, and of their database.
 pub const RELAYS: &str = "kinfold";
@@ -48,7 +49,7 @@ pub fn recipe(
             },
         },
     });
-    let settings = json!({
+    let mut settings = json!({
         "scope": cell_name(cell),
         "name": Server::Copy { cell, site }.to_string(),
         "restapi": {
@@ -65,7 +66,6 @@ pub fn recipe(
             "cert": file("server.pem"),
             "key": file("server.key"),
         },
-        "bootstrap": { "dcs": agreed, "initdb": ["data-checksums", { "encoding": "UTF8" }] },
         "postgresql": {
             "listen": postgres.inner,
             "connect_address": postgres.outer,
@@ -89,6 +89,11 @@ pub fn recipe(
         // It would reset the whole machine.
         "watchdog": { "mode": "off" },
     });
+    // The primaries start in known sites, so that a script's `site` line always does the same.
+    if site == cell % SITES {
+        let initdb = json!(["data-checksums", { "encoding": "UTF8" }]);
+        settings["bootstrap"] = json!({ "dcs": agreed, "initdb": initdb });
+    }
     let mut files = secrets.tls_files();
     files.push(("patroni.yml", format!("{settings:#}")));
     Recipe::new("patroni patroni.yml", files)
