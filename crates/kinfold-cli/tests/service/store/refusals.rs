@@ -1,5 +1,6 @@
 //! What a relay does not start with, and how it says so.
 
+use std::process::Command;
 use std::thread;
 
 use kinfold::service::Postgres;
@@ -7,7 +8,7 @@ use kinfold::{Cells, PeerKey, RelayOptions, ServiceOptions};
 use kinfold_fleet::sites::Plan;
 
 use super::{await_cells, connect};
-use crate::support::{Rig, until};
+use crate::support::{PROGRAM, Rig, until};
 
 #[test]
 #[ignore = "needs ./test-service"]
@@ -59,6 +60,28 @@ fn each_mistake_is_named_and_no_password_is_shown() {
     refuses(&replacing("/kinfold\"", "/other\""), key, "database \"other\" does not exist");
     refuses(&replacing("cell0", "east"), key, "this database is cell cell0");
     refuses(&replacing("\":\"post", "x\":\"post"), key, "application_name");
+
+    // The program ends with the reason, also if the password is in a line that is no TOML.
+    let settings = rig.relay_settings(0).unwrap();
+    let text = std::fs::read_to_string(&settings).unwrap();
+    for (ending, culprit) in [("x", "password authentication failed"), ("\"", "relay.toml, line")] {
+        std::fs::write(
+            &settings,
+            text.replace("kinfold@", &format!("kinfold:{password}{ending}@")),
+        )
+        .unwrap();
+        let output = Command::new(PROGRAM)
+            .args(["relay", "--config"])
+            .arg(&settings)
+            .env("KINFOLD_LOG", "trace")
+            .output()
+            .unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(
+            !output.status.success() && said.contains(culprit) && !said.contains(&password[..8]),
+            "{said}"
+        );
+    }
 
     // It may be an outage, so the relay starts and keeps trying.
     let closed = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
