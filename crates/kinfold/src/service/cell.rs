@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::copies::Copies;
 use super::news::Outbox;
 use super::primary::Primary;
-use super::session::{DEADLINE, Session, Values};
+use super::session::{Session, Values};
 use super::watch::Seen;
 use crate::{Error, Result};
 
@@ -117,9 +117,10 @@ impl CellLine {
         self.with_writer(link, async |primary| {
             let number = self.confirmed.load(SeqCst) + 1;
             let first: Values = &[&self.writer, &number];
-            primary.session.socket.deadline = DEADLINE * (1 + bytes / BYTES_PER_DEADLINE) as u32;
+            primary.session.socket.deadline =
+                self.copies.deadline * (1 + bytes / BYTES_PER_DEADLINE) as u32;
             let row = primary.write(sql, &[first, values].concat()).await?;
-            primary.session.socket.deadline = DEADLINE;
+            primary.session.socket.deadline = self.copies.deadline;
             self.confirmed.store(number, SeqCst);
             Ok((row, primary.term))
         })
@@ -142,7 +143,7 @@ impl CellLine {
 
     async fn in_time<T>(&self, work: impl Future<Output = T>) -> Result<T> {
         let late = |_| Error::Io(format!("cell {} is slow to answer", self.copies.cell));
-        timeout(DEADLINE, work).await.map_err(late)
+        timeout(self.copies.deadline, work).await.map_err(late)
     }
 }
 

@@ -29,6 +29,7 @@ const DIAL_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Copies {
     pub cell: String,
+    pub deadline: Duration,
     pub all: Vec<Copy>,
 }
 
@@ -37,6 +38,7 @@ pub struct Copy {
     /// Whether the last search got no answer from it.
     pub is_silent: AtomicBool,
     label: Arc<str>,
+    deadline: Duration,
     config: Config,
     tls: MakeRustlsConnect,
     password_file: Option<PathBuf>,
@@ -46,7 +48,8 @@ impl Copies {
     /// Those of each cell. `caller` is what the databases show as `application_name`.
     pub fn of(options: &ServiceOptions, caller: &str) -> Result<Vec<Self>> {
         options.check()?;
-        let tls = tls(options)?;
+        let (tls, deadline) =
+            (tls(options)?, options.deadline_s.map_or(DEADLINE, Duration::from_secs));
         let copy = |cell: &str, site: &String, text: &str| {
             let (mut config, address) = parse_connection(cell, site, text)?;
             (config.ssl_mode(SslMode::Require).application_name(caller))
@@ -58,6 +61,7 @@ impl Copies {
                 site: site.clone(),
                 is_silent: false.into(),
                 label,
+                deadline,
                 config,
                 tls: tls.clone(),
                 password_file,
@@ -66,7 +70,7 @@ impl Copies {
         };
         let cells = options.cells.iter().map(|(cell, copies)| {
             let all = copies.iter().map(|(site, text)| copy(cell, site, text)).try_collect()?;
-            Ok(Self { cell: cell.clone(), all })
+            Ok(Self { cell: cell.clone(), deadline, all })
         });
         cells.collect()
     }
@@ -146,7 +150,7 @@ impl Copy {
         if let Some(password) = self.password()?.filter(|_| config.get_password().is_none()) {
             config.password(password.as_bytes());
         }
-        Session::open(&config, self.tls.clone(), self.label.clone()).await
+        Session::open(&config, self.tls.clone(), self.label.clone(), self.deadline).await
     }
 
     fn password(&self) -> Result<Option<Zeroizing<String>>> {

@@ -24,6 +24,9 @@ pub struct ServiceOptions {
     pub root_certificate: Option<PathBuf>,
     /// The databases' password, read again for each connection: `KINFOLD_DATABASE_PASSWORD`.
     pub password_file: Option<PathBuf>,
+    /// How long a cell may take over a request before its journals hear `busy`: 2. A longer one suits a slow disk, but
+    /// delays the notice of a failure.
+    pub deadline_s: Option<u64>,
     /// For each cell's name and each site, the connection string of the copy that is there.
     pub cells: BTreeMap<String, BTreeMap<String, String>>,
 }
@@ -33,6 +36,9 @@ impl ServiceOptions {
         check_name("`service.site`", &self.site)?;
         if !(1..=CELLS_MAX).contains(&self.cells.len()) {
             return Err(Error::Invalid(format!("`service.cells` needs 1 to {CELLS_MAX} cells")));
+        }
+        if self.deadline_s.is_some_and(|seconds| !(1..=60).contains(&seconds)) {
+            return Err(Error::Invalid("`service.deadline_s` must be from 1 to 60".into()));
         }
         for (cell, copies) in &self.cells {
             check_name("a cell's name", cell)?;

@@ -20,7 +20,7 @@ use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::{Error, Result};
 
-/// How long a relay waits for an answer. Inside a site that is cut off, TCP works and commits hang.
+/// How long a relay waits for an answer by default. Inside a site that is cut off, TCP works and commits hang.
 pub const DEADLINE: Duration = Duration::from_secs(2);
 
 /// Every query is by primary key, so one plan serves for good, even if it is made while a table is empty. The
@@ -54,10 +54,15 @@ pub struct Driven {
 }
 
 impl Session {
-    pub async fn open(config: &Config, tls: MakeRustlsConnect, label: Arc<str>) -> Result<Self> {
-        let (client, connection) = within(&label, DEADLINE, config.connect(tls)).await?;
+    pub async fn open(
+        config: &Config,
+        tls: MakeRustlsConnect,
+        label: Arc<str>,
+        deadline: Duration,
+    ) -> Result<Self> {
+        let (client, connection) = within(&label, deadline, config.connect(tls)).await?;
         let (connection, on_notification) = (Box::new(connection), Box::new(drop));
-        let mut socket = Driven { connection, label, deadline: DEADLINE, on_notification };
+        let mut socket = Driven { connection, label, deadline, on_notification };
         socket.run(client.batch_execute(SETTINGS)).await?;
         Ok(Self { client, socket, statements: Vec::new() })
     }

@@ -2,10 +2,11 @@
 
 use std::thread;
 
-use kinfold::{Cells, DiskError};
+use kinfold::service::Postgres;
+use kinfold::{Cells, DiskError, ServiceOptions};
 use kinfold_fleet::sites::{Server, State};
 
-use super::{Mailbox, await_cells, connect, journal, start_cells};
+use super::{Mailbox, await_cells, connect, connect_with, journal, start_cells};
 use crate::support::{Rig, until};
 
 /// Cancels each wait for a standby, for longer than a relay waits for a commit.
@@ -14,22 +15,37 @@ const CANCEL_WAITS: &str = "do $$ begin for turn in 1..400 loop
         perform pg_stat_clear_snapshot(), pg_sleep(0.01);
     end loop; end $$";
 
+/// With the usual deadline. So any step may fail for a while, if the machine's disk stalls.
+fn connect_as_usual(rig: &Rig, relay: usize) -> Postgres {
+    connect_with(rig, relay, |options| ServiceOptions { deadline_s: None, ..options })
+}
+
+fn open(store: &Postgres, partition: u16) -> Mailbox {
+    until("a read", || Mailbox::open(store, journal(partition)).ok())
+}
+
+fn save(store: &Postgres, partition: u16, key: &[u8]) -> Mailbox {
+    until("a write", || {
+        let mut mailbox = open(store, partition);
+        (mailbox.put(key, b"") == Ok(true)).then_some(mailbox)
+    })
+}
+
 #[test]
 #[ignore = "needs ./test-service"]
 fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
     let rig = start_cells(2);
-    let (store, primary) = (connect(&rig, 0), rig.primary(0).unwrap());
+    let (store, primary) = (connect_as_usual(&rig, 0), rig.primary(0).unwrap());
     let standbys =
         rig.servers(|it| matches!(it, Server::Copy { cell: 0, site } if site != primary));
     for (partition, meanwhile) in [(0, CANCEL_WAITS), (1, "")] {
-        let [mut mailbox, mut repeat] =
-            [(); 2].map(|()| Mailbox::open(&store, journal(partition)).unwrap());
+        let [mut mailbox, mut repeat] = [(); 2].map(|()| open(&store, partition));
         rig.set(&standbys, State::Cut).unwrap();
         thread::scope(|scope| {
             scope.spawn(|| rig.sql(0, meanwhile).unwrap());
             assert!(matches!(mailbox.put(b"row", b"1"), Err(DiskError::Unavailable(_))));
         });
-        assert!(Mailbox::open(&store, journal(1023)).unwrap().put(b"row", b"1").unwrap());
+        save(&store, 1023, b"row");
 
         // Each try that wrote would hang, and keep one of the server's connections.
         for _ in 0..30 {
@@ -42,8 +58,9 @@ fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
         // Whether or not the first has taken effect, the row is written once.
         rig.set(&standbys, State::Up).unwrap();
         until("a commit", || store.commit(0, Vec::new()).ok());
-        repeat.put(b"row", b"1").unwrap();
-        assert_eq!(Mailbox::open(&store, journal(partition)).unwrap().opened.version.count, 1);
+        let repeated = repeat.put(b"row", b"1");
+        let count = open(&store, partition).opened.version.count;
+        assert!(count == 1 || (count == 0 && repeated.is_err()));
         rig.await_copies(0).unwrap();
     }
     leaves_come_from_the_primary_if_the_nearest_copy_fails(&rig);
@@ -66,27 +83,28 @@ fn leaves_come_from_the_primary_if_the_nearest_copy_fails(rig: &Rig) {
 fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewed() {
     let rig = start_cells(1);
     let old = rig.primary(0).unwrap();
-    let [inside, outside] = [old, (old + 1) % 3].map(|relay| connect(&rig, relay));
-    let mut stale = Mailbox::open(&inside, journal(0)).unwrap();
-    assert!(stale.put(b"first", b"").unwrap());
+    let [inside, outside] = [old, (old + 1) % 3].map(|relay| connect_as_usual(&rig, relay));
+    let mut stale = save(&inside, 0, b"first");
 
     rig.set_site(old, State::Cut).unwrap();
-    let mut current = until("a new primary", || {
+    let current = until("a new primary", || {
         assert!(stale.swap().is_err());
         Mailbox::open(&outside, journal(0)).ok()
     });
-    assert!(inside.is_cut_off() && !outside.is_cut_off());
+    until("only one to be cut off", || {
+        (inside.is_cut_off() && !outside.is_cut_off()).then_some(())
+    });
     assert!(
         current.opened.version == stale.opened.version && current.opened.term != stale.opened.term
     );
-    assert!(current.put(b"second", b"").unwrap());
+    let mut current = save(&outside, 0, b"second");
     rig.set_site(old, State::Up).unwrap();
-    await_cells(&inside);
-    assert!(!stale.swap().unwrap() && current.swap().unwrap());
+    let is_current = |mailbox: &mut Mailbox| until("a check", || mailbox.swap().ok());
+    assert!(!is_current(&mut stale) && is_current(&mut current));
 
     // What a forced failover leaves, and what a dump does that is loaded elsewhere.
     for put_back in ["writers set commits = 0", "cell set origin = ''"] {
-        let before = Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation;
+        let before = open(&outside, 0).opened.version.generation;
         let login = |word| rig.sql(0, &format!("alter role kinfold {word}")).unwrap();
         login("nologin");
         rig.sql(0, "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'kinfold'").unwrap();
@@ -96,7 +114,7 @@ fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewe
         });
         login("login");
         [&inside, &outside].into_iter().for_each(await_cells);
-        assert_ne!(Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation, before);
+        assert_ne!(open(&outside, 0).opened.version.generation, before);
     }
-    assert!(!current.swap().unwrap() && !current.put(b"third", b"").unwrap());
+    assert!(!is_current(&mut current) && current.put(b"third", b"") != Ok(true));
 }

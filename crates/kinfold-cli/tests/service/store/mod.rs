@@ -10,7 +10,8 @@ use std::collections::BTreeMap;
 
 use kinfold::service::Postgres;
 use kinfold::{
-    Cells, DiskError, HeadVersion, JournalId, Opened, PeerKey, RelayOptions, Store, Swap,
+    Cells, DiskError, HeadVersion, JournalId, Opened, PeerKey, RelayOptions, ServiceOptions, Store,
+    Swap,
 };
 use kinfold_fleet::sites::Plan;
 
@@ -18,18 +19,28 @@ use crate::support::{Rig, until};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
+/// Its relays wait long for a cell, since the machine's disk may stall for seconds.
+fn plan(cells: usize, relays: usize) -> Plan {
+    let relay_settings = "service.deadline_s = 60".parse().unwrap();
+    Plan { bucket: false, relay_settings, ..Plan::new(cells, relays) }
+}
+
 /// Cells that have been initialised, with no relay.
 fn start_cells(count: usize) -> Rig {
-    let rig = Rig::start(Plan { bucket: false, ..Plan::new(count, 0) });
+    let rig = Rig::start(plan(count, 0));
     rig.operate(&["init"]).unwrap();
     rig
 }
 
 /// The store as the relay with this number has it, but with no cache of leaves.
 fn connect(rig: &Rig, relay: usize) -> Postgres {
+    connect_with(rig, relay, |options| options)
+}
+
+fn connect_with(rig: &Rig, relay: usize, change: fn(ServiceOptions) -> ServiceOptions) -> Postgres {
     let options = RelayOptions::load(&rig.relay_settings(relay).unwrap()).unwrap();
     let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
-    let store = Postgres::connect(&options.service.unwrap(), key, 0).unwrap();
+    let store = Postgres::connect(&change(options.service.unwrap()), key, 0).unwrap();
     await_cells(&store);
     store
 }
