@@ -93,6 +93,8 @@ One file for each design decision: the problem, the options that were tried, the
 - [Dialling each relay, or gateways](dialling-or-gateways.md)
 - [Gathering: fewer packets while the relays are behind](gathering.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
+- [Mailboxes in PostgreSQL](cells-in-postgres.md)
+- [Moving partitions, and putting them back](moving-partitions.md)
 - [A mailbox is a cache](mailbox-cache.md)
 - [What a mailbox keeps](mailbox-disk.md)
 - [Overload: go by waiting time, not by counts](overload.md)
