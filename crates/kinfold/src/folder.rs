@@ -22,6 +22,7 @@ pub(crate) struct Folder {
     path: PathBuf,
     lock: File,
     drive: Arc<Drive>,
+    pub(crate) is_read_only: bool,
 }
 
 impl Folder {
@@ -33,7 +34,15 @@ impl Folder {
         Self::lock(path, lock, Duration::ZERO)
     }
 
-    /// The same with the lock on the folder itself, so that it gets no file. It waits up to `patience`
+    /// Locks a folder whose files must stay as they are.
+    pub(crate) fn open_to_read(path: &Path) -> Result<Self, DiskError> {
+        let lock = File::open(path.join("lock")).at(&path.join("lock"))?;
+        let mut folder = Self::lock(std::path::absolute(path).at(path)?, lock, Duration::ZERO)?;
+        folder.is_read_only = true;
+        Ok(folder)
+    }
+
+    /// As [`Self::open`], with the lock on the folder itself, so that it gets no file. It waits up to `patience`
     /// for another holder to let go.
     pub(crate) fn open_bare(path: &Path, patience: Duration) -> Result<Self, DiskError> {
         let path = std::path::absolute(path).at(path)?;
@@ -43,7 +52,8 @@ impl Folder {
 
     fn lock(path: PathBuf, lock: File, patience: Duration) -> Result<Self, DiskError> {
         let start = Instant::now();
-        let folder = Self { drive: Arc::new(Drive::new(path.clone())), path, lock };
+        let folder =
+            Self { drive: Arc::new(Drive::new(path.clone())), path, lock, is_read_only: false };
         loop {
             match folder.relock() {
                 Err(DiskError::InUse(_)) if start.elapsed() < patience => {

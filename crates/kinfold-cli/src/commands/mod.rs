@@ -17,6 +17,7 @@ pub mod relay;
 pub mod requests;
 pub mod running;
 pub mod service;
+mod service_import;
 pub mod sign_in;
 pub mod space;
 pub mod stale;

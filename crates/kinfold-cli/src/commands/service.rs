@@ -48,6 +48,8 @@ pub enum Service {
         #[command(flatten)]
         settings: Settings,
     },
+    /// Take in the mailboxes of a relay that has stopped. It is safe to run again
+    Import(super::service_import::Arguments),
     /// Start a new generation, after a cell was put back or failed over by force
     Renew {
         /// Only this cell [default: all]
@@ -73,6 +75,9 @@ impl Settings {
 
 impl Service {
     pub fn run(self, globals: &Globals) -> Result<Report> {
+        if let Self::Import(import) = self {
+            return import.run(globals);
+        }
         tokio::runtime::Builder::new_current_thread()
             .enable_all()
             .build()?
@@ -96,6 +101,7 @@ impl Service {
                 Report::new(json!({ "new_partitions": given }))
                     .line(format!("The cells are ready. Partitions that are new: {given}."))
             }
+            Self::Import(_) => unreachable!("it needs no runtime"),
             Self::Status(settings) => status_report(&settings.operator()?.status().await?),
             Self::Move { partitions, to, settings } => {
                 let numbers = Vec::from_iter(partitions.into_iter().flatten().map(usize::from));

@@ -63,16 +63,16 @@ fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_objec
         let family = Family::found(&cluster).await;
 
         // The swap that names an object is the first to delete a leaf.
-        let refuse = "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END';
-            CREATE TRIGGER refuse BEFORE DELETE ON kinfold.leaves FOR EACH ROW EXECUTE FUNCTION refuse()";
-        rig.sql(0, refuse).unwrap();
+        refuse(&rig, "DELETE ON kinfold.leaves");
         family.upload(0).await;
         let written = || Some(rig.objects(family.journal)).filter(|it| !it.is_empty());
         let stray = until("an object", written);
         rig.set(&rig.servers(|it| matches!(it, Server::Relay(_))), State::Down).unwrap();
-        rig.sql(0, "DROP TRIGGER refuse ON kinfold.leaves").unwrap();
+        rig.sql(0, "DROP FUNCTION refuse CASCADE").unwrap();
         rig.set_relays(3).unwrap();
-        until("another in its place", || written().filter(|it| it.len() == 1 && it.is_disjoint(&stray)));
+        until("another in its place", || {
+            written().filter(|it| it.len() == 1 && it.is_disjoint(&stray))
+        });
         family.catch_up(5, &[]).await;
 
         family.outlast_an_outage_and_a_loss(&rig).await;
@@ -105,4 +105,13 @@ fn wrong_settings_are_named(rig: &Rig) {
             "{said}"
         );
     }
+}
+
+/// Fails each commit that would make this change to a row, until the function `refuse` is dropped.
+pub fn refuse(rig: &Rig, change: &str) {
+    let sql = format!(
+        "CREATE FUNCTION refuse() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE lock_not_available; END';
+         CREATE TRIGGER refuse BEFORE {change} FOR EACH ROW EXECUTE FUNCTION refuse()"
+    );
+    rig.sql(0, &sql).unwrap();
 }

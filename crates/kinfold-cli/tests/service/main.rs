@@ -10,6 +10,7 @@ mod commands;
 mod crowd;
 mod drill;
 mod failures;
+mod import;
 mod launcher;
 mod store;
 mod support;

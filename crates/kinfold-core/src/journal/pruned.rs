@@ -77,6 +77,14 @@ impl Journal {
         Ok(())
     }
 
+    /// Drops the rows that stand for forgotten facts, before the other runs are offered again.
+    pub fn drop_forgotten_rows(&self, rows: &mut Rows) -> Result<()> {
+        self.root.pruned.places().try_for_each(|last| {
+            let first = self.segment_key(Place { seq: 0, ..last });
+            rows.delete_range(&first, &self.segment_key(last).next())
+        })
+    }
+
     /// A replica under the next prefix, with the commits and the open agreement but no facts. The runs
     /// that are not forgotten stay under the old prefix, to be offered again.
     pub fn without_facts(&self, rows: &mut Rows) -> Result<Self> {
@@ -93,10 +101,7 @@ impl Journal {
             rows.delete(&self.slot_key(item.slot))?;
             new.keep_statement(rows, &statement)?;
         }
-        for last in self.root.pruned.places() {
-            let first = self.segment_key(Place { seq: 0, ..last });
-            rows.delete_range(&first, &self.segment_key(last).next())?;
-        }
+        self.drop_forgotten_rows(rows)?;
         rows.delete_range(&RowKey::journal(old), &self.key(Table::Statement))?;
         rows.take_growth(old);
         new.news.clear();

@@ -15,6 +15,7 @@ mod depot;
 mod forgetting;
 mod held;
 mod idle;
+mod import;
 mod inbox;
 mod line;
 mod mailbox;
@@ -44,6 +45,7 @@ pub use self::cells::{
 pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Stint, StoreDepot};
+pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
 use self::mailbox::Mailbox;

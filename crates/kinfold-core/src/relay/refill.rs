@@ -166,6 +166,28 @@ impl Gaps {
         self.save(rows)
     }
 
+    /// Opens the gaps of an imported mailbox. Its downtime is left out, which all mailboxes together close.
+    /// Returns whether that one had missed facts.
+    pub fn take_over(&mut self, rows: &mut Rows, imported: &Self) -> Result<bool> {
+        for (gap, refill) in imported.open.range(Gap::Missed..) {
+            let later = self.open.remove(gap).filter(Refill::is_recent);
+            let Refill { since, clock, .. } = *later.as_ref().unwrap_or(refill);
+            self.open.insert(*gap, Refill { since, clock, witnesses: BTreeMap::new() });
+        }
+        self.save(rows).map(|()| imported.open.contains_key(&Gap::Missed))
+    }
+
+    /// Ends the gap of missed facts that began at `since`, unless another has begun in its place.
+    pub fn end_missed(&mut self, rows: &mut Rows, since: Clock) -> Result<()> {
+        self.open.retain(|gap, refill| (*gap, refill.since) != (Gap::Missed, since));
+        self.save(rows)
+    }
+
+    /// Whether the row under `key` holds only for the relay that has written it.
+    pub fn has_row(key: &RowKey) -> bool {
+        [row(), placing_row()].contains(key)
+    }
+
     /// Notes that `phone` has nothing more to give.
     pub fn note_filled(
         &mut self,

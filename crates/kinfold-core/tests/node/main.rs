@@ -17,6 +17,7 @@ mod edits;
 mod forgetting;
 mod health;
 mod history;
+mod imports;
 mod index;
 mod life;
 mod links;

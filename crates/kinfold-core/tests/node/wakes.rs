@@ -50,7 +50,7 @@ fn end(world: &mut World, phone: usize, at_most_ms: u64) -> (bool, Vec<(Cause, O
 
 /// One whole wake, which must end by itself.
 #[track_caller]
-fn sync(world: &mut World, phone: usize) -> Vec<(Cause, Option<usize>)> {
+pub fn sync(world: &mut World, phone: usize) -> Vec<(Cause, Option<usize>)> {
     begin(world, phone);
     let (is_over, left) = end(world, phone, 60_000);
     assert!(is_over, "{left:?}");

@@ -65,6 +65,15 @@ impl RelayOptions {
         }
     }
 
+    /// The journals in the files of admitted and of banned ones. A bad line is an error.
+    pub(super) fn read_lists(&self) -> Result<[Vec<JournalId>; 2]> {
+        let list = |path: PathBuf| {
+            let Listed { journals, fault } = read(&path)?.unwrap_or_default();
+            fault.map_or(Ok(journals), Err)
+        };
+        Ok([list(self.admitted_path())?, list(self.banned_path())?])
+    }
+
     fn admitted_path(&self) -> PathBuf {
         self.admitted_file.clone().unwrap_or_else(|| self.key_file.with_added_extension("admitted"))
     }

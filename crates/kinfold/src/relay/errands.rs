@@ -3,14 +3,13 @@
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use kinfold_core::{Mailboxes, PeerKey, Time};
+use kinfold_core::{Mailboxes, Time};
 use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
 use crate::bucket::{Employer, OpenBucket};
-use crate::files::cannot;
-use crate::{Error, Result, open_key_file};
+use crate::{Error, Result};
 
 struct Loan {
     service: Arc<Service>,
@@ -54,9 +53,7 @@ impl RelayOptions {
     pub fn mark_bucket(&self) -> Result<()> {
         let missing = || Error::Invalid("the settings have no `[bucket]`".into());
         let options = self.bucket.as_ref().ok_or_else(missing)?;
-        self.key_file.metadata().map_err(cannot(format!("read {}", self.key_file.display())))?;
-        let client =
-            &OpenBucket::new(options, PeerKey(open_key_file(&self.key_file)?.public()))?.client;
+        let client = &OpenBucket::new(options, self.public_key()?)?.client;
         client.mark().map_err(|trouble| client.error(&trouble))
     }
 }

@@ -5,6 +5,7 @@ mod descriptors;
 mod errands;
 mod guest;
 mod histogram;
+mod import;
 mod keeper;
 mod metrics;
 mod options;
@@ -24,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::admission::Admission;
 use self::descriptors::Sockets;
+pub use self::import::{Import, ImportCounts};
 use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
 pub use self::urgent::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};

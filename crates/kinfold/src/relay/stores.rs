@@ -1,5 +1,6 @@
 //! Opening what a relay's settings name: its key, and its folder or its service's cells.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use kinfold_core::crypto::SigningSecret;
@@ -7,6 +8,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Mailboxes, PeerKey};
 
 use super::RelayOptions;
+use crate::files::cannot;
 use crate::service::{Postgres, open_shared_key};
 use crate::store::open_noted_mailboxes;
 use crate::{Result, open_key_file};
@@ -18,6 +20,17 @@ impl RelayOptions {
             Some(_) => open_shared_key(&self.key_file),
             None => open_key_file(&self.key_file),
         }
+    }
+
+    /// The key of a relay that has one already.
+    pub(super) fn public_key(&self) -> Result<PeerKey> {
+        self.key_file.metadata().map_err(cannot(format!("read {}", self.key_file.display())))?;
+        Ok(PeerKey(self.open_key()?.public()))
+    }
+
+    /// The file that names the relay's last data folder.
+    pub(super) fn folder_note(&self) -> PathBuf {
+        self.key_file.with_added_extension("folder")
     }
 
     /// The cells, if the relay is one of a service. They get a quarter of `cache_bytes`, for leaves.
@@ -34,7 +47,7 @@ impl RelayOptions {
         let links_max = self.limits.links_max.min(self.connections_max);
         let limits = Limits { links_max, ..self.limits.clone() };
         let Some(cells) = self.open_cells()? else {
-            let note = self.key_file.with_added_extension("folder");
+            let note = self.folder_note();
             return Ok((
                 open_noted_mailboxes(&self.data, Some(&note), limits, cache_bytes, places)?,
                 None,

@@ -42,7 +42,9 @@ use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
 #[cfg(feature = "relay")]
-pub(crate) use self::depot::{BinName, Change, OpenBin, Shelf, open_noted_mailboxes};
+pub(crate) use self::depot::{
+    BinName, Change, OpenBin, Shelf, StoppedFolder, open_noted_mailboxes,
+};
 #[cfg(feature = "relay")]
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;

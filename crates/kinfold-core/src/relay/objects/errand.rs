@@ -104,17 +104,7 @@ impl Errand<'_> {
 
     /// Brings an object's bodies back into the rows, from where they leave with others.
     fn recall(&self, (name, spans): Thin, chore: &mut Chore) -> Result<(), Halt> {
-        let (deliver, delivered) = mpsc::channel();
-        self.bucket.read(
-            self.id,
-            name,
-            0..OBJECT_BYTES_MAX,
-            Box::new(move |it| _ = deliver.send(it)),
-        );
-        let bytes = match delivered.recv().unwrap_or(Err(Miss::OutOfReach)) {
-            Err(Miss::Lost) => Vec::new(),
-            read => read?,
-        };
+        let bytes = read_whole(self.bucket, self.id, name)?;
         let is_rotten = std::cell::Cell::new(false);
         self.commit(|journal, rows| {
             let mut back = Vec::new();
@@ -211,5 +201,19 @@ impl Errand<'_> {
             .relay
             .transact(self.id, (self.clock)(), |_, it| work(&mut it.journal, &mut it.rows));
         done.map_err(Halt::Failed)?.ok_or(Halt::Later)
+    }
+}
+
+/// Waits for an object. One that is lost has no bytes.
+pub(super) fn read_whole(
+    bucket: &dyn Bucket,
+    id: JournalId,
+    name: ObjectName,
+) -> Result<Vec<u8>, Miss> {
+    let (deliver, delivered) = mpsc::channel();
+    bucket.read(id, name, 0..OBJECT_BYTES_MAX, Box::new(move |it| _ = deliver.send(it)));
+    match delivered.recv().unwrap_or(Err(Miss::OutOfReach)) {
+        Err(Miss::Lost) => Ok(Vec::new()),
+        read => read,
     }
 }

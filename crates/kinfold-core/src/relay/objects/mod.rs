@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use self::errand::Errand;
+use self::errand::{Errand, read_whole};
 use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
@@ -25,7 +25,7 @@ use super::{Mailboxes, lock};
 use crate::journal::Journal;
 pub use crate::journal::{Miss, ObjectName};
 use crate::rows::Rows;
-use crate::{JournalId, Result, Time};
+use crate::{DiskError, Error, JournalId, Result, Time};
 
 /// Takes the bytes that a [`Bucket`] has read, on any thread.
 pub type Delivery = Box<dyn FnOnce(Result<Vec<u8>, Miss>) + Send>;
@@ -130,6 +130,29 @@ impl Mailboxes {
         let is_done = Errand { relay: self, bucket, id, clock }.run(&mut chore);
         lock(&self.objects.queue).finish(id, (is_done != Ok(true)).then_some(chore));
         is_done.map(|_| true)
+    }
+
+    /// The same for one mailbox, at once. What it cannot do is left to the sweep.
+    pub fn run_errand_for(&self, id: JournalId, clock: &dyn Fn() -> Time) -> Result<()> {
+        let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(()) };
+        Errand { relay: self, bucket: &**bucket, id, clock }.run(&mut Chore::quiet()).map(drop)
+    }
+
+    /// Puts all bodies that the bucket still has back into rows that will not be committed.
+    pub(super) fn bring_all_back(&self, journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+        for (name, usage) in journal.objects(rows)? {
+            let why = "the relay has values in a bucket, but its settings have no `[bucket]`";
+            let (bucket, _) =
+                self.objects.bucket.get().ok_or_else(|| Error::Invalid(why.into()))?;
+            let down = |_| DiskError::Unavailable("the relay's bucket is out of reach".into());
+            let bytes = read_whole(&**bucket, journal.id, name).map_err(down)?;
+            for (branch, span) in usage.spans {
+                let log = journal.root.branches[branch].tip.log;
+                journal.bring_back(rows, (log, span), |_, away| away.find_in(&bytes, 0))?;
+            }
+        }
+        journal.tally(rows);
+        journal.save(rows)
     }
 
     /// How many mailboxes wait for an errand, or have one.

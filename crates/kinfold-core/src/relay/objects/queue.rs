@@ -57,6 +57,11 @@ impl Bulk {
 }
 
 impl Chore {
+    /// One that waits for no upload.
+    pub fn quiet() -> Self {
+        Self { quiet_tendings: QUIET_TENDINGS, ..Self::default() }
+    }
+
     /// Notes a change, which begins the wait afresh.
     pub fn stir(&mut self, chunk_bytes: u64) {
         (self.chunk_bytes, self.quiet_tendings) = (self.chunk_bytes + chunk_bytes, 0);

@@ -11,7 +11,7 @@ use crate::folder::At;
 use crate::store::FileStore;
 
 /// The depot's own folder, inside the data folder.
-const FOLDER: &str = "mailboxes";
+pub(super) const FOLDER: &str = "mailboxes";
 
 /// Opens the mailboxes in a relay's data folder. The bounds are those of [`Mailboxes::new`].
 ///

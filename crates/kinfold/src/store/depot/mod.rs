@@ -26,6 +26,7 @@ mod segments;
 mod shelf;
 mod snapshot;
 mod stint;
+mod stopped;
 
 use std::ops::Bound;
 use std::path::Path;
@@ -45,6 +46,7 @@ use self::purge::Purge;
 use self::segments::{Segment, Segments};
 pub(crate) use self::shelf::{Change, Shelf};
 use self::snapshot::{Saved, Snapshot};
+pub(crate) use self::stopped::StoppedFolder;
 use super::sectors::Sectors;
 use crate::folder::{Folder, unless_full};
 
@@ -73,6 +75,10 @@ impl FileDepot {
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
         let folder = Folder::open(dir)?;
         let sectors = Arc::new(Sectors::open(&folder)?);
+        Self::of(folder, sectors)
+    }
+
+    fn of(folder: Folder, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
@@ -82,9 +88,15 @@ impl FileDepot {
                     replay(segment, saved.start, salt, &mut shards)?;
                 }
                 let shards = Vec::from_iter(shards.into_iter().map(|(shard, _)| Mutex::new(shard)));
-                let saved =
-                    if is_old { Snapshot::upgrade(salt, &shards, &log, saved)? } else { saved };
+                let saved = if is_old && !log.folder.is_read_only {
+                    Snapshot::upgrade(salt, &shards, &log, saved)?
+                } else {
+                    saved
+                };
                 (salt, shards, saved)
+            }
+            None if log.folder.is_read_only => {
+                return Err(DiskError::Damaged("the mailboxes have no index".into()));
             }
             None => {
                 let salt = getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?;

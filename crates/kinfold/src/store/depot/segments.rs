@@ -174,8 +174,9 @@ impl Segments {
 impl Segment {
     fn open(folder: &Folder, sectors: &Arc<Sectors>, start: u64) -> Result<Self, DiskError> {
         let path = folder.path().join(name_of(start));
+        let file = if folder.is_read_only { File::open(&path) } else { open_private(&path) };
         // What lies beside a piece belongs to other bins.
-        let file = open_private(&path).and_then(without_read_ahead).at(&path)?;
+        let file = file.and_then(without_read_ahead).at(&path)?;
         let bytes = AtomicU64::new(file.metadata().at(&path)?.len());
         let (live_bytes, is_unsynced) = Default::default();
         Ok(Self { start, file, path, sectors: sectors.clone(), bytes, live_bytes, is_unsynced })

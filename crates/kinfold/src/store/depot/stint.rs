@@ -24,10 +24,8 @@ pub(super) fn begin(
     noted: Option<u64>,
 ) -> Result<(Stint, bool), DiskError> {
     let random = || getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()));
-    let number = match folder.has(FILE)? {
-        true => read(folder, sectors)?.filter(|number| noted.is_none_or(|noted| noted == *number)),
-        false => noted.is_none().then_some(Stint::default().folder),
-    };
+    let number =
+        last(folder, sectors, noted).map(|(number, is_copy)| (!is_copy).then_some(number))?;
     let is_known = number.is_some();
     if !is_known {
         let folder = folder.path().display();
@@ -49,6 +47,19 @@ pub(super) fn born_s(folder: &Path) -> u64 {
         .map_or(0, |it| it.as_secs())
 }
 
+/// The number that the folder has had so far, and whether it is a copy.
+pub(super) fn last(
+    folder: &Folder,
+    sectors: &Sectors,
+    noted: Option<u64>,
+) -> Result<(u64, bool), DiskError> {
+    if !folder.has(FILE)? {
+        return Ok((Stint::default().folder, noted.is_some()));
+    }
+    let (number, is_original) = read(folder, sectors)?.unwrap_or_default();
+    Ok((number, !is_original || noted.is_some_and(|noted| noted != number)))
+}
+
 /// The number of the relay's last folder, which is kept at `path`, outside of it.
 pub(super) fn noted(path: &Path) -> Result<Option<u64>, DiskError> {
     let text = match std::fs::read(path) {
@@ -65,14 +76,14 @@ pub(super) fn note(path: &Path, number: u64) {
     }
 }
 
-/// `None` for a copy, and for a file that is missing or damaged. An error says nothing about the folder.
-fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<u64>, DiskError> {
+/// Its number, and whether it is the original. `None` for a file that is missing or damaged. An error says nothing about the folder.
+fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<(u64, bool)>, DiskError> {
     let path = folder.path().join(FILE);
     let bytes = sectors.read_file(&path)?;
     let parts = bytes.split_first_chunk().and_then(|(it, rest)| Some((*it, *rest.first_chunk()?)));
     let Some((number, mark)) = parts else { return Ok(None) };
     let origin = File::open(&path).and_then(|file| Origin::of(&file)).at(&path)?;
-    Ok(origin.made(mark).then_some(u64::from_le_bytes(number)))
+    Ok(Some((u64::from_le_bytes(number), origin.made(mark))))
 }
 
 fn write(folder: &Folder, number: u64) -> Result<(), DiskError> {

@@ -1,0 +1,108 @@
+//! Stopped relays of earlier releases are imported, and their phones carry on.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use kinfold::vault::FileVault;
+use kinfold::{Vault, VaultContents};
+use kinfold_cli::cluster::{Cluster, Lifetime};
+use kinfold_fleet::sites::{Plan, Server};
+use serde_json::{Value, json};
+
+use crate::support::{PROGRAM, Rig, until};
+
+const PHONES: [&str; 7] = ["ann", "tablet", "bo", "cy", "di", "ed", "flo"];
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Option<Vec<u8>>> {
+    let paths = walkdir::WalkDir::new(folder).into_iter().map(|it| it.unwrap().into_path());
+    paths.map(|path| (path.clone(), fs::read(path).ok())).collect()
+}
+
+fn command(rig: &Rig, relay: &Path, words: &[&str]) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.args(["--json", "service", "import"]).arg(relay).args(words);
+    command.arg("--config").arg(rig.folder(Server::Relay(0)).join("relay.toml"));
+    command
+}
+
+/// Returns its counts, or what it said if it failed. Either way, the relay's files stay as they were.
+fn import(rig: &Rig, relay: &Path, words: &[&str]) -> Result<Value, String> {
+    let (before, output) = (files(relay), command(rig, relay, words).output().unwrap());
+    assert!(files(relay) == before);
+    let report =
+        serde_json::from_slice::<Value>(&output.stdout).ok().filter(|_| output.status.success());
+    report
+        .map(|mut it| it["mailboxes"].take())
+        .ok_or(String::from_utf8_lossy(&output.stderr).into())
+}
+
+/// As an upgrade finds a phone: its vault is no copy, and its relays' names lead to the service.
+fn install(home: &Path, address: &str) {
+    let mut vault = FileVault::open(&home.join("vault")).unwrap();
+    if let VaultContents::Copied(blob) = vault.load().unwrap() {
+        vault.store(&blob).unwrap();
+    }
+    let settings = fs::read_to_string(home.join("phone.toml")).unwrap();
+    let settings = settings.replace("127.0.0.1:27440", address).replace("127.0.0.1:27441", address);
+    fs::write(home.join("phone.toml"), settings).unwrap();
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
+    let old = tempfile::tempdir().unwrap();
+    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/import/0.7.0.tar.gz");
+    assert!(
+        Command::new("tar").args(["-xzf", fixture]).current_dir(&old).status().unwrap().success()
+    );
+    let relays = ["relay-0", "relay-1"].map(|name| old.path().join(name));
+    let keys = relays.each_ref().map(|relay| relay.join("relay.key"));
+    let relay_settings = serde_json::from_value(json!({ "old_key_files": keys })).unwrap();
+    let rig = Rig::start(Plan { relay_settings, ..Plan::new(1, 1) });
+    let phones = Cluster::open(Path::new(PROGRAM), old.path(), Lifetime::Attached).unwrap();
+    PHONES.iter().for_each(|name| install(&phones.home(name), &rig.layout().door(0).to_string()));
+
+    assert!(import(&rig, &relays[0], &[]).unwrap_err().contains("--copy final"));
+    kill_amid_a_copy(&rig, &relays[0]);
+    assert_eq!(import(&rig, &relays[0], &["--copy=final"]), Ok(json!({ "copied": 1 })));
+    let why = phones.run("flo", &["sync"]).unwrap_err().message;
+    assert!(why.contains("refill") || why.contains("catch"), "one mailbox is not enough: {why}");
+    assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "merged": 1 })));
+    assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "known": 1 })));
+    let counts = ["admitted", "banned", "seats", "leaves"]
+        .map(|table| format!("(SELECT count(*) FROM kinfold.{table})"));
+    assert_eq!(rig.sql(0, &format!("SELECT {}", counts.join(","))).unwrap(), "1|1|7|0");
+
+    // The guardians wake before the devices, which alone could upload the mail again.
+    for name in ["bo", "cy", "di", "ann", "tablet"] {
+        let wake = phones.run(name, &["sync"]).unwrap();
+        assert!(wake["sent_bytes"].as_u64().unwrap() < 20_000, "{name}: {wake}");
+    }
+    for (device, key) in [("ann", "note"), ("ann", "photo"), ("tablet", "photo")] {
+        assert_eq!(phones.run(device, &["get", key]).unwrap()["version"]["state"], "acknowledged");
+    }
+    folders_of_0_5_0_and_0_6_0_are_imported_too(&rig, &relays[0]);
+}
+
+/// The commit that ends a copy is the first to list a seat.
+fn kill_amid_a_copy(rig: &Rig, relay: &Path) {
+    crate::bucket::refuse(rig, "INSERT ON kinfold.seats");
+    let mut import = command(rig, relay, &["--copy=final"]).stderr(Stdio::null()).spawn().unwrap();
+    let has_rows = || rig.sql(0, "SELECT count(*) > 0 FROM kinfold.leaves").unwrap() == "t";
+    until("half a copy", || has_rows().then_some(()));
+    import.kill().and_then(|()| import.wait()).unwrap();
+    rig.sql(0, "DROP FUNCTION refuse CASCADE").unwrap();
+}
+
+fn folders_of_0_5_0_and_0_6_0_are_imported_too(rig: &Rig, relay: &Path) {
+    let fixtures = concat!(env!("CARGO_MANIFEST_DIR"), "/../kinfold/tests/formats/fixtures");
+    fs::remove_file(relay.join("relay.key.folder")).unwrap();
+    for release in ["0.5.0", "0.6.0"] {
+        fs::remove_dir_all(relay.join("data")).unwrap();
+        let data = format!("{fixtures}/{release}/relay/data");
+        assert!(Command::new("cp").args(["-R", &data]).arg(relay).status().unwrap().success());
+        assert_eq!(import(rig, relay, &[]), Ok(json!({ "copied": 1 })), "{release}");
+    }
+}

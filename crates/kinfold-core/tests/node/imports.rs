@@ -1,0 +1,159 @@
+//! Two relays stop, and their mailboxes go to a service that answers to both keys.
+
+use std::sync::Arc;
+
+use kinfold_core::cluster::{MemoryBucket, Service};
+use kinfold_core::limits::Limits;
+use kinfold_core::*;
+
+use crate::wakes::sync;
+use crate::world::*;
+
+const RELAYS: [usize; 2] = [PHONES, PHONES + 1];
+const PHOTO_BYTES: usize = 2_500_000;
+
+/// Phones that cannot reach each other, all level with both relays.
+fn before() -> (World, Service) {
+    let mut world = World::new(2);
+    world.put(OWNER, "first", &bytes(0, PHOTO_BYTES));
+    world.run_for(60_000);
+    world.only(&[]);
+    for phone in 0..PHONES {
+        world.peers[phone].config.direct = Direct::Never;
+        world.restart(phone);
+    }
+    (world, Service::new(1))
+}
+
+/// The phone wakes while only `relay` is in reach.
+fn mail(world: &mut World, phone: usize, relay: usize) {
+    RELAYS.into_iter().for_each(|it| world.set_online(it, it == relay));
+    world.only(&[phone]);
+    world.run_for(20_000);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|it| world.set_online(it, true));
+}
+
+fn try_import(world: &mut World, service: &Service, relay: usize) -> Result<Imported> {
+    let host = &world.peers[relay];
+    let depot = StoreDepot::new(host.disk.snapshot().to_disk().store()).unwrap();
+    let mailboxes = &Mailboxes::new(Box::new(depot), Limits::relay(), usize::MAX, 1);
+    host.bucket.iter().for_each(|it| mailboxes.use_bucket(Arc::new(it.clone()), Keep::Always));
+    let from = Stopped { mailboxes, key: host.key, relays: &host.config.relays };
+    let importer = Mailboxes::on(service.connect(0, 0), Limits::relay(), usize::MAX, 1);
+    importer.import(&from, world.journal, world.time(relay))
+}
+
+fn point_at(world: &mut World, service: &Service, relay: usize) {
+    (world.peers[relay].service, world.peers[relay].bucket) = (Some((service.clone(), 0)), None);
+    world.restart(relay);
+}
+
+fn import(world: &mut World, service: &Service, relay: usize) -> Imported {
+    let imported = try_import(world, service, relay).unwrap();
+    point_at(world, service, relay);
+    imported
+}
+
+/// Three guardians acknowledge these saves of the two devices, before those have woken.
+#[track_caller]
+fn assert_carries_on(world: &mut World, saves: [Head; 2]) {
+    world.frames.clear();
+    for phone in [2, 3, 4, OWNER, SECOND] {
+        assert_eq!(sync(world, phone), [], "phone {phone}");
+    }
+    assert!(world.acked(OWNER, saves[0]) && world.acked(SECOND, saves[1]));
+    let uploads = world.frames.iter().filter(|(from, ..)| *from < PHONES);
+    assert!(uploads.into_iter().all(|(.., frame)| tap::lineages(frame, world.journal).is_empty()));
+}
+
+fn split_mail(world: &mut World) -> [Head; 2] {
+    [OWNER, SECOND].map(|device| {
+        let save = world.put(device, &format!("photo-{device}"), &bytes(1, 300_000));
+        mail(world, device, RELAYS[device]);
+        save
+    })
+}
+
+#[test]
+fn mail_and_a_proposal_that_only_one_relay_has_need_no_upload_in_either_order() {
+    for [first, second] in [RELAYS, [RELAYS[1], RELAYS[0]]] {
+        let (mut world, service) = before();
+        let saves = split_mail(&mut world);
+        world.propose(SECOND, Operation::Rotate);
+        mail(&mut world, SECOND, RELAYS[1]);
+        assert_eq!(import(&mut world, &service, first), Imported::Copied);
+        assert_eq!(import(&mut world, &service, second), Imported::Merged);
+        assert_eq!(import(&mut world, &service, first), Imported::Known);
+        let digest = tap::stored(service.rows(world.journal), world.journal, 0).unwrap().0;
+        assert!(saves.iter().all(|save| digest.contains(&save.fact)));
+        (0..5).for_each(|_| world.wake(&[2, 3, 4]));
+        assert_eq!(world.status(2).epoch, Some(1));
+        assert_carries_on(&mut world, saves);
+    }
+}
+
+#[test]
+fn a_journal_is_not_current_until_both_mailboxes_are_in() {
+    let (mut world, service) = before();
+    let saves = split_mail(&mut world);
+    import(&mut world, &service, RELAYS[0]);
+    point_at(&mut world, &service, RELAYS[1]);
+    assert!(matches!(sync(&mut world, 5)[..], [(Cause::Refilling, _), ..]));
+    import(&mut world, &service, RELAYS[1]);
+    assert_carries_on(&mut world, saves);
+}
+
+#[test]
+fn the_gap_of_relays_that_one_phone_has_refilled_comes_along() {
+    let (mut world, service) = before();
+    for relay in RELAYS {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    world.only(&[6]);
+    world.run_for(60_000);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| _ = import(&mut world, &service, relay));
+    assert!(matches!(sync(&mut world, OWNER)[..], [(Cause::Refilling, _), ..]));
+    world.wake(&[2, 3, 4]);
+    assert_eq!(sync(&mut world, OWNER), []);
+}
+
+#[test]
+fn mail_comes_along_from_a_relay_that_has_let_go_of_facts_which_the_other_never_had() {
+    for [first, second] in [RELAYS, [RELAYS[1], RELAYS[0]]] {
+        let ((mut world, service), bucket) = (before(), MemoryBucket::default());
+        bucket.state().keep = Keep::UntilHeld;
+        world.peers[RELAYS[0]].bucket = Some(bucket.clone());
+        world.restart(RELAYS[0]);
+        world.put(OWNER, "let go", &bytes(2, 300_000));
+        ROSTER.repeat(3).into_iter().for_each(|phone| mail(&mut world, phone, RELAYS[0]));
+        assert!(bucket.state().objects.is_empty() && world.counters(RELAYS[0]).held_bytes < 50_000);
+        world.put(OWNER, "photo", &bytes(3, 300_000));
+        mail(&mut world, OWNER, RELAYS[0]);
+        assert_eq!(bucket.state().objects.len(), 1);
+
+        assert_eq!(import(&mut world, &service, first), Imported::Copied);
+        assert_ne!(import(&mut world, &service, second), Imported::Incomplete);
+        world.wake(&[2, 3, 4, SECOND]);
+        assert!(world.settled(SECOND, "photo") == [bytes(3, 300_000)]);
+    }
+}
+
+#[test]
+fn an_import_that_is_cut_short_is_run_again_though_a_phone_has_filled_the_mailbox_since() {
+    let (mut world, service) = before();
+    let saves = split_mail(&mut world);
+    service.set_hung(0, true);
+    let cut_short = try_import(&mut world, &service, RELAYS[0]);
+    assert!(matches!(cut_short, Err(Error::Disk(DiskError::Unavailable(_)))));
+    service.set_hung(0, false);
+    RELAYS.into_iter().for_each(|relay| point_at(&mut world, &service, relay));
+    world.wake(&[5, 6, 2]);
+    service.lose_answer(0, true);
+    RELAYS
+        .into_iter()
+        .for_each(|it| assert_eq!(import(&mut world, &service, it), Imported::Merged));
+    assert_carries_on(&mut world, saves);
+}

@@ -1,0 +1,59 @@
+//! Reading the data folder of a relay that has stopped, without changing a byte of it.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use kinfold_core::limits::Limits;
+use kinfold_core::{Error, Mailboxes, Result, Stint};
+use tempfile::TempDir;
+
+use super::migrate::FOLDER;
+use super::{FileDepot, open_mailboxes, stint};
+use crate::folder::{At, Folder};
+use crate::store::FileStore;
+use crate::store::sectors::Sectors;
+
+const CACHE_BYTES: usize = 64 << 20;
+
+/// The relay cannot start until this is dropped.
+pub(crate) struct StoppedFolder {
+    pub mailboxes: Arc<Mailboxes>,
+    /// Whether it is not the very folder that the relay used last.
+    pub is_copy: bool,
+    _old: Option<Folder>,
+    _scratch: TempDir,
+}
+
+impl StoppedFolder {
+    /// `note` names the relay's last folder. The mailboxes of a copy count as lost, unless it `is_final`.
+    pub fn open(data: &Path, note: &Path, is_final: bool) -> Result<Self> {
+        let _scratch = tempfile::tempdir().at(&std::env::temp_dir())?;
+        if FileStore::exists(data)? {
+            // Opening the store of 0.5.0 rewrites it.
+            let _old = Some(Folder::open_to_read(data)?);
+            for entry in fs::read_dir(data).at(data)? {
+                let entry = entry.at(data)?;
+                if entry.path().is_file() {
+                    let copy = _scratch.path().join(entry.file_name());
+                    fs::copy(entry.path(), &copy).at(&copy)?;
+                }
+            }
+            let mailboxes = open_mailboxes(_scratch.path(), Limits::relay(), CACHE_BYTES, 1)?;
+            return Ok(Self { mailboxes, is_copy: false, _old, _scratch });
+        }
+        if !data.join(FOLDER).is_dir() {
+            return Err(Error::NotFound(format!("{} holds no mailboxes", data.display())));
+        }
+        let folder = Folder::open_to_read(&data.join(FOLDER))?;
+        let sectors = Arc::new(Sectors::open(&Folder::open(_scratch.path())?)?);
+        let (number, is_copy) = stint::last(&folder, &sectors, stint::noted(note)?)?;
+        let depot = FileDepot::of(folder, sectors)?;
+        depot.stint.get_or_init(|| Stint {
+            folder: if is_copy && !is_final { !number } else { number },
+            id: 0,
+        });
+        let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), CACHE_BYTES, 1);
+        Ok(Self { mailboxes, is_copy, _old: None, _scratch })
+    }
+}
