@@ -5,6 +5,11 @@ use std::ops::Range;
 use kinfold_fleet::hostile::{self, Kind, Trials};
 
 #[test]
+fn the_promises_hold_while_buckets_fail() {
+    hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
+}
+
+#[test]
 fn all_hear_the_statements_of_a_later_release() {
     hold(Kind::Releases, 0..20, &["later_hint", "later_statement"]);
 }

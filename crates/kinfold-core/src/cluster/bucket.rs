@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::ids::decode;
 use crate::journal::Segment;
-use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName, StoreDepot};
+use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName};
 
 /// Clones are handles on the same bucket.
 #[derive(Clone, Default)]
@@ -37,9 +37,9 @@ pub struct BucketState {
 }
 
 impl MemoryBucket {
-    /// The object that a row of a relay's [`StoreDepot`] names, if any.
+    /// The object that a row of a mailbox names, if any.
     pub fn named_by(key: &[u8], row: &[u8]) -> Option<ObjectName> {
-        Bin::Mailbox(JournalId::default()).log_of(key.get(StoreDepot::PREFIX_BYTES..)?)?;
+        Bin::Mailbox(JournalId::default()).log_of(key)?;
         decode::<Segment>(row)?.run.bodies.iter().find_map(|body| Some(body.away()?.object))
     }
 

@@ -51,6 +51,7 @@ pub(super) fn run(trial: &mut Trial<'_>, kind: Kind) -> Result<()> {
         people::have_ways_out(trial)?;
         match kind {
             Kind::Months => months::waits_end(trial, &mut calm)?,
+            Kind::Buckets => super::buckets::strays_go(trial, &mut calm)?,
             Kind::People => people::run(trial, &mut calm)?,
             Kind::Consent => consent::run(trial, &mut calm)?,
             Kind::Releases => releases::all_hear(trial, &mut calm)?,

@@ -3,6 +3,7 @@
 //! A trial is a storm, in which the promises are checked at each step, and then a calm, in which
 //! all but the guardians that a roster can spare are healed and everything has to finish.
 
+mod buckets;
 mod calm;
 mod check;
 mod command;
@@ -67,6 +68,8 @@ pub enum Kind {
     Consent,
     /// Every fault, while half the phones run a later release with a new hint and a new statement
     Releases,
+    /// Every fault, while relays move large values to buckets that fail too
+    Buckets,
 }
 
 /// Which trials to run.
@@ -123,6 +126,9 @@ pub fn run_seed(
         }
         if kind == Kind::Releases {
             releases::speak_amid_faults(&mut trial)?;
+        }
+        if kind == Kind::Buckets {
+            buckets::save_amid_faults(&mut trial)?;
         }
         calm::run(&mut trial, kind)
     });

@@ -137,6 +137,10 @@ impl Plan {
     pub(super) fn adapt(&mut self, kind: Kind, dice: &mut Dice) {
         match kind {
             Kind::Honest => {}
+            Kind::Buckets => {
+                (self.move_count, self.spins) = (self.move_count / 4, false);
+                (self.relays, self.small_quota) = (self.relays.max(1), false);
+            }
             Kind::Releases => (self.move_count, self.spins) = (self.move_count / 2, false),
             Kind::Deletes if dice.percent(70) => {}
             Kind::Moves | Kind::Deletes => {

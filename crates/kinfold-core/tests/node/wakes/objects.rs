@@ -1,7 +1,9 @@
 //! A relay whose large values and old facts lie in a bucket, which fails.
 
+use std::sync::Arc;
+
 use kinfold_core::cluster::MemoryBucket;
-use kinfold_core::limits::{OBJECT_BYTES_MAX, UNASKED_WAIT_S};
+use kinfold_core::limits::{Limits, OBJECT_BYTES_MAX, UNASKED_WAIT_S};
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
 
@@ -181,6 +183,46 @@ fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
         assert!(bucket.state().objects.len() == 1 && world.counters(RELAY).held_bytes < 50_000);
         assert_fetches_photos(&mut world, 1);
     }
+}
+
+/// A service that holds a photo, and two more relays of it, which have read that head and have a bucket.
+fn rivals() -> (World, MemoryBucket, [Arc<Mailboxes>; 2]) {
+    let ((mut world, service), bucket) = (crate::service::founded(1), MemoryBucket::default());
+    world.only(&[]);
+    upload(&mut world, 0);
+    let relays = [RELAY, RELAY + 1].map(|relay| {
+        let mailboxes = Mailboxes::on(service.connect(relay, 0), Limits::relay(), usize::MAX, 1);
+        mailboxes.use_bucket(Arc::new(bucket.clone()), Keep::Always);
+        mailboxes.note_listed(world.journal, &[], world.time(RELAY)).unwrap();
+        mailboxes
+    });
+    world.peers[RELAY + SECOND].bucket = Some(bucket.clone());
+    (world, bucket, relays)
+}
+
+#[test]
+fn a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_that() {
+    let (mut world, bucket, [slow, other]) = rivals();
+    let (id, now) = (world.journal, world.time(RELAY));
+    let overtake = move || other.run_errand_for(id, &|| now.after_sleep(60)).unwrap();
+    bucket.state().after_write = Some(Box::new(overtake));
+    slow.run_errand_for(id, &|| now).unwrap();
+    assert!(bucket.state().writes == 2 && bucket.state().objects.len() == 1);
+    world.restart(RELAY + SECOND);
+    assert_fetches_photos(&mut world, 1);
+}
+
+#[test]
+fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
+    let (world, bucket, [behind, other]) = rivals();
+    let (id, now) = (world.journal, world.time(RELAY));
+    other.run_errand_for(id, &|| now).unwrap();
+    behind.note_listed(id, &bucket.list(id).unwrap(), now).unwrap();
+    assert_eq!(behind.errand_count(), 1, "it takes the object for a stray");
+    for _ in 0..10 {
+        behind.tend(now).and_then(|()| behind.run_errand(&|| now)).unwrap();
+    }
+    assert!(behind.errand_count() == 0 && bucket.state().objects.len() == 1);
 }
 
 #[test]

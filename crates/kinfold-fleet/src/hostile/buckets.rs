@@ -1,0 +1,123 @@
+//! The relays keep bodies in buckets, which go down, hide writes, and lose or rot objects.
+//!
+//! The checkers: a relay never deletes an object that its store names, and in the end it keeps no other.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, ensure};
+use kinfold_core::cluster::MemoryBucket;
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::{Bucket, DiskError, Keep, ObjectName, StoreDepot};
+
+use super::calm::Calm;
+use super::trial::Trial;
+use super::{edits, life, storm};
+use crate::sim::{HostId, SECOND_US};
+
+/// How many spells of faults follow the storm, with a large value saved before each.
+const SPELLS: u64 = 8;
+const SPELL_MOVES: u64 = 3;
+
+pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
+    trial.edits.large = (80, trial.dice.pick(&[200_000, 700_000]));
+    let shared = trial.plan.cells.map(|_| MemoryBucket::default());
+    for relay in trial.plan.relay_hosts() {
+        let bucket = shared.clone().unwrap_or_default();
+        bucket.state().keep = trial.dice.pick(&[Keep::Always, Keep::Always, Keep::UntilHeld]);
+        trial.world.peers[relay].bucket = Some(bucket);
+        trial.world.restart(relay);
+    }
+    for _ in 0..SPELLS {
+        let editor = trial.dice.pick(&trial.devices);
+        trial.world.set_online(editor, true);
+        edits::edit(trial, editor)?;
+        buckets(trial).iter().for_each(|(relay, bucket)| strike(trial, *relay, bucket));
+        trial.run_for(8 * SECOND_US, 0)?;
+        none_is_deleted_early(trial)?;
+        storm::blow(trial, SPELL_MOVES)?;
+        if trial.dice.percent(25) {
+            life::pass_days(trial, 8)?;
+        }
+    }
+    for (_, bucket) in buckets(trial) {
+        let state = &mut *bucket.state();
+        (state.is_down, state.hides_writes, state.after_write) = (false, false, None);
+    }
+    Ok(())
+}
+
+/// Has each relay look through its bucket, and requires that no stray object is then left.
+pub(super) fn strays_go(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+    calm.until(trial, |trial| {
+        none_is_deleted_early(trial)?;
+        let mut left = None;
+        for (relay, bucket) in buckets(trial) {
+            let (host, now) = (&trial.world.peers[relay], trial.world.time(relay));
+            let Some(node) = host.relay.as_ref().filter(|_| host.online) else { continue };
+            let (mut strays, named) =
+                (bucket.list(trial.journal).unwrap_or_default(), named(trial, relay));
+            strays.retain(|name| !named.contains(name));
+            if !strays.is_empty() {
+                node.mailboxes().tend(now)?;
+                node.mailboxes().note_listed(trial.journal, &strays, now)?;
+                trial.world.stir(relay);
+                left = Some(format!("{} keeps the stray objects {strays:?}", trial.name(relay)));
+            }
+        }
+        Ok(left)
+    })
+}
+
+fn none_is_deleted_early(trial: &mut Trial<'_>) -> Result<()> {
+    for (relay, bucket) in buckets(trial) {
+        for name in named(trial, relay) {
+            trial.record("object_checked", relay, format_args!("{name:?}"));
+            ensure!(
+                !bucket.state().deleted.contains(&name)
+                    || trial.plan.relay_hosts().any(|it| trial.put_back.contains(&it)),
+                "{} has deleted the object {name:?}, which its store names",
+                trial.name(relay)
+            );
+        }
+    }
+    Ok(())
+}
+
+fn strike(trial: &mut Trial<'_>, relay: HostId, bucket: &MemoryBucket) {
+    let (state, disk) = (&mut *bucket.state(), trial.world.disk(relay).clone());
+    (state.is_down, state.hides_writes) = (trial.dice.percent(15), trial.dice.percent(10));
+    let object = trial.dice.sample(&Vec::from_iter(state.objects.keys().copied()), 1).pop();
+    let error = DiskError::Failed("the power is cut".into());
+    let crash = Fault { point: Point::Sync, after: 0, error, lands: trial.dice.percent(50) };
+    let fault = match (trial.dice.within(0..=9), object) {
+        (0, Some(object)) => state.objects.remove(&object).map(|_| "object_lost"),
+        (1, Some(object)) => state.objects.get_mut(&object).map(|bytes| {
+            let at = trial.dice.within(0..=bytes.len() as u64 - 1);
+            bytes[at as usize] ^= 1;
+            "object_rotten"
+        }),
+        (2 | 3, _) => {
+            state.after_write = Some(Box::new(move || disk.set_fault(Some(crash))));
+            Some("crash_after_object")
+        }
+        _ => None,
+    };
+    fault.into_iter().for_each(|fault| trial.record(fault, relay, format_args!("")));
+}
+
+fn buckets(trial: &Trial<'_>) -> Vec<(HostId, MemoryBucket)> {
+    let bucket = |relay: HostId| Some((relay, trial.world.peers[relay].bucket.clone()?));
+    trial.plan.relay_hosts().filter_map(bucket).collect()
+}
+
+fn named(trial: &Trial<'_>, relay: HostId) -> BTreeSet<ObjectName> {
+    if let Some((service, _)) = &trial.world.peers[relay].service {
+        let rows =
+            service.rows(trial.journal).scan(&[], &[u8::MAX], usize::MAX).unwrap_or_default();
+        return rows.iter().filter_map(|(key, row)| MemoryBucket::named_by(key, row)).collect();
+    }
+    let disk = trial.world.disk(relay).snapshot().without_rot();
+    disk.rows()
+        .filter_map(|(key, row)| MemoryBucket::named_by(key.get(StoreDepot::PREFIX_BYTES..)?, row))
+        .collect()
+}
