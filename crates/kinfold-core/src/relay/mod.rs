@@ -171,7 +171,7 @@ impl Mailboxes {
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
     pub fn wants_tending(&self) -> bool {
-        self.commits.is_needed() || lock(&self.sweep).is_wanted || self.wants_errands()
+        self.commits.is_needed() || lock(&self.sweep).is_wanted || self.wants_hauls()
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd

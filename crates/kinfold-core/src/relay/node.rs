@@ -132,7 +132,7 @@ impl RelayNode {
                 Timer::End(cell) => self.end_round(cell),
             }
         }
-        while self.mailboxes.run_errand(&|| now)? {}
+        while self.mailboxes.run_haul(&|| now)? {}
         while let Some(link) = { lock(&self.ready).pop_first() } {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;

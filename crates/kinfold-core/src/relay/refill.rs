@@ -177,6 +177,24 @@ impl Gaps {
         self.save(rows).map(|()| imported.open.contains_key(&Gap::Missed))
     }
 
+    /// Notes that a mailbox has just been copied from `imported`, and awaits the journal's others.
+    pub fn begin_copy(
+        rows: &mut Rows,
+        relay: &Mailboxes,
+        (id, imported): (JournalId, &Self),
+        now: Time,
+    ) -> Result<()> {
+        let mut gaps = Self { lacks_device: true, ..Self::found(rows, relay, id, now)? };
+        gaps.succeed(rows, imported, now)?;
+        gaps.begin(rows, Gap::Missed, now)
+    }
+
+    /// Notes that the mailbox holds all that `imported` did, so a stamp from there shows no loss.
+    pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
+        self.lacks_device &= imported.lacks_device;
+        self.renew(rows, Some(imported.stamp()), now)
+    }
+
     /// Ends the gap of missed facts that began at `since`, unless another has begun in its place.
     pub fn end_missed(&mut self, rows: &mut Rows, since: Clock) -> Result<()> {
         self.open.retain(|gap, refill| (*gap, refill.since) != (Gap::Missed, since));
@@ -185,7 +203,7 @@ impl Gaps {
 
     /// Whether the row under `key` holds only for the relay that has written it.
     pub fn has_row(key: &RowKey) -> bool {
-        [row(), placing_row()].contains(key)
+        [row(), placing_row(), lineage_row()].contains(key)
     }
 
     /// Notes that `phone` has nothing more to give.

@@ -98,8 +98,9 @@ fn a_journal_is_not_current_until_both_mailboxes_are_in() {
     let (mut world, service) = before();
     let saves = split_mail(&mut world);
     import(&mut world, &service, RELAYS[0]);
-    point_at(&mut world, &service, RELAYS[1]);
-    assert!(matches!(sync(&mut world, 5)[..], [(Cause::Refilling, _), ..]));
+    world.set_online(RELAYS[1], false);
+    assert!(sync(&mut world, 5).contains(&(Cause::Refilling, Some(RELAYS[0]))));
+    world.set_online(RELAYS[1], true);
     import(&mut world, &service, RELAYS[1]);
     assert_carries_on(&mut world, saves);
 }

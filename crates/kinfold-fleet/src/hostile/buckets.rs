@@ -97,7 +97,11 @@ fn strike(trial: &mut Trial<'_>, relay: HostId, bucket: &MemoryBucket) {
             "object_rotten"
         }),
         (2 | 3, _) => {
-            state.after_write = Some(Box::new(move || disk.set_fault(Some(crash))));
+            let (service, id) = (trial.world.peers[relay].service.clone(), trial.journal);
+            state.after_write = Some(Box::new(move || match service {
+                Some((service, _)) => service.lose_answer(service.cell_of(id), crash.lands),
+                None => disk.set_fault(Some(crash)),
+            }));
             Some("crash_after_object")
         }
         _ => None,

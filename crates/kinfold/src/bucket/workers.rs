@@ -1,4 +1,4 @@
-//! The threads that run the mailboxes' errands, watch the bucket, and look through it for stray objects.
+//! The threads that run the mailboxes' hauls, watch the bucket, and look through it for stray objects.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,8 +13,8 @@ use crate::files::cannot;
 use crate::{Error, Result};
 
 /// Each holds one object in memory at most.
-const ERRAND_THREADS: usize = 8;
-const ERRAND_POLL: Duration = Duration::from_millis(500);
+const HAUL_THREADS: usize = 8;
+const HAUL_POLL: Duration = Duration::from_millis(500);
 /// A bucket that is down is tried after each turn, and one that is up after this many.
 const WATCH_TURN: Duration = Duration::from_secs(1);
 const WATCH_TURNS: u32 = 10;
@@ -50,20 +50,20 @@ impl Client {
         let guard = client.stop.clone().drop_guard();
         relay.mailboxes().use_bucket(Arc::new(client.clone()), self.shared.options.keep);
         type Job = fn(&Client, &dyn Employer) -> Result<()>;
-        let errands: [Job; _] = [Self::run_errands; ERRAND_THREADS];
-        for job in errands.into_iter().chain([Self::watch, Self::find_strays]) {
+        let hauls: [Job; _] = [Self::run_hauls; HAUL_THREADS];
+        for job in hauls.into_iter().chain([Self::watch, Self::find_strays]) {
             let (client, relay) = (client.clone(), relay.clone());
             let work = move || job(&client, &*relay).unwrap_or_else(|error| relay.fail(error));
-            let thread = std::thread::Builder::new().name("kinfold-errand".into());
+            let thread = std::thread::Builder::new().name("kinfold-haul".into());
             thread.spawn(work).map_err(cannot("start a thread"))?;
         }
         Ok(guard)
     }
 
-    fn run_errands(&self, relay: &dyn Employer) -> Result<()> {
-        while self.rest(ERRAND_POLL) {
+    fn run_hauls(&self, relay: &dyn Employer) -> Result<()> {
+        while self.rest(HAUL_POLL) {
             // A bucket that only refuses writes would otherwise keep the store busy.
-            while relay.mailboxes().run_errand(&|| relay.now())?
+            while relay.mailboxes().run_haul(&|| relay.now())?
                 && self.shared.failure.lock().is_none()
                 && !self.stop.is_cancelled()
             {}

@@ -80,7 +80,7 @@ impl Import {
             while let Some(id) = { progress.lock().next(from.mailboxes)? } {
                 if !banned.contains(&id) {
                     let imported = patiently(|| mailboxes.import(&from, id, clock.now()))?;
-                    mailboxes.run_errand_for(id, &|| clock.now())?;
+                    mailboxes.run_haul_for(id, &|| clock.now())?;
                     *progress.lock().counts.entry(imported).or_default() += 1;
                     note(id, imported);
                 }

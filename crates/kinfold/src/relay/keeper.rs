@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Admitting;
 use super::urgent::Pusher;
 use super::waits::Waits;
-use super::{RelayOptions, errands, guest};
+use super::{RelayOptions, guest, hauls};
 use crate::bucket::OpenBucket;
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
@@ -120,7 +120,7 @@ impl Keeper {
         admitting: &mut Admitting,
     ) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
-        let errands = match errands::start(&service, &mailboxes, &_user, self.started.is_some()) {
+        let hauls = match hauls::start(&service, &mailboxes, &_user, self.started.is_some()) {
             Err(error) if self.started.is_some() => return Ok(Err(error)),
             started => started?,
         };
@@ -157,7 +157,7 @@ impl Keeper {
         };
         self.listener.remove(&host);
         host.cut();
-        drop(errands);
+        drop(hauls);
         users.recv().ok();
         match stop {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),

@@ -138,8 +138,8 @@ fn measure(service: &Service) -> String {
         add(&mut text, "bucket_up", u8::from(bucket.client.is_up()), true);
         add(
             &mut text,
-            "bucket_errands",
-            opening.as_ref().map_or(0, |it| it.mailboxes.errand_count()),
+            "bucket_hauls",
+            opening.as_ref().map_or(0, |it| it.mailboxes.haul_count()),
             true,
         );
         add_fields(&mut text, "bucket_", bucket.client.counts(), |_| false);

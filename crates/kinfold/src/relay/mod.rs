@@ -2,8 +2,8 @@
 
 mod admission;
 mod descriptors;
-mod errands;
 mod guest;
+mod hauls;
 mod histogram;
 mod import;
 mod keeper;

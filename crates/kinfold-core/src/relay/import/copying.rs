@@ -8,7 +8,7 @@ use crate::journal::{Journal, Kept, STEP_BYTES};
 use crate::relay::mailbox::Replica;
 use crate::relay::refill::Gaps;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::Gap;
+
 use crate::{PeerKey, Result};
 
 /// A mailbox takes the next prefix each time that it starts again. Each copy has room for this many.
@@ -75,7 +75,7 @@ impl Import<'_> {
             own_rows.iter().try_for_each(|(key, row)| rows.put_bytes(key, row))?;
             let held = std::mem::replace(journal, Journal::load(rows, id)?);
             if held.root.chain == 0 {
-                Gaps::found(rows, service, id, now)?.begin(rows, Gap::Missed, now)?;
+                Gaps::begin_copy(rows, service, (id, &self.gaps), now)?;
                 Record { awaits_since: Some(Clock::start(now)), ..Record::default() }.save(rows)?;
             } else {
                 held.drop_forgotten_rows(rows)?;

@@ -63,6 +63,7 @@ struct Import<'a> {
     from: &'a Stopped<'a>,
     journal: Journal,
     rows: Rows,
+    gaps: Gaps,
     now: Time,
 }
 
@@ -72,7 +73,8 @@ impl Mailboxes {
         let imported = from.mailboxes.opened(id)?.rows.map_err(Error::from).and_then(|store| {
             let mut rows = Rows::new(store);
             let journal = Journal::load(&mut rows, id)?;
-            Import { service: self, from, journal, rows, now }.run()
+            let gaps = Gaps::load(&mut rows, from.mailboxes, id, now)?;
+            Import { service: self, from, journal, rows, gaps, now }.run()
         });
         self.shrink(now)?;
         match imported {
@@ -119,13 +121,12 @@ impl Import<'_> {
     }
 
     /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`.
-    fn finish(&mut self, heads: &[Head]) -> Result<bool> {
-        let (Self { service, from, now, .. }, id) = (&*self, self.journal.id);
-        let (service, from, now) = (*service, *from, *now);
+    fn finish(&self, heads: &[Head]) -> Result<bool> {
+        let (&Self { service, from, now, .. }, id) = (self, self.journal.id);
         let picked = mailboxes(&id.0, from.relays, Config::default().mailboxes);
         // A spare or a former mailbox never had all, and its gaps say nothing of the others.
         let is_picked = picked.iter().any(|relay| relay.key == from.key);
-        let theirs = Gaps::load(&mut self.rows, from.mailboxes, id, now)?;
+
         service.step(id, now, |_, Replica { journal, rows, .. }| {
             if journal.root.chain == 0 {
                 return Err(later("the service has forgotten it meanwhile"));
@@ -133,10 +134,12 @@ impl Import<'_> {
             let is_whole = journal.root.chain >= self.journal.root.chain
                 && (journal.epoch.has_ended() || journal.not_held(rows, heads)?.is_empty());
             let (mut record, mut gaps) = (Record::load(rows)?, Gaps::load(rows, service, id, now)?);
-            if is_picked && gaps.take_over(rows, &theirs)? {
+            if is_picked && gaps.take_over(rows, &self.gaps)? {
                 record.awaits_since = None;
             }
-            if !is_whole {
+            if is_whole {
+                gaps.succeed(rows, &self.gaps, now)?;
+            } else {
                 gaps.begin(rows, Gap::Missed, now)?;
                 record.awaits_since = None;
             }

@@ -14,7 +14,7 @@ use crate::{Hash, Lane, LogId, Result, Time};
 const AGE_S: u64 = 7 * 24 * 3600;
 /// The facts of a smaller mailbox are not worth a request.
 const AGING_BYTES_MIN: u64 = 16 << 10;
-/// After this long, another errand may take the note from one that is writing. A wrong clock only wastes work.
+/// After this long, another haul may take the note from one that is writing. A wrong clock only wastes work.
 const WRITING_S_MAX: u64 = 20;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -106,7 +106,7 @@ impl Ledger {
         }
     }
 
-    /// The facts that have been sent away and those that should be, if an errand may begin on that.
+    /// The facts that have been sent away and those that should be, if a haul may begin on that.
     /// A compaction that is under way would change the rows behind its back.
     pub fn to_send(&self, journal: &Journal, now: Time) -> Option<(Cut, Cut)> {
         let mut to = self.old.clone();

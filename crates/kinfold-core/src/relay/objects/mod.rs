@@ -1,9 +1,9 @@
 //! Large values and old facts, whose bodies lie in a bucket. docs/protocol/objects.md has the rules.
 //!
-//! An upload is committed to the store like any other, and an *errand* moves its bodies afterwards.
+//! An upload is committed to the store like any other, and a *haul* moves its bodies afterwards.
 //! No link, lock or commit ever waits for the bucket.
 
-mod errand;
+mod haul;
 mod ledger;
 mod queue;
 mod reading;
@@ -16,7 +16,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
-use self::errand::{Errand, read_whole};
+use self::haul::{Haul, read_whole};
 use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
@@ -89,7 +89,7 @@ impl Objects {
 
     /// Call it after any work on a mailbox, which had the bulk `before`.
     pub fn note_work(&self, before: Bulk, journal: &Journal) {
-        if let Some(chunk_bytes) = Bulk::of(journal).needs_errand_since(before) {
+        if let Some(chunk_bytes) = Bulk::of(journal).needs_haul_since(before) {
             self.stir(journal.id, chunk_bytes);
         }
     }
@@ -102,7 +102,7 @@ impl Objects {
         self.plan(id, |chore| chore.lists = true);
     }
 
-    /// The sweep's part: it dates the facts, and finds the errands that a crash has cut short.
+    /// The sweep's part: it dates the facts, and finds the hauls that a crash has cut short.
     pub fn sweep(&self, journal: &Journal, rows: &mut Rows, now: Time) -> Result<()> {
         if self.bucket.get().is_some()
             && Ledger::edit(journal, rows, |ledger, _| {
@@ -124,18 +124,18 @@ impl Mailboxes {
 
     /// Does what one mailbox needs of the bucket, and says whether any needed something. It waits for
     /// the bucket and the store, and holds one object in memory. Several threads may call it.
-    pub fn run_errand(&self, clock: &dyn Fn() -> Time) -> Result<bool> {
+    pub fn run_haul(&self, clock: &dyn Fn() -> Time) -> Result<bool> {
         let Some(bucket) = self.objects.bucket_if_up() else { return Ok(false) };
         let Some((id, mut chore)) = lock(&self.objects.queue).take() else { return Ok(false) };
-        let is_done = Errand { relay: self, bucket, id, clock }.run(&mut chore);
+        let is_done = Haul { relay: self, bucket, id, clock }.run(&mut chore);
         lock(&self.objects.queue).finish(id, (is_done != Ok(true)).then_some(chore));
         is_done.map(|_| true)
     }
 
     /// The same for one mailbox, at once. What it cannot do is left to the sweep.
-    pub fn run_errand_for(&self, id: JournalId, clock: &dyn Fn() -> Time) -> Result<()> {
+    pub fn run_haul_for(&self, id: JournalId, clock: &dyn Fn() -> Time) -> Result<()> {
         let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(()) };
-        Errand { relay: self, bucket: &**bucket, id, clock }.run(&mut Chore::quiet()).map(drop)
+        Haul { relay: self, bucket: &**bucket, id, clock }.run(&mut Chore::quiet()).map(drop)
     }
 
     /// Puts all bodies that the bucket still has back into rows that will not be committed.
@@ -155,8 +155,8 @@ impl Mailboxes {
         journal.save(rows)
     }
 
-    /// How many mailboxes wait for an errand, or have one.
-    pub fn errand_count(&self) -> usize {
+    /// How many mailboxes wait for a haul, or have one.
+    pub fn haul_count(&self) -> usize {
         lock(&self.objects.queue).len()
     }
 
@@ -170,7 +170,7 @@ impl Mailboxes {
         self.depot.cells().into_iter().any(|cell| self.depot.leads(cell))
     }
 
-    /// Takes part of a listing of the whole bucket, and plans an errand if it shows a stray object.
+    /// Takes part of a listing of the whole bucket, and plans a haul if it shows a stray object.
     /// This finds what is left when a mailbox is forgotten in a crash, or a write arrives very late.
     pub fn note_listed(&self, id: JournalId, names: &[ObjectName], now: Time) -> Result<()> {
         if self.leads(id)
@@ -192,8 +192,8 @@ impl Mailboxes {
         }
     }
 
-    pub(super) fn wants_errands(&self) -> bool {
-        self.objects.bucket_if_up().is_some() && (self.errand_count() > 0 || self.misses_bucket())
+    pub(super) fn wants_hauls(&self) -> bool {
+        self.objects.bucket_if_up().is_some() && (self.haul_count() > 0 || self.misses_bucket())
     }
 
     /// Call it with each tending.

@@ -1,4 +1,4 @@
-//! The mailboxes that wait for an errand. It is only in memory: the sweep finds them again.
+//! The mailboxes that wait for a haul. It is only in memory: the sweep finds them again.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -7,7 +7,7 @@ use crate::journal::Journal;
 use crate::limits::OBJECT_BYTES_MAX;
 use crate::{JournalId, Lane};
 
-/// An errand waits for this many tendings with no upload, so that objects are few and large.
+/// A haul waits for this many tendings with no upload, so that objects are few and large.
 const QUIET_TENDINGS: u8 = 3;
 /// Further mailboxes are left to the sweep.
 const WAITING_MAX: usize = 65_536;
@@ -20,7 +20,7 @@ pub(super) struct Queue {
     running: BTreeSet<JournalId>,
 }
 
-/// What an errand is to do besides what the mailbox's ledger shows.
+/// What a haul is to do besides what the mailbox's ledger shows.
 #[derive(Default)]
 pub(super) struct Chore {
     /// To compare the journal's objects in the bucket with its ledger.
@@ -32,7 +32,7 @@ pub(super) struct Chore {
     is_due: bool,
 }
 
-/// As much of a journal as shows whether some work on it calls for an errand.
+/// As much of a journal as shows whether some work on it calls for a haul.
 #[derive(Clone, Copy)]
 pub(in crate::relay) struct Bulk {
     chunks: u64,
@@ -48,7 +48,7 @@ impl Bulk {
     }
 
     /// If chunks have come or bodies have gone: about how many bytes have come.
-    pub(super) fn needs_errand_since(self, before: Self) -> Option<u64> {
+    pub(super) fn needs_haul_since(self, before: Self) -> Option<u64> {
         (self.chunks != before.chunks
             || self.bytes < before.bytes
             || self.prefixes != before.prefixes)

@@ -67,7 +67,7 @@ impl Refill {
                 (ledger.is_lost(&away.object) && away.is(body)).then_some(body)
             })?;
             if !back.is_empty() {
-                // Until the errand's review, which reads the rows.
+                // Until the haul's review, which reads the rows.
                 wanted.retain_mut(|it| {
                     if it.last.log == run.log && positions.contains(&it.first) {
                         it.first = positions.end;

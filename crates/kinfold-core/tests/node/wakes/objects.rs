@@ -41,7 +41,7 @@ fn upload(world: &mut World, number: u8) {
     rest(world);
 }
 
-/// The relay sweeps its mailbox, and runs its errands.
+/// The relay sweeps its mailbox, and runs its hauls.
 fn rest(world: &mut World) {
     let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
     (0..2).for_each(|_| mailboxes.tend(world.time(RELAY)).unwrap());
@@ -204,9 +204,9 @@ fn rivals() -> (World, MemoryBucket, [Arc<Mailboxes>; 2]) {
 fn a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_that() {
     let (mut world, bucket, [slow, other]) = rivals();
     let (id, now) = (world.journal, world.time(RELAY));
-    let overtake = move || other.run_errand_for(id, &|| now.after_sleep(60)).unwrap();
+    let overtake = move || other.run_haul_for(id, &|| now.after_sleep(60)).unwrap();
     bucket.state().after_write = Some(Box::new(overtake));
-    slow.run_errand_for(id, &|| now).unwrap();
+    slow.run_haul_for(id, &|| now).unwrap();
     assert!(bucket.state().writes == 2 && bucket.state().objects.len() == 1);
     world.restart(RELAY + SECOND);
     assert_fetches_photos(&mut world, 1);
@@ -216,13 +216,13 @@ fn a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_th
 fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
     let (world, bucket, [behind, other]) = rivals();
     let (id, now) = (world.journal, world.time(RELAY));
-    other.run_errand_for(id, &|| now).unwrap();
+    other.run_haul_for(id, &|| now).unwrap();
     behind.note_listed(id, &bucket.list(id).unwrap(), now).unwrap();
-    assert_eq!(behind.errand_count(), 1, "it takes the object for a stray");
+    assert_eq!(behind.haul_count(), 1, "it takes the object for a stray");
     for _ in 0..10 {
-        behind.tend(now).and_then(|()| behind.run_errand(&|| now)).unwrap();
+        behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
-    assert!(behind.errand_count() == 0 && bucket.state().objects.len() == 1);
+    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
 }
 
 #[test]

@@ -79,6 +79,7 @@ impl FileDepot {
     }
 
     fn of(folder: Folder, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
+        let born_s = stint::born_s(folder.path());
         let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
@@ -113,7 +114,7 @@ impl FileDepot {
             shared: Arc::new(shared),
             saved: Mutex::new(saved),
             stint: OnceLock::new(),
-            born_s: stint::born_s(dir),
+            born_s,
         })
     }
 

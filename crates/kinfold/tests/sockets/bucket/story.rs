@@ -59,7 +59,7 @@ impl Family {
         self.upload(1).await;
         await_objects(1).await;
         self.upload(2).await;
-        // One errand follows another, so by now the first object is the only copy on the relays.
+        // One haul follows another, so by now the first object is the only copy on the relays.
         await_objects(2).await;
 
         bucket.set_reachable(false);

@@ -15,14 +15,14 @@ use crate::{Error, JournalId, Result, Time};
 /// An object is gathered in steps of this much, between which the mailbox takes saves.
 const STEP_BYTES: u64 = 256 << 10;
 
-pub(super) struct Errand<'a> {
+pub(super) struct Haul<'a> {
     pub relay: &'a Mailboxes,
     pub bucket: &'a dyn Bucket,
     pub id: JournalId,
     pub clock: &'a dyn Fn() -> Time,
 }
 
-/// Why an errand ends before it is done.
+/// Why a haul ends before it is done.
 enum Halt {
     /// The bucket or the store is out of reach, or the mailbox has changed.
     Later,
@@ -35,7 +35,7 @@ impl From<Miss> for Halt {
     }
 }
 
-impl Errand<'_> {
+impl Haul<'_> {
     /// Says whether all is done. If not, `chore` is what is left.
     pub fn run(&self, chore: &mut Chore) -> Result<bool> {
         let outcome = self.steps(chore);
