@@ -68,7 +68,7 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
     kill_amid_a_copy(&rig, &relays[0]);
     assert_eq!(import(&rig, &relays[0], &["--copy=final"]), Ok(json!({ "copied": 1 })));
     let why = phones.run("flo", &["sync"]).unwrap_err().message;
-    assert!(why.contains("refill") || why.contains("catch"), "one mailbox is not enough: {why}");
+    assert!(why.contains("is out of date"), "one mailbox is not enough: {why}");
     assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "merged": 1 })));
     assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "known": 1 })));
     let counts = ["admitted", "banned", "seats", "leaves"]

@@ -107,6 +107,9 @@ impl Haul<'_> {
         let bytes = read_whole(self.bucket, self.id, name)?;
         let is_rotten = std::cell::Cell::new(false);
         self.commit(|journal, rows| {
+            if self.relay.quota().total_room_bytes(rows) < bytes.len() as u64 {
+                return Ok(());
+            }
             let mut back = Vec::new();
             for span in &spans {
                 back.extend(journal.bring_back(rows, span.clone(), |_, away| {

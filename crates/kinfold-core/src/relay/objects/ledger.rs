@@ -190,8 +190,9 @@ impl Ledger {
 }
 
 impl Writing {
+    /// A clock that is set to before 1970 stands still at 0.
     fn is_stale(&self, now: Time) -> bool {
-        self.since_s.abs_diff(now.wall_s) > WRITING_S_MAX
+        now.wall_s == 0 || self.since_s.abs_diff(now.wall_s) > WRITING_S_MAX
     }
 }
 

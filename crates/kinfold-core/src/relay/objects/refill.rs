@@ -61,6 +61,9 @@ impl Refill {
             (Ledger::load(journal, rows)?, wanted.len(), false);
         for message in goods {
             let Message::Run(run) = message else { continue };
+            if caller.relay.quota().total_room_bytes(rows) < run.weight_bytes() {
+                break;
+            }
             let positions = run.first..run.last() + 1;
             let back = journal.bring_back(rows, (run.log, positions.clone()), |seq, away| {
                 let body = run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes();
