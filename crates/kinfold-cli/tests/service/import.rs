@@ -78,7 +78,7 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
     // The guardians wake before the devices, which alone could upload the mail again.
     for name in ["bo", "cy", "di", "ann", "tablet"] {
         let wake = phones.run(name, &["sync"]).unwrap();
-        assert!(wake["sent_bytes"].as_u64().unwrap() < 20_000, "{name}: {wake}");
+        assert!(wake["traffic"]["sent_bytes"].as_u64().unwrap() < 20_000, "{name}: {wake}");
     }
     for (device, key) in [("ann", "note"), ("ann", "photo"), ("tablet", "photo")] {
         assert_eq!(phones.run(device, &["get", key]).unwrap()["version"]["state"], "acknowledged");
