@@ -233,7 +233,12 @@ impl Net {
         if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
             channel.effort.refusals = 0;
         }
-        let doubled_ms = retry_ms.min(BUSY_MS) << channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
+        // Nor do the short waits of a failover count against the crowd's longer ones after it.
+        let base_ms = retry_ms.min(BUSY_MS);
+        if std::mem::replace(&mut channel.effort.refused_for_ms, base_ms) < base_ms {
+            channel.effort.refusals = 0;
+        }
+        let doubled_ms = base_ms << channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
         let wait_ms = u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX);
         // All journals of a link return together, in one frame.
         if state.retry_ms < now_ms + wait_ms / 2 {

@@ -120,8 +120,9 @@ pub(in crate::node) struct Effort {
     pub suspects_fork: bool,
     /// The facts that both held when this phone began to wait for another to give.
     pub waited: Option<Hash>,
-    /// How often in a row the peer has been busy.
+    /// How often in a row the peer has been busy, and the wait that is doubled each time.
     pub refusals: u32,
+    pub refused_for_ms: u32,
     /// The peer is a mailbox that lacked settled facts when it last named its own.
     pub lacks_settled: bool,
 }
