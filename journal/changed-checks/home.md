@@ -11,4 +11,6 @@ The argument is in [one-home.md](../one-home.md). No seed or limit changed.
 | `a_relay_that_a_list_has_left_alone_does_not_close_its_own_downtime`, `a_journal_from_before_passes_gets_one_from_the_relay_that_it_has_left`, `a_relay_gets_nothing_while_it_is_off_the_list_and_serves_again_once_it_is_back`, `revokes_after_new_relays` | The phones' lists are signed. | Only the set-up changed. With an unsigned list the phones keep the old relays. |
 | Two tests in `sockets/passes.rs` | A device that is given another relay has caught up with its home. | They still demand `NoPass`, as excused, and that the new relay holds the journal. |
 | `a_wake_names_what_is_at_the_address_of_its_relay` | For `AnotherKey`, the right key is dialled at another relay's address. | The same fault, with no second mailbox. |
-| The `known_issue_` tests of two failures, of a new app, and of a first guardian, and `upgrade-with-new-relays-drops-ward` | They are ordinary checks. The first guardian's lets a second pass before the wipe. | They pass. Its world had done all in one second, and dates are in seconds. |
+| The `known_issue_` tests of two failures, of a new app, and of a first guardian, and `upgrade-with-new-relays-drops-ward` | They are ordinary checks. | They pass. |
+| `holders_that_take_turns_being_away_cause_no_repair_traffic` | An answer may carry a [stamp](../stamps.md). | It is part of a comparison. The bound on each frame stays. |
+| `BARE_ASK`, in `links.rs` | One more zero. | A question has one more option. |

@@ -193,7 +193,7 @@ impl Growth {
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
             Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Released, Retired, Yeses, Missed, Mailboxes, Handovers,
+            Liar, Released, Retired, Yeses, Missed, Mailboxes, Handovers, Stamps,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),

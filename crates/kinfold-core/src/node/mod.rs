@@ -197,6 +197,7 @@ impl Node {
         }
         self.net.meet_wants(&mut self.home, &journal)?;
         self.net.announce(&mut self.home, &mut journal, None)?;
+        self.net.save_stamps(&mut self.home, &journal)?;
         journal.tally(&mut self.home.rows);
         self.home.totals.bytes = self
             .home
@@ -234,7 +235,6 @@ impl Node {
         self.home.check_not_spent()?;
         self.home.timers.cancel(Timer::Commit);
         self.save_summaries()?;
-        self.net.save_stamps(&mut self.home)?;
         self.home.totals.is_untidy |= std::mem::take(&mut self.home.rows.has_dropped);
         if self.home.totals != self.totals_stored && !self.home.keeper.moving().is_frozen() {
             self.home.rows.put(&RowKey::new(0, Table::Totals), &self.home.totals)?;

@@ -14,7 +14,7 @@ const HOLDS: u8 = 6;
 const HAS: u8 = 7;
 const MISSED: u8 = 12;
 /// It names an empty digest, and none of its options.
-const BARE_ASK: [u8; 14] = [ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
+const BARE_ASK: [u8; 15] = [ASK, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0];
 
 #[test]
 fn links_cut_after_each_frame_in_turn_still_converge() {
@@ -204,7 +204,9 @@ fn holders_that_take_turns_being_away_cause_no_repair_traffic() {
         let said = tap::describe(frame);
         let mut words = said.split("; ").filter_map(|it| it.split(' ').next());
         let compares = |it: &str| {
-            it.is_empty() || it.ends_with(':') || ["ask", "check", "holds"].contains(&it)
+            it.is_empty()
+                || it.ends_with(':')
+                || ["ask", "check", "holds", "Stamp(Stamp"].contains(&it)
         };
         assert!(frame.len() < 256 && words.all(compares), "{said}");
     }

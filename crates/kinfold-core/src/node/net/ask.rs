@@ -1,7 +1,7 @@
 //! Asking peers about a journal, and acting on their answers.
 
 use super::Net;
-use super::channel::{Channel, Question, State};
+use super::channel::{Channel, Effort, Question, State};
 use super::link::Notice;
 use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
@@ -233,19 +233,13 @@ impl Net {
         if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
             channel.effort.refusals = 0;
         }
-        // Nor do the short waits of a failover count against the crowd's longer ones after it.
-        let base_ms = retry_ms.min(BUSY_MS);
-        if std::mem::replace(&mut channel.effort.refused_for_ms, base_ms) < base_ms {
-            channel.effort.refusals = 0;
-        }
-        let doubled_ms = base_ms << channel.effort.refusals.min(BUSY_DOUBLINGS_MAX);
-        let wait_ms = u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX);
+        let wait_ms = channel.effort.note_refusal(retry_ms);
         // All journals of a link return together, in one frame.
         if state.retry_ms < now_ms + wait_ms / 2 {
             state.retry_ms = now_ms + wait_ms + home.rng.below(wait_ms);
         }
         (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
-        (channel.effort.refusals, channel.effort.gave) = (channel.effort.refusals + 1, None);
+        channel.effort.gave = None;
         channel.doubt();
     }
 
@@ -394,5 +388,31 @@ impl Net {
             effort.shelved = Some(both);
         }
         Ok(())
+    }
+}
+
+impl Effort {
+    /// Counts one more `busy`, and returns how long to wait.
+    fn note_refusal(&mut self, retry_ms: u32) -> u64 {
+        let base_ms = retry_ms.min(BUSY_MS);
+        // The short waits of a failover do not count against the crowd's longer ones after it.
+        if std::mem::replace(&mut self.refused_for_ms, base_ms) < base_ms {
+            self.refusals = 0;
+        }
+        let doubled_ms = base_ms << self.refusals.min(BUSY_DOUBLINGS_MAX);
+        self.refusals += 1;
+        u64::from(retry_ms.max(doubled_ms)).clamp(SOON_MS, BUSY_MS_MAX)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crowd_after_a_failover_starts_with_its_own_first_wait() {
+        let mut effort = Effort::default();
+        let waits = [64, 64, 64, 64, 64, 64, BUSY_MS, BUSY_MS].map(|it| effort.note_refusal(it));
+        assert_eq!(waits, [100, 128, 256, 512, 1024, 1024, 500, 1000]);
     }
 }

@@ -13,7 +13,7 @@ use crate::wire::Stamp;
 use crate::{JournalId, LinkId, PeerKey, Result};
 
 /// Those that are not in their rows yet.
-pub(in crate::node) type Unsaved = BTreeMap<(JournalId, PeerKey), (RowKey, Stamp)>;
+pub(in crate::node) type Unsaved = BTreeMap<(JournalId, PeerKey), Stamp>;
 
 impl Net {
     pub(super) fn last_stamp(
@@ -22,35 +22,43 @@ impl Net {
         journal: &Journal,
         link: LinkId,
     ) -> Result<Option<Stamp>> {
-        let Some((relay, row)) = self.stamp_row(journal, link) else { return Ok(None) };
+        let Some(relay) = self.stamper(journal, link) else { return Ok(None) };
         match self.stamps.get(&(journal.id, relay)) {
-            Some((_, stamp)) => Ok(Some(*stamp)),
-            None => home.rows.get(&row),
+            Some(stamp) => Ok(Some(*stamp)),
+            None => home.rows.get(&row(journal, relay)),
         }
     }
 
     /// The mailbox has taken the last one into account by now.
     pub(super) fn on_stamp(&mut self, journal: &Journal, link: LinkId, stamp: Stamp) {
-        if let Some((relay, row)) = self.stamp_row(journal, link) {
-            self.stamps.insert((journal.id, relay), (row, stamp));
+        if let Some(relay) = self.stamper(journal, link) {
+            self.stamps.insert((journal.id, relay), stamp);
         }
     }
 
-    /// Call it before each commit.
-    pub(in crate::node) fn save_stamps(&mut self, home: &mut Home) -> Result<()> {
-        if home.rows.dirty == Dirty::No || home.keeper.moving().is_frozen() {
-            return Ok(());
-        }
-        for ((id, _), (row, stamp)) in std::mem::take(&mut self.stamps) {
-            if self.has_part(home, id) && !home.is_repairing(id) {
-                home.rows.put(&row, &stamp)?;
+    /// Adds the journal's to the next commit, if there will be one anyway.
+    pub(in crate::node) fn save_stamps(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        let (id, dirty) = (journal.id, home.rows.dirty);
+        if dirty > Dirty::No && journal.root.chain > 0 && self.has_part(home, id) {
+            let of_journal = (id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32]));
+            for ((_, relay), stamp) in self.stamps.extract_if(of_journal, |_, _| true) {
+                home.rows.put(&row(journal, relay), &stamp)?;
             }
+            home.rows.dirty = dirty;
         }
         Ok(())
     }
 
-    fn stamp_row(&mut self, journal: &Journal, link: LinkId) -> Option<(PeerKey, RowKey)> {
-        let relay = self.channel(journal.id, link).filter(|it| it.is_mailbox)?.reader.peer;
-        (journal.root.chain > 0).then(|| (relay, journal.key(Table::Stamps).bytes(&relay.0[..8])))
+    fn stamper(&mut self, journal: &Journal, link: LinkId) -> Option<PeerKey> {
+        let channel = self.channel(journal.id, link)?;
+        (channel.is_mailbox && journal.root.chain > 0).then_some(channel.reader.peer)
     }
+}
+
+fn row(journal: &Journal, relay: PeerKey) -> RowKey {
+    journal.key(Table::Stamps).bytes(&relay.0[..8])
 }

@@ -63,16 +63,15 @@ fn a_phone_that_was_seated_in_its_sleep_does_not_take_wiped_relays_for_no_seat()
 
 #[test]
 fn a_guardian_that_slept_through_the_founding_does_not_take_wiped_relays_for_a_draft() {
-    sleeps_through_the_founding_and_a_wipe(1);
+    sleeps_through_the_founding_and_a_wipe(0);
 }
 
-/// By the clocks, the wipe comes `later_s` after the invitation.
-fn sleeps_through_the_founding_and_a_wipe(later_s: u64) {
+fn sleeps_through_the_founding_and_a_wipe(founders_clock_s: i64) {
     let mut world = World::unfounded(2, |_| {});
+    world.peers[OWNER].clock_s = founders_clock_s;
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
     world.wake(&[OWNER, 2, 3, 4]);
-    world.pass(later_s);
     wipe_both(&mut world);
     assert!(!sync(&mut world, 6).is_empty(), "caught up without its seat");
 }
@@ -425,5 +424,5 @@ fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_throug
 #[test]
 #[should_panic(expected = "caught up without its seat")]
 fn known_issue_a_first_guardian_whose_invitation_is_dated_after_a_wipe_notices_it() {
-    sleeps_through_the_founding_and_a_wipe(0);
+    sleeps_through_the_founding_and_a_wipe(3600);
 }
