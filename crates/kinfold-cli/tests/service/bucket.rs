@@ -3,7 +3,7 @@
 #[path = "../../../kinfold/tests/sockets/bucket/story.rs"]
 mod story;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
@@ -29,16 +29,18 @@ fn http() -> ureq::Agent {
 }
 
 impl Hands for Rig {
-    fn objects(&self, journal: JournalId) -> BTreeSet<String> {
+    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64> {
         let listing = http().get(folder_url(self, journal)).header("Accept", "application/json");
         let listing = listing.call().unwrap().body_mut().read_to_vec().unwrap();
         let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap_or_default();
-        let paths = listing["Entries"]
-            .as_array()
-            .into_iter()
-            .flatten()
-            .flat_map(|it| it["FullPath"].as_str());
-        paths.map(|path| path.rsplit('/').next().unwrap().into()).collect()
+        let sized = |it: &serde_json::Value| {
+            Some((it["FullPath"].as_str()?.rsplit('/').next()?.into(), it["FileSize"].as_u64()?))
+        };
+        listing["Entries"].as_array().into_iter().flatten().map(|it| sized(it).unwrap()).collect()
+    }
+
+    async fn held_bytes(&self) -> u64 {
+        self.sql(0, "SELECT sum(held_bytes) FROM kinfold.heads").unwrap().parse().unwrap()
     }
 
     fn lose(&self, journal: JournalId, object: &str) {
@@ -64,20 +66,19 @@ fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_objec
 
         // The swap that names an object is the first to delete a leaf.
         refuse(&rig, "DELETE ON kinfold.leaves");
-        family.upload(0).await;
+        family.upload(0, 200_000).await;
         let written = || Some(rig.objects(family.journal)).filter(|it| !it.is_empty());
         let stray = until("an object", written);
         rig.set(&rig.servers(|it| matches!(it, Server::Relay(_))), State::Down).unwrap();
         rig.sql(0, "DROP FUNCTION refuse CASCADE").unwrap();
         rig.set_relays(3).unwrap();
         until("another in its place", || {
-            written().filter(|it| it.len() == 1 && it.is_disjoint(&stray))
+            written().filter(|it| stray.keys().all(|name| !it.contains_key(name)))
         });
+        story::await_move(&rig).await;
         family.catch_up(5, &[]).await;
 
         family.outlast_an_outage_and_a_loss(&rig).await;
-        let sql = "SELECT count(*) < 4 FROM kinfold.leaves";
-        until("the photos to leave the cell", || (rig.sql(0, sql).unwrap() == "t").then_some(()));
         family.delete(&cluster, &rig).await;
     });
 }

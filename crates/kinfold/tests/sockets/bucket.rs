@@ -2,32 +2,35 @@
 
 mod story;
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
 use std::path::PathBuf;
 
-use kinfold::{BucketOptions, JournalId, PeerKey, Relay, RelayOptions};
+use kinfold::{BucketOptions, JournalId, Relay, RelayOptions};
 
 use self::story::{Family, Hands};
 use crate::cluster::*;
 
-struct Folder(PathBuf, PeerKey);
+struct Folder(PathBuf, Relay);
 
 impl Folder {
     fn of(&self, journal: JournalId) -> PathBuf {
-        self.0.join(format!("{}/objects/{journal:.2}/{journal}", self.1))
+        self.0.join(format!("{}/objects/{journal:.2}/{journal}", self.1.contact().key))
     }
 }
 
 impl Hands for Folder {
-    fn objects(&self, journal: JournalId) -> BTreeSet<String> {
+    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64> {
         let files = fs::read_dir(self.of(journal)).into_iter().flatten().flatten();
-        files
-            .map(|it| it.file_name().into_string().unwrap())
-            .filter(|it| !it.contains('#'))
-            .collect()
+        let sized = files
+            .filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len())));
+        sized.filter(|(name, _)| !name.contains('#')).collect()
+    }
+
+    async fn held_bytes(&self) -> u64 {
+        self.1.counters().await.unwrap().held_bytes
     }
 
     fn lose(&self, journal: JournalId, object: &str) {
@@ -51,22 +54,20 @@ async fn a_relay_that_is_given_a_folder_outlasts_its_outage_and_a_loss_and_empti
     let cluster = Cluster::start(1).await;
     let family = Family::found(&cluster).await;
     cluster.relays[0].close().await.unwrap();
-    let folder = Folder(cluster.home("bucket"), cluster.contacts[0].key);
-    let bucket = BucketOptions { folder: Some(folder.0.clone()), ..BucketOptions::default() };
+
+    let bucket = BucketOptions { folder: Some(cluster.home("bucket")), ..BucketOptions::default() };
     let options = RelayOptions { bucket: Some(bucket), ..cluster.relay_options(0) };
     let error = Relay::start(options.clone()).await.err().unwrap().to_string();
     assert!(error.contains("--mark-bucket"), "{error}");
     tokio::task::block_in_place(|| options.mark_bucket()).unwrap();
-    let relay = Relay::start(options).await.unwrap();
+    let folder = Folder(cluster.home("bucket"), Relay::start(options).await.unwrap());
 
     family.outlast_an_outage_and_a_loss(&folder).await;
-    let is_small = async || (relay.counters().await.unwrap().held_bytes < 100_000).then_some(());
-    eventually("the photos to leave the relay's own disk", is_small).await;
     let half_written = folder.of(family.journal).join("0123456789abcdef#1");
     fs::write(&half_written, "left by a crash").unwrap();
     family.delete(&cluster, &folder).await;
     assert!(!half_written.exists());
-    relay.close().await.unwrap();
+    folder.1.close().await.unwrap();
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! A family's life on relays whose bucket fails. The service's tests play it on S3 too.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use kinfold::{Direct, JournalId, Operation, Phase, Phone, PhoneOptions};
 
@@ -11,7 +11,10 @@ const NAMES: [&str; 6] = ["ann", "bo", "cy", "di", "ed", "flo"];
 
 /// The bucket, as its owner sees it.
 pub trait Hands {
-    fn objects(&self, journal: JournalId) -> BTreeSet<String>;
+    /// Each name, with the length.
+    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64>;
+    /// What the relays keep outside it.
+    async fn held_bytes(&self) -> u64;
     fn lose(&self, journal: JournalId, object: &str);
     fn set_reachable(&self, is_reachable: bool);
 }
@@ -32,9 +35,9 @@ impl Family {
         Self { phones, journal }
     }
 
-    pub async fn upload(&self, number: u8) {
+    pub async fn upload(&self, number: u8, bytes: usize) {
         let key = format!("photo-{number}");
-        self.phones[0].put(&key.as_str().into(), &vec![number; PHOTO_BYTES]).await.unwrap();
+        self.phones[0].put(&key.as_str().into(), &vec![number; bytes]).await.unwrap();
         self.catch_up(0, &[]).await;
     }
 
@@ -50,42 +53,36 @@ impl Family {
     }
 
     pub async fn outlast_an_outage_and_a_loss(&self, bucket: &impl Hands) {
-        let (ann, before) = (&self.phones[0], bucket.objects(self.journal).len());
-        let await_objects = async |count| {
-            let listed =
-                async || Some(bucket.objects(self.journal)).filter(|it| it.len() == before + count);
-            eventually("the objects", listed).await
-        };
-        self.upload(1).await;
-        await_objects(1).await;
-        self.upload(2).await;
-        // One haul follows another, so by now the first object is the only copy on the relays.
-        await_objects(2).await;
+        let ann = &self.phones[0];
+        for number in [1, 2] {
+            self.upload(number, PHOTO_BYTES).await;
+            await_move(bucket).await;
+        }
+        // After the outage there may be strays too, from writes that have come late.
+        let (object, object_bytes) =
+            bucket.objects(self.journal).into_iter().max_by_key(|it| it.1).unwrap();
 
         bucket.set_reachable(false);
         let note = ann.put(&"note".into(), b"text").await.unwrap();
-        self.upload(3).await;
+        self.upload(3, PHOTO_BYTES).await;
         for guardian in &self.phones[1..4] {
             assert!(!catches_up(guardian).await, "it lacks the photos");
         }
-        ann.sync(PATIENCE).await.unwrap();
+        self.catch_up(0, &[]).await;
         acknowledged(ann, note).await;
         bucket.set_reachable(true);
         self.catch_up(1, &[]).await;
+        await_move(bucket).await;
 
-        let objects = await_objects(3).await;
-        let sent_bytes =
-            || self.phones.iter().map(|it| it.traffic().sent_bytes as usize).sum::<usize>();
-        self.upload(4).await;
-        await_objects(4).await;
+        let sent_bytes = || self.phones.iter().map(|it| it.traffic().sent_bytes).sum::<u64>();
         let sent_before = sent_bytes();
-        bucket.lose(self.journal, objects.first().unwrap());
+        bucket.lose(self.journal, &object);
         self.catch_up(2, &[1, 0]).await;
         let refill_bytes = sent_bytes() - sent_before;
-        assert!((PHOTO_BYTES..2 * PHOTO_BYTES).contains(&refill_bytes), "{refill_bytes}");
-        let is_replaced =
-            async || (objects.difference(&await_objects(4).await).count() == 1).then_some(());
-        eventually("a new object in its place", is_replaced).await;
+        assert!((object_bytes..object_bytes + 1_000_000).contains(&refill_bytes), "{refill_bytes}");
+        let is_gone = async || (!bucket.objects(self.journal).contains_key(&object)).then_some(());
+        eventually("the lost object to go", is_gone).await;
+        await_move(bucket).await;
         self.catch_up(3, &[]).await;
     }
 
@@ -132,4 +129,11 @@ async fn open(cluster: &Cluster, days: u32) -> Vec<Phone> {
         phones.push(Phone::open(options).await.unwrap());
     }
     phones
+}
+
+pub async fn await_move(bucket: &impl Hands) {
+    eventually("the photos to leave the store", async || {
+        (bucket.held_bytes().await < 100_000).then_some(())
+    })
+    .await;
 }
