@@ -92,6 +92,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Idle and silent connections](connections.md)
 - [Dialling each relay, or gateways](dialling-or-gateways.md)
 - [Gathering: fewer packets while the relays are behind](gathering.md)
+- [Importing separate relays into a service](import.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [Moving partitions, and putting them back](moving-partitions.md)
