@@ -38,6 +38,16 @@ class Edit:
 
 
 BUGS: dict[str, list[Edit]] = {
+    "push-after-a-failed-swap": [
+        Edit("relay/waking/plan.rs", "Ok(true) => done", "Ok(true) | Err(_) => done")
+    ],
+    "each-relay-has-its-own-budget": [
+        Edit(
+            "relay/waking/plan.rs",
+            "record.forget_old(now_ms, &self.pace);",
+            "record.forget_old(now_ms, &self.pace); if record.planner != self.id { record.sent.clear(); }",
+        )
+    ],
     # A holder gathers its writes as a relay does, so its receipts leave before they are synced.
     "receipt-before-fsync": [
         Edit(
@@ -382,6 +392,7 @@ KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
 KINDS |= {"relay-skips-a-statement": "releases"}
+KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 
 HOME = "node/home/journal_home.rs"

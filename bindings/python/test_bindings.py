@@ -105,6 +105,14 @@ class Data(OnePhone):
         with self.assertRaises(KinfoldError.Full):
             await phone.put(NOTE, bytes(20_000))
 
+    async def test_a_push_token_is_checked_set_and_removed(self) -> None:
+        with self.assertRaisesRegex(KinfoldError.Invalid, "APNs"):
+            await self.owner.set_push_token(kinfold.PushToken.APNS(b"short"))
+        await self.owner.set_push_token(kinfold.PushToken.APNS(bytes(32)))
+        self.assertEqual((await self.owner.push_status()).provider, kinfold.PushProvider.APNS)
+        await self.owner.remove_push_token()
+        self.assertIsNone((await self.owner.push_status()).provider)
+
     async def test_a_list_is_paged_and_omits_deleted_keys(self) -> None:
         await self.owner.put_many([kinfold.Item(key=Key(name=n), value=b"v") for n in "abcd"])
         await self.owner.delete(Key(name="c"))

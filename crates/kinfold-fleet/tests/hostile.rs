@@ -54,6 +54,11 @@ fn they_hold_on_the_other_kinds_of_seed() {
 }
 
 #[test]
+fn a_service_keeps_each_phones_budget_of_pushes() {
+    hold(Kind::Pushes, 0..10, &["pushed_again", "relays", "site_down", "clock"]);
+}
+
+#[test]
 fn they_hold_on_a_service_whose_sites_and_cells_fail() {
     let moves = ["acked", "recovered", "site_down", "site_cut", "answer_lost", "primary_replaced"];
     hold(Trials { kind: Kind::Honest, service: true }, 0..40, &moves);

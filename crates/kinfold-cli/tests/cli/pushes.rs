@@ -8,7 +8,7 @@ use std::io::{BufRead, BufReader};
 use std::process::{Child, Stdio};
 
 use kinfold_cli::Kind;
-use kinfold_cli::cluster::{GUARDIANS, OWNER};
+use kinfold_cli::cluster::{GUARDIANS, OWNER, text};
 use serde_json::{Value, json};
 
 use self::providers::Provider::{self, Apns, Fcm, WebPush};
@@ -95,6 +95,10 @@ impl Sleepers {
     fn save(&self) {
         self.world.ok(OWNER, &["put", "note", "hello"]);
         self.wake(OWNER);
+    }
+
+    fn kinds(&self, count: usize) -> Vec<String> {
+        self.pushes(count).iter().map(|push| format!("{} {}", push.to, push.kind)).collect()
     }
 
     fn pushes(&self, count: usize) -> Vec<Push> {
@@ -215,12 +219,23 @@ fn a_request_to_recover_is_shown_to_the_owner_and_to_the_guardians_that_have_not
     let request = sleepers.world.ask_to_recover("new", bob).unwrap();
     sleepers.world.approve(bob, &request).unwrap();
     sleepers.wake(bob);
-    let pushes =
-        Vec::from_iter(sleepers.pushes(6).iter().map(|it| format!("{} {}", it.to, it.kind)));
     assert_eq!(
-        pushes,
+        sleepers.kinds(6),
         ["ann question", "ann sync", "cy question", "cy sync", "di question", "di sync"]
     );
+}
+
+#[test]
+fn a_guardian_change_and_an_objection_to_it_are_shown_to_the_guardians() {
+    let sleepers = Sleepers::new("pushes = 1\nphone_gap_s = 1");
+    sleepers.register_each(&[OWNER, GUARDIANS[0]], &[Apns]);
+    sleepers.world.ok(OWNER, &["guardians", "change", "--recovery-wait", "2days"]);
+    sleepers.wake(OWNER);
+    assert_eq!(sleepers.kinds(2), ["bob question", "bob sync"]);
+    let code = text(&sleepers.world.ok(OWNER, &["requests"])["requests"][0]["code"]);
+    sleepers.world.ok(OWNER, &["object", &code]);
+    sleepers.wake(OWNER);
+    assert_eq!(sleepers.kinds(1), ["bob question"]);
 }
 
 #[test]

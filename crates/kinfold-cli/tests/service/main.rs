@@ -12,6 +12,7 @@ mod drill;
 mod failures;
 mod import;
 mod launcher;
+mod pushes;
 mod store;
 mod support;
 mod witness;

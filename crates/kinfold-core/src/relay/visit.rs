@@ -117,7 +117,7 @@ impl Visit {
             is_over: false,
             answered_ms: now_ms,
             counters: Counters::default(),
-            presence: Presence::new(relay),
+            presence: Presence::new(relay, peer),
         };
         if visit.number.is_none() {
             visit.turn_away(Message::Busy { retry_ms: BUSY_MS });

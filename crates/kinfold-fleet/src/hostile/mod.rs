@@ -70,6 +70,8 @@ pub enum Kind {
     Releases,
     /// Every fault, while relays move large values to buckets that fail too
     Buckets,
+    /// Every fault of a service whose relays send pushes
+    Pushes,
 }
 
 /// Which trials to run.

@@ -5,7 +5,7 @@
 
 use kinfold_core::cluster::Service;
 use kinfold_core::limits::Limits;
-use kinfold_core::{Cell, Config, Direct, Role};
+use kinfold_core::{Cell, Config, Direct, PushBudget, Role};
 
 use super::Kind;
 use super::dice::Dice;
@@ -43,6 +43,7 @@ pub(super) struct Plan {
     pub(super) relays: usize,
     /// With any, the relays are one service.
     pub(super) cells: Option<Cell>,
+    push_budget: Option<PushBudget>,
     pub(super) direct: Direct,
     /// Whether every queue, cache and window is as small as it can be.
     pub(super) cramped: bool,
@@ -114,6 +115,7 @@ impl Plan {
             neighbour: dice.percent(8),
             relays: dice.pick(&[0, 1, 1, 1, 2]),
             cells: None,
+            push_budget: None,
             direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
             cramped: dice.percent(20),
             relay_bytes_max: dice.percent(15).then(|| dice.pick(&[4, 32, 48, 64, 256]) << 10),
@@ -141,6 +143,7 @@ impl Plan {
                 (self.move_count, self.spins) = (self.move_count / 4, false);
                 (self.relays, self.small_quota) = (self.relays.max(1), false);
             }
+            Kind::Pushes => self.push_budget = Some(PushBudget::default()),
             Kind::Releases => (self.move_count, self.spins) = (self.move_count / 2, false),
             Kind::Deletes if dice.percent(70) => {}
             Kind::Moves | Kind::Deletes => {
@@ -271,7 +274,7 @@ impl Plan {
             service: self.cells.map(Service::audited),
             phone,
             relay_limits: self.relay_limits(),
-            push_budget: None,
+            push_budget: self.push_budget,
         }
     }
 

@@ -8,8 +8,8 @@ use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
-    Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Recovery, Shown, Shows,
-    Sight, Waits, Wake, Words,
+    Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Pushes, Recovery, Shown,
+    Shows, Sight, Waits, Wake, Words,
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
@@ -69,6 +69,7 @@ pub(super) struct Trial<'a> {
     pub(super) words: Words,
     shows: Shows,
     presence: Presence,
+    pushes: Pushes,
     /// The wakes of the phones that are in a `sync`.
     wakes: BTreeMap<HostId, Wake>,
     /// Each relay's life and syncs when it last said that it has no mailbox.
@@ -105,7 +106,7 @@ impl<'a> Trial<'a> {
         let mut dice = Dice::new("trial", seed);
         let mut plan = Plan::draw(&mut dice);
         plan.adapt(kind, &mut Dice::new("kind", seed));
-        if service {
+        if service || kind == Kind::Pushes {
             super::service::adapt(&mut plan, &mut Dice::new("service", seed));
         }
         trace(format_args!("{plan:?}"));
@@ -141,6 +142,7 @@ impl<'a> Trial<'a> {
             one_signer: OneSigner::default(),
             shows: Shows::default(),
             presence: Presence::default(),
+            pushes: Pushes::default(),
             wakes: BTreeMap::new(),
             emptied: BTreeMap::new(),
             durable: Durable::default(),
@@ -603,10 +605,18 @@ impl<'a> Trial<'a> {
                 self.note_roster(phone);
                 return Ok(());
             }
-            Event::Held { .. }
-            | Event::Pushed { .. }
-            | Event::Woken { .. }
-            | Event::Stats { .. } => return Ok(()),
+            Event::Pushed { .. } => {
+                let key = self.world.peers[phone].key;
+                let generation = self.world.service().map(|it| it.generation(&key.0));
+                let is_spent = self.pushes.pushed(phone, generation, self.world.now_us())?;
+                self.record(
+                    if is_spent { "pushed_again" } else { "pushed" },
+                    phone,
+                    format_args!(""),
+                );
+                return Ok(());
+            }
+            Event::Held { .. } | Event::Woken { .. } | Event::Stats { .. } => return Ok(()),
         };
         self.record(kind, phone, format_args!("{event:?}"));
         let Some(entry) = self.ledger.0.get_mut(line) else { return Ok(()) };

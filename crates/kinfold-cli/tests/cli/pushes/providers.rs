@@ -54,6 +54,7 @@ pub struct Push {
     pub provider: Provider,
     pub kind: String,
     pub status: u16,
+    pub at: Instant,
 }
 
 /// An answer to give in place of taking a push.
@@ -238,7 +239,7 @@ impl State {
             (Provider::Fcm, 401) => self.access_tokens.clear(),
             _ => {}
         }
-        self.pushes.send(Ok(Push { to, provider, kind, status })).ok();
+        self.pushes.send(Ok(Push { to, provider, kind, status, at: Instant::now() })).ok();
         Ok(response.body(body.to_string())?)
     }
 

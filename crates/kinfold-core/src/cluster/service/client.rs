@@ -155,12 +155,16 @@ impl Cells for Client {
         relays.iter().cycle().nth(cell.into()) == Some(&self.relay)
     }
 
+    fn clock_ms(&self, _: crate::Time) -> Option<u64> {
+        Some(crate::cluster::START.wall_s * 1000 + self.service.state().now_ms)
+    }
+
     fn is_cut_off(&self) -> bool {
         self.service.state().is_cut_off(self.site)
     }
 
     fn generation(&self, id: JournalId) -> u64 {
-        self.service.state().partitions[partition(&id.0)].1
+        self.service.generation(&id.0)
     }
 
     fn born_s(&self, _: JournalId) -> u64 {

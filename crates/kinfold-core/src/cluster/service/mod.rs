@@ -131,6 +131,11 @@ impl Service {
         self.state().partitions[partition(&id.0)].0
     }
 
+    /// The generation of what is kept under `name`. Each restore or wipe gives it a new one.
+    pub fn generation(&self, name: &[u8; 32]) -> u64 {
+        self.state().partitions[partition(name)].1
+    }
+
     /// The site of a cell's primary.
     pub fn primary(&self, cell: Cell) -> usize {
         self.state().cell(cell).primary

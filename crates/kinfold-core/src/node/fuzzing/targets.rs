@@ -62,7 +62,10 @@ pub const TOKENS: Target = Target {
             let payloads = TOKEN_KINDS.iter().filter_map(|kind| text::from_text(kind, token).ok());
             payloads.map(|(_, bytes)| bytes).chain([token.clone().into_bytes()])
         });
-        let bytes: Vec<_> = bytes.collect();
+        let keys = format!(r#"{{"p256dh": "B{:A<86}", "auth": "{:A<22}"}}"#, "", "");
+        let web_push = format!(r#"{{"endpoint": "https://push.test/1", "keys": {keys}}}"#);
+        let pushes = [format!("apns:{:064}", 0), "fcm:a".into(), web_push];
+        let bytes: Vec<_> = bytes.chain(pushes.map(String::into_bytes)).collect();
         for_each_scene(60, |_| bytes.clone())
     },
     run: |input| {
@@ -260,6 +263,7 @@ fn paste(scene: &Scene, text: &str) -> Result<()> {
         allow_refusal(call(&mut node))?;
         talk(scene, &mut node, &[])
     };
+    text.parse().iter().try_for_each(|token| hand(&|node| node.set_push_token(token)))?;
     parse::<Invitation>(text).iter().try_for_each(|t| hand(&|node| node.accept(t).map(drop)))?;
     parse::<Acceptance>(text).iter().try_for_each(|t| hand(&|node| node.admit(t)))?;
     parse::<RecoveryLink>(text).iter().try_for_each(|t| hand(&|node| node.recover(t).map(drop)))?;

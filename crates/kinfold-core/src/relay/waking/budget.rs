@@ -150,6 +150,11 @@ impl Turns {
         Self { place: place as u16, relays: relays.len() as u16 }
     }
 
+    /// A service that is in no list is taken for the only one.
+    pub(super) fn or_all(self) -> Self {
+        if self.relays == 0 { Self::ALL } else { self }
+    }
+
     pub(super) fn period(self, pace: &Pace, phone: PeerKey, at_ms: u64) -> Period {
         let (pushes, period_ms) = (pace.pushes, pace.pushes * pace.beat_ms);
         let shifted_ms = at_ms + shift_ms(pace, phone);

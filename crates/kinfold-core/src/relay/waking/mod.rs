@@ -28,7 +28,7 @@ use super::{Inbox, Mailboxes, lock};
 use crate::limits::PUSH_NOTES_MAX;
 use crate::sync::Session;
 use crate::wire::{Message, Registration};
-use crate::{Hash, PeerKey, PushRefusal, PushToken, Result, Time};
+use crate::{Hash, JournalId, PeerKey, PushRefusal, PushToken, Result, Time};
 
 /// A push must not begin to leave any later than this after the time at which it was planned.
 pub const PUSH_WAIT_MS: u64 = 60_000;
@@ -186,6 +186,7 @@ impl Mailboxes {
     /// The pushes that are due, the most urgent first. `turns` are for phones that have named none.
     /// Call it several times a second, or else at [`Waking::next_ms`], on a thread that may wait for the store.
     pub fn plan_pushes(&self, turns: Turns, now: Time) -> Result<Vec<PhonePush>> {
+        let turns = if self.depot.is_shared() { turns.or_all() } else { turns };
         self.with_plan(now, |plan| plan.take(&*self.depot, turns, now.monotonic_ms))
     }
 
@@ -210,9 +211,11 @@ impl Mailboxes {
 
 impl Presence {
     /// There is none if the relay sends no pushes.
-    pub fn new(relay: &Mailboxes) -> Option<Self> {
+    pub fn new(relay: &Mailboxes, phone: PeerKey) -> Option<Self> {
         let waking = relay.waking.get()?.clone();
-        let book = || Hash::of("kinfold 1 book of tokens", &relay.depot.stint()).0.as_chunks().0[0];
+        // A phone's record is in the cell that a journal of the same name would be in.
+        let life = (relay.depot.stint(), relay.depot.generation(JournalId(phone.0)));
+        let book = || Hash::of("kinfold 1 book of tokens", &life).0.as_chunks().0[0];
         Some(Self { book: waking.takes_tokens.then(book), waking, heard: Arc::default() })
     }
 

@@ -125,3 +125,33 @@ impl Provider for Apns {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn apns(key: &tempfile::NamedTempFile) -> Apns {
+        std::fs::write(key, data_encoding::BASE64URL.encode(&[1; 32])).unwrap();
+        let [key_id, team_id, topic] = Default::default();
+        let url = Some("http://127.0.0.1:0".into());
+        Apns::new(&ApnsOptions { key_file: key.path().into(), key_id, team_id, topic, url })
+            .unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_token_is_used_for_over_20_minutes_and_under_60() {
+        let key = tempfile::NamedTempFile::new().unwrap();
+        let apns = apns(&key);
+        let [first, second, third] = [0, 21, 59].map(|minutes| apns.bearer(minutes * 60));
+        assert!(first == second && second != third);
+    }
+
+    #[tokio::test]
+    async fn answers_mean_what_apple_says() {
+        let key = tempfile::NamedTempFile::new().unwrap();
+        let fate = |status, json| apns(&key).judge(&Answer { status, asked: None, json }, 100).fate;
+        assert_eq!(fate(410, json!({ "timestamp": 40_000 })), PushFate::Dead { for_ms: 60_000 });
+        assert_eq!(fate(503, Value::Null), PushFate::Undelivered { retry_ms: 900_000 });
+        assert!(fate(400, json!({ "reason": "BadDeviceToken" })) < PushFate::Dead { for_ms: 0 });
+    }
+}
