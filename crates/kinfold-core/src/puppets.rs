@@ -44,11 +44,13 @@ static DEAL: LazyLock<Deal> = LazyLock::new(|| {
 });
 
 /// Identities that have the same guardians. One phone uploads for them all.
+#[derive(Clone)]
 pub struct Band {
     number: u64,
     journals: Vec<Journal>,
 }
 
+#[derive(Clone)]
 struct Journal {
     id: JournalId,
     tip: Option<(Head, Signature)>,
@@ -69,8 +71,10 @@ pub struct Call {
     retry_ms: u32,
     /// For each journal: the guardian's place, the head that it will hold, and the receipt's version.
     unsigned: Vec<(JournalId, usize, Head, u64)>,
-    receipts: Vec<(JournalId, Statement)>,
-    has_given: bool,
+    /// What it gives once it has fetched, how many of those this link has carried, and how many are yet to be saved.
+    gifts: Vec<(JournalId, Message)>,
+    given: usize,
+    unsaved: usize,
     is_turned_away: bool,
 }
 
@@ -105,11 +109,11 @@ impl Band {
                 signature: Signature::NONE,
             };
             genesis.signature = founder.sign(&Hash(genesis.identity().0));
-            call.session.send(id, &Message::Commit(0, Box::new(Beginning::Genesis(genesis))));
+            call.gifts.push((id, Message::Commit(0, Box::new(Beginning::Genesis(genesis)))));
             Journal { id, tip: None, held: [None; GUARDIANS] }
         };
         let journals = (0..journals).map(found).collect();
-        call.session.await_confirmation(Awaits::Now, 0);
+        call.give(0);
         (Self { number, journals }, call)
     }
 
@@ -117,24 +121,21 @@ impl Band {
     pub fn save(&mut self, facts: impl Fn(usize) -> u64) -> Call {
         let mut call = Call::new(phone(self.number, 0));
         for (index, journal) in self.journals.iter_mut().enumerate().filter(|it| facts(it.0) > 0) {
-            let (id, before) = (journal.id, journal.tip.map(|(head, _)| head));
-            let first = before.map_or(1, |head| head.seq + 1);
-            let seqs = first..first + facts(index);
-            let mut run = Run {
-                log: LOG,
-                first,
-                previous: before.map(|head| head.fact).unwrap_or_default(),
-                parents: Vec::new(),
-                base: None,
-                bodies: seqs.map(|seq| FactBody::Held(body(id, seq).into())).collect(),
-                signature: Signature::NONE,
-            };
-            let tip = Head { log: LOG, seq: run.last(), fact: run.ids(id)[run.bodies.len() - 1] };
-            run.signature = secret(&(id, 0usize)).sign(&tip.digest(id));
-            journal.tip = Some((tip, run.signature));
-            call.session.send(id, &Message::Run(run));
+            call.gifts.push(journal.save(facts(index)));
         }
-        call.session.await_confirmation(Awaits::Now, 0);
+        call.give(0);
+        call
+    }
+
+    /// The call in which the device of one journal compares, and then saves facts [one at a time](Call::save_next).
+    pub fn wake(&mut self, journal: usize, saves: usize) -> Call {
+        let (mut call, journal) = (Call::new(phone(self.number, 0)), &mut self.journals[journal]);
+        if let Some(tip) = journal.tip {
+            call.fetches.insert(journal.id, Fetch { held: Some(tip.0), next: 0, tip });
+            call.refused.push(journal.id);
+        }
+        (call.gifts, call.unsaved) = ((0..saves).map(|_| journal.save(1)).collect(), saves);
+        call.ask_again(0);
         call
     }
 
@@ -164,10 +165,33 @@ impl Band {
     }
 }
 
+impl Journal {
+    fn save(&mut self, facts: u64) -> (JournalId, Message) {
+        let (id, before) = (self.id, self.tip.map(|(head, _)| head));
+        let first = before.map_or(1, |head| head.seq + 1);
+        let mut run = Run {
+            log: LOG,
+            first,
+            previous: before.map(|head| head.fact).unwrap_or_default(),
+            parents: Vec::new(),
+            base: None,
+            bodies: (first..first + facts)
+                .map(|seq| FactBody::Held(body(id, seq).into()))
+                .collect(),
+            signature: Signature::NONE,
+        };
+        let tip = Head { log: LOG, seq: run.last(), fact: run.ids(id)[run.bodies.len() - 1] };
+        run.signature = secret(&(id, 0usize)).sign(&tip.digest(id));
+        self.tip = Some((tip, run.signature));
+        (id, Message::Run(run))
+    }
+}
+
 impl Call {
     /// Its rank with this luck: ahead of all guardians, unless it is one.
     pub fn dial_rank(&self, luck: u8) -> DialRank {
-        DialRank::new(self.unsigned.is_empty() && self.receipts.is_empty(), luck)
+        let has_receipts = matches!(self.gifts.first(), Some((_, Message::Statement(_))));
+        DialRank::new(self.unsigned.is_empty() && !has_receipts, luck)
     }
 
     /// The frames to send now. Times count from the start of the call.
@@ -189,8 +213,25 @@ impl Call {
             }
         }
         self.session.note_handled();
-        self.give_receipts(now_ms);
+        self.give(now_ms);
         Ok(())
+    }
+
+    /// Says that a frame is still arriving, and has `bytes` so far.
+    pub fn note_arriving(&mut self, bytes: usize, now_ms: u64) {
+        self.session.note_arriving(bytes, now_ms);
+    }
+
+    /// If it is ready for its next save: what share of its wake should have passed by then.
+    pub fn next_save(&self) -> Option<f64> {
+        let (saved, gaps) = (self.gifts.len() - self.unsaved, self.gifts.len().max(2) - 1);
+        (self.unsaved > 0 && self.fetches.is_empty()).then(|| saved as f64 / gaps as f64)
+    }
+
+    /// Makes that save.
+    pub fn save_next(&mut self, now_ms: u64) {
+        self.unsaved -= 1;
+        self.give(now_ms);
     }
 
     /// How long to stay away before [`link_again`](Self::link_again), if the relay ended the link.
@@ -198,12 +239,12 @@ impl Call {
         self.is_turned_away.then_some(self.retry_ms)
     }
 
-    /// Goes on with what is left of a fetch, on a new link.
+    /// Goes on with what is left, on a new link.
     pub fn link_again(&mut self, now_ms: u64) {
-        (self.session, self.has_given, self.is_turned_away) = (session(), false, false);
+        (self.session, self.given, self.is_turned_away) = (session(), 0, false);
         self.refused = self.fetches.keys().copied().collect();
         self.ask_again(now_ms);
-        self.give_receipts(now_ms);
+        self.give(now_ms);
     }
 
     /// How long to wait before [`ask_again`](Self::ask_again), if only `busy` journals are left.
@@ -246,11 +287,11 @@ impl Call {
 
     /// Whether it has all its facts, and the relay has handled all that it sent.
     pub fn is_over(&self) -> bool {
-        self.fetches.is_empty() && self.session.is_confirmed()
+        self.fetches.is_empty() && self.unsaved == 0 && self.session.is_confirmed()
     }
 
     fn new(phone: SigningSecret) -> Self {
-        let (counters, fetches, refused, unsigned, receipts) = Default::default();
+        let (counters, fetches, refused, unsigned, gifts) = Default::default();
         Self {
             phone,
             counters,
@@ -259,8 +300,9 @@ impl Call {
             refused,
             retry_ms: 0,
             unsigned,
-            receipts,
-            has_given: false,
+            gifts,
+            given: 0,
+            unsaved: 0,
             is_turned_away: false,
         }
     }
@@ -270,16 +312,19 @@ impl Call {
             let (seat, heads) = (secret(&(id, place)), vec![head]);
             let body = Body::Receipt { lane: Lane::Main, heads };
             let receipt = Statement::new(SeatKey(seat.public()), 0, version, body);
-            self.receipts.push((id, receipt.sign(id, &seat)));
+            self.gifts.push((id, Message::Statement(receipt.sign(id, &seat))));
         }
     }
 
-    fn give_receipts(&mut self, now_ms: u64) {
-        if self.fetches.is_empty() && !std::mem::replace(&mut self.has_given, true) {
+    /// As on a phone, only the last gift of a wake is in a hurry to be confirmed.
+    fn give(&mut self, now_ms: u64) {
+        if self.fetches.is_empty() {
             self.sign();
-            for (id, receipt) in &self.receipts {
-                self.session.send(*id, &Message::Statement(receipt.clone()));
-                self.session.await_confirmation(Awaits::Now, now_ms);
+            let awaits = if self.unsaved == 0 { Awaits::Now } else { Awaits::Soon };
+            for (id, gift) in &self.gifts[self.given..self.gifts.len() - self.unsaved] {
+                self.session.send(*id, gift);
+                self.session.await_confirmation(awaits, now_ms);
+                self.given += 1;
             }
         }
     }
@@ -307,6 +352,10 @@ impl Call {
                 self.refused.push(id);
                 self.retry_ms = retry_ms;
                 self.counters.busy_received += 1;
+            }
+            (Message::Busy { retry_ms }, None) if self.given > 0 => {
+                self.counters.busy_received += 1;
+                (self.is_turned_away, self.retry_ms) = (true, retry_ms);
             }
             (message, _) => return Err(format!("{id:?} was answered {message:?}")),
         }

@@ -15,12 +15,16 @@ use tokio::time::{sleep, timeout};
 
 use crate::net::record::{Header, Kind};
 use crate::net::tls::{Credentials, Socket, connect, fault};
+use crate::size::size;
 
 /// A phone's own times.
 const DIAL: Duration = Duration::from_secs(5);
 const REDIAL_MS: u64 = 200;
 const CROWD_MS: u64 = 30_000;
 const BUSY_MS: u32 = 500;
+const PING: Duration = Duration::from_secs(3);
+/// The saves of one wake are spread over this time.
+const SAVING: Duration = Duration::from_millis(size(6_000, 60));
 
 pub struct Load {
     pub runtime: Runtime,
@@ -80,13 +84,18 @@ pub fn in_parallel<T: Send, U: Send>(items: &mut [T], map: impl Fn(&mut T) -> U 
 }
 
 /// Makes a call as a phone would: it waits after `busy`, and dials again when a link ends.
-pub async fn make(relay: &Contact, mut call: Call) -> (Duration, Counters) {
+pub async fn make(relay: &Contact, call: Call) -> (Duration, Counters) {
+    make_at(relay, call, u32::MAX).await
+}
+
+/// The same on a path that brings no more than `bytes_per_s`.
+pub async fn make_at(relay: &Contact, mut call: Call, bytes_per_s: u32) -> (Duration, Counters) {
     let (start, credentials) = (Instant::now(), Credentials::new(&call.phone));
     let (rank, mut failures) = (call.dial_rank(below(256) as u8), 0);
     loop {
         let wait_ms = match timeout(DIAL, connect(&credentials, relay, rank)).await {
             Ok(Ok(socket)) => {
-                let ended = converse(socket, &mut call, start).await;
+                let ended = converse(socket, &mut call, start, bytes_per_s).await;
                 if ended.is_ok() && call.turned_away_ms().is_none() {
                     return (start.elapsed(), call.counters);
                 }
@@ -111,20 +120,24 @@ pub fn below(end: u64) -> u64 {
     getrandom::u64().unwrap() % end
 }
 
-async fn converse(mut socket: Socket, call: &mut Call, start: Instant) -> io::Result<()> {
+async fn converse(
+    mut socket: Socket,
+    call: &mut Call,
+    start: Instant,
+    bytes_per_s: u32,
+) -> io::Result<()> {
     let now_ms = || start.elapsed().as_millis() as u64;
     let (mut record, mut owes_ping, mut refusals) = (Vec::new(), false, 0);
+    let step_bytes = bytes_per_s as usize * PING.as_secs() as usize;
+    let mut step_left = step_bytes;
     while !call.is_over() && call.turned_away_ms().is_none() {
-        record.clear();
-        for frame in call.take_frames(now_ms()) {
-            record.extend(Header { kind: Kind::Frame, bytes: frame.len() }.encode());
-            record.extend(frame);
+        let pings = std::mem::take(&mut owes_ping) || call.retry_ms().is_some();
+        send(&mut socket, call.take_frames(now_ms()), pings).await?;
+        if let Some(share) = call.next_save() {
+            sleep(SAVING.mul_f64(share).saturating_sub(start.elapsed())).await;
+            call.save_next(now_ms());
+            continue;
         }
-        if std::mem::take(&mut owes_ping) || call.retry_ms().is_some() {
-            record.extend(Header { kind: Kind::Ping, bytes: 0 }.encode());
-        }
-        socket.write_all(&record).await?;
-        socket.flush().await?;
         if let Some(retry_ms) = call.retry_ms() {
             let wait_ms =
                 u64::from(retry_ms) << if retry_ms > BUSY_MS { 0 } else { refusals.min(4) };
@@ -135,11 +148,32 @@ async fn converse(mut socket: Socket, call: &mut Call, start: Instant) -> io::Re
         }
         let Header { kind, bytes } = Header::read(&mut socket).await?;
         record.resize(bytes, 0);
-        socket.read_exact(&mut record).await?;
+        let mut arrived = 0;
+        while bytes - arrived > step_left {
+            arrived += socket.read_exact(&mut record[arrived..][..step_left]).await?;
+            sleep(PING).await;
+            call.note_arriving(arrived, now_ms());
+            send(&mut socket, call.take_frames(now_ms()), true).await?;
+            step_left = step_bytes;
+        }
+        step_left -= socket.read_exact(&mut record[arrived..]).await?;
         match kind {
             Kind::Frame => call.receive(&record, now_ms()).unwrap(),
             _ => owes_ping = true,
         }
     }
     Ok(())
+}
+
+async fn send(socket: &mut Socket, frames: Vec<Vec<u8>>, pings: bool) -> io::Result<()> {
+    let mut records = Vec::new();
+    for frame in frames {
+        records.extend(Header { kind: Kind::Frame, bytes: frame.len() }.encode());
+        records.extend(frame);
+    }
+    if pings {
+        records.extend(Header { kind: Kind::Ping, bytes: 0 }.encode());
+    }
+    socket.write_all(&records).await?;
+    socket.flush().await
 }

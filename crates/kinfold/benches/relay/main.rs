@@ -2,6 +2,9 @@
 //!
 //!     cargo bench -p kinfold --bench relay [-- PERCENT]
 //!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
+//!     cargo bench -p kinfold --bench relay -- slow [PHONES]
+//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM]]
+//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM]]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -11,6 +14,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod bare;
+mod costs;
 mod load;
 #[allow(dead_code, unused_imports)]
 mod net;
@@ -18,12 +22,15 @@ mod overload;
 #[allow(dead_code)]
 #[path = "../network/process.rs"]
 mod process;
+mod servers;
 #[path = "../size/mod.rs"]
 mod size;
+mod slow;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use itertools::Itertools;
@@ -77,9 +84,14 @@ fn main() {
     pin(&cores[RELAY_CORES_MAX..]);
     let folder = tempfile::tempdir().unwrap();
     let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
+    let program = arguments.get(2).map(Path::new);
     let number = |word: &String| word.parse().expect("a number");
-    match arguments.split_first() {
-        Some((word, rates)) if word == "overload" => bench.overload(rates.iter().map(number)),
+    let count_or = |usual| arguments.get(1).map_or(usual, number);
+    match arguments.first().map(String::as_str) {
+        Some("overload") => bench.overload(arguments[1..].iter().map(number)),
+        Some("slow") => bench.slow_readers(count_or(slow::PHONES)),
+        Some("guardians") => bench.cost_of_guardians(count_or(costs::RETURNERS), program),
+        Some("saves") => bench.cost_of_saves(count_or(costs::PEAK_SAVES_PER_S), program),
         _ => bench.run(arguments.first().map_or(100, number)),
     }
 }
@@ -107,28 +119,35 @@ impl Bench {
     /// Founds `count` bands, and gives the first `behind` a backlog.
     fn fill(&self, count: usize, behind: usize) -> Vec<Band> {
         let (mut server, start) = (self.start(true, RELAY_CORES_MAX), Instant::now());
-        let found = |number: &mut u64| {
-            let (band, call) = Band::found(*number, JOURNALS);
-            self.load.make(&server.contact, call);
-            band
-        };
-        let mut bands = in_parallel(&mut Vec::from_iter(0..count as u64), found);
-        for upload in 0..UPLOADS {
-            let facts = |journal| {
-                let total = if journal % 10 == 9 { 990 } else { 90 };
-                total * (upload + 1) / UPLOADS - total * upload / UPLOADS
-            };
-            in_parallel(&mut bands[..behind], |it| self.load.make(&server.contact, it.save(facts)));
-        }
+        let mut bands = self.found(&server.contact, count);
+        self.fall_behind(&server.contact, &mut bands[..behind]);
         let (reading, journals) = (server.process.read(), count * JOURNALS);
         println!(
             "{journals} journals with {} facts took {:.0?} and {:.0?} of the relay's CPU: {} MB in files",
             reading.counters.facts_stored,
             start.elapsed(),
             reading.cpu,
-            self.files().iter().map(|it| it.metadata().unwrap().len()).sum::<u64>() / 1_000_000,
+            self.files().map(|it| it.metadata().unwrap().len()).sum::<u64>() / 1_000_000,
         );
         bands
+    }
+
+    fn found(&self, relay: &Contact, count: usize) -> Vec<Band> {
+        in_parallel(&mut Vec::from_iter(0..count as u64), |number| {
+            let (band, call) = Band::found(*number, JOURNALS);
+            self.load.make(relay, call);
+            band
+        })
+    }
+
+    fn fall_behind(&self, relay: &Contact, bands: &mut [Band]) {
+        for upload in 0..UPLOADS {
+            let facts = |journal| {
+                let total = if journal % 10 == 9 { 990 } else { 90 };
+                total * (upload + 1) / UPLOADS - total * upload / UPLOADS
+            };
+            in_parallel(bands, |band| self.load.make(relay, band.save(facts)));
+        }
     }
 
     /// Every guardian of `bands` returns, `at_once` at a time. Returns how many did so in a second,
@@ -170,17 +189,7 @@ impl Bench {
     fn cold_storm(&self, bands: &mut [Band], idle: &mut [Band]) -> f64 {
         let (mut server, is_over) = (self.start(true, RELAY_CORES_MAX), AtomicBool::new(false));
         let contact = server.contact.clone();
-        let evict = || {
-            self.files().iter().for_each(|it| fadvise(it, 0, None, Advice::DontNeed).unwrap());
-        };
-        evict();
         std::thread::scope(|scope| {
-            scope.spawn(|| {
-                while !is_over.load(Relaxed) {
-                    evict();
-                    std::thread::sleep(EVICT_EVERY);
-                }
-            });
             let uploads = scope.spawn(|| {
                 let mut times = Vec::new();
                 for (turn, band) in (0..JOURNALS).cartesian_product(0..idle.len()) {
@@ -198,7 +207,8 @@ impl Bench {
                 times.sort();
                 times
             });
-            let per_s = self.storm("cold", &mut server, bands, 64).0;
+            let per_s =
+                self.while_evicting(EVICT_EVERY, || self.storm("cold", &mut server, bands, 64).0);
             is_over.store(true, Relaxed);
             let times = uploads.join().unwrap();
             let [p50, p99] = [50, 99].map(|share| times[times.len() * share / 100]);
@@ -231,24 +241,48 @@ impl Bench {
 
     /// Starts the relay, or else the bare server, on cores that the load does not use.
     fn start(&self, is_relay: bool, cores: usize) -> Server {
-        let (home, address) = (self.home.clone(), reserve_port().local_addr().unwrap());
-        let (contact, limits) = (relay_contact(&home, address), Limits::relay());
-        let service = Service { is_relay, home, address, limits, memory_bytes_max: u64::MAX };
-        pin(&self.cores[..cores]);
-        let process = Process::start(&service);
-        pin(&self.cores[RELAY_CORES_MAX..]);
-        Server { process, contact }
+        self.start_in(self.home.clone(), is_relay, cores)
     }
 
-    /// The relay's files, but for any that it has just deleted.
-    fn files(&self) -> Vec<File> {
-        fn open(path: &Path) -> Vec<File> {
+    fn start_in(&self, home: PathBuf, is_relay: bool, cores: usize) -> Server {
+        let address = reserve_port().local_addr().unwrap();
+        let (contact, limits) = (relay_contact(&home, address), Limits::relay());
+        let service = Service { is_relay, home, address, limits, memory_bytes_max: u64::MAX };
+        Server { process: self.on_cores(cores, || Process::start(&service)), contact }
+    }
+
+    /// Keeps the processes that `start` starts on the first `cores`.
+    fn on_cores<T>(&self, cores: usize, start: impl FnOnce() -> T) -> T {
+        pin(&self.cores[..cores]);
+        let started = start();
+        pin(&self.cores[RELAY_CORES_MAX..]);
+        started
+    }
+
+    /// Drops the servers' files from the kernel's cache, before `work` and during it.
+    fn while_evicting<T>(&self, every: Duration, work: impl FnOnce() -> T) -> T {
+        let evict = || self.files().for_each(|it| fadvise(it, 0, None, Advice::DontNeed).unwrap());
+        evict();
+        std::thread::scope(|scope| {
+            let (_working, end) = mpsc::channel::<()>();
+            scope.spawn(move || {
+                while end.recv_timeout(every) == Err(mpsc::RecvTimeoutError::Timeout) {
+                    evict();
+                }
+            });
+            work()
+        })
+    }
+
+    /// The servers' files, but for any that they have just deleted.
+    fn files(&self) -> impl Iterator<Item = File> {
+        fn list(path: PathBuf) -> Vec<PathBuf> {
             match path.read_dir() {
-                Ok(entries) => entries.flatten().flat_map(|entry| open(&entry.path())).collect(),
-                Err(_) => File::open(path).into_iter().collect(),
+                Ok(entries) => entries.flatten().flat_map(|entry| list(entry.path())).collect(),
+                Err(_) => vec![path],
             }
         }
-        open(&self.home)
+        list(self.home.clone()).into_iter().flat_map(File::open)
     }
 }
 

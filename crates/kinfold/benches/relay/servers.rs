@@ -1,0 +1,118 @@
+//! All the servers that one journal needs: two relays with a folder each, or a service in three sites.
+
+use std::fs::{Permissions, set_permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use kinfold::Contact;
+use kinfold_fleet::sites::{self, Plan, Service, State};
+
+use super::{Bench, RELAY_CORES_MAX, Server};
+
+const SERVICE_RELAYS: usize = 3;
+/// Three larger caches would hold all that the benchmark stores.
+const SERVICE_CACHE_BYTES: i64 = 64 << 20;
+
+pub enum Servers {
+    Folders(Vec<Server>),
+    Service(Box<Service>),
+}
+
+/// What they have used so far.
+#[derive(Default)]
+pub struct Used {
+    relays_s: f64,
+    /// Each copy's PostgreSQL and Patroni, the primary first.
+    copies_s: Vec<f64>,
+    /// To the folders, or to the primary's log.
+    written_bytes: u64,
+    commits: u64,
+}
+
+impl Servers {
+    /// With the `kinfold` program it is a service. A relative path starts from the workspace.
+    pub fn start(bench: &Bench, program: Option<&Path>) -> Self {
+        let Some(program) = program else {
+            let start = |name| bench.start_in(bench.home.join(name), true, 1);
+            return Self::Folders(["first", "second"].map(start).into());
+        };
+        // Under root, the databases run as another user.
+        set_permissions(&bench.home, Permissions::from_mode(0o711)).unwrap();
+        let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
+        let mut plan = Plan { bucket: false, ..Plan::new(1, SERVICE_RELAYS) };
+        plan.relay_settings.insert("cache_bytes".into(), SERVICE_CACHE_BYTES.into());
+        let start = || Service::start(&program, &bench.home.join("service"), plan);
+        Self::Service(bench.on_cores(RELAY_CORES_MAX, start).unwrap().into())
+    }
+
+    /// One for each mailbox of a journal.
+    pub fn contacts(&self) -> Vec<Contact> {
+        self.contacts_of(0)
+    }
+
+    /// The same for the phone with this number. Phones are spread over a service's sites.
+    pub fn contacts_of(&self, phone: usize) -> Vec<Contact> {
+        match self {
+            Self::Folders(relays) => relays.iter().map(|relay| relay.contact.clone()).collect(),
+            Self::Service(service) => {
+                vec![service.contact_through(&[phone % SERVICE_RELAYS]).unwrap()]
+            }
+        }
+    }
+
+    /// Starts the relays afresh. A database's next write to each page then logs all of it, as most do in a large cell.
+    pub fn restart(self, bench: &Bench) -> Self {
+        let Self::Service(service) = &self else {
+            drop(self);
+            return Self::start(bench, None);
+        };
+        let relays = service.servers(|it| matches!(it, sites::Server::Relay(_)));
+        service.set(&relays, State::Down).unwrap();
+        service.sql(0, "vacuum; checkpoint").unwrap();
+        service.set_relays(SERVICE_RELAYS).unwrap();
+        self
+    }
+
+    pub fn used(&mut self) -> Used {
+        let mut used = Used::default();
+        match self {
+            Self::Folders(relays) => {
+                for Server { process, .. } in relays {
+                    let reading = process.read();
+                    used.relays_s += reading.cpu.as_secs_f64();
+                    used.commits += reading.counters.store_commits;
+                    used.written_bytes += process.disk_bytes().1;
+                }
+            }
+            Self::Service(service) => {
+                for (server, usage) in service.usage().unwrap() {
+                    match server {
+                        sites::Server::Relay(_) => used.relays_s += usage.cpu_seconds,
+                        sites::Server::Copy { .. } => used.copies_s.push(usage.cpu_seconds),
+                        _ => {}
+                    }
+                }
+                let number = |sql| service.sql(0, sql).unwrap().parse().unwrap();
+                used.written_bytes = number("select pg_current_wal_lsn() - '0/0'");
+                used.commits = number("select sum(commits) from kinfold.writers");
+            }
+        }
+        used
+    }
+}
+
+impl Used {
+    /// Prints what was used since `before`, for each of `count` things.
+    pub fn print(&self, before: &Self, count: usize, thing: &str) {
+        let each_ms = |(now_s, before_s): (&f64, &f64)| (now_s - before_s) * 1e3 / count as f64;
+        let relays = each_ms((&self.relays_s, &before.relays_s));
+        let copies = Vec::from_iter(self.copies_s.iter().zip(&before.copies_s).map(each_ms));
+        println!(
+            "{thing}: relays {relays:.3} ms, databases {copies:.3?} ms, {} bytes written, {:.2} commits, \
+             {thing}_ms={:.3}",
+            (self.written_bytes - before.written_bytes) / count as u64,
+            (self.commits - before.commits) as f64 / count as f64,
+            relays + copies.iter().sum::<f64>(),
+        );
+    }
+}
