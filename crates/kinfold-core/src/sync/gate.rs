@@ -6,7 +6,7 @@
 
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
-use crate::limits::Limits;
+use crate::limits::{FRAME_BYTES_FULL, Limits};
 
 /// A node is behind if, for a whole period, all its work has waited for longer than this.
 const BEHIND_MS: u64 = 100;
@@ -34,8 +34,16 @@ pub(crate) struct Gate {
 pub(crate) enum Permit {
     None,
     Since(u64),
-    /// It has had its turn while others were refused, so it stays away for as long.
+    /// It has had its turn while others were refused, or is too slow for the room that is left. It stays
+    /// away for a turn.
     Spent,
+}
+
+/// How much backlog a link's peer has lately confirmed, and how long it took over that.
+pub(crate) struct Pace {
+    bytes: u64,
+    took_ms: u64,
+    since_ms: u64,
 }
 
 impl Gate {
@@ -64,17 +72,24 @@ impl Gate {
     /// Whether a link that has `own_bytes` here may send another page. It may take as much as it
     /// leaves free, so that links that stall never hold it all. Newcomers stop short of the bound,
     /// which leaves the rest to those who are in: a few peers finish, rather than all being slow.
-    pub fn admits(&self, now_ms: u64, own_bytes: usize, permit: &mut Permit) -> bool {
+    ///
+    /// A page that its `pace` would not deliver within a turn comes out of the first quarter, or the first half
+    /// if the link has no other on its way. So the second half is left to those who soon give it back.
+    pub fn admits(&self, now_ms: u64, own_bytes: usize, pace: &Pace, permit: &mut Permit) -> bool {
+        let spare_bytes = self.bytes_max / if own_bytes == 0 { 2 } else { 4 };
+        let is_too_slow =
+            own_bytes + FRAME_BYTES_FULL > pace.turn_bytes() && self.bytes() > spare_bytes;
         let free_bytes = self.bytes_max.saturating_sub(self.bytes());
         let is_contested = now_ms < self.contested_until_ms.load(Relaxed);
         *permit = match *permit {
             Permit::Since(since_ms) if is_contested && since_ms + TURN_MS <= now_ms => {
                 Permit::Spent
             }
+            _ if is_too_slow && own_bytes == 0 => Permit::Spent,
             Permit::None if self.has_room() && !self.is_behind(now_ms) => Permit::Since(now_ms),
             same => same,
         };
-        matches!(permit, Permit::Since(_)) && own_bytes < free_bytes
+        matches!(permit, Permit::Since(_)) && own_bytes < free_bytes && !is_too_slow
     }
 
     /// Whether a newcomer fits.
@@ -110,6 +125,28 @@ impl Gate {
     }
 }
 
+impl Pace {
+    /// A new link is trusted with one page.
+    pub const NEW: Self = Self { bytes: FRAME_BYTES_FULL as u64, took_ms: 0, since_ms: 0 };
+
+    /// Notes that backlog is on its way again. The time without any does not count.
+    pub fn resume(&mut self, now_ms: u64) {
+        self.since_ms = now_ms;
+    }
+
+    pub fn note_confirmed(&mut self, bytes: u64, now_ms: u64) {
+        // All that came before counts as one turn at most.
+        self.bytes = self.turn_bytes() as u64 + bytes;
+        self.took_ms = self.took_ms.min(TURN_MS) + now_ms.saturating_sub(self.since_ms);
+        self.since_ms = now_ms;
+    }
+
+    /// What the peer has shown that it takes within one turn.
+    fn turn_bytes(&self) -> usize {
+        (self.bytes * TURN_MS / self.took_ms.max(TURN_MS)) as usize
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -117,15 +154,18 @@ mod tests {
     #[test]
     fn newcomers_stop_short_and_a_long_turn_ends_only_if_somebody_waits() {
         let gate = Gate::new(&Limits { window_bytes: 100, ..Limits::phone() });
-        let [mut first, mut second] = [Permit::None; 2];
-        assert!(gate.admits(0, 0, &mut first));
+        let ([mut first, mut second], fast) =
+            ([Permit::None; 2], Pace { bytes: 1 << 30, ..Pace::NEW });
+        let admits =
+            |now_ms, own_bytes, permit: &mut _| gate.admits(now_ms, own_bytes, &fast, permit);
+        assert!(admits(0, 0, &mut first));
         gate.charge(0, 90);
-        assert!(!gate.admits(0, 0, &mut second) && !gate.admits(0, 10, &mut first));
-        assert!(gate.admits(60_000, 9, &mut first));
+        assert!(!admits(0, 0, &mut second) && !admits(0, 10, &mut first));
+        assert!(admits(60_000, 9, &mut first));
         gate.note_refusal(60_000);
-        assert!(!gate.admits(60_001, 0, &mut first));
+        assert!(!admits(60_001, 0, &mut first));
         gate.charge(90, 0);
-        assert!(gate.admits(60_002, 0, &mut second) && first == Permit::Spent);
+        assert!(admits(60_002, 0, &mut second) && first == Permit::Spent);
     }
 
     #[test]
@@ -134,7 +174,7 @@ mod tests {
         (1_000..2_000).for_each(|now_ms| gate.note_wait(now_ms, 900 * (now_ms % 2)));
         assert!(!gate.is_behind(2_000));
         (2_000..2_300).for_each(|now_ms| gate.note_wait(now_ms, 900));
-        assert!(gate.is_behind(2_300) && !gate.admits(2_300, 0, &mut Permit::None));
+        assert!(gate.is_behind(2_300) && !gate.admits(2_300, 0, &Pace::NEW, &mut Permit::None));
         assert!(!gate.is_behind(2_600));
     }
 }

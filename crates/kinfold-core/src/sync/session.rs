@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 pub(crate) use self::aside::Aside;
 use self::aside::Asides;
-use super::gate::{Permit, TURN_MS};
+use super::gate::{Pace, Permit, TURN_MS};
 use super::versions::{Mismatches, Sifted};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::journal::Supply;
@@ -50,6 +50,7 @@ pub(crate) struct Session {
     receiving: Receiving,
     line: VecDeque<Waiting>,
     permit: Permit,
+    pace: Pace,
     asides: Asides,
 }
 
@@ -133,6 +134,7 @@ impl Session {
             receiving,
             line,
             permit: Permit::None,
+            pace: Pace::NEW,
             asides: Asides::default(),
         }
     }
@@ -149,6 +151,9 @@ impl Session {
         // Small frames that confirm nothing must not let a peer keep its share of the gate.
         if newly > 0 || self.is_confirmed() || frame.len() > LINK_SMALL_BYTES_MIN {
             self.heard_ms = now_ms;
+        }
+        if newly > 0 && confirmed < self.sending.backlog {
+            self.pace.note_confirmed(newly, now_ms);
         }
         self.sending.confirmed += newly;
         while self.sending.full.pop_front_if(|it| it.end <= confirmed + newly).is_some() {}
@@ -307,7 +312,7 @@ impl Session {
         let id = self.line.front()?.id;
         let charged_bytes = self.sending.charged_bytes;
         let has_credit = charged_bytes < self.credit_bytes();
-        if has_credit && self.gate.admits(now_ms, charged_bytes, &mut self.permit) {
+        if has_credit && self.gate.admits(now_ms, charged_bytes, &self.pace, &mut self.permit) {
             return Some(Turn::Page(id));
         }
         if charged_bytes > 0 {
@@ -472,6 +477,9 @@ impl Session {
         // Room for a full frame and its last run, so that it never has to move.
         out.reserve_exact((FRAME_BYTES_FULL + RUN_BYTES_FULL).saturating_sub(out.len()));
         let written = write(out);
+        if self.sending.backlog <= self.sending.confirmed {
+            self.pace.resume(now_ms);
+        }
         self.sending.backlog = self.sending.end();
         self.charge();
         self.await_confirmation(Awaits::Soon, now_ms);
