@@ -3,6 +3,7 @@
 //! They are two relays of one core each. With the path of the `kinfold` program they are a service of one cell and
 //! three relays, which needs the programs of `./test-service` on PATH.
 
+use std::ops::Range;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
@@ -16,7 +17,10 @@ use super::servers::Servers;
 use crate::size::size;
 
 pub const RETURNERS: usize = size(1_500, 5);
-const RETURNERS_PER_S: f64 = 100.0;
+const RETURNERS_AT_ONCE: usize = 8;
+/// So many of each band's guardians find the servers' files in the kernel's cache, and the others do not.
+const WARM_GUARDIANS: usize = 4;
+const EVICT_EVERY: Duration = Duration::from_secs(2);
 /// That of two million people.
 pub const PEAK_SAVES_PER_S: usize = size(1_389, 100);
 const TRIAL_S: usize = size(30, 1);
@@ -34,11 +38,17 @@ impl Bench {
         let (mut servers, mut bands) =
             self.prepare(program, count / GUARDIANS, |relay, bands| self.fall_behind(relay, bands));
         let mailboxes = servers.contacts().len();
-        let of_each = |guardian| in_parallel(&mut bands, |band| fetch(band, guardian, mailboxes));
-        let wakes = spread((0..GUARDIANS).flat_map(of_each).collect(), RETURNERS_PER_S);
-        let (count, before) = (wakes.len(), servers.used());
-        self.while_evicting(Duration::from_secs(2), || self.play(&servers, wakes));
-        servers.used().print(&before, count, "guardian");
+        let mut storm = |guardians: Range<usize>, name| {
+            let of_each = |guardian| {
+                in_parallel(&mut bands, |it| (Duration::ZERO, fetch(it, guardian, mailboxes)))
+            };
+            let wakes = Vec::from_iter(guardians.flat_map(of_each));
+            let (count, before) = (wakes.len(), servers.used());
+            self.play(&servers, wakes, RETURNERS_AT_ONCE * mailboxes);
+            servers.used().print(&before, count, name);
+        };
+        storm(0..WARM_GUARDIANS, "guardian");
+        self.while_evicting(EVICT_EVERY, || storm(WARM_GUARDIANS..GUARDIANS, "evicted"));
     }
 
     /// A save's cost includes its share of its device's wake, and of the wakes in which five guardians fetch it.
@@ -66,13 +76,12 @@ impl Bench {
             calls.push(wake(band));
             calls
         };
-        let rate = |count| count as f64 / TRIAL_S as f64;
-        let mut wakes = spread((0..devices).map(wake).collect(), rate(devices));
-        wakes.extend(spread(in_parallel(guarded, |it| fetch(it, 0, mailboxes)), rate(guardians)));
+        let mut wakes = spread((0..devices).map(wake).collect());
+        wakes.extend(spread(in_parallel(guarded, |band| fetch(band, 0, mailboxes))));
         wakes.sort_by_key(|(at, _)| *at);
 
         let before = servers.used();
-        self.play(&servers, wakes);
+        self.play(&servers, wakes, usize::MAX);
         let after = servers.used();
         for relay in servers.contacts() {
             self.load.make_all(&relay, in_parallel(saving, |band| band.rehearse(0, 0)), 8);
@@ -96,18 +105,21 @@ impl Bench {
         (servers.restart(self), alike.remove(0))
     }
 
-    /// Begins each wake at its time, whether or not the earlier ones have been served.
-    fn play(&self, servers: &Servers, wakes: Vec<Wake>) {
+    /// Begins each wake at its time, or once fewer than `calls_max` calls are open.
+    fn play(&self, servers: &Servers, wakes: Vec<Wake>, calls_max: usize) {
         println!("playing {} wakes", wakes.len());
-        let (start, mut made) = (Instant::now(), JoinSet::new());
-        for (phone, (at, calls)) in wakes.into_iter().enumerate() {
+        let (start, runtime) = (Instant::now(), self.load.runtime.handle());
+        let (mut open, mut made) = (JoinSet::new(), Vec::new());
+        for (at, calls) in wakes {
             std::thread::sleep(at.saturating_sub(start.elapsed()));
-            let relays = servers.contacts_of(phone).into_iter().cycle().skip(phone % calls.len());
-            for (call, relay) in calls.into_iter().zip(relays) {
-                made.spawn_on(async move { make(&relay, call).await }, self.load.runtime.handle());
+            for (call, relay) in calls.into_iter().zip(servers.contacts()) {
+                if open.len() >= calls_max {
+                    made.push(runtime.block_on(open.join_next()).unwrap().unwrap());
+                }
+                open.spawn_on(async move { make(&relay, call).await }, runtime);
             }
         }
-        let made = self.load.runtime.block_on(made.join_all());
+        made.extend(runtime.block_on(open.join_all()));
         let busy: u64 = made.iter().map(|(_, counters)| counters.busy_received).sum();
         let longest = made.iter().map(|(took, _)| *took).max().unwrap();
         println!(
@@ -122,6 +134,8 @@ fn fetch(band: &mut Band, guardian: usize, mailboxes: usize) -> Vec<Call> {
     (0..mailboxes).map(|_| band.fetch(guardian)).collect()
 }
 
-fn spread(wakes: Vec<Vec<Call>>, per_s: f64) -> Vec<Wake> {
-    (0..).map(|index| Duration::from_secs_f64(f64::from(index) / per_s)).zip(wakes).collect()
+/// Evenly over the trial.
+fn spread(wakes: Vec<Vec<Call>>) -> Vec<Wake> {
+    let gap = Duration::from_secs(TRIAL_S as u64) / wakes.len() as u32;
+    (0..).map(|index| gap * index).zip(wakes).collect()
 }

@@ -7,6 +7,7 @@ use std::path::Path;
 use kinfold::Contact;
 use kinfold_fleet::sites::{self, Plan, Service, State};
 
+use super::load::below;
 use super::{Bench, RELAY_CORES_MAX, Server};
 
 const SERVICE_RELAYS: usize = 3;
@@ -45,17 +46,15 @@ impl Servers {
         Self::Service(bench.on_cores(RELAY_CORES_MAX, start).unwrap().into())
     }
 
-    /// One for each mailbox of a journal.
+    /// One for each mailbox of a journal. The order of two relays, and a service's site, are drawn at random.
     pub fn contacts(&self) -> Vec<Contact> {
-        self.contacts_of(0)
-    }
-
-    /// The same for the phone with this number. Phones are spread over a service's sites.
-    pub fn contacts_of(&self, phone: usize) -> Vec<Contact> {
         match self {
-            Self::Folders(relays) => relays.iter().map(|relay| relay.contact.clone()).collect(),
+            Self::Folders(relays) => {
+                let first = below(2) as usize;
+                [first, 1 - first].map(|index| relays[index].contact.clone()).into()
+            }
             Self::Service(service) => {
-                vec![service.contact_through(&[phone % SERVICE_RELAYS]).unwrap()]
+                vec![service.contact_through(&[below(SERVICE_RELAYS as u64) as usize]).unwrap()]
             }
         }
     }
