@@ -14,7 +14,7 @@ fn clogged() -> World {
     world.only(&[OWNER]);
     world.put(OWNER, "photo", &bytes(1, 3_000_000));
     world.run();
-    for _ in 0..4 {
+    for _ in 0..16 {
         wake_until_it_asks(&mut world, 2);
         world.vanish(2);
     }
