@@ -1,7 +1,7 @@
 //! Ed25519 keys for seats and peers.
 
 use std::fmt;
-use std::sync::{LazyLock, OnceLock};
+use std::sync::{LazyLock, Mutex, OnceLock};
 
 use curve25519_dalek::Scalar;
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -17,6 +17,10 @@ use crate::Hash;
 /// The canonical bytes of each point of small order.
 static SMALL_ORDER: LazyLock<[[u8; 32]; 8]> =
     LazyLock::new(|| EIGHT_TORSION.map(|point| point.compress().0));
+
+/// The keys that were last used in a check, each in the place that its first bytes name. Decoding
+/// one is a sixth of a check. They take 200 KiB.
+static DECODED: [Mutex<Option<VerifyingKey>>; 1024] = [const { Mutex::new(None) }; _];
 
 /// The secret of one seat or peer. It signs, and opens what is sealed to it.
 ///
@@ -112,8 +116,18 @@ impl Signature {
 pub fn is_signed(key: &[u8; 32], message: &[u8], signature: &[u8; 64]) -> bool {
     let signature = ed25519_dalek::Signature::from_bytes(signature);
     is_well_formed(&signature)
-        && VerifyingKey::from_bytes(key)
-            .is_ok_and(|key| !key.is_weak() && key.verify(message, &signature).is_ok())
+        && decoded(key).is_some_and(|key| key.verify(message, &signature).is_ok())
+}
+
+/// The key with these bytes, unless it is no point or has a small order.
+fn decoded(bytes: &[u8; 32]) -> Option<VerifyingKey> {
+    let decode = || VerifyingKey::from_bytes(bytes).ok().filter(|key| !key.is_weak());
+    let place = usize::from(u16::from_le_bytes([bytes[0], bytes[1]])) % DECODED.len();
+    let Ok(mut kept) = DECODED[place].try_lock() else { return decode() };
+    if kept.is_none_or(|key| key.as_bytes() != bytes) {
+        *kept = decode();
+    }
+    *kept
 }
 
 /// Whether R has a large order, and S is below the group's. ed25519-dalek checks S too, but any crate
@@ -139,6 +153,18 @@ mod tests {
         assert!(!signature.verify(&secret.public(), &Hash([2; 32])));
         assert!(!signature.verify(&other.public(), &Hash([1; 32])));
         assert!(!Signature::NONE.verify(&secret.public(), &Hash([1; 32])));
+    }
+
+    #[test]
+    fn keys_that_share_a_place_do_not_stand_in_for_each_other() {
+        let secret = |number: u32| SigningSecret::from_bytes(Hash::of("seed", &number).0);
+        let place = |it: &SigningSecret| (it.public()[0], it.public()[1] % 4);
+        let one = secret(0);
+        let other = (1..).map(secret).find(|it| place(it) == place(&one)).unwrap();
+        let signature = one.sign(&Hash::default());
+        for (key, is_signer) in [(&one, true), (&other, false), (&one, true)] {
+            assert_eq!(signature.verify(&key.public(), &Hash::default()), is_signer);
+        }
     }
 
     #[test]

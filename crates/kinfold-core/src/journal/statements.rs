@@ -33,7 +33,11 @@ impl Journal {
     }
 
     pub fn item(&self, rows: &mut Rows, slot: Slot) -> Result<Option<Item>> {
-        Ok(self.items(rows, slot.section)?.into_iter().find(|item| item.slot == slot))
+        let find = |items: &[Item]| items.iter().find(|item| item.slot == slot).copied();
+        Ok(match self.is_shelved(slot.section) {
+            true => find(&self.items(rows, slot.section)?),
+            false => find(&self.root.recent),
+        })
     }
 
     pub fn statement(&self, rows: &mut Rows, slot: Slot) -> Result<Option<Statement>> {
