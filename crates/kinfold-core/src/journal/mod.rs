@@ -51,7 +51,7 @@ pub(crate) use self::tips::Holding;
 use crate::fact::Run;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::{Item, Statement};
+use crate::statement::{Body, Item, Statement};
 use crate::wire::Digest;
 use crate::{DiskError, FactId, Hash, JournalId, Result};
 
@@ -153,6 +153,15 @@ pub(crate) enum Verdict {
 }
 
 impl News {
+    /// Whether it is what saves bring about: facts, a receipt, or that more is settled.
+    pub fn is_routine(&self) -> bool {
+        match self {
+            Self::Facts(..) | Self::Settled => true,
+            Self::Statement(statement) => matches!(statement.body, Body::Receipt { .. }),
+            Self::Epoch { .. } | Self::Halted => false,
+        }
+    }
+
     /// Whether it is a step of an open agreement.
     pub fn is_step(&self) -> bool {
         matches!(self, Self::Statement(statement) if statement.slot().kind.is_agreement())
@@ -161,9 +170,10 @@ impl News {
     /// Whether it may change who can read the journal.
     pub fn may_change_access(&self) -> bool {
         let is_public = |statement: &Statement| statement.slot().kind.is_public();
-        self.is_step()
-            || matches!(self, Self::Epoch { .. })
-            || matches!(self, Self::Statement(it) if is_public(it))
+        !self.is_routine()
+            && (self.is_step()
+                || matches!(self, Self::Epoch { .. })
+                || matches!(self, Self::Statement(it) if is_public(it)))
     }
 }
 

@@ -1,23 +1,75 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
+use super::home::calm::Dutiful;
 use super::home::record::{Notice, Recall, Record};
 use super::home::timers::Timer;
+use super::owner::astray_key;
 use super::owner::values::wards::{CONTEXT, Note};
 
 use super::{Home, Node};
 use crate::journal::Journal;
-use crate::rows::Dirty;
+use crate::rows::{Dirty, RowKey, Table};
 use crate::statement::{Body, Statement};
 use crate::{Event, Invitation, JournalId, Result, Role, Scope, SeatKey};
 
+impl Dutiful for Node {
+    fn home(&mut self) -> &mut Home {
+        &mut self.home
+    }
+
+    fn was_calm(&self, journal: &Journal) -> bool {
+        self.net.is_calm(journal.id)
+    }
+}
+
 impl Node {
+    /// Does the duties of a journal that is due, or the few of one that was only nudged.
+    pub(super) fn pass_over_duties(&mut self, id: JournalId) -> Result<()> {
+        self.net.nudged.remove(&id);
+        if !self.home.due.remove(&id)
+            && self.net.is_calm(id)
+            && self.cache.get(&id).is_some_and(|(_, it)| self.home.has_nothing_open(it))
+        {
+            return self.tend(id);
+        }
+        self.net.set_calm(id, false);
+        self.net.end_own_calm(&self.home);
+        self.tend(id)?;
+        let is_calm = self.has_calmed(id)?;
+        self.net.set_calm(id, is_calm);
+        Ok(())
+    }
+
+    /// Whether a journal is calm, now that all its duties are done.
+    fn has_calmed(&mut self, id: JournalId) -> Result<bool> {
+        let Some((_, journal)) = self.cache.get(&id) else { return Ok(false) };
+        if !self.heard(id).has_fetched
+            || self.home.due.contains(&id)
+            || !self.home.has_nothing_open(journal)
+        {
+            return Ok(false);
+        }
+        if self.home.own_journal() == Some(id) {
+            for row in [astray_key(id), RowKey::new(0, Table::ParkedWrites).bytes(&id.0)] {
+                if self.home.rows.first_bytes(&row, &row.clone().end())?.is_some() {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(journal.poll(&mut self.home.rows)?.proposals.is_empty()
+            && !journal.opposition(&mut self.home.rows)?.objects
+            && self.home.parked(id)?.is_empty())
+    }
+
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
         if self.home.is_repairing(journal.id) {
             return Ok(());
         }
         self.drop_released(journal)?;
-        self.owner().replace_stuck_base(journal)?;
+        if self.home.own_journal() == Some(journal.id) {
+            self.owner().replace_stuck_base(journal)?;
+        }
         if self.home.is_repairing(journal.id) || self.home.keeper.record(journal.id).is_err() {
             return Ok(());
         }
@@ -29,8 +81,10 @@ impl Node {
         if record.retired && record.role != Role::Device && journal.fact_count() > 0 {
             self.guardian(journal.id).keep_only_commits(journal)?;
         }
-        self.follow_roster(journal)?;
-        self.notice_forgotten_seat(journal)?;
+        self.unless_calm(journal, |node, journal| {
+            node.follow_roster(journal)?;
+            node.notice_forgotten_seat(journal)
+        })?;
         self.net.stirred.insert(journal.id);
         if self.home.own_journal() == Some(journal.id) {
             self.owner().gather_keys(journal)?;
@@ -38,7 +92,7 @@ impl Node {
             self.net.note_waiting_values(&mut self.home, journal)?;
         }
         self.catch_up(journal)?;
-        self.heed_removal(journal)?;
+        self.unless_calm(journal, Self::heed_removal)?;
 
         if self.home.keeper.record(journal.id)?.behind {
             self.guard_while_behind(journal)?;
@@ -51,17 +105,23 @@ impl Node {
         }
         // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
         let may_sign = self.heard(journal.id).has_fetched && !journal.root.halted;
-        self.keep_cards(journal, may_sign)?;
+        self.unless_calm(journal, |node, journal| {
+            node.keep_cards(journal, may_sign)?;
+            if may_sign {
+                node.report_lost_seat(journal)?;
+                node.report_behind(journal)?;
+            }
+            Ok(())
+        })?;
         if may_sign {
-            self.report_lost_seat(journal)?;
-            self.report_behind(journal)?;
-            self.guardian(journal.id).report_room(journal)?;
-            self.guardian(journal.id).guard(journal)?;
+            let mut guardian = self.guardian(journal.id);
+            guardian.report_room(journal)?;
+            guardian.guard(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        self.guardian(journal.id).keep_grounds(journal)?;
+        self.unless_calm(journal, |node, it| node.guardian(it.id).keep_grounds(it))?;
         if self.home.own_journal() == Some(journal.id) {
             let challenged = self.home.keeper.record(journal.id)?.device.challenged;
             self.owner().serve_owner(journal, may_sign)?;
@@ -75,7 +135,7 @@ impl Node {
                 self.warn_of_margin(journal)?;
             }
         }
-        self.guardian(journal.id).retire_if_free(journal)
+        self.unless_calm(journal, |node, it| node.guardian(it.id).retire_if_free(it))
     }
 
     /// Indexes the new facts. If they wait for a commit, then so does their index, until it is read.

@@ -115,8 +115,9 @@ impl Node {
         self.do_upkeep()?;
         let mut commit = false;
         loop {
-            if let Some(id) = self.home.due.pop_first() {
-                self.tend(id)?;
+            let due = self.home.due.first().into_iter().chain(self.net.nudged.first());
+            if let Some(&id) = due.min() {
+                self.pass_over_duties(id)?;
                 self.tend_succession(id)?;
             } else if let Some(timer) = self.home.timers.pop(self.home.now.monotonic_ms) {
                 commit |= timer == Timer::Commit;

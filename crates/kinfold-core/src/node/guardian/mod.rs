@@ -15,6 +15,7 @@ mod waits;
 
 use crate::journal::Journal;
 use crate::node::Home;
+use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Heard;
 use crate::{Result, Role};
 
@@ -24,6 +25,16 @@ pub(super) struct Guardian<'a> {
     pub heard: Heard,
 }
 
+impl Dutiful for Guardian<'_> {
+    fn home(&mut self) -> &mut Home {
+        self.home
+    }
+
+    fn was_calm(&self, journal: &Journal) -> bool {
+        self.heard.is_calm && self.heard.journal == journal.id
+    }
+}
+
 impl Guardian<'_> {
     /// A guardian's duties. It has fetched, and holds all that it has vouched for.
     pub(super) fn guard(&mut self, journal: &mut Journal) -> Result<()> {
@@ -31,7 +42,28 @@ impl Guardian<'_> {
         if journal.root.chain == 0 || record.retired || record.role == Role::Device {
             return Ok(());
         }
-        // Each of these can complete a commit, after which there is more to do.
+        let mut decided = None;
+        self.unless_calm(journal, |guardian, journal| {
+            guardian.agree(journal)?;
+            if !journal.epoch.has_ended() {
+                guardian.tell_of_second_question(journal)?;
+                decided = guardian.decided(journal)?;
+                guardian.give_key_shares(journal, decided.as_ref())?;
+            }
+            Ok(())
+        })?;
+        if journal.epoch.has_ended() {
+            return Ok(());
+        }
+        self.give_receipts(journal, decided.as_ref())?;
+        if !self.home.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
+            self.give_bare_seal_keys(journal)?;
+        }
+        Ok(())
+    }
+
+    /// Its part in agreement. Each step can complete a commit, after which there is more to do.
+    fn agree(&mut self, journal: &mut Journal) -> Result<()> {
         loop {
             let chain = journal.root.chain;
             self.close_past_epochs(journal)?;
@@ -41,20 +73,9 @@ impl Guardian<'_> {
             self.confirm_deals(journal)?;
             self.vote(journal)?;
             journal.try_commit(&mut self.home.rows)?;
-            if journal.epoch.has_ended() {
+            if journal.epoch.has_ended() || journal.root.chain == chain {
                 return Ok(());
             }
-            if journal.root.chain == chain {
-                break;
-            }
         }
-        self.tell_of_second_question(journal)?;
-        let decided = self.decided(journal)?;
-        self.give_key_shares(journal, decided.as_ref())?;
-        self.give_receipts(journal, decided.as_ref())?;
-        if !self.home.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
-            self.give_bare_seal_keys(journal)?;
-        }
-        Ok(())
     }
 }

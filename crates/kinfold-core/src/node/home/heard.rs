@@ -36,6 +36,8 @@ pub(in crate::node) struct Heard {
     pub is_turned_away: bool,
     /// Whether all that peers offered has fitted here, once that is known.
     pub offers_fit: Option<bool>,
+    /// The journal is [calm](super::calm).
+    pub is_calm: bool,
     pub is_metered: bool,
     pub is_fetching: bool,
     /// The heads that the fetches under way are to bring.

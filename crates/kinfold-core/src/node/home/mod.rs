@@ -1,6 +1,7 @@
 //! What every part of a phone shares: its store, vault, steady time and outbox. It calls no other part.
 
 pub(super) mod binding;
+pub(super) mod calm;
 pub(super) mod heard;
 pub(super) mod journal_home;
 pub(super) mod mailboxes;

@@ -5,6 +5,7 @@
 //! again whenever the journal has grown. A row goes only once the journal holds what it says.
 
 use crate::journal::{Journal, Work};
+use crate::node::home::calm::Dutiful;
 use crate::node::home::record::Record;
 use crate::node::{Home, Node, owner};
 use crate::rows::{Dirty, RowKey, Table};
@@ -27,7 +28,9 @@ impl Node {
         if self.home.own_journal() == Some(id) && !self.home.keeper.record(id)?.device.ready {
             self.with(id, Self::shed_foreign_keys)?;
         }
-        if !self.home.is_repairing(id) {
+        if self.net.is_calm(id) {
+            debug_assert!(self.home.parked(id)?.is_empty(), "a calm journal has parked rows");
+        } else if !self.home.is_repairing(id) {
             self.offer_all_parked(id)?;
         }
         self.with(id, |node, journal| {
@@ -51,14 +54,14 @@ impl Node {
             return Ok(());
         }
         self.with(id, |node, journal| {
-            node.owner().tend_parked_writes(journal)?;
+            node.unless_calm(journal, |node, journal| node.owner().tend_parked_writes(journal))?;
             let has_drained = node.heard(id).has_drained;
             node.home.tend_second_copies(journal, has_drained)?;
-            match node.owner().save_astray(journal) {
+            node.unless_calm(journal, |node, journal| match node.owner().save_astray(journal) {
                 Err(error @ Error::Disk(_)) => Err(error),
                 // If it cannot save just now, a later wake does it.
                 _ => node.owner().seal(journal),
-            }
+            })
         })
     }
 

@@ -22,7 +22,10 @@ impl Net {
         let (id, news) = (journal.id, std::mem::take(&mut journal.news));
         let reports = news.iter().map(|news| home.report(journal, news, source.is_some()));
         let are_unopened = reports.collect::<Result<Vec<_>>>()?;
-        home.due.insert(id);
+        match news.iter().all(News::is_routine) {
+            true => self.nudge(home, id),
+            false => _ = home.due.insert(id),
+        }
         if let Some(topic) = self.topics.get_mut(&id) {
             topic.evidence.parted = None;
             if news.iter().any(News::may_change_access) {

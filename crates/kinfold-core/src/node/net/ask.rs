@@ -350,14 +350,15 @@ impl Net {
         let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
         state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
-        if channel.has_turn() {
-            home.due.insert(id);
-        }
+        let had_turn = channel.has_turn();
         let asked = std::mem::replace(&mut channel.state, State::Idle);
         if gives_way {
             self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
         } else {
             state.useful_ms = home.now.monotonic_ms;
+        }
+        if had_turn {
+            self.nudge(home, id);
         }
         Some(asked)
     }

@@ -57,6 +57,8 @@ pub(super) struct Net {
     pub peers: BTreeMap<PeerKey, Peer>,
     /// Journals in which a peer may have to be dialled or asked.
     pub stirred: BTreeSet<JournalId>,
+    /// Calm journals in which facts, receipts or answers have come.
+    pub nudged: BTreeSet<JournalId>,
     /// When an answer last brought new facts.
     pub fetched_ms: u64,
     /// How long a phone that searches for forgotten seats waits before it asks again.

@@ -38,6 +38,7 @@ pub(super) struct Waits {
     /// Until when the facts of a peer that has gone are awaited.
     lost_until_ms: u64,
     put_off_ms: [Option<u64>; Step::COUNT],
+    is_calm: bool,
 }
 
 impl Waits {
@@ -92,6 +93,7 @@ impl Net {
             denied_chain: denials.map(|it| it.denied_chain).max().filter(|_| self.is_denied(id)),
             is_turned_away: self.is_turned_away(home, id),
             offers_fit: self.offers_fit(id),
+            is_calm: waits.is_calm,
             is_metered: self.metered,
             is_fetching: channels.iter().any(Channel::is_fetching),
             coming: coming.collect(),
@@ -99,6 +101,29 @@ impl Net {
         };
         home.wants.get(&id).into_iter().flatten().for_each(|want| heard.foresee(home, *want));
         heard
+    }
+
+    /// Has the duties done that facts, receipts and answers can give work.
+    pub(super) fn nudge(&mut self, home: &mut Home, id: JournalId) {
+        if self.is_calm(id) {
+            self.nudged.insert(id);
+            self.stirred.insert(id);
+        } else {
+            home.due.insert(id);
+        }
+    }
+
+    pub fn is_calm(&self, id: JournalId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.waits.is_calm)
+    }
+
+    pub fn set_calm(&mut self, id: JournalId, is_calm: bool) {
+        self.topics.get_mut(&id).into_iter().for_each(|topic| topic.waits.is_calm = is_calm);
+    }
+
+    /// A device notes its seats and mailboxes in other journals, so it looks again when those may have changed.
+    pub fn end_own_calm(&mut self, home: &Home) {
+        home.own_journal().into_iter().for_each(|own| self.set_calm(own, false));
     }
 
     /// Does what the roles have asked for in this journal.
@@ -167,15 +192,17 @@ impl Net {
     fn review_mailboxes(&mut self, home: &mut Home, id: JournalId) {
         let Some(topic) = self.topics.get_mut(&id) else { return };
         // One that was only asked for its digest is level once this phone has fetched the same elsewhere.
+        let mut is_news = false;
         for it in topic.channels.iter().filter(|it| it.is_mailbox && it.is_level()) {
-            if topic.waits.note_answer(it.reader.peer) {
-                home.due.insert(id);
-            }
+            is_news |= topic.waits.note_answer(it.reader.peer);
         }
         let topic = &self.topics[&id];
         if topic.waits.has_fetched && !topic.waits.has_heard_all && self.has_heard_all(topic) {
             self.topics.entry(id).or_default().waits.has_heard_all = true;
-            home.due.insert(id);
+            is_news = true;
+        }
+        if is_news {
+            self.nudge(home, id);
         }
     }
 
@@ -247,9 +274,8 @@ impl Net {
         if awaits_lost {
             home.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
         }
-        if has_drained && !topic.waits.has_drained {
-            home.due.insert(id);
+        if !std::mem::replace(&mut topic.waits.has_drained, has_drained) && has_drained {
+            self.nudge(home, id);
         }
-        topic.waits.has_drained = has_drained;
     }
 }

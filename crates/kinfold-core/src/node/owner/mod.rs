@@ -17,6 +17,7 @@ pub use self::values::upload::Upload;
 pub(super) use self::values::write::Unsigned;
 use super::Home;
 use crate::journal::Journal;
+use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Heard;
 use crate::node::home::heard::Want;
 use crate::roster::Device;
@@ -64,6 +65,16 @@ impl Home {
     }
 }
 
+impl Dutiful for Owner<'_> {
+    fn home(&mut self) -> &mut Home {
+        self.home
+    }
+
+    fn was_calm(&self, journal: &Journal) -> bool {
+        self.heard.is_calm && self.heard.journal == journal.id
+    }
+}
+
 impl Owner<'_> {
     /// A device's duties. It holds all that its vault remembers.
     pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
@@ -88,7 +99,7 @@ impl Owner<'_> {
                 self.warn_of_space(journal);
                 if may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
-                    self.note_wards(journal)?;
+                    self.unless_calm(journal, Self::note_wards)?;
                     self.repeat_stuck_deletes(journal, &device)?;
                     self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;
@@ -98,12 +109,14 @@ impl Owner<'_> {
                 }
             }
         }
-        self.advance_operations(journal, may_sign)?;
-        if may_sign {
-            self.publish_objections(journal)?;
-            self.publish_consent(journal)?;
-        }
-        self.tell_of_question(journal)
+        self.unless_calm(journal, |owner, journal| {
+            owner.advance_operations(journal, may_sign)?;
+            if may_sign {
+                owner.publish_objections(journal)?;
+                owner.publish_consent(journal)?;
+            }
+            owner.tell_of_question(journal)
+        })
     }
 
     /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).

@@ -33,9 +33,6 @@ impl Owner<'_> {
     }
 
     pub(in crate::node) fn replace_stuck_base(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.own_journal() != Some(journal.id) {
-            return Ok(());
-        }
         if let Some((base, parents)) = self.reader(journal).better_base.take()
             && self.last_lone_base(journal)?.is_some()
             && let Some(device) = self.home.device(journal)

@@ -4,6 +4,7 @@ use super::release::Due;
 use super::survey::Survey;
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
+use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Want;
 use crate::node::home::record::Intent;
 use crate::node::{DAY_S, Home, Owner};
@@ -66,6 +67,23 @@ impl Owner<'_> {
         if is_indexed {
             self.look_for_space(journal, survey)?;
         }
+        let mut propose = |owner: &mut Self, it: &mut Journal| {
+            owner.propose_for_space(it, device, survey, (is_blind, is_indexed))
+        };
+        match journal.root.compactions.plan.wanted_s {
+            Some(_) => propose(self, journal),
+            None => self.unless_calm(journal, propose),
+        }
+    }
+
+    /// Proposes the cancel, release or compaction that is due, if any.
+    fn propose_for_space(
+        &mut self,
+        journal: &mut Journal,
+        device: &Device,
+        survey: &mut Option<Survey>,
+        (is_blind, is_indexed): (bool, bool),
+    ) -> Result<()> {
         let opposition = journal.opposition(&mut self.home.rows)?;
         let cancels = self.must_cancel(journal, &opposition, is_blind)?
             && self.home.has_room_for(journal, &Change::CancelCompactions);
