@@ -1,6 +1,6 @@
 //! Phones and relays on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench network [-- latency | wake | news | day | first-copy | overload | recovery | connections]
+//!     cargo bench -p kinfold --bench network [-- latency | wake | news | day | mix | first-copy | overload | recovery | connections]
 
 #![allow(clippy::unwrap_used)]
 
@@ -10,6 +10,7 @@ mod cluster;
 mod connections;
 
 mod latency;
+mod mix;
 mod news;
 mod overload;
 mod process;
@@ -42,6 +43,9 @@ fn main() {
         }
         if wanted("day") {
             news::day().await;
+        }
+        if wanted("mix") {
+            mix::run().await;
         }
         if wanted("first-copy") {
             news::first_copy().await;
