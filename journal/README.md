@@ -141,5 +141,6 @@ One file for each design decision: the problem, the options that were tried, the
 - [Checking the promises from outside](promise-check.md)
 - [Two false alarms of the promise check](promise-check-false-alarms.md)
 - [An independent review of the core](review.md)
+- [Three sites on one machine](three-sites-on-one-machine.md)
 - [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
 - [What the simulator missed](what-the-simulator-missed.md)
