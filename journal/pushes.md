@@ -2,7 +2,7 @@
 
 **Decision:** a relay pushes the fewest phones that a save or an agreement needs. Each phone's two pushes an hour are
 turns that go round the relays, so relays need not talk. The figures are in
-[docs/figures.md](../docs/figures.md#saves-with-pushes).
+[docs/figures.md](../docs/figures.md#saves-with-pushes). This is the design of 0.6.0. Since then, [the budget has moved into the store](pushes-on-a-service.md).
 
 ## One budget, several relays
 
