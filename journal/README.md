@@ -55,6 +55,7 @@ One file for each design decision: the problem, the options that were tried, the
 
 - [A move copies first](a-move-copies-first.md)
 - [Real flushes on Android](flushes.md)
+- [One durable write for a small change](vault-log.md)
 - [Moving a phone, and noticing a restored one](moving-a-phone.md)
 - [No repair guesses what a write replaced](no-repair-guesses.md)
 - [Scrubbing and repairing in short wakes](repair-in-steps.md)
@@ -101,6 +102,8 @@ One file for each design decision: the problem, the options that were tried, the
 - [Overload: go by waiting time, not by counts](overload.md)
 - [Who may found a mailbox](passes.md)
 - [Pushes that make saves prompt](pushes.md)
+- [One budget for all relays of a service](pushes-on-a-service.md)
+- [What two pushes an hour allow](what-two-pushes-allow.md)
 - [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
 - [A relay's threads](relay-threads.md)
 - [Reaching 60 mailboxes over two connections](routing.md)

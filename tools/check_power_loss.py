@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""Cut the power to a phone's store and a relay's depot after each write and sync, and check them.
+"""Cut the power to a phone's files and a relay's depot after each write and sync, and check them.
 
 A kill leaves the page cache, so it cannot show a missing sync. This traces a real writer with
-strace, through several kills, and builds data folders from what had been synced and a random part
+strace, through several kills, and builds folders from what had been synced and a random part
 of the rest: any sectors, truncations and changes of name. Exits 1 if one has lost a round.
 """
 
@@ -96,13 +96,13 @@ class Folder:
         return True
 
     def lose_power(self, to: Path, dice: random.Random) -> None:
-        to.mkdir()
+        to.mkdir(parents=True)
         for name, file in self.names(dice, dice.choice([0, 0.5, 1])).items():
             (to / name).write_bytes(file.left(dice, dice.choice([0, 0.5, 0.99, 1])))
 
 
 def build() -> str:
-    command = ["cargo", "test", "-p", "kinfold", "--test", "disk", "--no-run"]
+    command = ["cargo", "test", "--workspace", "--test", "disk", "--no-run"]
     lines = subprocess.check_output([*command, "--message-format", "json"], cwd=ROOT).splitlines()
     return str([program for line in lines if (program := json.loads(line).get("executable"))][-1])
 
@@ -129,12 +129,16 @@ def calls(program: str, module: str, home: Path, dice: random.Random) -> Iterato
 def check(program: str, module: str, seed: int, scratch: Path) -> tuple[int, int]:
     """Returns how many folders it checked, and the last round."""
     dice, folder, left = random.Random(seed), Folder(scratch / "data"), scratch / "left"
+    # By where each is left. A phone's store is whole only with its vault's log.
+    is_phone = module == "crash"
+    folders = {"data": folder, "vault": Folder(scratch / "vault")} if is_phone else {"": folder}
     left.mkdir()
     count = 0
     for call, arguments in calls(program, module, scratch, dice):
-        if folder.apply(call, arguments, dice):
+        if any(each.apply(call, arguments, dice) for each in folders.values()):
             count += 1
-            folder.lose_power(left / f"{count}-{folder.reported}", dice)
+            for name, each in folders.items():
+                each.lose_power(left / f"{count}-{folder.reported}" / name, dice)
     checked = run([program], f"{module}::survivors", left)
     if checked.returncode or checked.stdout.count("checking ") != count:
         last = checked.stdout.rpartition("checking ")[2].partition("\n")[0]
@@ -153,7 +157,7 @@ def main() -> None:
         "--seeds", type=int, default=100, help="how many series of writers to trace"
     )
     seeds, program = parser.parse_args().seeds, build()
-    for name, module in (("store", "crash"), ("depot", "depot_crash")):
+    for name, module in (("phone", "crash"), ("depot", "depot_crash")):
         with ProcessPoolExecutor(max_workers=8) as pool:
             results = list(pool.map(partial(check_in_scratch, program, module), range(seeds)))
         folders, rounds = map(sum, zip(*results, strict=True))

@@ -138,6 +138,16 @@ BUGS: dict[str, list[Edit]] = {
     "forget-later-seats": [
         Edit("node/home/binding.rs", "self.unbound.search.days_left > 0", "false")
     ],
+    # R13: the store does not get back the commits that a power loss took.
+    "log-not-redone": [
+        Edit("node/home/binding/log.rs", "|redo| !redo.is_empty()", "|_| false"),
+    ],
+    # R13: a new secret empties the vault's log while the store still needs it.
+    "log-emptied-before-sync": [Edit("node/home/binding/log.rs", "rows.sync()?;", "let _ = rows;")],
+    # R13: an entry of the log has the rows, and not what the phone has said.
+    "log-forgets-records": [
+        Edit("node/home/binding/log.rs", "journals.iter().filter", "journals[..0].iter().filter")
+    ],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(

@@ -9,11 +9,11 @@ use std::path::{Path, PathBuf};
 
 use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
-use kinfold_core::{DiskError, Row, Store, Vault, VaultContents};
+use kinfold_core::{DiskError, EntryKind, Row, Store, Vault, VaultContents};
 use kinfold_fuzz::Target;
 
 const CACHE_BYTES: usize = 16 << 10;
-const BLOBS: [&[u8]; 2] = [b"the older blob", b"the newer blob"];
+const BLOBS: [&[u8]; 3] = [b"the older blob", b"the newer blob", b"the newer blob and an entry"];
 
 kinfold_fuzz::fuzz!(Target {
     seeds: || (0..20).map(|n| vec![n % 5, n / 5, n, n * 9, 1]).collect(),
@@ -38,7 +38,7 @@ fn run(input: &[u8]) {
     }
     check_store(&data);
     match FileVault::open(&vault).unwrap().load() {
-        Ok(VaultContents::Current(blob)) => assert_eq!(blob, BLOBS[1]),
+        Ok(VaultContents::Current(blob)) => assert_eq!(blob, BLOBS[2]),
         Ok(VaultContents::Copied(blob)) => assert!(BLOBS.contains(&&blob[..])),
         Ok(VaultContents::Empty) => panic!("a damaged vault passes for a new one"),
         Err(_) => {}
@@ -65,7 +65,8 @@ fn write(data: &Path, vault: &Path) -> Result<(), DiskError> {
         store.commit()?;
     }
     let mut vault = FileVault::open(vault)?;
-    BLOBS.iter().try_for_each(|blob| vault.store(blob))
+    BLOBS[..2].iter().try_for_each(|blob| vault.store(blob))?;
+    vault.append(&BLOBS[2][BLOBS[1].len()..], EntryKind::Binding)
 }
 
 fn damage(path: &Path, how: u8, place: u16, value: u8) {

@@ -62,6 +62,26 @@ pub trait Store: Send {
     /// Makes every write since the last commit survive a power loss, all or none.
     fn commit(&mut self) -> Result<(), DiskError>;
 
+    /// Commits without a sync, if it can return a **redo** of at most `bytes_max`: bytes from which
+    /// it can make that commit again. Otherwise it commits as usual.
+    ///
+    /// A power loss may take the last such commits, until a [`sync`](Self::sync) or the next usual
+    /// commit that writes something.
+    fn commit_unsynced(&mut self, _bytes_max: usize) -> Result<Option<Vec<u8>>, DiskError> {
+        self.commit().map(|()| None)
+    }
+
+    /// Makes an unsynced commit again, if the store is just as it was before that commit. Any other
+    /// store stays as it is. It is given its redos in order as it opens, also if it is damaged.
+    fn redo(&mut self, _redo: &[u8]) -> Result<(), DiskError> {
+        Ok(())
+    }
+
+    /// Makes the unsynced commits survive a power loss, with those whose redos it was given.
+    fn sync(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     /// Discards uncommitted writes, and deletes rows that cannot be read, as a write for the next
     /// commit. Returns ranges that include all of those, or `None` if it knows of no damage.
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError>;
@@ -81,11 +101,22 @@ pub trait Store: Send {
 
 /// One small secret blob that the platform keeps out of backups.
 pub trait Vault: Send {
-    /// The blob that was stored last.
+    /// The blob that was stored last, with all that was appended to it.
     fn load(&mut self) -> Result<VaultContents, DiskError>;
 
     /// Replaces the blob atomically, and returns once that survives a power loss.
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError>;
+
+    /// The longest entry that [`append`](Self::append) would take now. A vault needs neither call:
+    /// they only make small changes cheaper.
+    fn room_bytes(&self) -> usize {
+        0
+    }
+
+    /// Adds `entry` to the end of the blob atomically, and returns once that survives a power loss.
+    fn append(&mut self, _entry: &[u8], _kind: EntryKind) -> Result<(), DiskError> {
+        Err(DiskError::Full)
+    }
 
     /// Whether the vault could notice being put back from a copy, where it lies now (R15). If not, the
     /// phone takes no new seat.
@@ -102,6 +133,16 @@ pub trait Vault: Send {
     /// Lets go of its file locks until the next [`load`](Self::load). Another process may use the
     /// vault meanwhile.
     fn unlock(&mut self) {}
+}
+
+/// What an entry of a vault holds, which says how soon a copy that lacks it must be noticed (R15).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum EntryKind {
+    /// Only saves, which bind the phone to nothing. If the power fails before the system has written
+    /// its caches, a copy that is put back before the next opening may pass, and lack only those.
+    Saves,
+    /// Something that the phone says or shows. No copy from before it may ever pass.
+    Binding,
 }
 
 /// What a vault holds when it is opened.

@@ -2,9 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use crate::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
+use serde_bytes::{ByteBuf, Bytes};
+
+use crate::ids::{decode, encode};
+use crate::{DiskError, EntryKind, KeyRange, Row, Store, Vault, VaultContents, Visitor};
+
+/// The vault's log is short, so that short histories fill it.
+const ENTRIES_MAX: usize = 8;
+const ENTRY_BYTES_MAX: usize = 8 << 10;
 
 /// One phone's or relay's data folder and vault. Clones are handles on the same disk, which
 /// outlives the nodes that are opened on it.
@@ -15,7 +23,10 @@ pub struct MemoryDisk(Arc<Mutex<Disk>>);
 #[derive(Clone, Default)]
 pub struct Snapshot {
     rows: Arc<Rows>,
-    blob: Option<Arc<[u8]>>,
+    /// Names the last commit.
+    edition: Edition,
+    /// The blob, and then its entries.
+    vault: Vec<Arc<[u8]>>,
     copied: bool,
 }
 
@@ -42,7 +53,7 @@ pub enum Point {
 }
 
 impl MemoryDisk {
-    /// Opens the store, as after a power loss: writes that were not committed are gone.
+    /// Opens the store, as after a crash: writes that were not committed are gone.
     pub fn store(&self) -> Box<dyn Store> {
         let disk = &mut *self.lock();
         roll_back(&mut disk.now.rows, &std::mem::take(&mut disk.undo));
@@ -50,12 +61,29 @@ impl MemoryDisk {
         Box::new(self.clone())
     }
 
+    /// Takes back the last unsynced commits of a store that has just been opened, as a power loss
+    /// does. How many varies from time to time. If the last one never reached the vault, a
+    /// [`Fault`] has already said whether it stays.
+    pub fn lose_unsynced(&self) {
+        let disk = &mut *self.lock();
+        if disk.awaits_entry {
+            return;
+        }
+        let kept = disk.version as usize / 2 % disk.unsynced.len().max(1);
+        for (edition, undo) in disk.unsynced.drain(..).skip(kept).rev() {
+            roll_back(&mut disk.now.rows, &undo);
+            disk.now.edition = edition;
+            disk.version += 1;
+        }
+    }
+
     /// Opens the vault.
     pub fn vault(&self) -> Box<dyn Vault> {
         Box::new(self.clone())
     }
 
-    /// What would be left if the power failed now.
+    /// What a phone would have left if the power failed now, once its vault had made up for the
+    /// unsynced commits.
     pub fn snapshot(&self) -> Snapshot {
         let disk = self.lock();
         let mut snapshot = disk.now.clone();
@@ -88,7 +116,9 @@ impl MemoryDisk {
     pub fn restore_data(&self, snapshot: &Snapshot) {
         let mut disk = self.lock();
         disk.undo.clear();
-        disk.now.rows = snapshot.rows.clone();
+        disk.unsynced.clear();
+        // No redo fits it. One that did would only make it a later snapshot.
+        (disk.now.rows, disk.now.edition) = (snapshot.rows.clone(), new_edition());
         disk.version += 1;
     }
 
@@ -112,6 +142,10 @@ impl MemoryDisk {
         let (key, rotten) = (key.clone(), Cell { rotten: true, ..cell.clone() });
         drop(durable);
         let disk = &mut *self.lock();
+        // Only what is on the disk rots.
+        if disk.unsynced.iter().flat_map(|(_, undo)| undo).any(|(written, _)| *written == key) {
+            disk.unsynced.clear();
+        }
         match disk.undo.iter_mut().find(|(written, _)| *written == key) {
             Some((_, before)) => *before = Some(rotten),
             None => drop(Arc::make_mut(&mut disk.now.rows).insert(key.clone(), rotten)),
@@ -191,9 +225,44 @@ impl Store for MemoryDisk {
 
     fn commit(&mut self) -> Result<(), DiskError> {
         self.lock().write(Point::Sync, |disk| {
-            disk.undo = Vec::new();
-            disk.version += 1;
+            if !disk.undo.is_empty() {
+                disk.commit(new_edition());
+                disk.unsynced.clear();
+            }
         })
+    }
+
+    fn commit_unsynced(&mut self, bytes_max: usize) -> Result<Option<Vec<u8>>, DiskError> {
+        let edition = new_edition();
+        let Some(redo) = self.lock().redo(edition, bytes_max) else {
+            return self.commit().map(|()| None);
+        };
+        self.lock().write(Point::Sync, |disk| {
+            disk.commit(edition);
+            disk.awaits_entry = true;
+        })?;
+        Ok(Some(redo))
+    }
+
+    fn redo(&mut self, redo: &[u8]) -> Result<(), DiskError> {
+        let mut disk = self.lock();
+        let redo = decode::<(Edition, Edition, Vec<(ByteBuf, Option<ByteBuf>)>)>(redo);
+        if let Some((_, after, rows)) = redo.filter(|(before, ..)| *before == disk.now.edition) {
+            for (key, value) in rows {
+                let cell = value.map(|value| Cell { value: value[..].into(), rotten: false });
+                disk.set(key[..].into(), cell);
+            }
+            disk.commit(after);
+        }
+        Ok(())
+    }
+
+    fn sync(&mut self) -> Result<(), DiskError> {
+        let mut disk = self.lock();
+        match disk.unsynced.is_empty() {
+            true => Ok(()),
+            false => disk.write(Point::Sync, |disk| disk.unsynced.clear()),
+        }
     }
 
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
@@ -213,10 +282,10 @@ impl Store for MemoryDisk {
 impl Vault for MemoryDisk {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
         let disk = self.lock();
-        Ok(match &disk.now.blob {
-            None => VaultContents::Empty,
-            Some(blob) if disk.now.copied => VaultContents::Copied(blob.to_vec()),
-            Some(blob) => VaultContents::Current(blob.to_vec()),
+        Ok(match &disk.now.vault[..] {
+            [] => VaultContents::Empty,
+            parts if disk.now.copied => VaultContents::Copied(parts.concat()),
+            parts => VaultContents::Current(parts.concat()),
         })
     }
 
@@ -224,8 +293,27 @@ impl Vault for MemoryDisk {
         let mut disk = self.lock();
         disk.require_room()?;
         disk.write(Point::Sync, |disk| {
-            disk.now.blob = Some(blob.into());
+            disk.now.vault = vec![blob.into()];
             disk.now.copied = false;
+            disk.version += 1;
+        })
+    }
+
+    fn room_bytes(&self) -> usize {
+        let now = &self.lock().now;
+        if (1..=ENTRIES_MAX).contains(&now.vault.len()) && !now.copied {
+            ENTRY_BYTES_MAX
+        } else {
+            0
+        }
+    }
+
+    fn append(&mut self, entry: &[u8], _: EntryKind) -> Result<(), DiskError> {
+        let mut disk = self.lock();
+        disk.require_room()?;
+        disk.write(Point::Sync, |disk| {
+            disk.now.vault.push(entry.into());
+            disk.awaits_entry = false;
             disk.version += 1;
         })
     }
@@ -238,12 +326,22 @@ impl Vault for MemoryDisk {
 type Rows = BTreeMap<Arc<[u8]>, Cell>;
 /// A key that was written since the last commit, and what it held before.
 type Undo = (Arc<[u8]>, Option<Cell>);
+type Edition = [u8; 8];
+
+/// One that no disk has had. Editions are only compared, so their values change no seeded run.
+fn new_edition() -> Edition {
+    static NEXT: AtomicU64 = AtomicU64::new(1);
+    NEXT.fetch_add(1, Ordering::Relaxed).to_le_bytes()
+}
 
 #[derive(Default)]
 struct Disk {
     /// The contents with uncommitted writes applied.
     now: Snapshot,
     undo: Vec<Undo>,
+    /// For each unsynced commit, the edition before it and what it has replaced.
+    unsynced: Vec<(Edition, Vec<Undo>)>,
+    awaits_entry: bool,
     version: u64,
     full: bool,
     fault: Option<Fault>,
@@ -252,6 +350,25 @@ struct Disk {
 }
 
 impl Disk {
+    /// Commits without a sync.
+    fn commit(&mut self, edition: Edition) {
+        let before = std::mem::replace(&mut self.now.edition, edition);
+        self.unsynced.push((before, std::mem::take(&mut self.undo)));
+        self.version += 1;
+    }
+
+    /// The uncommitted writes, if they fit.
+    fn redo(&self, edition: Edition, bytes_max: usize) -> Option<Vec<u8>> {
+        let (mut rows, mut room_bytes) = (BTreeMap::new(), bytes_max);
+        for (key, _) in &self.undo {
+            let value = self.now.rows.get(key).map(|cell| Bytes::new(&cell.value));
+            if rows.insert(Bytes::new(key), value).is_none() {
+                room_bytes = room_bytes.checked_sub(key.len() + value.map_or(0, |it| it.len()))?;
+            }
+        }
+        Some(encode(&(self.now.edition, edition, rows))).filter(|redo| redo.len() <= bytes_max)
+    }
+
     fn require_room(&mut self) -> Result<(), DiskError> {
         if self.full { Err(self.failed.insert(DiskError::Full).clone()) } else { Ok(()) }
     }

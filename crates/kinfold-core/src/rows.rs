@@ -416,6 +416,20 @@ impl Rows {
         Ok(())
     }
 
+    pub fn commit_unsynced(&mut self, bytes_max: usize) -> Result<Option<Vec<u8>>> {
+        let redo = self.store.commit_unsynced(bytes_max)?;
+        self.dirty = Dirty::No;
+        Ok(redo)
+    }
+
+    pub fn redo(&mut self, redo: &[u8]) -> Result<()> {
+        Ok(self.store.redo(redo)?)
+    }
+
+    pub fn sync(&mut self) -> Result<()> {
+        Ok(self.store.sync()?)
+    }
+
     pub fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>> {
         self.dirty = Dirty::Yes;
         self.seal.iter_mut().for_each(Seal::forget_all);

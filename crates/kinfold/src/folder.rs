@@ -96,9 +96,13 @@ impl Folder {
 
     /// Renames a file, replacing any of the new name, and makes that survive a power loss.
     pub(crate) fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        self.rename_unsynced(from, to).and_then(|()| self.sync())
+    }
+
+    /// The same, but that survives a power loss only after [`Self::sync`].
+    pub(crate) fn rename_unsynced(&self, from: &str, to: &str) -> Result<(), DiskError> {
         let handle = self.drive.folder().at(&self.path)?;
-        renameat(handle, from, handle, to).map_err(io::Error::from).at(&self.path)?;
-        self.sync()
+        renameat(handle, from, handle, to).map_err(io::Error::from).at(&self.path)
     }
 
     /// Removes a file if it is there. That survives a power loss only after [`Self::sync`].

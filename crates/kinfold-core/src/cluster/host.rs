@@ -125,6 +125,7 @@ impl Host {
             }
             self.relay = Some(Box::new(relay));
         } else {
+            self.disk.lose_unsynced();
             let vault = self.disk.vault();
             let mut node = Node::open_phone(store, vault, config, seed(), now, self.repair)?;
             node.set_metered(self.metered);

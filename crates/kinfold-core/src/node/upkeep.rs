@@ -103,6 +103,9 @@ impl Node {
         // The store commits as it tidies, and must not do so without the vault's binding.
         self.commit()?;
         self.home.totals.is_untidy = !self.home.rows.tidy()?;
+        if !self.home.totals.is_untidy {
+            self.home.keeper.empty_log(&mut self.home.rows)?;
+        }
         Ok(())
     }
 

@@ -156,10 +156,7 @@ fn a_share_outlives_any_number_of_challenges_and_the_vault_does_not_grow() {
     let many_challenges = |world: &mut World, device| {
         (0..3 * SEAL_KEYS_MAX).for_each(|_| challenge(world, device));
     };
-    let vault_bytes = |world: &World| match world.peers[2].disk.vault().load() {
-        Ok(VaultContents::Current(blob)) => blob.len(),
-        _ => panic!("the vault is current"),
-    };
+    let vault_bytes = |world: &World| crate::history::vault_bytes(world, 2);
     let mut sizes = Vec::new();
     for _ in 0..4 {
         // The proposer sleeps meanwhile, so its last key must stay.

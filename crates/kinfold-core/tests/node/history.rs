@@ -17,8 +17,13 @@ fn rotate_and_save(world: &mut World, rounds: usize) {
     world.only(&[]);
 }
 
-fn vault_bytes(world: &World, phone: usize) -> usize {
-    match world.peers[phone].disk.vault().load() {
+/// After a reboot, which empties the vault's log.
+pub fn vault_bytes(world: &World, phone: usize) -> usize {
+    let disk = world.peers[phone].disk.snapshot().to_disk();
+    let now = Time { boot: Boot { id: u64::MAX, up_ms: 0 }, ..Time::default() };
+    let node = Node::open_phone(disk.store(), disk.vault(), Config::default(), [1; 32], now, false);
+    node.and_then(Node::close).unwrap();
+    match disk.vault().load() {
         Ok(VaultContents::Current(blob)) => blob.len(),
         _ => panic!("the phone has no vault"),
     }

@@ -92,6 +92,8 @@ pub async fn day() {
         values / 1e3,
         sum(Wake::bytes) / values,
     );
+    let (syncs, flash_mb) = (sum(|wake| wake.syncs), sum(|wake| wake.written_bytes) / 1e6);
+    println!("it took {syncs} syncs and {flash_mb:.2} MB of flash");
 }
 
 /// A new guardian copies more than it can in 20 s at 100 Mbit/s.

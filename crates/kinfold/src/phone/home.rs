@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::{Config, DiskError, Event, Node, PeerKey, Vault, VaultContents};
+use kinfold_core::{Config, DiskError, EntryKind, Event, Node, PeerKey, Vault, VaultContents};
 use parking_lot::Mutex;
 use tokio::sync::broadcast;
 
@@ -130,6 +130,11 @@ impl AppVault {
         let drive = Arc::new(Drive::new(home.into()));
         Self { vault: Arc::new(Mutex::new(vault)), home: home.into(), drive }
     }
+
+    /// On Android, neither an app's file nor its preferences flush the drive.
+    fn flush(&self) -> Result<(), DiskError> {
+        if self.is_file() { Ok(()) } else { self.drive.flush().at(&self.home) }
+    }
 }
 
 impl Vault for AppVault {
@@ -139,8 +144,16 @@ impl Vault for AppVault {
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
         self.vault.lock().store(blob)?;
-        // On Android, neither an app's file nor its preferences flush the drive.
-        if self.is_file() { Ok(()) } else { self.drive.flush().at(&self.home) }
+        self.flush()
+    }
+
+    fn room_bytes(&self) -> usize {
+        self.vault.lock().room_bytes()
+    }
+
+    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
+        self.vault.lock().append(entry, kind)?;
+        self.flush()
     }
 
     fn tells_copies(&mut self) -> Result<bool, DiskError> {

@@ -4,9 +4,14 @@
 //! first checksum is seeded with the checkpoint's edition, and each other with the one before. So
 //! records count only in order, and only on top of the very state that they were written for.
 //!
-//! A lost record would thus take all later ones along. So each is also written to a second file, once
-//! it is on disk in the first, and is read from whichever has it. Damage to the same record in both
-//! ends the log early, which gives an older state.
+//! A lost record would thus take all later ones along. So each is also written to a second file, and is
+//! read from whichever has it. Damage to the same record in both ends the log early, which gives an
+//! older state.
+//!
+//! A record need not be synced if the vault keeps its redo: the checksum before it, and its changes.
+//! A redo fits only where the log ends with that checksum. So a power loss must never bring another
+//! record to light there. That is why an empty prefix follows the last record, and a record that
+//! replaces anything else is synced.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -21,7 +26,7 @@ use super::page::malformed;
 use super::sectors::Sectors;
 use crate::folder::{At, Folder, check_name, lay_out, open_private};
 
-/// Only the first is synced.
+/// A commit syncs only the first.
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
 const PREFIX_BYTES: usize = 12;
 /// A file grows by this many zeros, and is then only overwritten, so that most of its syncs have
@@ -37,8 +42,13 @@ pub(super) struct Log {
     uncopied: Option<usize>,
     /// The last record's checksum, or the edition.
     seed: u64,
-    /// Whether both files are known to have been given the records, and the first to have them on disk.
+    /// Whether both files are known to have been given the records, and the first to have on disk
+    /// all that have no redo.
     pub is_settled: bool,
+    /// Whether the last records may be on disk only as their redos.
+    pub is_unsynced: bool,
+    /// Whether neither file has the start of a record that could follow the last.
+    is_end_clear: bool,
 }
 
 impl Log {
@@ -59,14 +69,48 @@ impl Log {
             seed = checksum;
         }
         let is_settled = found.iter().all(|bytes| bytes.starts_with(&records));
-        Ok((Self { paths, file: None, records, uncopied: None, seed, is_settled }, recent))
+        let ends =
+            found.iter().flat_map(|bytes| bytes.iter().skip(records.len()).take(PREFIX_BYTES));
+        let (is_end_clear, is_unsynced) = (ends.copied().all(|byte| byte == 0), false);
+        let (file, uncopied) = (None, None);
+        let log =
+            Self { paths, file, records, uncopied, seed, is_settled, is_unsynced, is_end_clear };
+        Ok((log, recent))
+    }
+
+    /// The redo of `record` as the next one, unless that must be synced.
+    pub fn redo_of(&self, record: &[u8]) -> Option<Vec<u8>> {
+        self.is_end_clear.then(|| [&self.seed.to_le_bytes(), record].concat())
+    }
+
+    /// Adds the record of `redo` if it is the next one. It is written when the log is settled.
+    pub fn redo(&mut self, redo: &[u8], recent: &mut Recent) -> Result<(), DiskError> {
+        self.is_unsynced = true;
+        if let Some(record) = redo.strip_prefix(&self.seed.to_le_bytes()) {
+            recent.replay(record).ok_or_else(malformed)?;
+            self.push(record);
+            self.is_settled = false;
+        }
+        Ok(())
+    }
+
+    /// Puts the unsynced records on disk.
+    pub fn sync(&mut self, folder: &Folder, sectors: &Sectors) -> Result<(), DiskError> {
+        self.is_settled &= self.ends_as_written(sectors)?;
+        self.settle(folder)?;
+        if self.is_unsynced && !self.records.is_empty() {
+            let (file, path) = (open_once(&mut self.file, &self.paths[0])?, &self.paths[0]);
+            folder.drive().sync(file).at(path).and_then(|()| check_name(path, file))?;
+        }
+        self.is_unsynced = false;
+        Ok(())
     }
 
     /// Writes the records afresh, if a file may lack some or not have them on disk.
     pub fn settle(&mut self, folder: &Folder) -> Result<(), DiskError> {
         if !self.is_settled && !self.records.is_empty() {
             self.file = None;
-            self.write(folder, 0)?;
+            self.write(folder, 0, FILES.len())?;
             folder.sync()?;
         }
         self.is_settled = true;
@@ -81,32 +125,38 @@ impl Log {
         Ok(())
     }
 
-    /// Where the log would end with a further record.
+    /// Where the log would end with a further record, and the empty prefix after it.
     pub fn end_with(&self, record: &[u8]) -> u64 {
-        (self.records.len() + PREFIX_BYTES + record.len()) as u64
+        (self.records.len() + 2 * PREFIX_BYTES + record.len()) as u64
     }
 
-    /// Adds a record, and syncs it. After an error, only a [restart](Self::restart) may follow.
+    /// Adds a record. After an error, only a [restart](Self::restart) may follow.
     pub fn append(
         &mut self,
         folder: &Folder,
         sectors: &Sectors,
         record: &[u8],
+        is_synced: bool,
     ) -> Result<(), DiskError> {
         self.is_settled &= self.ends_as_written(sectors)?;
         self.settle(folder)?;
         let start = self.records.len();
+        self.push(record);
+        self.write(folder, start, is_synced.into())
+    }
+
+    fn push(&mut self, record: &[u8]) {
         self.seed = xxh3_64_with_seed(record, self.seed);
         for part in [&(record.len() as u32).to_le_bytes()[..], &self.seed.to_le_bytes(), record] {
             self.records.extend_from_slice(part);
         }
-        self.write(folder, start)
     }
 
     /// Starts again, on top of a new checkpoint.
     pub fn restart(&mut self, edition: u64) {
         (self.records, self.seed, self.is_settled) = (Vec::new(), edition, true);
         (self.file, self.uncopied) = (None, None);
+        (self.is_unsynced, self.is_end_clear) = (false, true);
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
@@ -128,20 +178,26 @@ impl Log {
     }
 
     /// Writes the records from byte `start` on to the first file, and if it has room to the second.
-    fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
+    /// It syncs the first `synced` of the two.
+    fn write(&mut self, folder: &Folder, start: usize, synced: usize) -> Result<(), DiskError> {
         let [path, copy] = &self.paths;
         let file = open_once(&mut self.file, path)?;
         if file.metadata().at(path)?.len() == 0 {
             // A commit syncs only the file, so its name must be on disk before its first byte.
             folder.sync()?;
         }
-        write_from(file, &self.records, start).and_then(|()| folder.drive().sync(file)).at(path)?;
+        let write = |file: &File, index, start| {
+            write_from(file, &self.records, start)?;
+            if index < synced { folder.drive().sync(file) } else { Ok(()) }
+        };
+        write(file, 0, start).at(path)?;
         check_name(path, file)?;
         let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
-        match open_private(copy).and_then(|file| write_from(&file, &self.records, start)).at(copy) {
+        match open_private(copy).and_then(|file| write(&file, 1, start)).at(copy) {
             Err(DiskError::Full) => self.uncopied = Some(start),
             written => written?,
         }
+        (self.is_unsynced, self.is_end_clear) = (synced == 0, self.uncopied.is_none());
         Ok(())
     }
 }
@@ -152,11 +208,11 @@ fn open_once<'a>(file: &'a mut Option<File>, path: &Path) -> Result<&'a File, Di
 }
 
 fn write_from(file: &File, records: &[u8], start: usize) -> std::io::Result<()> {
-    let (length, end) = (file.metadata()?.len(), records.len() as u64);
+    let (length, end) = (file.metadata()?.len(), (records.len() + PREFIX_BYTES) as u64);
     if length < end {
         lay_out(file, length..end.next_multiple_of(STEP_BYTES))?;
     }
-    file.write_all_at(&records[start..], start as u64)
+    file.write_all_at(&[&records[start..], &[0; PREFIX_BYTES]].concat(), start as u64)
 }
 
 /// The record at the start of `bytes` and its checksum, if it is sound and follows `seed`.

@@ -64,7 +64,7 @@ const KEY_BYTES_MAX: usize = 2 << 10;
 /// commit is then a checkpoint, so that they are written only once.
 const UNCOMMITTED_BYTES_FULL: usize = 256 << 10;
 
-/// A [`Store`] in one folder. A small commit costs one sync, and a checkpoint two. Opening, reading
+/// A [`Store`] in one folder. A small commit costs one sync or a redo, and a checkpoint two. Opening, reading
 /// and closing cost none.
 pub struct FileStore {
     tree: Tree,
@@ -227,6 +227,15 @@ impl FileStore {
         })
     }
 
+    /// The same, also while the store waits for a salvage, which keeps all of the log.
+    fn run_on_log(
+        &mut self,
+        action: impl FnOnce(&mut Self) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        readable(self.state.clone())?;
+        action(self).inspect_err(|error| self.state = Err(error.clone()))
+    }
+
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
         self.recent.set(key, value);
         if self.recent.uncommitted_bytes >= UNCOMMITTED_BYTES_FULL.max(self.cache_bytes / 2) {
@@ -262,24 +271,40 @@ impl FileStore {
         Ok(())
     }
 
-    fn append(&mut self, record: &[u8]) -> Result<(), DiskError> {
+    /// Commits, and returns a redo instead of syncing if that takes at most `bytes_max`.
+    fn commit_within(&mut self, bytes_max: usize) -> Result<Option<Vec<u8>>, DiskError> {
+        if self.is_merged {
+            return self.checkpoint().map(|()| None);
+        }
+        let record = self.recent.commit();
+        if record.is_empty() {
+            return Ok(None);
+        }
+        if self.log.end_with(&record) > self.tree.header.log_bytes_max.into() {
+            return self.checkpoint().map(|()| None);
+        }
         self.check_file()?;
         self.begin_writing()?;
-        match self.log.append(&self.folder, &self.sectors, record) {
+        let redo = self.log.redo_of(&record).filter(|redo| redo.len() <= bytes_max);
+        match self.log.append(&self.folder, &self.sectors, &record, redo.is_none()) {
             // The tree's file may have free blocks, and after a checkpoint the log starts again.
-            Err(DiskError::Full) => self.checkpoint(),
-            appended => appended.and_then(|()| self.tree.blocks.check_name()),
+            Err(DiskError::Full) => self.checkpoint().map(|()| None),
+            appended => appended.and_then(|()| self.tree.blocks.check_name()).map(|()| redo),
         }
     }
 
-    /// Notes that a commit may be unsynced, until the store is closed. The mark needs no sync:
-    /// after a power loss, whatever can be read is on disk.
     fn begin_writing(&mut self) -> Result<(), DiskError> {
+        self.mark().and_then(|()| self.tree.settle())
+    }
+
+    /// Notes that a commit may have neither a sync nor a redo, until the store is closed. The mark
+    /// needs no sync: after a power loss, whatever can be read is on disk.
+    fn mark(&mut self) -> Result<(), DiskError> {
         if !self.is_marked {
             self.folder.lock_file().set_len(1).at(self.folder.path())?;
             self.is_marked = true;
         }
-        self.tree.settle()
+        Ok(())
     }
 }
 
@@ -342,24 +367,31 @@ impl Store for FileStore {
     }
 
     fn commit(&mut self) -> Result<(), DiskError> {
-        self.run(|store| {
-            if store.is_merged {
-                return store.checkpoint();
-            }
-            let record = store.recent.commit();
-            if record.is_empty() {
-                return Ok(());
-            }
-            if store.log.end_with(&record) > store.tree.header.log_bytes_max.into() {
-                return store.checkpoint();
-            }
-            store.append(&record)
+        self.commit_unsynced(0).map(drop)
+    }
+
+    fn commit_unsynced(&mut self, bytes_max: usize) -> Result<Option<Vec<u8>>, DiskError> {
+        self.run(|store| store.commit_within(bytes_max))
+    }
+
+    fn redo(&mut self, redo: &[u8]) -> Result<(), DiskError> {
+        self.run_on_log(|store| store.log.redo(redo, &mut store.recent))
+    }
+
+    fn sync(&mut self) -> Result<(), DiskError> {
+        self.run_on_log(|store| match store.log.is_unsynced {
+            true => store.mark().and_then(|()| store.log.sync(&store.folder, &store.sectors)),
+            false => Ok(()),
         })
     }
 
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {
         // A read that met damage has left a note, unless the disk is full.
         let (met, noted) = (self.state.is_err(), salvage::noted(&self.folder)?);
+        // The log is read again, so it must have what was redone.
+        if self.log.is_unsynced {
+            self.sync()?;
+        }
         let has_header;
         (self.tree, self.log, self.recent, has_header) =
             read(&self.folder, &self.sectors, self.cache_bytes, self.is_marked)?;

@@ -1,16 +1,19 @@
-//! The vault's file: two halves that each hold the newest blob, and then only zeros.
+//! The vault's file: two halves that each hold the newest blob and its log.
 //!
-//! One half is flushed before the other is touched. So a torn write leaves a whole blob, a flipped bit
-//! costs nothing, and no key that was erased stays in the file.
+//! For a new blob, one half is flushed before the other is touched. So a torn write leaves a whole blob,
+//! a flipped bit costs nothing, and no key that was erased stays in the file. An entry of the log
+//! replaces nothing, so both halves get it with one sync.
 
 use std::cmp::Reverse;
 use std::fs::File;
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 
+use super::log::{self, LOG_BYTES, Log, Secret};
 use super::origin::Place;
 use super::slot::Slot;
 use crate::drive::Drive;
@@ -18,69 +21,111 @@ use crate::folder::{At, lay_out, unless_full, without_read_ahead};
 
 /// Halves are whole blocks, so that the loss of one never hits both. The largest blocks are those of
 /// F2FS under Android's pages of 16 KiB.
-const BLOCK_BYTES_MAX: usize = 16 << 10;
+pub(super) const BLOCK_BYTES_MAX: usize = 16 << 10;
 /// A write covers whole blocks of the usual size, so that none has to be read first.
-const BLOCK_BYTES: usize = 4 << 10;
+pub(super) const BLOCK_BYTES: usize = 4 << 10;
+static ZEROS: [u8; BLOCK_BYTES] = [0; _];
 
 pub(super) struct Halves {
     pub file: File,
     pub place: Place,
     half_bytes: usize,
-    /// Both halves hold only zeros from here on, which a write can leave alone.
+    /// No byte of a slot lies in either half from here on, so a write can leave the rest alone.
     used_bytes: usize,
-    /// The half to mend first, and the newest slot's bytes, unless both halves are known to hold them.
-    unmatched: Option<(usize, Erased)>,
+    /// `None` unless the file has a slot of today's format.
+    log: Option<Log>,
+    /// The blocks that each half is not known to have on disk, by their offsets in the file. The
+    /// half to mend first comes first.
+    unmatched: [Vec<(u64, Erased)>; 2],
+}
+
+/// The newest blob in a file.
+pub(super) struct Newest {
+    pub slot: Slot,
+    pub entries: Vec<Erased>,
+    /// The lowest number that a write which was cut short can leave in the file's name.
+    pub named_min: u64,
+}
+
+impl Newest {
+    /// Each entry counts as a write.
+    pub fn serial(&self) -> u64 {
+        self.slot.serial.saturating_add(self.entries.len() as u64)
+    }
 }
 
 impl Halves {
     /// Takes a file that has just been made.
     pub fn new(file: File, drive: &Drive, path: &Path) -> Result<Self, DiskError> {
         let place = Place::of(&file, drive).at(path)?;
-        Ok(Self { file, place, half_bytes: 0, used_bytes: 0, unmatched: None })
+        Ok(Self { file, place, half_bytes: 0, used_bytes: 0, log: None, unmatched: <_>::default() })
     }
 
-    /// Opens the file whose name has the serial number `named`, and reads its newest sound slot.
-    pub fn read(drive: &Drive, path: &Path, named: u64) -> Result<(Self, Slot), DiskError> {
+    /// Opens the file whose name has the serial number `named`, and reads its newest sound slot with
+    /// its log.
+    pub fn read(drive: &Drive, path: &Path, named: u64) -> Result<(Self, Newest), DiskError> {
         let file = File::options().read(true).write(true).open(path);
         let mut halves = Self::new(file.and_then(without_read_ahead).at(path)?, drive, path)?;
         halves.half_bytes = halves.file.metadata().at(path)?.len() as usize / 2;
-        let (mut sound, mut failure) = (Vec::new(), None);
-        for half in [0, 1] {
-            let mut bytes = Erased(vec![0; halves.half_bytes]);
-            match halves.file.read_exact_at(&mut bytes.0, halves.offset(half)).at(path) {
-                Ok(()) => sound.extend(Slot::decode(&bytes.0)?.map(|slot| (half, bytes, slot))),
-                Err(error) => failure = Some(error),
-            }
+        let (bytes, failure) = halves.read_around_failures();
+        let (found, failure): ([&[u8]; 2], _) =
+            (bytes.0.split_at(halves.half_bytes).into(), failure.at(path));
+        let sound = [Slot::decode(found[0])?, Slot::decode(found[1])?];
+        let oldest = sound.iter().flatten().map(|slot| slot.serial).min();
+        let are_sound = sound.iter().all(Option::is_some);
+        let sound = (0..).zip(sound).filter_map(|(half, slot)| Some((half, slot?)));
+        let Some((half, slot)) = sound.min_by_key(|(_, slot)| Reverse(slot.serial)) else {
+            failure?;
+            return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
+        };
+        halves.used_bytes = slot.bytes;
+        halves.log = slot.secret.as_ref().map(|secret| Log::new(secret, slot.bytes));
+        let (mut entries, mut cells, mut last_cells) = (Vec::new(), Vec::new(), 0..0);
+        while let Some(entry) = halves.log.as_mut().and_then(|log| log.read(found, &mut cells)) {
+            entries.push(entry);
+            last_cells = last_cells.end..cells.len();
         }
-        let are_equal = matches!(&sound[..], [(_, one, _), (_, other, _)] if one.0 == other.0);
-        let are_sound = sound.len() == 2;
-        let newest = sound.into_iter().min_by_key(|(_, _, slot)| Reverse(slot.serial));
-        // Nothing has left the phone under a later slot than the name says. Without that slot, the
-        // half that could not be read may have it, and an error that passes must cost no seat.
-        let has_named = newest.as_ref().is_some_and(|(_, _, slot)| slot.serial >= named);
-        failure.filter(|_| !has_named).map_or(Ok(()), Err)?;
-        let damaged = || DiskError::Damaged(format!("{} fails its checksum", path.display()));
-        let (half, bytes, slot) = newest.ok_or_else(damaged)?;
-        halves.used_bytes = bytes.0.iter().rposition(|byte| *byte != 0).map_or(0, |last| last + 1);
-        // A slot that is ahead of the name may be readable and yet not on disk, so a sound other half
-        // must outlast its write. In any other case it is the slot's own half that must not be torn.
-        let is_ahead = slot.serial > named;
-        let first = if is_ahead && are_sound { half } else { 1 - half };
-        halves.unmatched = (!are_equal || is_ahead).then_some((first, bytes));
-        Ok((halves, slot))
+        // An entry that was cut short must never be completed by a later one's cells.
+        cells[last_cells.end..].fill(&ZEROS);
+        // The flush between the halves syncs the name. Earlier formats did that before either half.
+        let replaced = oldest.filter(|_| halves.log.is_some()).unwrap_or(slot.serial);
+        let newest = Newest { slot, entries, named_min: replaced.saturating_sub(1) };
+        // The part that could not be read may have what the name says, and an error that passes must
+        // cost no seat.
+        if newest.serial() < named {
+            failure?;
+        }
+        // A write that is ahead of the name may be readable and yet not on disk, so a sound other half
+        // must outlast its mending. In any other case it is the slot's own half that must not be torn.
+        let is_slot_ahead = newest.slot.serial > named;
+        let first = if is_slot_ahead && are_sound { half } else { 1 - half };
+        halves.unmatched = [first, 1 - first].map(|to| {
+            let mut wanted = Vec::from_iter(
+                found[half][..newest.slot.bytes].chunks(BLOCK_BYTES).map(|it| (it, is_slot_ahead)),
+            );
+            wanted.resize(halves.half_bytes.div_ceil(BLOCK_BYTES), (&[], false));
+            for (log, (index, cell)) in halves.log.iter().cycle().zip(cells.iter().enumerate()) {
+                if let Some(block) = wanted.get_mut(log.offset(to, index) / BLOCK_BYTES) {
+                    *block = (cell, newest.serial() > named && last_cells.contains(&index));
+                }
+            }
+            differences(halves.offset(to), found[to], wanted)
+        });
+        Ok((halves, newest))
     }
 
-    /// Makes both halves hold the newest slot on disk.
+    /// Makes both halves hold the newest slot and its log on disk, and nothing else that can be read.
     pub fn mend(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
-        if let Some((first, bytes)) = &self.unmatched {
-            self.write_both(drive, *first, &bytes.0).and_then(|()| drive.flush()).at(path)?;
+        for blocks in self.unmatched.iter().filter(|blocks| !blocks.is_empty()) {
+            let written = blocks.iter().try_for_each(|(at, it)| self.file.write_all_at(&it.0, *at));
+            written.and_then(|()| self.flush(drive)).at(path)?;
         }
-        self.unmatched = None;
+        self.unmatched = <_>::default();
         Ok(())
     }
 
-    /// Replaces the blob. The caller flushes the drive before the next write. After an error, the
-    /// file must be read again.
+    /// Replaces the blob and empties the log. The caller flushes the drive before the next write.
+    /// After an error, the file must be read again.
     pub fn write(
         &mut self,
         drive: &Drive,
@@ -89,24 +134,67 @@ impl Halves {
         blob: &[u8],
     ) -> Result<(), DiskError> {
         self.mend(drive, path)?;
-        let slot_bytes = Slot::length(blob);
+        let (slot_bytes, mut secret) = (Slot::length(blob), Secret::default());
+        getrandom::fill(&mut *secret).map_err(|why| DiskError::Failed(why.to_string()))?;
+        self.log = Some(Log::new(&secret, slot_bytes));
+        let second_slot = self.half_bytes..self.half_bytes + self.used_bytes;
+        if self.room_bytes() == 0 {
+            // On a full disk, the vault does without a log.
+            unless_full(self.grow(slot_bytes * 5 / 4 + LOG_BYTES).at(path))?;
+        }
         if slot_bytes > self.half_bytes {
-            self.grow(slot_bytes * 5 / 4).at(path)?;
-        } else if !self.half_bytes.is_multiple_of(BLOCK_BYTES_MAX) {
-            // Format 3 had smaller blocks.
-            unless_full(self.grow(self.half_bytes).at(path))?;
+            self.grow(slot_bytes).at(path)?;
         }
         let written_bytes = self.used_bytes.max(slot_bytes).next_multiple_of(BLOCK_BYTES);
-        let bytes = Slot::encode(serial, self.place, blob, written_bytes.min(self.half_bytes))?;
+        let padded_bytes = written_bytes.min(self.half_bytes);
+        let bytes = Slot::encode(serial, self.place, blob, &secret, padded_bytes)?;
         self.used_bytes = slot_bytes;
         // The first half goes last, since only it stays in place as the file grows.
-        self.write_both(drive, 1, &bytes.0).at(path)
+        let write = |half| self.file.write_all_at(&bytes.0, self.offset(half));
+        write(1).and_then(|()| self.flush(drive)).at(path)?;
+        // If the file has grown, what was the second half now lies in the middle.
+        let zeros = vec![0; second_slot.end.min(self.half_bytes).saturating_sub(second_slot.start)];
+        self.file.write_all_at(&zeros, second_slot.start as u64).at(path)?;
+        write(0).and_then(|()| self.file.sync_data()).at(path)
+    }
+
+    /// The longest entry that the log has room for.
+    pub fn room_bytes(&self) -> usize {
+        self.log.as_ref().map_or(0, |log| log.room_bytes(self.half_bytes))
+    }
+
+    /// Adds an entry to the log, on the terms of [`Self::write`].
+    pub fn append(&mut self, drive: &Drive, path: &Path, entry: &[u8]) -> Result<(), DiskError> {
+        self.mend(drive, path)?;
+        let fits = (1..=self.room_bytes()).contains(&entry.len());
+        let log = self.log.as_mut().filter(|_| fits).ok_or(DiskError::Full)?;
+        for (index, cell) in (log.cells..).zip(log.write(entry)) {
+            for half in [0, 1] {
+                let offset = half * self.half_bytes + log.offset(half, index);
+                self.file.write_all_at(&cell, offset as u64).at(path)?;
+            }
+        }
+        self.file.sync_data().at(path)
+    }
+
+    /// Both halves, with ones in place of each block that cannot be read, and the last such error.
+    fn read_around_failures(&self) -> (Erased, io::Result<()>) {
+        let (mut bytes, mut failure) = (Erased(vec![0; 2 * self.half_bytes]), Ok(()));
+        if self.file.read_exact_at(&mut bytes.0, 0).is_err() {
+            for (at, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.0.chunks_mut(BLOCK_BYTES)) {
+                if let Err(error) = self.file.read_exact_at(block, at) {
+                    block.fill(u8::MAX);
+                    failure = Err(error);
+                }
+            }
+        }
+        (bytes, failure)
     }
 
     /// The file grows in place. A new file would leave this one whole wherever a backup has a hard
     /// link to it.
-    fn grow(&mut self, half_bytes_min: usize) -> std::io::Result<()> {
-        let half_bytes = half_bytes_min.next_multiple_of(BLOCK_BYTES_MAX);
+    fn grow(&mut self, half_bytes_min: usize) -> io::Result<()> {
+        let half_bytes = half_bytes_min.max(self.half_bytes).next_multiple_of(BLOCK_BYTES_MAX);
         let (before, after) = (self.offset(2), 2 * half_bytes as u64);
         self.file.set_len(after)?;
         // Real blocks, not a hole, so that later writes fit on a full disk.
@@ -114,20 +202,28 @@ impl Halves {
         {
             return self.file.set_len(before).and(Err(error));
         }
-        // What was the second half now lies in the middle.
-        self.used_bytes += self.half_bytes;
         self.half_bytes = half_bytes;
         Ok(())
     }
 
-    fn write_both(&self, drive: &Drive, first: usize, bytes: &[u8]) -> std::io::Result<()> {
-        let write = |half| {
-            self.file.write_all_at(bytes, self.offset(half)).and_then(|()| self.file.sync_data())
-        };
-        write(first).and_then(|()| drive.flush()).and_then(|()| write(1 - first))
+    fn flush(&self, drive: &Drive) -> io::Result<()> {
+        self.file.sync_data().and_then(|()| drive.flush())
     }
 
     fn offset(&self, half: usize) -> u64 {
         (half * self.half_bytes) as u64
     }
+}
+
+/// The blocks to write to the half at `offset`, which was `found` so. For each block, `wanted` has the
+/// bytes before its zeros, and whether it is in doubt. An unused block may keep a cell of an earlier log.
+fn differences(offset: u64, found: &[u8], wanted: Vec<(&[u8], bool)>) -> Vec<(u64, Erased)> {
+    let blocks = (offset..).step_by(BLOCK_BYTES).zip(found.chunks(BLOCK_BYTES)).zip(wanted);
+    let differing = blocks.filter(|((_, found), (start, is_doubted))| {
+        let is_same = found.strip_prefix(*start).is_some_and(|rest| ZEROS.starts_with(rest));
+        *is_doubted || !(is_same || (start.is_empty() && log::checked(found).is_some()))
+    });
+    Vec::from_iter(differing.map(|((at, found), (start, _))| {
+        (at, Erased(start.iter().chain(&ZEROS).take(found.len()).copied().collect()))
+    }))
 }

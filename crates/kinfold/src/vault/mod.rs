@@ -1,7 +1,7 @@
 //! A vault in a folder, which notices when it is put back from a copy (R15).
 //!
-//! The folder holds one file, `vault.N`, where N counts the blobs stored so far. After each write the
-//! file takes the next name. So an old copy gives itself away however it comes back:
+//! The folder holds one file, `vault.N`, where N counts its blobs and their entries so far. After each
+//! write the file takes the next name. So an old copy gives itself away however it comes back:
 //!
 //! - Copied over the folder, it lies beside the newer file under its older name.
 //! - In place of the newer file, it has another origin than the one written in it.
@@ -12,6 +12,7 @@
 //! change none of that.
 
 mod halves;
+mod log;
 mod origin;
 mod sealed;
 mod slot;
@@ -19,13 +20,15 @@ mod slot;
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use kinfold_core::{DiskError, Vault, VaultContents};
+use kinfold_core::crypto::Erased;
+use kinfold_core::{DiskError, EntryKind, Vault, VaultContents};
 
-use self::halves::Halves;
+use self::halves::{Halves, Newest};
 pub(crate) use self::origin::Origin;
 use self::origin::{Place, tells_copies};
 pub use self::sealed::SealedVault;
-use self::slot::{FORMAT, Slot};
+use self::slot::FORMAT;
+use crate::drive::FileSystem;
 use crate::folder::{At, Folder, check_name, open_private, unless_full};
 
 const PREFIX: &str = "vault.";
@@ -45,12 +48,12 @@ pub struct FileVault {
 struct Found {
     /// The serial numbers in the names of its files, in order. More than one means a copy.
     names: Vec<u64>,
-    /// The highest serial number in a name or a slot.
+    /// The highest serial number in a name or a file.
     serial: u64,
     /// The newest file, if its slot was written into that very file, in this very folder.
     original: Option<Halves>,
-    /// Whether the name is known to be on disk. A process may have died before it synced that.
-    is_synced: bool,
+    /// Whether that file is also the only one, and has its own name. Otherwise its log takes no entry.
+    is_current: bool,
 }
 
 impl FileVault {
@@ -65,8 +68,8 @@ impl FileVault {
         self.folder.path().join(name_of(serial))
     }
 
-    /// Reads the folder, and the newest slot of its newest file.
-    fn read(&self) -> Result<(Found, Option<Slot>), DiskError> {
+    /// Reads the folder, and the newest blob of its newest file.
+    fn read(&self) -> Result<(Found, Option<Newest>), DiskError> {
         let (dir, mut names) = (self.folder.path(), Vec::new());
         for entry in fs::read_dir(dir).at(dir)? {
             names.extend(entry.at(dir)?.file_name().to_str().and_then(serial_of));
@@ -79,15 +82,60 @@ impl FileVault {
             self.folder.remove(&name_of(names.remove(0)))?;
         }
         let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
-        let (halves, slot) = Halves::read(self.folder.drive(), &self.path(named), named)?;
+        let (halves, newest) = Halves::read(self.folder.drive(), &self.path(named), named)?;
+        let slot = &newest.slot;
         let (Place { file, folder }, lock) = (halves.place, self.folder.lock_file());
         let is_original = match slot.format {
             ..FORMAT_IN_PLACE if self.is_converted()? => false,
             1 => file.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
             _ => file.made(slot.mark) && slot.folder_mark.is_none_or(|mark| folder.made(mark)),
         };
-        let (serial, original) = (named.max(slot.serial), is_original.then_some(halves));
-        Ok((Found { names, serial, original, is_synced: false }, Some(slot)))
+        let own_names = newest.named_min..=newest.serial();
+        let is_current = is_original && names.len() == 1 && own_names.contains(&named);
+        let (serial, original) = (named.max(newest.serial()), is_original.then_some(halves));
+        Ok((Found { names, serial, original, is_current }, Some(newest)))
+    }
+
+    /// The same, and finishes a write that was cut short.
+    fn read_and_finish(&self) -> Result<(Found, Option<Newest>), DiskError> {
+        let (mut found, newest) = self.read()?;
+        if let [named] = found.names[..]
+            && let Some(mut halves) =
+                found.original.take_if(|_| found.is_current && found.serial > named)
+        {
+            halves.mend(self.folder.drive(), &self.path(named))?;
+            found = self.finish(halves, named, found.serial, true)?;
+        }
+        Ok((found, newest))
+    }
+
+    /// What the folder holds. The caller puts that back once its write has worked.
+    fn take_found(&mut self) -> Result<Found, DiskError> {
+        self.found.take().map_or_else(|| Ok(self.read_and_finish()?.0), Ok)
+    }
+
+    /// Loads the blob, and apart from it its entries.
+    fn load_parts(&mut self) -> Result<(VaultContents, Vec<Erased>), DiskError> {
+        self.found = None;
+        self.folder.relock()?;
+        let (mut found, newest) = self.read_and_finish()?;
+        let (is_current, path) = (found.is_current, self.path(found.serial));
+        if let Some(halves) = found.original.as_mut().filter(|_| is_current) {
+            unless_full(halves.mend(self.folder.drive(), &path))?;
+        }
+        self.found = Some(found);
+        let Some(Newest { mut slot, entries, .. }) = newest else {
+            return Ok((VaultContents::Empty, Vec::new()));
+        };
+        if !is_current {
+            return Ok((VaultContents::Copied(std::mem::take(&mut slot.blob.0)), entries));
+        }
+        match slot.format {
+            // At once, so that it is bound to its folder, and no older program goes on beside this one.
+            ..FORMAT => unless_full(self.store(&slot.blob.0))?,
+            _ => self.note_converted()?,
+        }
+        Ok((VaultContents::Current(std::mem::take(&mut slot.blob.0)), entries))
     }
 
     /// Whether the folder has held [`FORMAT_IN_PLACE`] or a later one. Its lock is then as many bytes long as that
@@ -113,74 +161,33 @@ impl FileVault {
         self.folder.rename(UNFINISHED, &name_of(named)).map(|()| halves)
     }
 
-    /// Reads the folder, and finishes a store that was cut short. Another on top of that would
-    /// leave its slot two ahead of the name, which means a copy.
-    fn read_after_failure(&self) -> Result<Found, DiskError> {
-        let mut found = self.read()?.0;
-        if let [named] = found.names[..]
-            && found.serial.checked_sub(named) == Some(1)
-            && let Some(mut halves) = found.original.take()
-        {
-            halves.mend(self.folder.drive(), &self.path(named))?;
-            return self.finish(halves, named, found.serial);
+    /// Gives the file named by `named` the name of its last write.
+    fn finish(
+        &self,
+        halves: Halves,
+        named: u64,
+        serial: u64,
+        is_synced: bool,
+    ) -> Result<Found, DiskError> {
+        let (before, after) = (name_of(named), name_of(serial));
+        self.folder.rename_unsynced(&before, &after)?;
+        if is_synced {
+            // Under its old name, the write is finished again before anything rests on it.
+            self.folder.sync().inspect_err(|_| _ = self.folder.rename_unsynced(&after, &before))?;
         }
-        Ok(found)
-    }
-
-    /// Gives the file named by `named` the name of its newest slot.
-    fn finish(&self, halves: Halves, named: u64, serial: u64) -> Result<Found, DiskError> {
-        self.folder.rename(&name_of(named), &name_of(serial))?;
         check_name(&self.path(serial), &halves.file)?;
-        Ok(Found { names: vec![serial], serial, original: Some(halves), is_synced: true })
+        Ok(Found { names: vec![serial], serial, original: Some(halves), is_current: true })
     }
 }
 
 impl Vault for FileVault {
-    /// If the newest blob is lost from both halves and an older one is there, that comes back as
-    /// `Copied`.
+    /// If the newest blob or an entry is lost from both halves, what is left comes back as `Copied`.
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.found = None;
-        self.folder.relock()?;
-        let (mut found, slot) = self.read()?;
-        let Some(mut slot) = slot else {
-            self.found = Some(found);
-            return Ok(VaultContents::Empty);
-        };
-        // A store that was cut short leaves its slot one ahead of the name, and never more.
-        let named = match found.names[..] {
-            [named] if matches!(slot.serial.checked_sub(named), Some(0 | 1)) => Some(named),
-            _ => None,
-        };
-        let Some((named, mut halves)) =
-            named.and_then(|named| Some((named, found.original.take()?)))
-        else {
-            self.found = Some(found);
-            return Ok(VaultContents::Copied(std::mem::take(&mut slot.blob)));
-        };
-        if slot.serial > named {
-            halves.mend(self.folder.drive(), &self.path(named))?;
-            self.found = Some(self.finish(halves, named, slot.serial)?);
-        } else {
-            unless_full(halves.mend(self.folder.drive(), &self.path(named)))?;
-            self.found = Some(Found { original: Some(halves), ..found });
-        }
-        match slot.format {
-            // At once, so that it is bound to its folder, and no older program goes on beside this one.
-            ..FORMAT => unless_full(self.store(&slot.blob))?,
-            _ => self.note_converted()?,
-        }
-        Ok(VaultContents::Current(std::mem::take(&mut slot.blob)))
+        self.load_parts().map(|(contents, entries)| with_entries(contents, &entries))
     }
 
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        let Found { names, serial, original, is_synced } = match self.found.take() {
-            Some(found) => found,
-            None => self.read_after_failure()?,
-        };
-        if !is_synced {
-            // Or a power loss could leave the slot two ahead of the name, which means a copy.
-            self.folder.sync()?;
-        }
+        let Found { names, serial, original, .. } = self.take_found()?;
         let serial = serial.checked_add(1).ok_or(DiskError::Full)?;
         let (&named, copies) = names.split_last().unwrap_or((&serial, &[]));
         let halves = match original {
@@ -190,8 +197,29 @@ impl Vault for FileVault {
             None => self.write_new(named, serial, blob)?,
         };
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
-        self.found = Some(self.finish(halves, named, serial)?);
+        self.found = Some(self.finish(halves, named, serial, true)?);
         self.note_converted()
+    }
+
+    fn room_bytes(&self) -> usize {
+        let current = self.found.as_ref().filter(|found| found.is_current);
+        current.and_then(|found| found.original.as_ref()).map_or(0, Halves::room_bytes)
+    }
+
+    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
+        let Found { serial: named, original: Some(mut halves), is_current: true, .. } =
+            self.take_found()?
+        else {
+            return Err(DiskError::Full);
+        };
+        let serial = named.checked_add(1).ok_or(DiskError::Full)?;
+        let (drive, path) = (self.folder.drive(), self.path(named));
+        // On F2FS, only the folder's sync flushes the entry itself.
+        let syncs =
+            kind == EntryKind::Binding || drive.file_system().at(&path)? == FileSystem::F2fs;
+        halves.append(drive, &path, entry)?;
+        self.found = Some(self.finish(halves, named, serial, syncs)?);
+        Ok(())
     }
 
     fn unlock(&mut self) {
@@ -206,6 +234,16 @@ impl Vault for FileVault {
     fn is_file(&self) -> bool {
         true
     }
+}
+
+/// `contents` with `entries` at the end of its blob.
+fn with_entries(mut contents: VaultContents, entries: &[Erased]) -> VaultContents {
+    if let VaultContents::Current(blob) | VaultContents::Copied(blob) = &mut contents {
+        // A vector that grew would leave a copy of the secrets behind.
+        let start = Erased(std::mem::take(blob));
+        *blob = Vec::from_iter([&start].into_iter().chain(entries).map(|it| &it.0[..])).concat();
+    }
+    contents
 }
 
 fn name_of(serial: u64) -> String {

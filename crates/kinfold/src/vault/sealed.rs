@@ -2,15 +2,17 @@
 
 use std::path::PathBuf;
 
-use kinfold_core::crypto::DataKey;
-use kinfold_core::{DiskError, Vault, VaultContents};
+use kinfold_core::crypto::{DataKey, Erased};
+use kinfold_core::{DiskError, EntryKind, Vault, VaultContents};
 
-use super::FileVault;
+use super::{FileVault, with_entries};
 
 /// Starts a sealed blob. A plain one starts with its version, which is never 0.
 const SEALED: &[u8] = &[0];
 /// A blob is sealed with this while the earlier vault still has it, and so may go on without the file.
 const HANDING_OVER: &[u8] = b"handing over";
+/// An entry is sealed with this.
+const ENTRY: &[u8] = b"entry";
 
 /// How the file holds its blob.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,17 +68,21 @@ impl SealedVault {
     fn load_file(&mut self) -> Result<(VaultContents, Held), DiskError> {
         // The folder may have been deleted or replaced.
         self.file = None;
-        let stored = self.file.insert(FileVault::open(&self.dir)?).load()?;
+        let (stored, entries) = self.file.insert(FileVault::open(&self.dir)?).load_parts()?;
         let Some(cipher) = blob_of(&stored).and_then(|blob| blob.strip_prefix(SEALED)) else {
-            return Ok((stored, Held::Plain));
+            return Ok((with_entries(stored, &entries), Held::Plain));
         };
         let open = |(context, held)| Some((self.key.decrypt(context, cipher)?, held));
         let ways = [(&[][..], Held::Sealed), (HANDING_OVER, Held::HandingOver)];
-        match (ways.into_iter().find_map(open), stored) {
-            (Some((blob, held)), VaultContents::Current(_)) => {
-                Ok((VaultContents::Current(blob), held))
+        let entries: Option<Vec<_>> =
+            entries.iter().map(|entry| self.key.decrypt(ENTRY, &entry.0).map(Erased)).collect();
+        match (ways.into_iter().find_map(open).zip(entries), stored) {
+            (Some(((blob, held), entries)), VaultContents::Current(_)) => {
+                Ok((with_entries(VaultContents::Current(blob), &entries), held))
             }
-            (Some((blob, held)), _) => Ok((VaultContents::Copied(blob), held)),
+            (Some(((blob, held), entries)), _) => {
+                Ok((with_entries(VaultContents::Copied(blob), &entries), held))
+            }
             // These are the only keys of live seats, and the right key may yet be found.
             (None, VaultContents::Current(_)) => Err(DiskError::Failed(format!(
                 "the vault in {} was sealed on this phone under another key; if that key is gone \
@@ -131,6 +137,16 @@ impl Vault for SealedVault {
             self.earlier = None;
         }
         self.seal(&[], blob)
+    }
+
+    fn room_bytes(&self) -> usize {
+        let file = self.file.as_ref().filter(|_| self.earlier.is_none());
+        file.map_or(0, |file| file.room_bytes().saturating_sub(DataKey::OVERHEAD_BYTES))
+    }
+
+    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
+        let sealed = self.key.encrypt(ENTRY, entry);
+        self.file()?.append(&sealed, kind)
     }
 
     fn tells_copies(&mut self) -> Result<bool, DiskError> {

@@ -2,21 +2,23 @@
 //!
 //! In order, with numbers in little-endian: [`MAGIC`], the format (4 bytes), the body's length (4),
 //! its serial number (8), the [`Mark`] of the file's origin (24), the body, and an XXH3 of all
-//! that (8). The body is the blob, and then the mark of the folder's origin (24). That mark lies there so
-//! that earlier releases find the checksum, and say that they are too old.
+//! that (8). The body is the blob, the secret of its log (32), and the mark of the folder's origin (24).
+//! Those two lie there so that earlier releases find the checksum, and say that they are too old.
 
 use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 use xxhash_rust::xxh3::xxh3_64;
-use zeroize::Zeroizing;
 
+use super::log::Secret;
 use super::origin::{Mark, Place};
 
 const MAGIC: &[u8; 8] = b"KFVAULT\n";
-/// Format 3 has no mark of the folder. A file of format 2 may also have been replaced, and format 1 has
+/// Format 3 has no log, and no mark of the folder. A file of format 2 may also have been replaced, and format 1 has
 /// another kind of mark.
 pub(super) const FORMAT: u32 = 4;
 const HEADER_BYTES: usize = 48;
+/// What follows the blob in the body.
+const TRAILER_BYTES: usize = size_of::<Secret>() + size_of::<Mark>();
 const CHECKSUM_BYTES: usize = 8;
 
 pub(super) struct Slot {
@@ -25,7 +27,11 @@ pub(super) struct Slot {
     pub(super) mark: Mark,
     /// `None` before format 4.
     pub(super) folder_mark: Option<Mark>,
-    pub(super) blob: Zeroizing<Vec<u8>>,
+    /// The same.
+    pub(super) secret: Option<Secret>,
+    pub(super) blob: Erased,
+    /// What it takes on disk.
+    pub(super) bytes: usize,
 }
 
 /// What a slot says of itself, before its checksum is checked.
@@ -39,7 +45,7 @@ struct Header {
 impl Slot {
     /// The bytes that `blob` takes on disk.
     pub(super) fn length(blob: &[u8]) -> usize {
-        HEADER_BYTES + blob.len() + size_of::<Mark>() + CHECKSUM_BYTES
+        HEADER_BYTES + blob.len() + TRAILER_BYTES + CHECKSUM_BYTES
     }
 
     /// The slot, and then zeros up to `padded_bytes`.
@@ -47,9 +53,10 @@ impl Slot {
         serial: u64,
         place: Place,
         blob: &[u8],
+        secret: &Secret,
         padded_bytes: usize,
     ) -> Result<Erased, DiskError> {
-        let length = u32::try_from(blob.len() + size_of::<Mark>()).map_err(|_| DiskError::Full)?;
+        let length = u32::try_from(blob.len() + TRAILER_BYTES).map_err(|_| DiskError::Full)?;
         let mut bytes = Vec::with_capacity(padded_bytes);
         bytes.extend_from_slice(MAGIC);
         bytes.extend_from_slice(&FORMAT.to_le_bytes());
@@ -57,6 +64,7 @@ impl Slot {
         bytes.extend_from_slice(&serial.to_le_bytes());
         bytes.extend_from_slice(&place.file.mark());
         bytes.extend_from_slice(blob);
+        bytes.extend_from_slice(&secret[..]);
         bytes.extend_from_slice(&place.folder.mark());
         let checksum = xxh3_64(&bytes);
         bytes.extend_from_slice(&checksum.to_le_bytes());
@@ -80,15 +88,20 @@ impl Slot {
         }
         let body = &checked[HEADER_BYTES..];
         let parts = match format {
-            ..4 => Some((body, None)),
-            _ => body.split_last_chunk().map(|(blob, mark)| (blob, Some(*mark))),
+            ..4 => Some((body, None, None)),
+            _ => body.split_last_chunk().and_then(|(rest, mark)| {
+                let (blob, secret) = rest.split_last_chunk()?;
+                Some((blob, Some(Secret::new(*secret)), Some(*mark)))
+            }),
         };
-        Ok(parts.map(|(blob, folder_mark)| Self {
+        Ok(parts.map(|(blob, secret, folder_mark)| Self {
             format,
             serial,
             mark,
             folder_mark,
-            blob: blob.to_vec().into(),
+            secret,
+            blob: Erased(blob.to_vec()),
+            bytes: checked.len() + CHECKSUM_BYTES,
         }))
     }
 }

@@ -15,11 +15,11 @@ use crate::{Rows, open, pattern, read_all};
 
 /// Runs `story` with a cut at each write and sync, and once with none. It is given the disk, and what
 /// picks the blocks that the drive had kept.
-fn cut_at_each_call(story: impl Fn(&Disk, &mut Rng)) {
+pub fn cut_at_each_call(new_disk: fn() -> Disk, story: impl Fn(&Disk, &mut Rng)) {
     for calls in 0.. {
         let left = Rc::new(Cell::new(0));
         for seed in 0..4 {
-            let (disk, left) = (Disk::of_android(), left.clone());
+            let (disk, left) = (new_disk(), left.clone());
             left.set(calls);
             disk.set_fault(Some(Box::new(move |call, _| {
                 left.set(left.get() - i32::from(call != Call::Read));
@@ -36,7 +36,7 @@ fn cut_at_each_call(story: impl Fn(&Disk, &mut Rng)) {
 
 #[test]
 fn a_cut_leaves_the_vault_its_last_blob_or_the_next() {
-    cut_at_each_call(|disk, rng| {
+    cut_at_each_call(Disk::of_android, |disk, rng| {
         let (dir, mut blobs) = (tempdir().unwrap(), vec![None]);
         let mut vault = FileVault::open(dir.path()).unwrap();
         for (seed, bytes) in (0..).zip([9000, 10_000, 9000, 17_000, 5000]) {
@@ -58,7 +58,7 @@ fn a_cut_leaves_the_vault_its_last_blob_or_the_next() {
 
 #[test]
 fn a_cut_leaves_the_store_its_last_commit_or_the_next() {
-    cut_at_each_call(|disk, rng| {
+    cut_at_each_call(Disk::of_android, |disk, rng| {
         let (dir, mut states) = (tempdir().unwrap(), vec![Rows::new()]);
         if let Ok(mut store) = FileStore::open(dir.path(), 0) {
             for (seed, bytes) in (0..).zip([30, 70_000, 5000, 70_000, 30]) {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::{Itertools, iproduct, repeat_n};
 use kinfold::vault::FileVault;
-use kinfold::{Vault, VaultContents};
+use kinfold::{EntryKind, Vault, VaultContents};
 
 const STEPS: usize = 4;
 
@@ -29,9 +29,11 @@ struct World {
     counts: Vec<u8>,
     /// Whether each folder has signed since it was last given a file.
     is_live: [bool; 2],
+    /// Whether two writes in three go to the log.
+    logs: bool,
 }
 
-fn file_in(dir: &Path) -> PathBuf {
+pub fn file_in(dir: &Path) -> PathBuf {
     let mut paths = fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path());
     paths.find(|path| !path.ends_with("lock")).unwrap()
 }
@@ -54,7 +56,11 @@ impl World {
     fn sign(&mut self, at: usize) -> Result<(), &'static str> {
         let mut vault = FileVault::open(&self.folders[at]).unwrap();
         let seat = match vault.load().unwrap() {
-            VaultContents::Current(blob) if self.counts[usize::from(blob[0])] == blob[1] => blob[0],
+            VaultContents::Current(blob)
+                if blob.ends_with(&[self.counts[usize::from(blob[0])]]) =>
+            {
+                blob[0]
+            }
             VaultContents::Current(_) => return Err("a seat signs from an older count"),
             _ if self.is_live[at] => return Err("a live vault has lost its seat"),
             _ => {
@@ -63,7 +69,10 @@ impl World {
             }
         };
         self.counts[usize::from(seat)] += 1;
-        vault.store(&[seat, self.counts[usize::from(seat)]]).unwrap();
+        match self.counts[usize::from(seat)] {
+            count if count % 3 == 1 || !self.logs => vault.store(&[seat, count]).unwrap(),
+            count => vault.append(&[count], EntryKind::Binding).unwrap(),
+        }
         self.is_live[at] = true;
         Ok(())
     }
@@ -71,16 +80,24 @@ impl World {
 
 #[test]
 fn no_copy_or_link_signs_from_an_older_blob_or_costs_a_live_vault_its_seat() {
+    try_each_order(false);
+}
+
+#[test]
+fn no_copy_or_link_signs_from_a_shorter_log_or_costs_a_live_vault_its_seat() {
+    try_each_order(true);
+}
+
+fn try_each_order(logs: bool) {
     let takes = iproduct!([false, true], [false, true])
         .map(|(is_link, is_new_folder)| Step::Take { is_link, is_new_folder });
     let steps = Vec::from_iter(iproduct!([0, 1], takes.chain([Step::Sign])));
     // The folders are alike at the start, so only one need go first.
     let orders = repeat_n(steps, STEPS).multi_cartesian_product().filter(|order| order[0].0 == 0);
     for order in orders {
-        // In memory where that can be had, since it syncs 100,000 times.
-        let home = tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap();
+        let home = crate::tempdir_in_memory();
         let folders = ["a", "b"].map(|name| home.path().join(name));
-        let mut world = World { folders, counts: Vec::new(), is_live: [false; 2] };
+        let mut world = World { folders, counts: Vec::new(), is_live: [false; 2], logs };
         let both = [(0, Step::Sign), (1, Step::Sign)];
         let mut all = both.iter().chain(&order).chain(&both);
         assert_eq!(all.try_for_each(|step| world.step(*step)), Ok(()), "{order:?}");

@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 
 use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
-use kinfold::{DiskError, Store, Vault, VaultContents};
+use kinfold::{DiskError, EntryKind, Store, Vault, VaultContents};
 use tempfile::tempdir;
 
 use crate::{open, pattern, read_all};
@@ -31,7 +31,7 @@ pub fn round_of(value: &[u8]) -> u64 {
     u64::from_le_bytes(*value.first_chunk().unwrap())
 }
 
-/// The child: commits, then stores the vault, then reports the round, as a phone does (R13).
+/// The child: commits, then writes the vault, then reports the round, as a phone does (R13).
 #[test]
 #[ignore = "the other tests run this in a process of its own"]
 fn writer() {
@@ -41,14 +41,19 @@ fn writer() {
 
 fn write_rounds(home: &Path) -> Result<(), DiskError> {
     let mut vault = FileVault::open(&home.join("vault"))?;
-    vault.load()?;
     loop {
-        let mut store = FileStore::open(&home.join("data"), 64 << 10)?;
+        let (mut store, remembered) = open_store(home, &mut vault)?;
         let last = store.get(&[0])?.map_or(0, |value| round_of(&value));
+        if last > remembered {
+            write_round(&mut store, last, 0).and_then(|_| vault.store(&entry(last, None)))?;
+        }
         println!("\nfound {last}");
         for round in last + 1..last + 4 {
-            write_round(&mut store, round)?;
-            vault.store(&value(round, 0))?;
+            match write_round(&mut store, round, vault.room_bytes().saturating_sub(20))? {
+                None => vault.store(&entry(round, None))?,
+                redo if round % 2 == 0 => vault.append(&entry(round, redo), EntryKind::Binding)?,
+                redo => vault.append(&entry(round, redo), EntryKind::Saves)?,
+            }
             println!("\nround {round}");
             if round % 5 == 0 {
                 store.salvage()?;
@@ -58,28 +63,63 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
     }
 }
 
+/// What the vault gets for a round: its redo, or else its first value.
+fn entry(round: u64, redo: Option<Vec<u8>>) -> Vec<u8> {
+    postcard::to_stdvec(&(round, redo.ok_or_else(|| value(round, 0)))).unwrap()
+}
+
+/// The store with its redos made, and the vault's last round.
+fn open_store(home: &Path, vault: &mut FileVault) -> Result<(FileStore, u64), DiskError> {
+    let blob = match vault.load()? {
+        VaultContents::Empty => Vec::new(),
+        VaultContents::Current(blob) => blob,
+        VaultContents::Copied(_) => panic!("a crash was taken for a copy"),
+    };
+    let mut store = FileStore::open(&home.join("data"), 64 << 10)?;
+    let (mut rest, mut round) = (&blob[..], 0);
+    while !rest.is_empty() {
+        let redo: Result<Vec<u8>, Vec<u8>>;
+        ((round, redo), rest) = postcard::take_from_bytes(rest).unwrap();
+        match redo {
+            Ok(redo) => store.redo(&redo)?,
+            Err(first) => assert!(first == value(round, 0)),
+        }
+    }
+    Ok((store, round))
+}
+
 /// Checks each folder `<serial>-<reported round>` in the home, and that it takes the next round.
 #[test]
 #[ignore = "tools/check_power_loss.py runs this on what a power loss may leave"]
 fn survivors() {
     let Some(home) = env::var_os(HOME) else { return };
-    for data in fs::read_dir(home).unwrap().map(|entry| entry.unwrap().path()) {
-        println!("\nchecking {}", data.display());
-        let reported = data.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
-        let round = whole_round(&data);
-        assert!(round >= reported, "it has round {round}");
-        write_round(&mut open(&data), round + 1).unwrap();
-        assert_eq!(whole_round(&data), round + 1);
+    for home in fs::read_dir(home).unwrap().map(|entry| entry.unwrap().path()) {
+        println!("\nchecking {}", home.display());
+        let reported = home.to_str().unwrap().rsplit('-').next().unwrap().parse().unwrap();
+        // Only in the writer's own file and folder is a vault no copy.
+        crate::shell(
+            &home,
+            "set -- vault/vault.*; [ -e $1 ] || exit 0; live=$(echo ../../vault/vault.*)
+             cat $1 >$live; [ $live = ../../$1 ] || mv $live ../../$1; rm -r vault; ln -s ../../vault",
+        );
+        let (mut store, round) = check(&home, reported);
+        write_round(&mut store, round + 1, 0).unwrap();
+        drop(store);
+        assert_eq!(check(&home, reported).1, round + 1);
     }
 }
 
-fn write_round(store: &mut FileStore, round: u64) -> Result<(), DiskError> {
+fn write_round(
+    store: &mut FileStore,
+    round: u64,
+    redo_bytes_max: usize,
+) -> Result<Option<Vec<u8>>, DiskError> {
     (0..ROWS).try_for_each(|row| store.put(&[row as u8], &value(round, row)))?;
-    store.commit()
+    store.commit_unsynced(redo_bytes_max)
 }
 
-fn whole_round(data: &Path) -> u64 {
-    let rows = read_all(&mut open(data)).unwrap();
+fn whole_round(store: &mut FileStore) -> u64 {
+    let rows = read_all(store).unwrap();
     let round = rows.values().next().map_or(0, |value| round_of(value));
     assert!(round == 0 || rows.into_values().eq((0..ROWS).map(|row| value(round, row))));
     round
@@ -113,17 +153,12 @@ pub fn reported_round(line: &str) -> Option<u64> {
 }
 
 /// Checks that one whole round is there, no older than `reported`.
-fn check(home: &Path, reported: u64) {
-    let round = whole_round(&home.join("data"));
-    let remembered = match FileVault::open(&home.join("vault")).unwrap().load().unwrap() {
-        VaultContents::Empty => 0,
-        VaultContents::Current(blob) => {
-            assert!(blob == value(round_of(&blob), 0));
-            round_of(&blob)
-        }
-        VaultContents::Copied(_) => panic!("a crash was taken for a copy"),
-    };
+fn check(home: &Path, reported: u64) -> (FileStore, u64) {
+    let mut vault = FileVault::open(&home.join("vault")).unwrap();
+    let (mut store, remembered) = open_store(home, &mut vault).unwrap();
+    let round = whole_round(&mut store);
     assert!(reported <= remembered && remembered <= round, "{reported} {remembered} {round}");
+    (store, round)
 }
 
 #[test]
@@ -139,7 +174,7 @@ fn a_kill_at_any_moment_keeps_every_small_round() {
     store.commit().unwrap();
     let tree = || fs::read(home.path().join("data/store-tree")).unwrap();
     let before = tree();
-    write_round(&mut store, SMALL_ROUNDS + 1).unwrap();
+    write_round(&mut store, SMALL_ROUNDS + 1, 0).unwrap();
     assert!(tree() == before, "such a round goes to the log alone");
     drop(store);
     kill_at_any_moment(home.path());

@@ -213,15 +213,24 @@ fn a_vaults_only_sound_half_is_not_written_until_the_other_is_mended() {
 }
 
 #[test]
-fn a_vaults_name_is_synced_before_the_next_blob_is_written() {
-    let (disk, dir) = (Disk::new(), tempdir().unwrap());
-    FileVault::open(dir.path()).unwrap().store(b"older").unwrap();
-    let mut vault = FileVault::open(dir.path()).unwrap();
-    vault.load().unwrap();
-    disk.set_fault(Some(Box::new(|_, path| path.is_dir().then_some(Errno::IO))));
-    assert!(vault.store(b"newer").is_err());
-    disk.set_fault(None);
-    assert!(matches!(vault.load(), Ok(VaultContents::Current(blob)) if blob == b"older"));
+fn a_kill_before_a_names_sync_and_a_cut_in_the_next_store_make_no_copy() {
+    for (syncs, seed) in itertools::iproduct!(0..4, 0..4) {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let mut vault = FileVault::open(dir.path()).unwrap();
+        [b"first", b"older"].iter().for_each(|blob| vault.store(*blob).unwrap());
+        crate::shell(dir.path(), "mv vault.2 vault.1");
+        File::open(dir.path()).unwrap().sync_all().unwrap();
+        crate::shell(dir.path(), "mv vault.1 vault.2");
+        vault.load().unwrap();
+        let mut left = syncs;
+        disk.set_fault(Some(Box::new(move |call, _| {
+            left -= i32::from(call == Call::Sync);
+            (left < 0).then_some(Errno::IO)
+        })));
+        assert!(vault.store(b"newer").is_err());
+        disk.cut_power(dir.path(), &mut Rng::new([seed; 32]));
+        assert!(matches!(vault.load(), Ok(VaultContents::Current(blob)) if blob != b"first"));
+    }
 }
 
 #[test]
@@ -263,11 +272,12 @@ fn an_error_never_makes_a_depot_take_its_folder_for_a_copy() {
 
 #[test]
 fn a_bad_sector_in_one_half_of_the_vault_costs_nothing() {
-    for offset in [0, 16 << 10] {
+    for half in [0, 1] {
         let (disk, dir) = (Disk::new(), tempdir().unwrap());
         let mut vault = FileVault::open(dir.path()).unwrap();
         vault.store(b"blob").unwrap();
-        disk.spoil_sector(&dir.path().join("vault.1"), offset);
+        let file = dir.path().join("vault.1");
+        disk.spoil_sector(&file, half * length(&file) / 2);
         assert!(matches!(vault.load(), Ok(VaultContents::Current(blob)) if blob == b"blob"));
     }
 }

@@ -111,6 +111,10 @@ impl Disk {
         with_state(|state| state.fault = fault);
     }
 
+    pub fn take_fault(&self) -> Option<Fault> {
+        with_state(|state| state.fault.take())?
+    }
+
     pub fn spoil_sector(&self, path: &Path, offset: u64) {
         with_state(|state| state.bad.push((path.into(), offset / SECTOR_BYTES)));
     }
@@ -189,7 +193,7 @@ impl State {
                 written.unsynced.push((offset as usize, bytes.into()));
             }
             Call::Sync if self.is_android && failure.is_some() => {}
-            Call::Sync if self.is_android && path.is_dir() => self.checkpoint(path),
+            Call::Sync if failure.is_none() && path.is_dir() => self.checkpoint(path),
             Call::Sync => {
                 let Some(written) = self.written.get_mut(&identity(&open)) else { return failure };
                 // Linux forgets the writes of a sync that failed, though they can still be read.

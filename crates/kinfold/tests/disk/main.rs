@@ -15,6 +15,8 @@ mod faults;
 mod faulty;
 mod import;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod log;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod phone;
 mod store;
 mod tampering;
@@ -38,6 +40,11 @@ const END: &[u8] = &[0xff; 16];
 /// The cache is small, so that pages are really written and read again.
 fn open(dir: &Path) -> FileStore {
     FileStore::open(dir, 64 << 10).unwrap()
+}
+
+/// For a test that syncs very often. It is on disk where memory cannot be had.
+fn tempdir_in_memory() -> tempfile::TempDir {
+    tempfile::tempdir_in("/dev/shm").or_else(|_| tempfile::tempdir()).unwrap()
 }
 
 fn read_all(store: &mut FileStore) -> Result<Rows, DiskError> {

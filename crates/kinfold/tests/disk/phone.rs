@@ -1,16 +1,21 @@
 //! A whole phone on the real store and vault. It has a draft, so no peer can make up for a loss.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::Path;
+use std::rc::Rc;
 
+use itertools::iproduct;
 use kinfold::crypto::Rng;
 use kinfold::vault::FileVault;
 use kinfold::{DiskError, Store, Vault};
-use kinfold_core::{Config, Error, Key, Node, Phase, Result, Scope, Time};
+use kinfold_core::{Boot, Config, Error, Key, Node, Phase, Result, Scope, Time};
 use tempfile::tempdir;
 
+use crate::android::cut_at_each_call;
 use crate::faults::fail_each_call;
+use crate::faulty::{Call, Disk};
 use crate::{flip_bit, length, open, pattern, read_all, shell};
 
 /// The sixth byte of the key of a run's row.
@@ -84,6 +89,91 @@ fn an_error_in_any_call_costs_no_save_that_has_returned() {
             ["data", "vault"].iter().for_each(|folder| disk.lose_power(&home.path().join(folder)));
             assert_eq!(count_gone(&mut open_phone(home.path(), false).unwrap(), &saved), 0);
         });
+    }
+}
+
+#[test]
+fn a_small_save_costs_one_sync_and_on_android_one_flush_besides() {
+    for (disk, expected) in [(Disk::new as fn() -> Disk, 1), (Disk::of_android, 2)] {
+        let (disk, home, syncs) = (disk(), tempdir().unwrap(), Rc::new(Cell::new(0)));
+        save(&mut with_draft(home.path()), 1, b"the first").unwrap();
+        let counted = syncs.clone();
+        disk.set_fault(Some(Box::new(move |call, _| {
+            counted.set(counted.get() + u32::from(call == Call::Sync));
+            None
+        })));
+        let mut phone = open_phone(home.path(), false).unwrap();
+        save(&mut phone, 0, b"value").and_then(|()| phone.close()).unwrap();
+        assert_eq!(syncs.get(), expected);
+    }
+}
+
+/// What happens to a phone after its power was cut, before it is opened again.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Then {
+    Nothing,
+    FlipInVault,
+    Repair,
+    Wipe,
+    Restore,
+}
+
+#[test]
+fn a_cut_at_any_call_costs_no_save_and_what_a_wipe_or_restore_then_takes_is_reported() {
+    use Then::*;
+    let sequels = [Nothing, FlipInVault, Repair, Wipe, Restore];
+    for (new_disk, then) in iproduct!([Disk::new, Disk::of_android], sequels) {
+        cut_at_each_call(new_disk, |disk, rng| {
+            let (home, mut saved) = (crate::tempdir_in_memory(), BTreeMap::new());
+            let (home, fault) = (home.path(), disk.take_fault());
+            let cut =
+                |rng: &mut Rng| ["data", "vault"].map(|it| disk.cut_power(&home.join(it), rng));
+            drop(with_draft(home));
+            shell(home, "cp -r data backup");
+            disk.set_fault(fault);
+            // The third is too large for a redo, and a reboot empties the log.
+            let _ = (0..).zip([30, 3000, 12_000, 30, 30]).try_for_each(|(number, bytes)| {
+                let mut phone = open_phone(home, false)?;
+                if number == 4 {
+                    phone.set_time(Time {
+                        boot: Boot { id: 2, up_ms: 0 },
+                        ..Time::at(1_800_000_000)
+                    });
+                }
+                let value = pattern(number, bytes);
+                save(&mut phone, number, &value).map(|()| drop(saved.insert(number, value)))
+            });
+            cut(rng);
+            match then {
+                Nothing | Repair => {}
+                FlipInVault => {
+                    // A torn write may have left one copy, so the flip comes after the mending.
+                    FileVault::open(&home.join("vault")).unwrap().load().unwrap();
+                    let vault = crate::copies::file_in(&home.join("vault"));
+                    flip_bit(&vault, rng.below(8 * (40 << 10)));
+                }
+                Wipe => shell(home, "rm -r data"),
+                Restore => shell(home, "rm -r data; mv backup data"),
+            }
+            let mut phone = open_phone(home, then == Repair).unwrap();
+            finish_repairs(&mut phone);
+            let gone = count_gone(&mut phone, &saved);
+            if matches!(then, Wipe | Restore) {
+                return;
+            }
+            saved.insert(9, b"between two cuts".into());
+            save(&mut phone, 9, &saved[&9]).unwrap();
+            drop(phone);
+            cut(rng);
+            let gone = gone + count_gone(&mut open_phone(home, false).unwrap(), &saved);
+            assert_eq!(gone, 0, "{then:?}");
+        });
+    }
+}
+
+fn finish_repairs(phone: &mut Node) {
+    while phone.next_timer().is_some_and(|at| at <= Time::at(1_800_000_000).monotonic_ms) {
+        phone.flush().unwrap();
     }
 }
 
@@ -164,9 +254,7 @@ fn a_flip_in_any_block_costs_no_small_pending_save() {
             let sound =
                 open_phone(home.path(), false).and_then(|mut it| it.scrub(u64::MAX).map(|_| it));
             let mut phone = sound.or_else(|_| open_phone(home.path(), true)).unwrap();
-            while phone.next_timer().is_some_and(|at| at <= Time::at(1_800_000_000).monotonic_ms) {
-                phone.flush().unwrap();
-            }
+            finish_repairs(&mut phone);
             assert_eq!(count_gone(&mut phone, &saved), 0, "block {block} of {count} saves");
             assert_eq!(phone.status(phone.own_journal().unwrap()).unwrap().orphaned_saves, 0);
         }

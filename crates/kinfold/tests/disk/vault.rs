@@ -5,26 +5,27 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{SystemTime, UNIX_EPOCH};
 
+use itertools::iproduct;
 use kinfold::vault::{FileVault, SealedVault};
-use kinfold::{DiskError, Vault, VaultContents};
+use kinfold::{DiskError, EntryKind, Vault, VaultContents};
 use kinfold_core::memory::MemoryDisk;
 use tempfile::tempdir;
 
 use crate::{flip_bit, length, pattern, shell, truncate};
 
 #[derive(Debug, PartialEq)]
-enum Found {
+pub enum Found {
     Empty,
     Current(Vec<u8>),
     Copied(Vec<u8>),
     Damaged,
 }
 
-fn load(dir: &Path) -> Found {
+pub fn load(dir: &Path) -> Found {
     found(&mut FileVault::open(dir).unwrap())
 }
 
-fn found(vault: &mut dyn Vault) -> Found {
+pub fn found(vault: &mut dyn Vault) -> Found {
     match vault.load() {
         Ok(VaultContents::Empty) => Found::Empty,
         Ok(VaultContents::Current(blob)) => Found::Current(blob),
@@ -67,12 +68,15 @@ fn every_way_of_putting_a_copy_back_is_noticed() {
         "cat backup/vault.* > $(ls vault/vault.*)",
     ];
     for way in ways {
-        for stores_since in 1..4 {
+        for (stores_since, entries_since) in iproduct!(0..4, 0..3).skip(1) {
             let home = tempdir().unwrap();
             let dir = home.path().join("vault");
             store(&dir, b"old");
             shell(home.path(), "cp -a vault backup");
             (0..stores_since).for_each(|_| store(&dir, b"new"));
+            for _ in 0..entries_since {
+                FileVault::open(&dir).unwrap().append(b"entry", EntryKind::Saves).unwrap();
+            }
             shell(home.path(), way);
             assert!(matches!(load(&dir), Found::Copied(_)), "{way}");
             assert!(matches!(load(&dir), Found::Copied(_)), "it stays a copy: {way}");
@@ -199,10 +203,10 @@ fn a_file_of_format_4_is_read_and_is_still_written_the_same_way() {
 
     let dir = tempdir().unwrap();
     store(dir.path(), SECRET);
-    // All but the two marks and the checksum.
+    // All but the two marks, the secret of the log and the checksum.
     let lasting = |file: &[u8]| {
         let (half, end) = (&file[..file.len() / 2], 48 + SECRET.len());
-        [&half[..24], &half[48..end], &half[end + 32..]].concat()
+        [&half[..24], &half[48..end], &half[end + 64..]].concat()
     };
     assert!(lasting(&fs::read(dir.path().join("vault.1")).unwrap()) == lasting(fixture));
 }
@@ -387,9 +391,9 @@ fn a_copy_of_format_1_is_noticed_on_the_same_inode_and_beside_the_same_lock() {
     assert_eq!(load(dir.path()), Found::Copied(blob()));
 }
 
-const SECRET: &[u8] = b"a secret blob";
+pub const SECRET: &[u8] = b"a secret blob";
 
-fn shows_the_secret(dir: &Path) -> bool {
+pub fn shows_the_secret(dir: &Path) -> bool {
     let mut files = fs::read_dir(dir).unwrap().map(|it| fs::read(it.unwrap().path()).unwrap());
     files.any(|bytes| bytes.windows(SECRET.len()).any(|part| part == SECRET))
 }

@@ -6,6 +6,7 @@
 
 pub(in crate::node) mod eras;
 pub(in crate::node) mod landmarks;
+mod log;
 pub(in crate::node) mod moving;
 
 use std::collections::BTreeMap;
@@ -17,6 +18,7 @@ use zeroize::{Zeroize, Zeroizing};
 
 use self::eras::Reached;
 pub(in crate::node) use self::landmarks::Landmarks;
+use self::log::unreadable;
 pub(in crate::node) use self::moving::{Asking, Moving, Packed};
 use super::record::{Grounds, Own, Record};
 use super::seal_keys::Given;
@@ -26,7 +28,7 @@ use crate::ids::{decode, encode, encode_into};
 use crate::node::DAY_S;
 use crate::node::upgrade::{contents_2, contents_3, contents_4};
 use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::{Counters, DiskError, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
+use crate::{Counters, EntryKind, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
 
 /// The version of the vault's contents.
 const VAULT_VERSION: u32 = 5;
@@ -40,8 +42,13 @@ pub(in crate::node) struct Keeper {
     vault: Box<dyn Vault>,
     unbound: Unbound,
     bound: Bound,
-    /// `bound` as the vault holds it.
+    /// `bound` as the vault holds it, with the entries of the log.
     stored: Vec<u8>,
+    has_entries: bool,
+    /// Those of the entries that were loaded, until the store has had them.
+    redos: Vec<ByteBuf>,
+    /// What entry the next change would be. `None` if the whole blob must be stored for it.
+    next_entry: Option<EntryKind>,
     /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
     encoded: BTreeMap<JournalId, Vec<u8>>,
     /// The records that wait for a commit, each with its version before the change.
@@ -206,7 +213,6 @@ impl Keeper {
             VaultContents::Copied(blob) => (Zeroizing::new(blob), true),
             VaultContents::Empty => return Ok((Self::new(vault, rng), true)),
         };
-        let unreadable = || DiskError::Failed("the vault cannot be decoded".into());
         let (version, rest) = take_from_bytes::<u32>(&blob).map_err(|_| unreadable())?;
         let mut keeper = match version {
             1..VAULT_VERSION => {
@@ -216,13 +222,18 @@ impl Keeper {
             }
             0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
             VAULT_VERSION => {
-                let (unbound, rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
-                let (bound, start) =
-                    (decode(rest).ok_or_else(unreadable)?, blob.len() - rest.len());
+                let (unbound, rest) = take_from_bytes::<Unbound>(rest).map_err(|_| unreadable())?;
+                let ((bound, logged), start) = (log::read(rest)?, blob.len() - rest.len());
+                let unbound = Unbound { clock: logged.clock.or(unbound.clock), ..unbound };
                 // What is left of the blob is `bound` as it is stored, which spares a second copy.
                 blob[..start].zeroize();
                 blob.drain(..start);
-                Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
+                Self {
+                    has_entries: !logged.redos.is_empty(),
+                    redos: logged.redos,
+                    next_entry: Some(EntryKind::Saves),
+                    ..Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
+                }
             }
             _ => {
                 let why = format!("vault format {version} needs a newer Kinfold");
@@ -258,7 +269,7 @@ impl Keeper {
             // The commit that a killed process left in the page cache may not be on disk yet.
             rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
             rows.commit()?;
-            return self.store_bound().map(|()| (Standing::InStep, Doubts::new()));
+            return self.store_bound(rows).map(|()| (Standing::InStep, Doubts::new()));
         }
         let is_held = |id, seat| self.record(id).is_ok_and(|it| it.seats.contains(seat));
         let has_no_seats = self.has_old_binding()
@@ -297,7 +308,7 @@ impl Keeper {
         Ok(old.map(Binding::from))
     }
 
-    /// Syncs the store and then the vault, each only if it changed.
+    /// Commits the store and then the vault, each only if it changed, and makes both durable.
     pub fn commit(
         &mut self,
         rows: &mut Rows,
@@ -307,10 +318,11 @@ impl Keeper {
         // A secret is never in the store, so it must be in the vault before the store names it.
         if std::mem::take(&mut self.unbound_changed) {
             counters.vault_writes += 1;
-            self.store_vault()?;
+            self.store_unbound(rows)?;
         }
-        let binds = std::mem::take(&mut self.own_changed) || !self.changed.is_empty();
-        let binds = binds && !self.moving().is_frozen();
+        let has_own = std::mem::take(&mut self.own_changed);
+        let journals = Vec::from_iter(self.changed.keys().copied());
+        let binds = (has_own || !journals.is_empty()) && !self.moving().is_frozen();
         if binds {
             let before = self.bound.stamp;
             self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
@@ -336,27 +348,39 @@ impl Keeper {
             let row = (before, self.bound.stamp, ByteBuf::from(cipher));
             rows.put(&binding_key(VAULT_VERSION), &row)?;
         }
+        counters.store_commits += u64::from(rows.dirty > Dirty::No);
+        counters.vault_writes += u64::from(binds || self.clock_changed);
+        if binds {
+            self.follow_records();
+            if let Some(kind) = self.next_entry.replace(EntryKind::Saves)
+                && self.log(
+                    rows,
+                    &journals,
+                    has_own,
+                    if has_own { EntryKind::Binding } else { kind },
+                )?
+            {
+                return Ok(());
+            }
+        }
         if rows.dirty > Dirty::No {
-            counters.store_commits += 1;
             rows.commit()?;
         }
         if binds {
-            counters.vault_writes += 1;
-            self.store_bound()?;
+            self.store_bound(rows)?;
         } else if self.clock_changed {
-            counters.vault_writes += 1;
-            self.store_vault()?;
+            self.store_unbound(rows)?;
         }
         Ok(())
     }
 
     /// Stores a stale vault's records under a stamp that no store has, so that none is trusted to
     /// match. It begins an era, so that neither it nor its original takes the other's changes for its own.
-    pub fn store_now(&mut self, rng: &mut Rng) -> Result<()> {
+    pub fn store_now(&mut self, rows: &mut Rows, rng: &mut Rng) -> Result<()> {
         self.reached.note(self.bound.stamp.count);
         let nonce = rng.u64();
         self.bound.stamp = Stamp { count: eras::first_count(nonce), nonce };
-        self.store_bound()
+        self.store_bound(rows)
     }
 
     /// Whether the vault waits for a commit.
@@ -475,6 +499,12 @@ impl Keeper {
     }
 
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
+        self.next_entry = self.next_entry.and(Some(EntryKind::Binding));
+        self.record_for_save(id)
+    }
+
+    /// The same, only to note a new save in it.
+    pub fn record_for_save(&mut self, id: JournalId) -> Result<&mut Record> {
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
         self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
@@ -482,6 +512,7 @@ impl Keeper {
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
+        self.next_entry = None;
         let record = self.bound.records.entry(id).or_insert(new);
         self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
@@ -495,6 +526,7 @@ impl Keeper {
     pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
         let version = self.bound.records.get(&id).map_or(0, |record| record.version);
         self.changed.entry(id).or_insert(version);
+        self.next_entry = None;
         self.bound.grounds.remove(&id);
         self.bound.grounds.extend(grounds.map(|grounds| (id, grounds)));
     }
@@ -506,6 +538,8 @@ impl Keeper {
     /// Has the next commit bind a store that is not in step, and name the phone's own journal in it.
     pub fn bind_afresh(&mut self) {
         (self.own_changed, self.own_named) = (true, None);
+        // Its last commits may have neither a sync nor a redo in this vault.
+        self.next_entry = None;
     }
 
     /// Has the next change name the phone's own journal, or say that it has none.
@@ -529,6 +563,9 @@ impl Keeper {
             unbound,
             bound,
             stored,
+            has_entries: false,
+            redos: Vec::new(),
+            next_entry: None,
             encoded: BTreeMap::new(),
             changed: BTreeMap::new(),
             own_changed: false,
@@ -540,14 +577,28 @@ impl Keeper {
         }
     }
 
-    fn store_bound(&mut self) -> Result<()> {
-        self.note_closings();
-        let Bound { stamp, records, own, grounds } = &mut self.bound;
+    /// Erases what no record needs any more, and notes their closings. No entry can do either.
+    fn follow_records(&mut self) {
+        let counts = |Self { unbound, bound, .. }: &Self| {
+            let Unbound { seats, seal_keys, landmarks, .. } = unbound;
+            [seats.len(), seal_keys.len(), landmarks.len(), bound.grounds.len()]
+        };
+        let (before, has_closed) = (counts(self), self.note_closings());
+        let Bound { records, grounds, .. } = &mut self.bound;
         grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
         named.sort_unstable();
         self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());
+        if has_closed || counts(self) != before {
+            self.next_entry = None;
+        }
+    }
+
+    fn store_bound(&mut self, rows: &mut Rows) -> Result<()> {
+        self.follow_records();
+        self.next_entry = Some(EntryKind::Saves);
+        let Bound { stamp, records, own, grounds } = &self.bound;
         self.stored.clear();
         encode_into(&mut self.stored, &(stamp, records.len()));
         for entry @ (id, _) in records.iter() {
@@ -556,11 +607,11 @@ impl Keeper {
         }
         encode_into(&mut self.stored, &(own, grounds));
         debug_assert!(self.stored == encode(&self.bound));
-        self.store_vault()
+        rows.sync().and_then(|()| self.store_vault())
     }
 
     fn store_vault(&mut self) -> Result<()> {
-        (self.clock_stored, self.clock_changed) = (self.clock(), false);
+        (self.has_entries, self.clock_stored, self.clock_changed) = (false, self.clock(), false);
         let blob = self.blob(&(VAULT_VERSION, &self.unbound));
         Ok(self.vault.store(&blob.0)?)
     }

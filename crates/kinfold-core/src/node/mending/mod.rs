@@ -6,4 +6,6 @@ mod open;
 pub(super) mod parcel;
 pub(super) mod parked;
 pub(super) mod repair;
+#[cfg(test)]
+mod tests;
 mod unsaid;

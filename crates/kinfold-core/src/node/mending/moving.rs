@@ -41,6 +41,7 @@ impl Node {
         }
         self.seal_own()?;
         self.commit()?;
+        self.home.keeper.empty_log(&mut self.home.rows)?;
         let journals = self.home.journals().into_iter();
         let mailboxes = journals.map(|id| (id, self.home.mailboxes_to_name(id).0)).collect();
         self.home.keeper.freeze(*request, mailboxes, &mut self.home.rng)

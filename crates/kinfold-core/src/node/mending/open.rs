@@ -26,10 +26,11 @@ impl Node {
         let (keeper, copied) = Keeper::load(vault, &mut rng)?;
         let mut node = Self::new(store, keeper, config, rng, now);
         node.home.card()?.check().map_err(Error::Invalid)?;
+        node.home.keeper.redo(&mut node.home.rows)?;
         if copied {
             // First, so that no later write can make a copied vault look current.
             node.lose_all_seats()?;
-            node.home.keeper.store_now(&mut node.home.rng)?;
+            node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
         }
         if node.home.keeper.moving().is_frozen() {
             return node.open_frozen(repair).map(|()| node);
@@ -52,7 +53,7 @@ impl Node {
         if standing == Standing::VaultStale {
             node.home.keeper.begin_search();
             node.lose_all_seats()?;
-            node.home.keeper.store_now(&mut node.home.rng)?;
+            node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
         }
         for id in node.home.journals() {
             let mut is_doubtful = standing != Standing::InStep;

@@ -58,7 +58,9 @@ impl Keeper {
     }
 
     /// Remembers each closing. The vault must hold the records as they are, or be about to.
-    pub(super) fn note_closings(&mut self) {
+    /// Says whether any was new.
+    pub(super) fn note_closings(&mut self) -> bool {
+        let mut has_new = false;
         let (all, records) = (&mut self.unbound.landmarks, &self.bound.records);
         all.retain(|id, _| records.get(id).is_some_and(|record| !record.is_deleted()));
         for (id, record) in records.iter().filter(|(_, it)| !it.is_deleted()) {
@@ -68,8 +70,10 @@ impl Keeper {
             {
                 landmarks.closings.rotate_right(1);
                 landmarks.closings[0] = digest(closing);
+                has_new = true;
             }
         }
+        has_new
     }
 }
 

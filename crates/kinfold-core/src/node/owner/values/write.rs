@@ -160,7 +160,7 @@ impl Owner<'_> {
         run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
         self.home.write_second_copy(journal.id, &run)?;
         journal.append(&mut self.home.rows, run, ids, after, lineage)?;
-        advance(&mut self.home.keeper.record_mut(journal.id)?.device.written, &[head]);
+        advance(&mut self.home.keeper.record_for_save(journal.id)?.device.written, &[head]);
         Ok(())
     }
 
@@ -218,7 +218,7 @@ impl Owner<'_> {
         })?;
         if !chunk && let Some(it) = Mutation::decode(plain) {
             let write = Stretch::of(head, Imprint::of(it.sitting, it.saved_s));
-            self.home.keeper.record_mut(id)?.note_write(write, it.context, it.name);
+            self.home.keeper.record_for_save(id)?.note_write(write, it.context, it.name);
         }
         Ok(head)
     }

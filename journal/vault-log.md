@@ -1,0 +1,33 @@
+# One durable write for a small change
+
+**Decision:** the store commits a small change without a sync, and the vault appends that commit's redo to a log in its own file.
+The rule is in [disks.md](../docs/protocol/disks.md).
+
+## The problem
+
+A fact of 500 bytes made 2.5 changes on phones: a save, receipts and a view. Each synced the store, both halves of the vault, and its folder.
+`benches/disk_use/run` counted 11.2 syncs and 184 KB of flash for each fact on 0.7.0. The [flush between the halves](flushes.md) had since added to that.
+
+## Choices
+
+| Question | Chosen | The other way, and why not |
+| --- | --- | --- |
+| Where the log lies | In each half of the vault's file, after the slot | A file of its own needs a second origin, a second name and a second opening. A hard link could also pair one vault's log with another's blob. |
+| What the core sees | A blob that can be appended to | With entries as a list of their own, each wrapper that loads and stores a blob could drop them. Sealing a vault and taking over from an app's both do that. |
+| Which store takes a redo | One whose log ends in the same checksum | The first plan was the vault's stamp. Commits of other phones' facts have no stamp, so a backup could have the right stamp and lack rows that the redo builds on. The model finds that. |
+| Which is written first | The store, as before | The vault first would confirm rows that a wiped or full store never took. R13's rule for a crash between the two would change too. |
+| The size of an entry | Whole cells of 4 KiB | Packed entries rewrite a block with earlier ones in both halves at once, so one cut could take both copies. The flash written is the same. |
+| Blocks of 16 KiB | The second half has the cells in another order | Cells of 16 KiB would write four times as much, or leave room for eight entries. |
+| Erasing the entries | Each slot has a new key for its log | Writing zeros over them would double the log's flash. |
+| The name after a save | Not synced, except on F2FS | A sync costs 1 more for each fact. A save binds its phone to nothing, and R2 keeps both facts if an old copy saves again. |
+| The name after a receipt or view | Synced | Without it, a power loss and then a restore hide a copy that has forgotten a receipt. The model finds that. These 1.4 syncs are most of the way to the limit of 2.7. |
+
+## What attacking the rule found
+
+The store's log could now lose a record in its middle and keep a later one. If that later one had never reached the vault, the redos would make it readable again.
+The next commit overwrites it, but without a sync. After a second power loss the old record would be back, and the confirmed commit's redo would no longer fit.
+So an empty prefix follows the last record, a redo is synced in both of the log's files, and a record that replaces anything else is synced.
+
+## What the log does not replace
+
+The second copy of pending runs stays. A phone can be offline for any number of saves, and the log holds 32 entries. A log that kept them all would make each opening read them.
