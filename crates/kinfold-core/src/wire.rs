@@ -364,6 +364,10 @@ impl Message {
         )
     }
 
+    pub fn run(&self) -> Option<&Run> {
+        if let Self::Run(run) = self { Some(run) } else { None }
+    }
+
     /// Whether it is a part of a journal.
     pub fn is_goods(&self) -> bool {
         matches!(self, Self::Run(_) | Self::Statement(_) | Self::Commit(..))

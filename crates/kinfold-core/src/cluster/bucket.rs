@@ -23,6 +23,8 @@ pub struct BucketState {
     pub is_down: bool,
     /// While this is set, reads wait here.
     pub hung: Option<Vec<Delivery>>,
+    /// The next write takes no effect, and gets no answer.
+    pub hangs_next_write: bool,
     /// Writes take effect, and then seem to fail.
     pub hides_writes: bool,
     /// It runs once, after the next write and before its writer hears of that.
@@ -60,14 +62,17 @@ impl Bucket for MemoryBucket {
         Ok(state.names.to_be_bytes())
     }
 
-    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Miss> {
+    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
         let mut state = self.state();
+        if std::mem::take(&mut state.hangs_next_write) {
+            return;
+        }
         assert!(state.objects.insert((id, name), bytes).is_none(), "a name is written twice");
         state.writes += 1;
         let (after_write, is_hidden) = (state.after_write.take(), state.hides_writes);
         drop(state);
         after_write.into_iter().for_each(|run| run());
-        if is_hidden { Err(Miss::OutOfReach) } else { Ok(()) }
+        deliver(if is_hidden { Err(Miss::OutOfReach) } else { Ok(()) });
     }
 
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery) {

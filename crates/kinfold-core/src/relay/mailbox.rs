@@ -7,7 +7,7 @@ use std::sync::Arc;
 use self::keeping::{Effects, Outline};
 use super::checkout::{Checkout, Stake};
 use super::inbox::Prompt;
-use super::objects::Refill;
+use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
 use super::{Inbox, Mailboxes, Waking};
@@ -374,6 +374,11 @@ impl Mailbox {
         if access == Access::Full && self.refill.take((journal, rows), caller, &goods)? {
             self.await_commit();
         }
+        let arrival = Arrival::of(journal, rows, &goods)?;
+        if arrival.as_ref().is_some_and(|arrival| !arrival.is_noted()) {
+            caller.session.send_busy(self.id, caller.counters);
+            return Ok(());
+        }
         let intake = Intake {
             journal,
             rows,
@@ -385,6 +390,7 @@ impl Mailbox {
             phone: None,
         };
         let taken = intake.take(goods)?;
+        arrival.map_or(Ok(()), |arrival| arrival.end(journal, rows))?;
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {
             self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;

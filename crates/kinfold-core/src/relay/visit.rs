@@ -1,6 +1,7 @@
 //! A relay's side of one link.
 
 mod serving;
+mod uploading;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -41,6 +42,7 @@ pub struct Visit {
     /// After the session, so that the line sees the room that the session leaves when both are dropped.
     ticket: Ticket,
     batches: VecDeque<Arrived>,
+    uploading: uploading::Uploading,
     /// When the last frame came.
     came_at: Tick,
     held: Held,
@@ -106,6 +108,7 @@ impl Visit {
             inbox,
             channels: BTreeMap::new(),
             batches: VecDeque::new(),
+            uploading: Default::default(),
             came_at: 0,
             held: Held::default(),
             unconfirmed_bytes: 0,
@@ -200,6 +203,7 @@ impl Visit {
         if !self.is_over {
             session.note_handled_to(offsets.chain(self.held.first_offset()).min());
         }
+        session.lend_credit(self.uploading.is_waiting());
         let is_awaited =
             session.expected_ms().is_some_and(|at_ms| at_ms <= now_ms) || !self.takes_frames();
         self.held.urge(&self.relay, &self.session, is_awaited || self.relay.depot.is_shared());
@@ -238,6 +242,7 @@ impl Visit {
         [self.inbox.due_ms(), self.ticket.due_ms(), confirm_ms, expected_ms, stall_ms, held_ms]
             .into_iter()
             .flatten()
+            .chain(self.uploading.due_ms(self.answered_ms))
             .min()
     }
 

@@ -83,6 +83,8 @@ struct Receiving {
     handled: u64,
     /// What the last frame out has confirmed.
     told: u64,
+    /// What is added to the credit, because it has left the path and is not yet confirmed.
+    lent_bytes: usize,
     confirm_ms: Option<u64>,
     is_urged: bool,
     credit_bytes: usize,
@@ -205,6 +207,16 @@ impl Session {
     pub fn note_handled_to(&mut self, offset: Option<u64>) {
         let Receiving { arrived, handled, .. } = &mut self.receiving;
         *handled = offset.unwrap_or(*arrived).max(*handled);
+    }
+
+    /// While frames are kept unconfirmed on purpose, they do not count against the peer's credit.
+    pub fn lend_credit(&mut self, keeps_frames: bool) {
+        let Receiving { arrived, handled, lent_bytes, .. } = &mut self.receiving;
+        let kept_bytes = if keeps_frames { arrived.saturating_sub(*handled) as usize } else { 0 };
+        if std::mem::replace(lent_bytes, kept_bytes) / RUN_BYTES_FULL < kept_bytes / RUN_BYTES_FULL
+        {
+            self.open_frame();
+        }
     }
 
     /// Where the next frame begins.
@@ -518,7 +530,8 @@ impl Session {
         let header = |awaits| Header {
             awaits,
             received_bytes: receiving.handled as u32,
-            credit_kib: u16::try_from(receiving.credit_bytes >> 10).unwrap_or(u16::MAX),
+            credit_kib: u16::try_from((receiving.credit_bytes + receiving.lent_bytes) >> 10)
+                .unwrap_or(u16::MAX),
         };
         *start = header(awaits).encode();
         let start = sending.sent;

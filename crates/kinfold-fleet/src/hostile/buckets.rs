@@ -86,6 +86,7 @@ fn none_is_deleted_early(trial: &mut Trial<'_>) -> Result<()> {
 fn strike(trial: &mut Trial<'_>, relay: HostId, bucket: &MemoryBucket) {
     let (state, disk) = (&mut *bucket.state(), trial.world.disk(relay).clone());
     (state.is_down, state.hides_writes) = (trial.dice.percent(15), trial.dice.percent(10));
+    state.hangs_next_write = trial.dice.percent(10);
     let object = trial.dice.sample(&Vec::from_iter(state.objects.keys().copied()), 1).pop();
     let error = DiskError::Failed("the power is cut".into());
     let crash = Fault { point: Point::Sync, after: 0, error, lands: trial.dice.percent(50) };

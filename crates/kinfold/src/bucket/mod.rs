@@ -147,6 +147,14 @@ impl Client {
         self.check()
     }
 
+    async fn store(&self, path: Path, bytes: Vec<u8>) -> Result<(), Miss> {
+        let (Shared { store, counts, .. }, length) = (&*self.shared, bytes.len());
+        self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
+        counts.puts.fetch_add(1, Relaxed);
+        counts.put_bytes.fetch_add(length as u64, Relaxed);
+        Ok(())
+    }
+
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
         let Shared { store, counts, .. } = &*self.shared;
         counts.reads.fetch_add(1, Relaxed);
@@ -247,12 +255,9 @@ impl Bucket for Client {
         getrandom::u64().map(u64::to_le_bytes).map_err(|_| Miss::OutOfReach)
     }
 
-    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Miss> {
-        let (Shared { store, counts, .. }, length) = (&*self.shared, bytes.len());
-        self.wait(store.put(&self.object_path(id, name), bytes.into()))?;
-        counts.puts.fetch_add(1, Relaxed);
-        counts.put_bytes.fetch_add(length as u64, Relaxed);
-        Ok(())
+    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
+        let (client, path) = (self.clone(), self.object_path(id, name));
+        self.shared.runtime.spawn(async move { deliver(client.store(path, bytes).await) });
     }
 
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery) {

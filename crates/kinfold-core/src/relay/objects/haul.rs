@@ -5,7 +5,7 @@ use std::sync::mpsc;
 
 use super::ledger::{Ledger, Thin};
 use super::queue::Chore;
-use super::{Bucket, Miss, ObjectName};
+use super::{Bucket, Delivery, Miss, ObjectName};
 use crate::journal::{Cut, Journal, Load};
 use crate::limits::{CHUNK_BYTES, OBJECT_BYTES_MAX};
 use crate::relay::Mailboxes;
@@ -169,7 +169,9 @@ impl Haul<'_> {
         while self.look(&mut gather)?.ok_or(Halt::Later)? {}
         let bytes = load.bytes.len() as u64;
         if bytes > 0 {
-            self.bucket.put(self.id, name, std::mem::take(&mut load.bytes))?;
+            await_delivery(|to| {
+                self.bucket.put(self.id, name, std::mem::take(&mut load.bytes), to)
+            })?;
         }
         let is_named = self.commit(|journal, rows| {
             let mut ledger = Ledger::load(journal, rows)?;
@@ -213,10 +215,14 @@ pub(super) fn read_whole(
     id: JournalId,
     name: ObjectName,
 ) -> Result<Vec<u8>, Miss> {
-    let (deliver, delivered) = mpsc::channel();
-    bucket.read(id, name, 0..OBJECT_BYTES_MAX, Box::new(move |it| _ = deliver.send(it)));
-    match delivered.recv().unwrap_or(Err(Miss::OutOfReach)) {
+    match await_delivery(|to| bucket.read(id, name, 0..OBJECT_BYTES_MAX, to)) {
         Err(Miss::Lost) => Ok(Vec::new()),
         read => read,
     }
+}
+
+fn await_delivery<T: Send + 'static>(ask: impl FnOnce(Delivery<T>)) -> Result<T, Miss> {
+    let (deliver, delivered) = mpsc::channel();
+    ask(Box::new(move |answer| _ = deliver.send(answer)));
+    delivered.recv().unwrap_or(Err(Miss::OutOfReach))
 }

@@ -16,11 +16,15 @@ const AGE_S: u64 = 7 * 24 * 3600;
 const AGING_BYTES_MIN: u64 = 16 << 10;
 /// After this long, another haul may take the note from one that is writing. A wrong clock only wastes work.
 const WRITING_S_MAX: u64 = 20;
+/// Further uploads go through the store.
+const UPLOADS_MAX: usize = 16;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct Ledger {
     /// The note of an object that no row names yet.
     writing: Option<Writing>,
+    /// The same for the objects of uploads, each with the time of its note.
+    uploads: BTreeMap<ObjectName, u64>,
     /// The notes of the others.
     named: BTreeMap<ObjectName, Note>,
     /// The journal's [`shape`] when those were last compared with its rows, unless it is due again.
@@ -79,7 +83,9 @@ impl Ledger {
 
     /// Whether the object has a note.
     pub fn has(&self, name: &ObjectName) -> bool {
-        self.named.contains_key(name) || self.writing.is_some_and(|it| it.name == *name)
+        self.named.contains_key(name)
+            || self.uploads.contains_key(name)
+            || self.writing.is_some_and(|it| it.name == *name)
     }
 
     pub fn named(&self) -> impl Iterator<Item = ObjectName> {
@@ -109,11 +115,10 @@ impl Ledger {
     /// The facts that have been sent away and those that should be, if a haul may begin on that.
     /// A compaction that is under way would change the rows behind its back.
     pub fn to_send(&self, journal: &Journal, now: Time) -> Option<(Cut, Cut)> {
-        let mut to = self.old.clone();
-        let bulk = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
-        bulk.for_each(|(tip, _)| _ = to.raise(tip));
+        let mut to = chunks(journal);
+        to.join(&self.old);
         let is_free =
-            self.writing.is_none_or(|it| it.is_stale(now)) && journal.releases_left() == 0;
+            self.writing.is_none_or(|it| is_stale(it.since_s, now)) && journal.releases_left() == 0;
         let is_due = is_free && journal.firsts_between(&self.sent, &to).next().is_some();
         is_due.then(|| (self.sent.clone(), to))
     }
@@ -141,6 +146,33 @@ impl Ledger {
         self.writing.take_if(|it| it.name == name);
     }
 
+    /// Says whether there is room for the note.
+    pub fn begin_upload(&mut self, name: ObjectName, now: Time) -> bool {
+        self.uploads.len() < UPLOADS_MAX && self.uploads.insert(name, now.wall_s).is_none()
+    }
+
+    pub fn has_sent_all_chunks(&self, journal: &Journal) -> bool {
+        journal.firsts_between(&self.sent, &chunks(journal)).next().is_none()
+    }
+
+    /// Notes that the rows now name an upload's object, or unless it `is_whole` perhaps only a part.
+    pub fn end_upload(
+        &mut self,
+        journal: &Journal,
+        (name, bytes): (ObjectName, u64),
+        is_whole: bool,
+        had_sent_all: bool,
+    ) {
+        self.uploads.remove(&name);
+        if self.named.is_empty() || !is_whole {
+            self.reviewed = is_whole.then(|| shape(journal));
+        }
+        self.named.insert(name, Note { bytes, is_lost: false });
+        if had_sent_all {
+            self.sent.join(&chunks(journal));
+        }
+    }
+
     /// Notes that bodies are back in the rows that begin at these places.
     pub fn note_back(&mut self, firsts: &[Place]) {
         for first in firsts {
@@ -154,7 +186,8 @@ impl Ledger {
     }
 
     pub fn needs_review(&self, journal: &Journal, now: Time) -> bool {
-        self.writing.is_some_and(|it| it.is_stale(now))
+        self.writing.is_some_and(|it| is_stale(it.since_s, now))
+            || self.uploads.values().any(|since_s| is_stale(*since_s, now))
             || (!self.named.is_empty() && self.reviewed != Some(shape(journal)))
     }
 
@@ -173,7 +206,9 @@ impl Ledger {
             // An import has found it lost in another bucket.
             self.named.entry(*name).or_insert(Note { bytes: usage.bytes, is_lost: true });
         }
-        let is_abandoned = self.writing.take_if(|it| it.is_stale(now)).is_some();
+        let uploads = self.uploads.extract_if(.., |_, since_s| is_stale(*since_s, now)).count();
+        let is_abandoned =
+            self.writing.take_if(|it| is_stale(it.since_s, now)).is_some() || uploads > 0;
         let lost = used.iter().filter(|(name, _)| self.is_lost(name));
         refill::want(journal, rows, lost.map(|(_, usage)| usage))?;
         let mut thin = Vec::new();
@@ -189,11 +224,16 @@ impl Ledger {
     }
 }
 
-impl Writing {
-    /// A clock that is set to before 1970 stands still at 0.
-    fn is_stale(&self, now: Time) -> bool {
-        now.wall_s == 0 || self.since_s.abs_diff(now.wall_s) > WRITING_S_MAX
-    }
+/// A clock that is set to before 1970 stands still at 0.
+fn is_stale(since_s: u64, now: Time) -> bool {
+    now.wall_s == 0 || since_s.abs_diff(now.wall_s) > WRITING_S_MAX
+}
+
+fn chunks(journal: &Journal) -> Cut {
+    let bulk = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
+    let mut chunks = Cut::default();
+    bulk.for_each(|(tip, _)| _ = chunks.raise(tip));
+    chunks
 }
 
 /// It changes whenever the journal may have dropped a body: by a compaction, its end, or forgetting.

@@ -1,13 +1,14 @@
 //! Large values and old facts, whose bodies lie in a bucket. docs/protocol/objects.md has the rules.
 //!
-//! An upload is committed to the store like any other, and a *haul* moves its bodies afterwards.
-//! No link, lock or commit ever waits for the bucket.
+//! A *haul* moves bodies that the store holds. In a service, most chunks skip the store, in an [`Upload`].
+//! No lock or commit ever waits for the bucket.
 
 mod haul;
 mod ledger;
 mod queue;
 mod reading;
 mod refill;
+mod upload;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -21,14 +22,15 @@ use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
 pub(super) use self::refill::Refill;
+pub(super) use self::upload::{Arrival, Needs, Upload};
 use super::{Mailboxes, lock};
 use crate::journal::Journal;
 pub use crate::journal::{Miss, ObjectName};
 use crate::rows::Rows;
 use crate::{DiskError, Error, JournalId, Result, Time};
 
-/// Takes the bytes that a [`Bucket`] has read, on any thread.
-pub type Delivery = Box<dyn FnOnce(Result<Vec<u8>, Miss>) + Send>;
+/// Takes a [`Bucket`]'s answer, on any thread.
+pub type Delivery<T = Vec<u8>> = Box<dyn FnOnce(Result<T, Miss>) + Send>;
 
 /// Where a relay keeps objects. Every call ends within seconds.
 pub trait Bucket: Send + Sync {
@@ -38,8 +40,8 @@ pub trait Bucket: Send + Sync {
     /// A random name.
     fn fresh_name(&self) -> Result<ObjectName, Miss>;
 
-    /// Writes an object durably. After a failure it may exist, or appear at any later time.
-    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Miss>;
+    /// Writes an object durably. After a failure it may exist, or appear at any later time. This does not wait.
+    fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>);
 
     /// Reads as much of `range` as the object has. This does not wait.
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery);
@@ -68,6 +70,8 @@ pub(super) struct Objects {
     queue: Mutex<Queue>,
     /// What transfers have asked the bucket for, and have yet to send.
     read_bytes: Arc<AtomicUsize>,
+    /// What links keep until their uploads are in the bucket.
+    upload_bytes: Arc<AtomicUsize>,
     /// The mailboxes that have left facts out of an answer while the bucket was out of reach.
     short: Mutex<BTreeSet<JournalId>>,
 }

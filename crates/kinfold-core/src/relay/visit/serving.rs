@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::MutexGuard;
 
+use super::uploading::Next;
 use super::{Arrived, Blocking, PUT_OFF_BYTES_MAX, Visit};
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::relay::ahead::AHEAD_JOURNALS_MAX;
@@ -49,13 +50,18 @@ impl Visit {
             self.relay.load_ahead(&batches);
             self.relay.read_ahead(&batches);
         }
-        while let Some(batch) = self.batches.pop_front() {
+        loop {
+            let index = match self.next_batch(now, blocking)? {
+                Next::Handle(index) => index,
+                Next::Wait => return Ok(true),
+                Next::NeedsThread => return Ok(false),
+            };
+            let Some(batch) = self.batches.remove(index) else { return Ok(true) };
             if let Some(batch) = self.handle_one(batch, now, blocking)? {
-                self.batches.push_front(batch);
+                self.batches.insert(index, batch);
                 return Ok(false);
             }
         }
-        Ok(true)
     }
 
     /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox,
@@ -297,7 +303,7 @@ impl Visit {
     }
 
     /// The mailbox of journal `id`, unless a bound forbids this link another.
-    fn channel(&mut self, id: JournalId, now: Time) -> Option<Shared> {
+    pub(super) fn channel(&mut self, id: JournalId, now: Time) -> Option<Shared> {
         if !self.channels.contains_key(&id)
             && self.channels.len() < LINK_CHANNELS_MAX
             && self.relay.take_channel(now.monotonic_ms)
@@ -309,7 +315,7 @@ impl Visit {
 
     /// Locks a mailbox, unless that or its use would block and must not. All but a page read few
     /// leaves, which is quick enough on the relay's own disk.
-    fn acquire<'a>(
+    pub(super) fn acquire<'a>(
         &self,
         shared: &'a Shared,
         blocking: Blocking,

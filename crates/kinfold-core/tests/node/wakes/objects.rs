@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kinfold_core::cluster::MemoryBucket;
+use kinfold_core::cluster::{MemoryBucket, Service};
 use kinfold_core::limits::{Limits, OBJECT_BYTES_MAX, UNASKED_WAIT_S};
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
@@ -223,6 +223,67 @@ fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
         behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
     assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
+}
+
+/// A service whose relays share a bucket, with every phone offline.
+fn service_with_bucket() -> (World, Service, MemoryBucket) {
+    let ((mut world, service), bucket) = (crate::service::founded(1), MemoryBucket::default());
+    world.only(&[]);
+    for relay in RELAY..world.peers.len() {
+        world.peers[relay].bucket = Some(bucket.clone());
+        world.restart(relay);
+    }
+    (world, service, bucket)
+}
+
+#[test]
+fn an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one() {
+    for (bytes_per_s, skips) in [(50_000_000, true), (400_000, true), (100_000, false)] {
+        let (mut world, service, bucket) = service_with_bucket();
+        world.weather.downlinks.insert(RELAY, (bytes_per_s, 0));
+        world.put(OWNER, "photo-0", &bytes(0, PHOTO_BYTES));
+        let (start_ms, mut held_bytes) = (world.now_ms(), 0);
+        super::begin(&mut world, OWNER);
+        while super::end(&mut world, OWNER, 10) != (true, vec![]) {
+            held_bytes = held_bytes.max(service.held_bytes());
+            assert!(world.now_ms() - start_ms < PHOTO_BYTES as u64 * 1_050 / bytes_per_s + 700);
+        }
+        assert_eq!(held_bytes < 300_000, skips, "{bytes_per_s}");
+        rest(&mut world);
+        assert!(bucket.state().writes <= 3 && service.held_bytes() < 50_000);
+        assert_fetches_photos(&mut world, 1);
+    }
+}
+
+#[test]
+fn a_write_that_hangs_holds_up_no_note_behind_it_and_its_chunks_go_through_the_store() {
+    let (mut world, _, bucket) = service_with_bucket();
+    bucket.state().hangs_next_write = true;
+    world.only(&[OWNER, 2, 3, 4]);
+    let photo = world.put(OWNER, "photo-0", &bytes(0, PHOTO_BYTES));
+    world.run_for(200);
+    let note = world.put(OWNER, "note", b"text");
+    world.run_for(500);
+    assert!(world.acked(OWNER, note) && !bucket.state().hangs_next_write);
+    world.run_for(8_000);
+    assert!(world.acked(OWNER, photo));
+
+    bucket.state().hangs_next_write = true;
+    let alone = world.put(OWNER, "photo-1", &bytes(1, PHOTO_BYTES));
+    world.run_for(8_000);
+    assert!(world.acked(OWNER, alone) && !bucket.state().hangs_next_write);
+}
+
+#[test]
+fn an_upload_whose_object_another_relay_has_collected_is_sent_again() {
+    let (mut world, service, bucket) = service_with_bucket();
+    let other = Mailboxes::on(service.connect(RELAY + 5, 0), Limits::relay(), usize::MAX, 1);
+    other.use_bucket(Arc::new(bucket.clone()), Keep::Always);
+    let (id, later) = (world.journal, world.time(RELAY).after_sleep(60));
+    bucket.state().after_write = Some(Box::new(move || other.run_haul_for(id, &|| later).unwrap()));
+    upload(&mut world, 0);
+    assert!(!bucket.state().deleted.is_empty());
+    assert_fetches_photos(&mut world, 1);
 }
 
 #[test]
