@@ -7,6 +7,8 @@ use kinfold_fleet::hostile::{self, Kind, Trials};
 #[test]
 fn the_promises_hold_while_buckets_fail() {
     hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
+    // In seed 65, another relay replaces a leaf amid a page.
+    hold(Trials { kind: Kind::Buckets, service: true }, 60..70, &["object_checked"]);
 }
 
 #[test]

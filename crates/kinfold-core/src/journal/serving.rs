@@ -146,10 +146,12 @@ impl Journal {
             Ok(next.seq + (count as u64) <= tip.seq)
         };
         let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
-        rows.visit(&self.segment_key(next), &to, &mut |_, row| {
+        let visited = rows.visit(&self.segment_key(next), &to, &mut |_, row| {
             goes_on = Stored::split(row).and_then(&mut add);
             goes_on == Ok(true)
-        })?;
+        });
+        // A relay keeps the link when a later leaf cannot be read, so no half message may stay.
+        visited.inspect_err(|_| out.truncate(start))?;
         if goes_on? || next.seq + count as u64 > tip.seq + 1 {
             return Err(missing());
         }
