@@ -94,6 +94,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Dialling each relay, or gateways](dialling-or-gateways.md)
 - [Gathering: fewer packets while the relays are behind](gathering.md)
 - [Importing separate relays into a service](import.md)
+- [Large values in a bucket](large-values-in-a-bucket.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [Moving partitions, and putting them back](moving-partitions.md)

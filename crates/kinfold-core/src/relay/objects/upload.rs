@@ -163,8 +163,8 @@ impl Arrival {
     /// `None` unless `goods` name an object.
     pub fn of(journal: &Journal, rows: &mut Rows, goods: &[Message]) -> Result<Option<Self>> {
         let runs = goods.iter().filter_map(Message::run);
-        let away = runs.clone().flat_map(|run| &run.bodies).filter_map(FactBody::away);
-        let Some(last) = away.last() else { return Ok(None) };
+        let mut away = runs.clone().flat_map(|run| &run.bodies).filter_map(FactBody::away);
+        let Some(last) = away.next_back() else { return Ok(None) };
         let ledger = Ledger::load(journal, rows)?;
         Ok(Some(Self {
             object: last.object,
