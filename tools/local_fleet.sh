@@ -1,22 +1,24 @@
 #!/bin/sh
 # Runs a scenario of `kinfold fleet machine` on this machine, and checks it.
-# Usage: local_fleet.sh SCENARIO DIR [HOSTS [RELAYS [FIRST_PORT]]]
+# Usage: local_fleet.sh SCENARIO DIR [HOSTS [RELAYS [FIRST_PORT [CELLS]]]]
+# If DIR/cores exists, each of its lines names the cores of one process, as `taskset -c` takes them.
 set -eu
-scenario=$1 dir=$2 hosts=${3:-9} relays=${4:-3} port=${5:-7500}
+scenario=$1 dir=$2 hosts=${3:-9} relays=${4:-3} port=${5:-7500} cells=${6:-}
 kinfold=${KINFOLD:-kinfold}
-last=$((hosts + relays - 1))
+last=$((hosts + relays ${cells:+ + 4 + 3 * cells} - 1))
 
 mkdir -p "$dir"
 [ -e "$dir/addresses" ] ||
-    for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 3 * index))"; done >"$dir/addresses"
+    for index in $(seq 0 $last); do echo "127.0.0.1:$((port + 10 * index))"; done >"$dir/addresses"
 pids=
 trap 'kill $pids 2>/dev/null' INT TERM
 for index in $(seq 0 $last); do
     listen=$(sed -n "$((index + 1))s/:.*//p" "$dir/addresses") enter=
     [ ! -e "/run/netns/kinfold$index" ] || enter="ip netns exec kinfold$index"
+    [ ! -e "$dir/cores" ] || enter="$enter taskset -c $(sed -n "$((index + 1))p" "$dir/cores")"
     $enter "$kinfold" fleet machine "$scenario" --addresses "$dir/addresses" --index "$index" \
         --listen "$listen" --relays "$relays" --data "$dir/data/$index" --out "$dir/out/$index" \
-        2>"$dir/$index.log" &
+        ${cells:+--cells "$cells"} 2>"$dir/$index.log" &
     pids="$pids $!"
 done
 echo "$pids" >"$dir/pids"

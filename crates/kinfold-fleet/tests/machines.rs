@@ -153,6 +153,7 @@ fn run(
             data: folder.join(format!("data/{index}")),
             out: folder.join(format!("out/{index}")),
             relays: Some(relays),
+            cells: None,
             listen: Ipv4Addr::LOCALHOST.into(),
             skip_to,
         };

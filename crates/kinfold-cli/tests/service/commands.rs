@@ -1,9 +1,11 @@
-//! `up --cells` and `fleet run --cells`, as people run them.
+//! `up`, `fleet run` and `fleet machine` with `--cells`, as people run them.
 
 use std::path::Path;
 use std::process::Command;
 
 use kinfold_fleet::history::{self, Event};
+use kinfold_fleet::report::Run;
+use kinfold_fleet::scale::records::{Column, Count, Wait};
 
 use crate::launcher::processes_in;
 use crate::support::{PROGRAM, ROOT, check_history, output};
@@ -59,6 +61,33 @@ fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
     for server in ["etcd-a", "cell0-a", "cell0-b", "cell0-c", "relay-0", "relay-2", "bucket"] {
         assert!(counted.contains(&server.into()), "{server} is not among {counted:?}");
     }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site() {
+    let (dir, root) = (tempfile::tempdir().unwrap(), Path::new(ROOT));
+    let mut fleet = Command::new(root.join("tools/local_fleet.sh"));
+    fleet.env("KINFOLD", PROGRAM).arg(root.join("scenarios/machines/service.toml"));
+    output(fleet.arg(dir.path()).args(["8", "3", "18000", "1"]));
+    assert_eq!(processes_in(dir.path()), 0);
+
+    let run = Run::load(&[dir.path().join("out")]).unwrap();
+    assert_eq!(run.count(4, Count::CaughtUp), 8 * 5);
+    assert!(run.count(5, Count::WakesAudited) > 0);
+    assert!(run.phases[&5].0.waits.contains_key(&Wait::PhotoUpload));
+    let saved: u64 = (1..=5).map(|phase| run.count(phase, Count::Saved)).sum();
+    assert_eq!(run.count(8, Count::FactsAudited) + run.count(8, Count::OrphansAudited), saved);
+    assert!(run.count(8, Count::BytesRestored) > 5_000_000);
+    for (server, rows) in &run.servers {
+        assert!(rows.iter().any(|row| row[Column::DiskBytes as usize] > 0), "{server}");
+    }
+    // The relays of sites 0 and 1.
+    let starts = [(7, 0), (8, 1)].map(|(machine, relay)| {
+        let log = dir.path().join(format!("data/{machine}/service/relay-{relay}/log"));
+        std::fs::read_to_string(log).unwrap().matches("@127.0.0.1").count()
+    });
+    assert_eq!(starts, [3, 2]);
 }
 
 fn kinfold(dir: &Path, line: &str) -> Command {

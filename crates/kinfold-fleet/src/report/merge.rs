@@ -4,9 +4,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use itertools::Itertools;
+use strum::{EnumCount, IntoStaticStr};
 
 use crate::scale::records::{self, Column, Count, Figures, PhaseFigures, Row};
 use crate::scale::scenario::{Phase, Scenario};
+use crate::scale::service;
+use crate::sites::Server;
 
 /// How far below a named folder output folders are looked for.
 const DEPTH_MAX: usize = 3;
@@ -20,6 +24,8 @@ pub struct Run {
     pub machines: usize,
     /// How many of them are relays.
     pub relays: usize,
+    /// What each machine before the hosts is, and its rows.
+    pub servers: Vec<(Server, Vec<Row>)>,
     /// How many did not answer.
     pub absent: usize,
     /// The output folder of each machine that has one, and how often it started.
@@ -36,13 +42,20 @@ pub struct Run {
     pub ticks: BTreeMap<u64, Tick>,
 }
 
-/// The rows of all machines for one tick or more. Memory is that of the largest process.
+/// The rows of each kind of machine for one tick or more. Memory and disk are the largest one's.
 #[derive(Clone, Copy, Default)]
-pub struct Tick {
-    /// The sum over hosts.
-    pub hosts: Row,
-    /// The sum over relays.
-    pub relays: Row,
+pub struct Tick([Row; Kind::COUNT]);
+
+/// What a machine is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, EnumCount, IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+#[allow(missing_docs)]
+pub enum Kind {
+    Hosts,
+    Relays,
+    Databases,
+    Etcd,
+    Bucket,
 }
 
 impl Run {
@@ -55,9 +68,12 @@ impl Run {
         }
         let (_, first) =
             machines.values().next_back().context("no folder holds a machine's figures")?;
-        let Figures { scenario, machines: count, relays, absent, .. } = first.clone();
-        ensure!(relays < count && scenario.tick_s > 0, "the figures are damaged");
-        let mut run = Self { scenario, machines: count, relays, absent, ..Self::default() };
+        let Figures { scenario, machines: count, relays, cells, absent, .. } = first.clone();
+        let servers = service::servers(cells.min(count), relays.min(count));
+        ensure!(servers.len() < count && scenario.tick_s > 0, "the figures are damaged");
+        let servers = servers.into_iter().map(|server| (server, Vec::new())).collect();
+        let mut run =
+            Self { scenario, machines: count, relays, servers, absent, ..Self::default() };
         for (folder, figures) in machines.into_values() {
             let same = (figures.machines, figures.scenario.seed) == (count, run.scenario.seed);
             ensure!(same, "{folder:?} belongs to another run");
@@ -96,10 +112,14 @@ impl Run {
     pub fn usage(&self, number: usize) -> Tick {
         let mut sum = Tick::default();
         for (_, tick) in self.ticks_of(number) {
-            add_row(&mut sum.hosts, &tick.hosts);
-            add_row(&mut sum.relays, &tick.relays);
+            sum.0.iter_mut().zip(&tick.0).for_each(|(sum, row)| add_row(sum, row));
         }
         sum
+    }
+
+    /// The kinds of machine that it has.
+    pub fn kinds(&self) -> impl Iterator<Item = Kind> {
+        (0..=self.servers.len()).map(|machine| self.kind(machine)).sorted().dedup()
     }
 
     /// A count of a phase.
@@ -123,13 +143,24 @@ impl Run {
         self.phases.keys().map(|&it| self.count(it, Count::FactsAudited)).max().unwrap_or(0)
     }
 
+    fn kind(&self, machine: usize) -> Kind {
+        match self.servers.get(machine) {
+            None => Kind::Hosts,
+            Some((Server::Relay(_), _)) => Kind::Relays,
+            Some((Server::Copy { .. }, _)) => Kind::Databases,
+            Some((Server::Etcd(_), _)) => Kind::Etcd,
+            Some((Server::Bucket, _)) => Kind::Bucket,
+        }
+    }
+
     fn add(&mut self, folder: PathBuf, figures: Figures) -> anyhow::Result<()> {
-        for row in records::load_lines::<Row>(&folder.join(records::SERIES_FILE))? {
-            let tick = self.ticks.entry(row[Column::TimeS as usize]).or_default();
-            add_row(
-                if figures.index < self.relays { &mut tick.relays } else { &mut tick.hosts },
-                &row,
-            );
+        let rows = records::load_lines::<Row>(&folder.join(records::SERIES_FILE))?;
+        let kind = self.kind(figures.index) as usize;
+        for row in &rows {
+            add_row(&mut self.ticks.entry(row[Column::TimeS as usize]).or_default().0[kind], row);
+        }
+        if let Some((_, kept)) = self.servers.get_mut(figures.index) {
+            *kept = rows;
         }
         for (number, phase) in figures.phases {
             let (sum, finished) = self.phases.entry(number).or_default();
@@ -142,6 +173,10 @@ impl Run {
                 .waits
                 .iter()
                 .for_each(|(&wait, more)| sum.waits.entry(wait).or_default().merge(more));
+            for (wait, timeline) in phase.timelines {
+                let sum = sum.timelines.entry(wait).or_default();
+                timeline.iter().for_each(|(&at_s, more)| sum.entry(at_s).or_default().merge(more));
+            }
         }
         add_counts(&mut self.violations, figures.violations);
         add_counts(&mut self.troubles, figures.troubles);
@@ -152,19 +187,19 @@ impl Run {
 }
 
 impl Tick {
+    /// A column of one kind of machine.
+    pub fn of(&self, kind: Kind, column: Column) -> f64 {
+        self.0[kind as usize][column as usize] as f64
+    }
+
     /// A column of the hosts.
     pub fn of_hosts(&self, column: Column) -> f64 {
-        self.hosts[column as usize] as f64
+        self.of(Kind::Hosts, column)
     }
 
-    /// A column of the relays.
-    pub fn of_relays(&self, column: Column) -> f64 {
-        self.relays[column as usize] as f64
-    }
-
-    /// A column of both.
+    /// A column of all machines.
     pub fn of_all(&self, column: Column) -> f64 {
-        self.of_hosts(column) + self.of_relays(column)
+        self.0.iter().map(|row| row[column as usize] as f64).sum()
     }
 }
 
@@ -187,10 +222,10 @@ fn find(
 }
 
 fn add_row(sum: &mut Row, row: &Row) {
-    let resident = Column::ResidentKib as usize;
-    let largest = sum[resident].max(row[resident]);
-    sum.iter_mut().zip(row).for_each(|(sum, more)| *sum = sum.saturating_add(*more));
-    sum[resident] = largest;
+    let sizes = [Column::ResidentKib, Column::DiskBytes].map(|it| it as usize);
+    for (column, (sum, &more)) in sum.iter_mut().zip(row).enumerate() {
+        *sum = if sizes.contains(&column) { more.max(*sum) } else { sum.saturating_add(more) };
+    }
 }
 
 fn add_counts<K: Ord>(sum: &mut BTreeMap<K, u64>, more: impl IntoIterator<Item = (K, u64)>) {

@@ -44,16 +44,16 @@ fn run_charts(run: &Run) -> Vec<Chart> {
     let (start_s, tick_s) = (run.span(first).0, run.scenario.tick_s as f64);
     let minutes = |time_s: u64| time_s.saturating_sub(start_s) as f64 / 60.0;
     let chart = |title: &str, column, unit: f64| {
-        let line = |side: fn(&Tick, Column) -> f64| {
+        let line = |kind| {
             run.ticks
                 .range(start_s..)
-                .map(|(&time_s, tick)| (minutes(time_s), side(tick, column) / unit))
+                .map(|(&time_s, tick)| (minutes(time_s), tick.of(kind, column) / unit))
                 .collect()
         };
         Chart {
             title: title.into(),
             axis: "minutes, with the phases by number",
-            lines: vec![("hosts", line(Tick::of_hosts)), ("relays", line(Tick::of_relays))],
+            lines: run.kinds().map(|kind| (kind.into(), line(kind))).collect(),
             marks: run.phases.keys().map(|&it| (minutes(run.span(it).0), it.to_string())).collect(),
         }
     };
@@ -102,7 +102,32 @@ fn phase_charts(run: &Run, number: usize) -> Vec<Chart> {
             marks: Vec::new(),
         });
     }
+    charts.extend(
+        [Wait::Upload, Wait::CatchUp].into_iter().filter_map(|it| timeline(run, number, it)),
+    );
     charts
+}
+
+/// A wait by when it began. Where it never ended, the line is drawn at the longest that did.
+fn timeline(run: &Run, number: usize, wait: Wait) -> Option<Chart> {
+    let figures = &run.phases[&number].0;
+    let (ticks, longest_s) =
+        (figures.timelines.get(&wait)?, curve(figures.waits.get(&wait)?).pop()?.0);
+    let line = |share| {
+        let point = |(at_s, waits): (&u64, &Histogram)| {
+            let wait_s = waits.percentile(share) as f64 / 1000.0;
+            (at_s.saturating_sub(figures.start_s) as f64, wait_s.min(longest_s))
+        };
+        ticks.iter().map(point).collect()
+    };
+    let outage = run.scenario.phase(number)?.outage().into_iter();
+    let marks = outage.flat_map(|it| [(it.at_s, "site lost"), (it.at_s + it.seconds, "back")]);
+    Some(Chart {
+        title: format!("Seconds to {wait}").replace('_', " "),
+        axis: "seconds into the phase at which it began",
+        lines: vec![("p50", line(0.5)), ("p99", line(0.99))],
+        marks: marks.map(|(at_s, name)| (at_s as f64, name.into())).collect(),
+    })
 }
 
 fn curve(histogram: &Histogram) -> Vec<(f64, f64)> {

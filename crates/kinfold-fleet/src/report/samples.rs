@@ -27,10 +27,14 @@ struct Story {
 /// records, and returns how many there are.
 pub fn write(run: &Run, folder: &Path) -> anyhow::Result<usize> {
     let mut stories = BTreeMap::<String, Story>::new();
-    for (&machine, (output, starts)) in run.found.range(run.relays..) {
-        let layout =
-            Layout::new(machine - run.relays, run.machines - run.relays, run.scenario.band)?;
-        if !layout.hosts.into_iter().all(|host| run.found.contains_key(&(host + run.relays))) {
+    for (&machine, (output, starts)) in run.found.range(run.servers.len()..) {
+        let layout = Layout::new(
+            machine - run.servers.len(),
+            run.machines - run.servers.len(),
+            run.scenario.band,
+        )?;
+        if !layout.hosts.into_iter().all(|host| run.found.contains_key(&(host + run.servers.len())))
+        {
             continue;
         }
         for sample in records::load_lines(&output.join(records::SAMPLES_FILE))? {

@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use itertools::Itertools;
+
 use super::Run;
+use super::merge::Kind;
 use crate::scale::layout::DEVICES;
-use crate::scale::records::{Column, Count, Histogram, Wait};
+use crate::scale::records::{Column, Count, Histogram, Row, Wait};
 use crate::scale::scenario::Phase;
 
 /// A guardian should catch up within this time of connecting.
 pub const CATCH_UP_TARGET_MS: u64 = 10_000;
 const MESSAGES_SHOWN: usize = 20;
+/// The most lines that a timeline takes.
+const TIMELINE_LINES: usize = 30;
 
 /// A heading and its lines.
 pub struct Section {
@@ -59,7 +64,7 @@ impl fmt::Display for Section {
 
 fn overview(run: &Run) -> Section {
     let mut section = Section { phase: None, title: "Fleet".into(), lines: Vec::new() };
-    let (scenario, hosts) = (&run.scenario, run.machines - run.relays);
+    let (scenario, hosts) = (&run.scenario, run.machines - run.servers.len());
     let identities = run.identities();
     let phones = number(identities * DEVICES.len() as f64);
     let restarts: u64 = run.found.values().map(|(_, starts)| starts.saturating_sub(1)).sum();
@@ -72,6 +77,10 @@ fn overview(run: &Run) -> Section {
             run.relays, run.absent
         ),
     );
+    if run.servers.len() > run.relays {
+        let stores = run.servers[..run.servers.len() - run.relays].iter().map(|it| it.0);
+        section.line("their service", stores.format(", ").to_string());
+    }
     for (hardware, &count) in &run.hardware {
         section.line("hardware", format!("{count} with {hardware}"));
     }
@@ -116,10 +125,10 @@ fn phase(run: &Run, index: usize) -> Section {
     );
     let mut section = Section { phase: Some(index), title, lines: Vec::new() };
     let rate = |column| number(usage.of_hosts(column) / seconds);
-    let both = |column, unit: f64| {
-        let [hosts, relays] =
-            [usage.of_hosts(column), usage.of_relays(column)].map(|it| number(it / unit));
-        format!("{hosts} hosts, {relays} relays")
+    let each = |column, unit: f64| {
+        let show =
+            |kind| format!("{} {}", number(usage.of(kind, column) / unit), <&str>::from(kind));
+        run.kinds().map(show).join(", ")
     };
     let cores = |column| number(usage.of_all(column) / 1000.0 / seconds);
     let cpu_ms = usage.of_all(Column::CpuMs);
@@ -134,7 +143,7 @@ fn phase(run: &Run, index: usize) -> Section {
     );
     section.line(
         "cores",
-        format!("{} ({})", cores(Column::CpuMs), both(Column::CpuMs, 1000.0 * seconds)),
+        format!("{} ({})", cores(Column::CpuMs), each(Column::CpuMs, 1000.0 * seconds)),
     );
     section.line("cores, whole machines", cores(Column::MachineCpuMs));
     let per = match run.scenario.phase(index) {
@@ -152,10 +161,21 @@ fn phase(run: &Run, index: usize) -> Section {
             format!("{} ms of CPU, {bytes} bytes sent", number(cpu_ms / count)),
         );
     }
-    section.line("facts stored", both(Column::Stored, 1.0));
-    section.line("MB sent", both(Column::SentBytes, 1e6));
-    section.line("busy answers", both(Column::Busy, 1.0));
-    section.line("largest process, MiB", both(Column::ResidentKib, 1024.0));
+    let returned = ("guardian", usage.of_hosts(Column::Returned));
+    let units = [returned, ("save", usage.of_hosts(Column::Saves))];
+    if let Some((what, count)) = units.into_iter().find(|&(_, count)| count > 0.0) {
+        section.line(format!("CPU ms a {what}"), each(Column::CpuMs, count));
+    }
+    section.line("facts stored", each(Column::Stored, 1.0));
+    section.line("MB sent", each(Column::SentBytes, 1e6));
+    section.line("busy answers", each(Column::Busy, 1.0));
+    section.line("largest process, MiB", each(Column::ResidentKib, 1024.0));
+    if run.kinds().contains(&Kind::Databases) {
+        for (server, rows) in &run.servers {
+            let within = |row: &&Row| (start_s + 1..=end_s).contains(&row[Column::TimeS as usize]);
+            section.line(server, server_usage(&rows.iter().filter(within).collect_vec(), seconds));
+        }
+    }
     for (&count, &value) in figures.counts.iter().filter(|(_, value)| **value > 0) {
         let due = run.count(index, Count::Due) as f64;
         let share = if count == Count::OnTime {
@@ -166,17 +186,43 @@ fn phase(run: &Run, index: usize) -> Section {
         section.line(count, number(value as f64) + &share);
     }
     for (&wait, histogram) in &figures.waits {
-        let [p50, p99, most] = [0.5, 0.99, 1.0].map(|share| duration(histogram.percentile(share)));
-        let count = number(histogram.count() as f64);
-        section.line(wait, format!("p50 {p50}, p99 {p99}, longest {most}, of {count}"));
+        section.line(wait, spread(histogram));
         for limit_ms in [1, 3].map(|it| it * CATCH_UP_TARGET_MS) {
-            if wait == Wait::CatchUp {
+            if [Wait::Upload, Wait::CatchUp].contains(&wait) {
                 let label = format!("within {}", duration(limit_ms));
                 section.line(label, percent(histogram.share_within(limit_ms)));
             }
         }
     }
+    for wait in [Wait::Upload, Wait::CatchUp] {
+        let ticks = figures.timelines.get(&wait).into_iter().flatten().collect_vec();
+        for some in ticks.chunks(ticks.len().div_ceil(TIMELINE_LINES).max(1)) {
+            let mut sum = Histogram::default();
+            some.iter().for_each(|(_, waits)| sum.merge(waits));
+            let at_s = some[0].0.saturating_sub(start_s);
+            section.line(format!("{wait} from {at_s} s"), spread(&sum));
+        }
+    }
     section
+}
+
+/// What one server of a service used in the ticks of a phase.
+fn server_usage(rows: &[&Row], seconds: f64) -> String {
+    let values = |column: Column| rows.iter().map(move |row| row[column as usize] as f64);
+    let rate = |column, unit: f64| number(values(column).fold(0.0, |a, b| a + b) / unit / seconds);
+    format!(
+        "{} cores, {} MB of files; its machine: {} cores, {} MB/s out, {} in",
+        rate(Column::CpuMs, 1000.0),
+        number(values(Column::DiskBytes).fold(0.0, f64::max) / 1e6),
+        rate(Column::MachineCpuMs, 1000.0),
+        rate(Column::MachineSentBytes, 1e6),
+        rate(Column::MachineReceivedBytes, 1e6)
+    )
+}
+
+fn spread(waits: &Histogram) -> String {
+    let [p50, p99, most] = [0.5, 0.99, 1.0].map(|share| duration(waits.percentile(share)));
+    format!("p50 {p50}, p99 {p99}, longest {most}, of {}", number(waits.count() as f64))
 }
 
 fn duration(wait_ms: u64) -> String {

@@ -13,6 +13,7 @@ use super::layout::{
 use super::ledger::{Batch, FactPrefix, Fate, Kind, Ledger, Mark, Note, lines_from, prefix};
 use super::phones::Need;
 use super::records::{Count, Histogram, PhaseFigures, Wait};
+use super::scenario::{Phase, Scenario};
 use crate::history;
 
 /// How far past its window an acknowledgement may be seen and still be on time.
@@ -54,11 +55,12 @@ pub fn total(host: &Host) {
     let (ledger, me) = (host.post.ledger(), host.layout.me);
     for (place, batches) in ledger.batches.iter().filter(|&(&it, _)| host.layout.host(it) == me) {
         for batch in batches {
-            total_batch(
-                phases.entry(batch.phase).or_default(),
-                batch,
-                ledger.keeps_roster(place.person),
-            );
+            let figures = phases.entry(batch.phase).or_default();
+            let keeps_roster = ledger.keeps_roster(place.person);
+            total_batch(figures, batch, keeps_roster);
+            if keeps_roster && !host.machine.relays.is_empty() {
+                total_upload(figures, batch, host.scenario());
+            }
         }
     }
     for ((place, _), operation) in &ledger.operations {
@@ -91,6 +93,7 @@ pub fn total(host: &Host) {
         host.meter().edit(number, |figures| {
             figures.counts.extend(totals.counts);
             figures.waits.extend(totals.waits);
+            figures.timelines.extend(totals.timelines);
         });
     }
 }
@@ -116,6 +119,18 @@ fn total_batch(figures: &mut PhaseFigures, batch: &Batch, keeps_roster: bool) {
     ] {
         figures.waits.entry(wait).or_default().record(wait_ms, facts);
     }
+}
+
+/// Times a load's save until the relays had confirmed it, or it was acknowledged.
+fn total_upload(figures: &mut PhaseFigures, batch: &Batch, scenario: &Scenario) {
+    if !matches!(scenario.phase(batch.phase), Some(Phase::Load(_) | Phase::Storm(_))) {
+        return;
+    }
+    let done_ms = if let Some(Fate::Done(done_ms)) = batch.fate { Some(done_ms) } else { None };
+    let end_ms = batch.confirmed_ms.into_iter().chain(done_ms).min();
+    let wait_ms = end_ms.map_or(Histogram::NEVER, |end_ms| end_ms.saturating_sub(batch.at_ms));
+    let wait = if batch.bytes > scenario.value_bytes { Wait::PhotoUpload } else { Wait::Upload };
+    figures.trace(wait, batch.at_ms, wait_ms, scenario.tick_s);
 }
 
 fn acknowledged(ledger: &Ledger, person: Person) -> impl Iterator<Item = &Batch> {

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::roll::Absent;
 use super::scenario::{Phase, Scenario};
-use super::{clock, records};
+use super::{Machine, clock, records};
 
 const POLL: Duration = Duration::from_millis(250);
 /// A connection that has been silent for this long may be dead, and is made again.
@@ -32,6 +32,8 @@ pub enum Question {
     Present(u64),
     /// These hosts have come to this gate, or are lost. When does it open?
     Ready(u64, Range<usize>),
+    /// What are the service's passwords and certificates?
+    Secrets,
 }
 
 /// The first machine's record of who is ready for what.
@@ -62,6 +64,22 @@ pub fn last(scenario: &Scenario) -> u64 {
 /// Waits at a gate for `hosts`, and returns when it opens, in seconds since 1970.
 pub async fn pass(address: &str, gate: u64, hosts: Range<usize>) -> u64 {
     ask(address, &Question::Ready(gate, hosts)).await
+}
+
+/// On a server: plays its `part` in each phase, given the start in ms, until the hosts have finished.
+pub(super) async fn follow(
+    Machine { gates, scenario, skip_to, .. }: &Machine,
+    part: impl AsyncFn(&Phase, u64) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    for number in (0..=scenario.phases.len()).filter(|it| !(1..*skip_to).contains(it)) {
+        let start_s = pass(gates, number as u64, 0..0).await;
+        announce(scenario, number, start_s);
+        if let Some(phase) = scenario.phase(number) {
+            part(phase, start_s * 1000).await?;
+        }
+    }
+    pass(gates, last(scenario), 0..0).await;
+    Ok(())
 }
 
 /// Prints when a phase starts, so that a script can time its faults, and returns the phase's name.

@@ -15,8 +15,8 @@ use super::post::Post;
 use super::sample::Samples;
 use super::scenario::{Phase, Scenario};
 use super::{
-    Machine, PHONES_PORT_STEP, address, audit, bind, clock, drain, errands, gate, load, setup,
-    storm,
+    Machine, PHONES_PORT_STEP, address, audit, bind, clock, drain, errands, gate, load, service,
+    setup, storm,
 };
 
 /// How often a call that needs a relay is tried. Both mailboxes of a journal may be lost for good.
@@ -50,15 +50,15 @@ pub struct Stage {
 
 /// Runs the scenario. It fails if this host saw a promise broken.
 pub async fn run(machine: Machine) -> anyhow::Result<()> {
-    let (scenario, relays) = (&machine.scenario, machine.relays.len());
-    let hosts = &machine.addresses[relays..];
-    let layout = Layout::new(machine.index - relays, hosts.len(), scenario.band)?;
+    let (scenario, servers) = (&machine.scenario, machine.servers.len());
+    let hosts = &machine.addresses[servers..];
+    let layout = Layout::new(machine.index - servers, hosts.len(), scenario.band)?;
     let group: Vec<_> = hosts[layout.hosts.clone()].iter().map(|it| address(it, 0)).collect();
     let listener = bind(machine.listen).await?;
     let patience = Duration::from_secs(scenario.patience_s);
     let post = Post::start(&machine.data, layout.me, &group, listener, patience)?;
     let inbound = SocketAddr::new(machine.listen.ip(), machine.listen.port() + PHONES_PORT_STEP);
-    let phones = Phones::new((relays == 0).then(|| Listener::bind(inbound)).transpose()?);
+    let phones = Phones::new((servers == 0).then(|| Listener::bind(inbound)).transpose()?);
     let samples = Samples::open(&machine.out, layout.clone(), scenario.sampled)?;
     let host = Arc::new(Host { machine, layout, post, phones, samples });
     host.restate_holdings().await?;
@@ -84,6 +84,9 @@ async fn tick(host: Arc<Host>) -> anyhow::Result<()> {
 
 async fn phases(host: &Arc<Host>) -> anyhow::Result<()> {
     let Machine { scenario, meter, skip_to, .. } = &host.machine;
+    if host.machine.cells > 0 && !host.has_reached(Mark::Finished(0)) {
+        service::await_relays(&host.machine).await?;
+    }
     for number in 0..=scenario.phases.len() {
         if host.has_reached(Mark::Finished(number)) {
             continue;
@@ -149,6 +152,10 @@ async fn phase(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
             errands::lose_devices(host, *identities).await?;
             drain::run(host, stage, *seconds).await
         }
+        Some(Phase::Cold { seconds }) => {
+            clock::sleep_until(stage.start_ms + seconds * 1000).await;
+            Ok(())
+        }
         Some(Phase::Audit {}) => audit::run(host, stage).await,
     }
 }
@@ -167,7 +174,7 @@ impl Host {
     /// The address of a host of the group.
     pub fn partner(&self, at: Position) -> &(String, u16) {
         &self.machine.addresses
-            [self.machine.relays.len() + self.layout.hosts.start + usize::from(at)]
+            [self.machine.servers.len() + self.layout.hosts.start + usize::from(at)]
     }
 
     /// The seed of one phase in this group.

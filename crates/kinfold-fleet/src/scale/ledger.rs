@@ -33,6 +33,8 @@ pub enum Note {
     /// A device learned the fate of its batches with these first lines: when they were
     /// acknowledged, or that they never will be.
     Settled(Place, Vec<Line>, Fate),
+    /// The relays had confirmed a device's batches up to this line, at this time in ms since 1970.
+    Confirmed(Place, Line, u64),
     /// In this phase, these people's devices uploaded all of this many facts.
     Uploaded(usize, Vec<(Person, u64)>),
     /// A person wants an operation that the phone in this place will propose.
@@ -107,6 +109,8 @@ pub struct Batch {
     pub at_ms: u64,
     /// Its floor, if that falls within the phase.
     pub floor: Option<Floor>,
+    /// When a wake of a load showed that the relays had confirmed it.
+    pub confirmed_ms: Option<u64>,
     /// What became of it.
     pub fate: Option<Fate>,
 }
@@ -209,6 +213,12 @@ impl Ledger {
                     if lines.contains(&batch.line) {
                         batch.fate.get_or_insert(fate);
                     }
+                }
+            }
+            Note::Confirmed(place, line, at_ms) => {
+                let batches = self.batches.entry(place).or_default().iter_mut();
+                for batch in batches.filter(|batch| batch.line <= line) {
+                    batch.confirmed_ms.get_or_insert(at_ms);
                 }
             }
             Note::Uploaded(phase, all) => {

@@ -1,9 +1,11 @@
 //! A load phase: phones keep to their windows by the wall clock, whatever the system does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use kinfold::Phone;
 use tokio::task::JoinSet;
+use tokio::time::timeout;
 
 use super::host::{Host, Stage};
 use super::layout::Place;
@@ -17,7 +19,8 @@ use super::{clock, errands};
 
 /// Runs the wakes of this host's people from number `first` on. After a restart it leaves out what is past.
 pub async fn run(host: &Arc<Host>, stage: Stage, load: &Load, first: u32) -> anyhow::Result<()> {
-    let schedule = Schedule { layout: &host.layout, load, seed: host.seed(stage) };
+    let (seed, photo_share) = (host.seed(stage), host.scenario().photo_share);
+    let schedule = Schedule { layout: &host.layout, load, seed, photo_share };
     let wakes = schedule.wakes(load.people(first, host.scenario()));
     let joined_ms = clock::now_ms();
     // Phones that are online when the phase starts connect one by one in the time until then.
@@ -70,14 +73,25 @@ async fn live(
     for (&(at, deed), floor) in wake.deeds.iter().zip(floors) {
         let at_ms = clock::after(stage.start_ms, at);
         if at_ms >= joined_ms {
-            clock::sleep_until(at_ms).await;
+            meanwhile(host, at_ms, host.await_upload(wake.phone, &phone)).await;
             let bytes = host.scenario().value_bytes;
             let saves = Saves { phase: stage.number, count: 1, bytes, at_ms, floor };
             host.tolerate(act(host, wake.phone, &phone, deed, saves).await);
         }
     }
-    clock::sleep_until(clock::after(stage.start_ms, wake.window.end)).await;
+    let watch = async {
+        host.await_upload(wake.phone, &phone).await?;
+        host.check_catch_up(stage.number, wake.phone, &phone).await
+    };
+    meanwhile(host, clock::after(stage.start_ms, wake.window.end), watch).await;
     Ok(())
+}
+
+/// Waits until `time_ms`, and lets `work` get as far as it can by then.
+async fn meanwhile(host: &Host, time_ms: u64, work: impl Future<Output = anyhow::Result<()>>) {
+    let left = Duration::from_millis(time_ms.saturating_sub(clock::now_ms()));
+    host.tolerate(timeout(left, work).await.unwrap_or(Ok(())));
+    clock::sleep_until(time_ms).await;
 }
 
 async fn act(
@@ -91,6 +105,10 @@ async fn act(
     let untouched = host.post.ledger().keeps_roster(place.person);
     match deed {
         Deed::Save => host.save(place, phone, saves).await.map(drop),
+        Deed::Photo => {
+            let photo = Saves { bytes: host.scenario().photo_bytes, floor: None, ..saves };
+            host.save(place, phone, photo).await.map(drop)
+        }
         Deed::Change if untouched => {
             host.begin(place, Kind::Change)?;
             host.post.sync().await

@@ -15,6 +15,14 @@ use super::records::{self, Column, Count, Figures, PhaseFigures, Row, Wait};
 const MESSAGES_MAX: usize = 20;
 /// The unit of `/proc/stat`.
 const JIFFY_MS: u64 = 10;
+/// The columns that are read as running totals.
+const TOTALS: [Column; 5] = [
+    Column::CpuMs,
+    Column::MachineCpuMs,
+    Column::SentBytes,
+    Column::MachineSentBytes,
+    Column::MachineReceivedBytes,
+];
 
 /// One machine's figures.
 pub struct Meter {
@@ -33,7 +41,7 @@ impl Meter {
     pub fn open(folder: &Path, fresh: Figures) -> anyhow::Result<Arc<Self>> {
         let path = folder.join(records::FIGURES_FILE);
         let old: Figures = records::load(&path)?.unwrap_or_else(|| fresh.clone());
-        let run = |it: &Figures| (it.index, it.machines, it.relays, it.scenario.seed);
+        let run = |it: &Figures| (it.index, it.machines, it.relays, it.cells, it.scenario.seed);
         // Bands are set up in order, so a run can go on with the first ones.
         let same = run(&old) == run(&fresh) && fresh.scenario.identities <= old.scenario.identities;
         ensure!(same, "{folder:?} holds the output of another run or machine");
@@ -108,7 +116,7 @@ impl Meter {
         let now = usage()?;
         let before = std::mem::replace(&mut *self.totals.lock(), now);
         let mut row = std::mem::take(&mut *self.row.lock());
-        for column in [Column::CpuMs, Column::MachineCpuMs, Column::SentBytes] {
+        for column in TOTALS {
             row[column as usize] = now[column as usize].saturating_sub(before[column as usize]);
         }
         row[Column::ResidentKib as usize] = now[Column::ResidentKib as usize];
@@ -146,6 +154,13 @@ fn usage() -> anyhow::Result<Row> {
     row[Column::MachineCpuMs as usize] = (user + nice + system + hard + soft) * JIFFY_MS;
     row[Column::ResidentKib as usize] = pages * rustix::param::page_size() as u64 / 1024;
     row[Column::SentBytes as usize] = kinfold::process_traffic().sent_bytes;
+    // A tunnel's bytes show on two interfaces, so they are not added up.
+    let interfaces = fs::read_to_string("/proc/net/dev").context("cannot read /proc/net/dev")?;
+    for (column, field) in [(Column::MachineReceivedBytes, 0), (Column::MachineSentBytes, 8)] {
+        let bytes =
+            |line: &str| line.split_once(':')?.1.split_whitespace().nth(field)?.parse().ok();
+        row[column as usize] = interfaces.lines().filter_map(bytes).max().unwrap_or(0);
+    }
     Ok(row)
 }
 

@@ -22,8 +22,10 @@ mod roll;
 mod sample;
 pub mod scenario;
 mod schedule;
+pub(crate) mod service;
 mod setup;
 mod storm;
+mod uploads;
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
@@ -31,6 +33,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use clap::value_parser;
+use itertools::Itertools;
 use kinfold::crypto::SigningSecret;
 use kinfold::{Contact, Hash, PeerKey};
 
@@ -39,6 +43,8 @@ use meter::Meter;
 use records::Figures;
 use roll::Absent;
 use scenario::Scenario;
+
+use crate::sites::Server;
 
 /// The first machine keeps the gates on its port plus this.
 const GATES_PORT_STEP: u16 = 1;
@@ -52,8 +58,8 @@ const LINGER: Duration = Duration::from_secs(2);
 pub struct Options {
     /// The scenario, in TOML. Every machine gets the same one
     pub scenario: PathBuf,
-    /// A file with each machine's HOST:PORT on a line, relays first. The next two ports
-    /// must be free as well
+    /// A file with each machine's HOST:PORT on a line, servers first. The next two ports
+    /// must be free as well, and nine after an S3 server's
     #[arg(long)]
     pub addresses: PathBuf,
     /// This machine's place among the addresses, from 0
@@ -68,6 +74,10 @@ pub struct Options {
     /// How many of the addresses are relays. With 0, phones dial each other [default: a tenth]
     #[arg(long)]
     pub relays: Option<usize>,
+    /// Make the relays one service with this many cells. The addresses before theirs are then
+    /// an S3 server, three etcds, and three copies of each cell
+    #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
+    pub cells: Option<u16>,
     /// The interface to listen on. Hosts do not authenticate each other, so keep it private
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
     pub listen: IpAddr,
@@ -82,6 +92,11 @@ struct Machine {
     skip_to: usize,
     addresses: Vec<(String, u16)>,
     index: usize,
+    /// What the first machines are. The others are hosts.
+    servers: Vec<Server>,
+    /// 0 if the relays are separate.
+    cells: usize,
+    /// What phones are given. A service is one relay to them.
     relays: Vec<Contact>,
     listen: SocketAddr,
     /// Where the first machine keeps the gates.
@@ -109,7 +124,13 @@ async fn play(options: Options) -> anyhow::Result<()> {
     let relays = options.relays.unwrap_or((machines / 10).max(1));
     let storms = scenario.phases.iter().any(|it| matches!(it, scenario::Phase::Storm(_)));
     ensure!(relays > 0 || !storms, "a storm needs relays, where its backlog waits");
-    layout::Layout::new(0, machines.saturating_sub(relays), scenario.band)?;
+    let cells = options.cells.unwrap_or(0).into();
+    ensure!(cells == 0 || relays > 0, "a service needs a relay");
+    let needs_cells =
+        "`cold`, `outage`, [relay] and [postgres] are for a service, and need --cells";
+    ensure!(cells > 0 || !scenario.needs_service(), needs_cells);
+    let servers = service::servers(cells, relays.min(machines)).len();
+    layout::Layout::new(0, machines.saturating_sub(servers), scenario.band)?;
     for folder in [&options.data, &options.out] {
         std::fs::create_dir_all(folder).with_context(|| format!("cannot make {folder:?}"))?;
     }
@@ -145,18 +166,28 @@ impl Machine {
     ) -> anyhow::Result<Self> {
         let Options { index, data, out, .. } = options;
         ensure!(!absent.contains(&(index as u64)), "the run began before this machine answered");
+        let cells = options.cells.unwrap_or(0).into();
+        let listed = service::servers(cells, relays);
+        if let Some(server) = absent.first().and_then(|&place| listed.get(place as usize)) {
+            ensure!(cells == 0, "the service lacks {server}, whose machine never started");
+        }
         let [index, relays] = [index, relays].map(|it| it - absent.range(..it as u64).count());
         let mut places = 0..;
         addresses.retain(|_| places.next().is_some_and(|place| !absent.contains(&place)));
         let (machines, absent) = (addresses.len(), absent.len());
-        layout::Layout::new(0, machines - relays, scenario.band)?;
-        let fresh = Figures { index, machines, relays, absent, ..Figures::default() };
-        let contact = |relay: usize| Contact {
+        let servers = service::servers(cells, relays);
+        layout::Layout::new(0, machines - servers.len(), scenario.band)?;
+        let fresh = Figures { index, machines, relays, cells, absent, ..Figures::default() };
+        let contact = |(relay, addresses): (usize, &[(String, u16)])| Contact {
             key: PeerKey(relay_secret(&scenario, relay).public()),
-            address: Some(address(&addresses[relay], 0)),
+            address: Some(addresses.iter().map(|it| address(it, 0)).join("+")),
         };
+        let of_relays = &addresses[servers.len() - relays..servers.len()];
+        let of_each = of_relays.chunks(if cells == 0 { 1 } else { relays });
         Ok(Self {
-            relays: (0..relays).map(contact).collect(),
+            relays: of_each.enumerate().map(contact).collect(),
+            servers,
+            cells,
             listen: SocketAddr::new(options.listen, addresses[index].1),
             gates: address(&addresses[0], GATES_PORT_STEP),
             meter: Meter::open(&out, Figures { scenario: scenario.clone(), ..fresh })?,
@@ -170,7 +201,11 @@ impl Machine {
     }
 
     async fn run(self) -> anyhow::Result<()> {
-        if self.index < self.relays.len() { relay::run(self).await } else { host::run(self).await }
+        match self.cells {
+            _ if self.index >= self.servers.len() => host::run(self).await,
+            0 => relay::run(self).await,
+            _ => service::run(&self, &service::layout(&self.servers, &self.addresses)?).await,
+        }
     }
 }
 

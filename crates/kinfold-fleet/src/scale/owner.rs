@@ -62,7 +62,8 @@ impl Host {
         self.meter().add(Column::Saves, heads.len() as u64);
         let Some(&last) = heads.last() else { return Ok(false) };
         let facts = heads.iter().map(|head| prefix(&head.fact)).collect();
-        let batch = Batch { phase, line: first, bytes, facts, last, at_ms, floor, fate: None };
+        let (line, confirmed_ms, fate) = (first, None, None);
+        let batch = Batch { phase, line, bytes, facts, last, at_ms, floor, confirmed_ms, fate };
         self.post.write(Note::Saved(place, batch))?;
         Ok(true)
     }

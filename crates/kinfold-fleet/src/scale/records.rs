@@ -30,8 +30,10 @@ pub struct Figures {
     pub index: usize,
     /// How many answered.
     pub machines: usize,
-    /// How many of them, from the first, are relays.
+    /// How many of them are relays.
     pub relays: usize,
+    /// The cells of the relays' service, or 0.
+    pub cells: usize,
     /// How many did not answer.
     pub absent: usize,
     /// The scenario.
@@ -61,6 +63,8 @@ pub struct PhaseFigures {
     pub counts: BTreeMap<Count, u64>,
     /// Waits.
     pub waits: BTreeMap<Wait, Histogram>,
+    /// Some of them again, by the start of the tick in which each began, in seconds since 1970.
+    pub timelines: BTreeMap<Wait, BTreeMap<u64, Histogram>>,
 }
 
 /// Something that is counted for each phase. `docs/many-machines.md` explains each.
@@ -80,6 +84,7 @@ pub enum Count {
     SavesBusy,
     SavesRefused,
     WakesMissed,
+    WakesAudited,
     Returned,
     CaughtUp,
     CaughtUpEarly,
@@ -106,6 +111,8 @@ pub enum Count {
 #[strum(serialize_all = "snake_case")]
 #[allow(missing_docs)]
 pub enum Wait {
+    Upload,
+    PhotoUpload,
     Acknowledgement,
     Floor,
     OverFloor,
@@ -128,11 +135,11 @@ pub type Row = [u64; Column::COUNT];
 pub enum Column {
     /// The end of the tick, in seconds since 1970.
     TimeS,
-    /// The CPU time of the process.
+    /// The CPU time of the process, and of the server that it runs.
     CpuMs,
     /// The CPU time of the whole machine, with its kernel's and other processes' work.
     MachineCpuMs,
-    /// Resident memory at the end of the tick.
+    /// Resident memory at the end of the tick. For a service's server, the most so far.
     ResidentKib,
     /// Bytes sent by phones or the relay.
     SentBytes,
@@ -150,6 +157,12 @@ pub enum Column {
     Returned,
     /// Guardians that caught up in a storm.
     CaughtUp,
+    /// The size of the files of a service's server.
+    DiskBytes,
+    /// Bytes that the whole machine sent, on the interface that has sent most.
+    MachineSentBytes,
+    /// The same for received bytes.
+    MachineReceivedBytes,
 }
 
 /// A piece of a sampled identity's script or history. Times are seconds since 1970.
@@ -160,6 +173,15 @@ pub enum Sample {
     Step(String, Line, serde_json::Value),
     /// A line of its history.
     Event(String, history::Entry),
+}
+
+impl PhaseFigures {
+    /// Records a wait that began at `at_ms`, in its timeline too.
+    pub fn trace(&mut self, wait: Wait, at_ms: u64, wait_ms: u64, tick_s: u64) {
+        self.waits.entry(wait).or_default().record(wait_ms, 1);
+        let timeline = self.timelines.entry(wait).or_default();
+        timeline.entry(at_ms / 1000 / tick_s * tick_s).or_default().record(wait_ms, 1);
+    }
 }
 
 impl Histogram {

@@ -17,16 +17,9 @@ pub async fn run(machine: Machine) -> anyhow::Result<()> {
     options.relays = machine.relays.clone();
     let relay = Relay::start(options).await?;
     tokio::select! {
-        () = follow(&machine) => Ok(relay.close().await?),
+        result = gate::follow(&machine, async |_, _| Ok(())) => result.and(Ok(relay.close().await?)),
         failure = measure(&machine, &relay) => failure,
     }
-}
-
-async fn follow(Machine { gates, scenario, .. }: &Machine) {
-    for number in 0..=scenario.phases.len() {
-        gate::announce(scenario, number, gate::pass(gates, number as u64, 0..0).await);
-    }
-    gate::pass(gates, gate::last(scenario), 0..0).await;
 }
 
 async fn measure(machine: &Machine, relay: &Relay) -> anyhow::Result<()> {

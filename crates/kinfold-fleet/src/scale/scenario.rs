@@ -6,6 +6,8 @@ use std::path::Path;
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
 
+use crate::relaying::SITES;
+
 /// Facts that one identity saves in a second at the peak: 5 million an hour among 2 million.
 pub const PEAK_FACTS_S: f64 = 5e6 / 3600.0 / 2e6;
 /// Operations that one identity begins in a second at the peak: 40,000 an hour among 2 million.
@@ -31,6 +33,10 @@ pub struct Scenario {
     pub band: u32,
     /// The length of an ordinary value.
     pub value_bytes: u32,
+    /// Photos that are saved in a load for each ordinary value.
+    pub photo_share: f64,
+    /// The length of a photo.
+    pub photo_bytes: u32,
     /// Identities in each group of hosts that keep a full history.
     pub sampled: u32,
     /// Identities in each group of hosts that a `fill` phase gives their full data.
@@ -43,6 +49,10 @@ pub struct Scenario {
     pub lead_s: u64,
     /// How long a silent host is waited for.
     pub patience_s: u64,
+    /// Added to the settings of each relay of a service.
+    pub relay: toml::Table,
+    /// Added to those of each PostgreSQL.
+    pub postgres: toml::Table,
     /// What follows set-up.
     #[serde(rename = "phase")]
     pub phases: Vec<Phase>,
@@ -75,6 +85,11 @@ pub enum Phase {
     },
     /// With every phone offline, check what guardians hold and what recoveries restored.
     Audit {},
+    /// The relays, databases and S3 server of a service start again with empty caches.
+    Cold {
+        /// How long they are given.
+        seconds: u64,
+    },
 }
 
 /// The settings of [`Phase::Load`].
@@ -89,6 +104,20 @@ pub struct Load {
     pub identities: Option<u32>,
     /// The length of a wake. 300 s divided by the speed, if absent.
     pub window_s: Option<f64>,
+    /// A site that is lost meanwhile.
+    pub outage: Option<Outage>,
+}
+
+/// Every server of a site is killed, and later starts again on its disk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Outage {
+    /// The site: 0, 1 or 2.
+    pub site: usize,
+    /// When, from the start of the phase.
+    pub at_s: u64,
+    /// For how long.
+    pub seconds: u64,
 }
 
 /// The settings of [`Phase::Backlog`].
@@ -126,12 +155,16 @@ impl Default for Scenario {
             identities: 30,
             band: 30,
             value_bytes: 256,
+            photo_share: 0.0,
+            photo_bytes: 2_000_000,
             sampled: 1,
             full: 1,
             full_megabytes: 50,
             tick_s: 5,
             lead_s: 10,
             patience_s: 45,
+            relay: toml::Table::new(),
+            postgres: toml::Table::new(),
             phases: Vec::new(),
         }
     }
@@ -150,6 +183,9 @@ impl Scenario {
         ensure!((6..=200).contains(&scenario.band), "band must be from 6 to 200");
         ensure!(scenario.identities <= 100_000, "identities must be at most 100,000");
         ensure!(scenario.value_bytes <= 1 << 20, "value_bytes must be at most 1 MiB");
+        ensure!((0.0..=1.0).contains(&scenario.photo_share), "photo_share must be from 0 to 1");
+        let is_larger = (scenario.value_bytes + 1..=16 << 20).contains(&scenario.photo_bytes);
+        ensure!(is_larger, "photo_bytes must be above value_bytes, and at most 16 MiB");
         ensure!(scenario.tick_s > 0, "tick_s must be above 0");
         ensure!(scenario.patience_s > 0, "patience_s must be above 0");
         scenario.check_bands(scenario.identities)?;
@@ -187,6 +223,12 @@ impl Scenario {
         matches!(last, Some(Phase::Drain { .. } | Phase::Restore { .. }))
     }
 
+    /// Whether it has anything that only a service can do.
+    pub fn needs_service(&self) -> bool {
+        let strikes = |it: &Phase| matches!(it, Phase::Cold { .. }) || it.outage().is_some();
+        self.phases.iter().any(strikes) || !self.relay.is_empty() || !self.postgres.is_empty()
+    }
+
     /// The most time that a `drain` or `restore` may take.
     pub fn drain_s_max(&self) -> u64 {
         let limit_s = |phase: &Phase| match phase {
@@ -210,6 +252,10 @@ impl Scenario {
                 ensure!((0.0..=1e7).contains(&rivals), "rivals must be from 0 to 10,000,000");
                 storm.load.iter().try_for_each(|load| self.check_load(load, backlog.identities))
             }
+            Phase::Cold { seconds } => {
+                ensure!((4..=3600).contains(seconds), "seconds must be from 4 to 3,600");
+                Ok(())
+            }
             _ => Ok(()),
         }
     }
@@ -218,6 +264,10 @@ impl Scenario {
         ensure!(load.speed > 0.0 && load.speed <= 1e5, "speed must be in (0, 100000]");
         let fits = load.window_s() > 0.0 && load.window_s() < load.period_s();
         ensure!(fits, "window_s must be above 0 and under {} s", load.period_s());
+        if let Some(Outage { site, at_s, seconds }) = load.outage {
+            ensure!(site < SITES, "an outage's site must be 0, 1 or 2");
+            ensure!(at_s.saturating_add(seconds) <= load.seconds, "an outage must end in its load");
+        }
         let people = load.people(first, self);
         ensure!(!people.is_empty(), "no identities are left for the load");
         self.check_bands(people.end)
@@ -228,6 +278,16 @@ impl Scenario {
         let whole = identities.is_multiple_of(band) && (1..=all).contains(&identities);
         ensure!(whole, "identities must be a multiple of {band}, above 0 and at most {all}");
         Ok(())
+    }
+}
+
+impl Phase {
+    /// The outage in its load.
+    pub fn outage(&self) -> Option<Outage> {
+        match self {
+            Self::Load(load) | Self::Storm(Storm { load: Some(load), .. }) => load.outage,
+            _ => None,
+        }
     }
 }
 
@@ -260,5 +320,8 @@ mod tests {
         let storm = "[[phase]]\nkind = 'storm'\nseconds = 1\nlinger_s = 1";
         assert_eq!(why(storm), "phase 1: a storm needs a backlog before it");
         assert!(why("[[phase]]\nkind = 'load'\nseconds = 1\nspeed = nan").contains("speed"));
+        let late = "[[phase]]\nkind = 'load'\nseconds = 9\nspeed = 1\n\
+                    outage = { site = 0, at_s = 5, seconds = 5 }";
+        assert_eq!(why(late), "phase 1: an outage must end in its load");
     }
 }

@@ -23,6 +23,8 @@ pub struct Schedule<'a> {
     pub load: &'a Load,
     /// Differs between phases and groups.
     pub seed: Hash,
+    /// Photos for each ordinary save.
+    pub photo_share: f64,
 }
 
 /// One window of one phone, and what its owner does in it.
@@ -40,6 +42,8 @@ pub struct Wake {
 pub enum Deed {
     /// Save one value.
     Save,
+    /// Save a photo.
+    Photo,
     /// Rotate the keys.
     Rotate,
     /// Replace a guardian.
@@ -110,6 +114,7 @@ impl Schedule<'_> {
     /// People act while their app is open, so all that they do falls within windows.
     fn wakes_of(&self, phone: Place) -> Vec<Wake> {
         let mut rng = stream(&self.seed, &("deeds", phone));
+        let mut camera = stream(&self.seed, &("photos", phone));
         let online_share = self.load.window_s() / self.load.period_s();
         let pace = self.load.speed / online_share;
         let busy = if phone.person.index % 10 == 9 { BUSY_FACTOR } else { 0.5 };
@@ -128,6 +133,8 @@ impl Schedule<'_> {
             for (deed, rate_s) in kinds {
                 deeds.extend(arrivals(&mut rng, rate_s, span).into_iter().map(|at| (at, deed)));
             }
+            let photos = arrivals(&mut camera, saves_s * self.photo_share, span);
+            deeds.extend(photos.into_iter().map(|at| (at, Deed::Photo)));
             deeds.sort_by(|a, b| a.0.total_cmp(&b.0));
             Wake { phone, window, deeds }
         };
@@ -142,14 +149,18 @@ mod tests {
     #[test]
     fn a_twentieth_of_the_population_at_twenty_times_the_speed_makes_the_peak() {
         let layout = Layout::new(0, 9, 30).unwrap();
-        let load = Load { seconds: 200, speed: 20.0, identities: None, window_s: None };
+        let load =
+            Load { seconds: 200, speed: 20.0, identities: None, window_s: None, outage: None };
         let wakes =
-            Schedule { layout: &layout, load: &load, seed: Hash([1; 32]) }.wakes(0..100_000);
+            Schedule { layout: &layout, load: &load, seed: Hash([1; 32]), photo_share: 0.1 }
+                .wakes(0..100_000);
         let deeds = || wakes.iter().flat_map(|wake| &wake.deeds);
         let near = |count: usize, rate_s: f64| (count as f64 / 200.0 / rate_s - 1.0).abs() < 0.06;
         let of_devices = wakes.iter().filter(|wake| DEVICES.contains(&wake.phone.seat));
         assert!(near(of_devices.filter(|wake| wake.window.start >= 0.0).count(), 277.8));
         assert!(near(deeds().filter(|(_, deed)| *deed == Deed::Save).count(), 1389.0));
-        assert!(near(deeds().filter(|(_, deed)| *deed != Deed::Save).count(), 11.1));
+        assert!(near(deeds().filter(|(_, deed)| *deed == Deed::Photo).count(), 138.9));
+        let operations = deeds().filter(|(_, deed)| ![Deed::Save, Deed::Photo].contains(deed));
+        assert!(near(operations.count(), 11.1));
     }
 }

@@ -149,7 +149,12 @@ async fn come_back(
         let counted = timeout_at(end, recount(&phone, expected.into()));
         let outcome = if said.is_some() { counted.await.ok().transpose()? } else { None };
         let took_ms = outcome.map_or(Histogram::NEVER, |_| began.elapsed().as_millis() as u64);
-        meter.time(stage.number, Wait::CatchUp, took_ms);
+        let tick_s = host.scenario().tick_s;
+        meter.edit(stage.number, |figures| figures.trace(Wait::CatchUp, at_ms, took_ms, tick_s));
+        let is_plain = || wards.iter().all(|it| host.post.ledger().keeps_roster(it.person));
+        if host.machine.cells > 0 && said.is_some() && outcome != Some(false) && is_plain() {
+            meter.violation("a guardian was told that it had caught up, and lacked backlog".into());
+        }
         meter.count(stage.number, Count::Returned, 1);
         if let Some(claimed_early) = outcome {
             meter.add(Column::CaughtUp, 1);

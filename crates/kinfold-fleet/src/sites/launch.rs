@@ -14,9 +14,7 @@ use super::recipe::Recipe;
 use super::relay::{self, Routes};
 use super::secrets::Secrets;
 use super::warden::{Order, Warden};
-use super::{
-    Layout, Plan, Port, Server, Service, Slot, State, etcd, http, postgres, programs, seaweed,
-};
+use super::{Layout, Plan, Port, Server, Service, Slot, State, etcd, postgres, programs, seaweed};
 use crate::relaying::SITES;
 use crate::run::folder::remove;
 
@@ -38,7 +36,7 @@ impl Service {
         let Memory { layout, secrets } = settle(&folder, &network)?;
         let service = Self {
             kinfold: std::path::absolute(kinfold)?,
-            layout,
+            layout: layout.clone(),
             secrets,
             relay_settings: plan.relay_settings,
             slots: Mutex::default(),
@@ -74,7 +72,8 @@ impl Service {
         let cells = self.cells()..self.cells() + count;
         for (cell, site) in cells.clone().cartesian_product(0..SITES) {
             let (layout, copy) = (&self.layout, Server::Copy { cell, site });
-            let recipe = postgres::recipe(layout, &self.secrets, cell, site, &self.folder(copy));
+            let (folder, extra) = (self.folder(copy), toml::Table::new());
+            let recipe = postgres::recipe(layout, &self.secrets, (cell, site), &folder, &extra);
             self.add(copy, recipe, &[layout.postgres(cell, site), layout.patroni(cell, site)])?;
             self.set(&[copy], State::Up)?;
         }
@@ -124,9 +123,7 @@ impl Service {
 
     /// Runs `kinfold service WORDS` with the first relay's settings, and returns what it printed.
     pub fn operate(&self, words: &[&str]) -> anyhow::Result<String> {
-        let mut command = programs::command(&self.kinfold.to_string_lossy());
-        command.arg("service").args(words).arg("--config").arg(self.relay_settings(0)?);
-        programs::output(&mut command)
+        relay::operate(&self.kinfold, &self.relay_settings(0)?, words)
     }
 
     /// Kills a site, and starts it again with empty disks. It then refills from the others, which
@@ -151,16 +148,8 @@ impl Service {
     /// Waits until a cell has a primary, and two standbys that could each replace it.
     pub fn await_copies(&self, cell: usize) -> anyhow::Result<()> {
         let copies = (0..SITES).map(|site| Server::Copy { cell, site }).collect_vec();
-        let sql = "SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'";
-        self.until(&copies, || {
-            let standbys = self.query(cell, self.primary(cell)?, postgres::ADMIN, sql)?;
-            ensure!(standbys == "2", "cell {cell} has {standbys} of its 2 standbys");
-            // Patroni promotes only a standby that it has listed in etcd, which comes a little later.
-            let url = |site| format!("http://{}/quorum", self.layout.patroni(cell, site).inner);
-            let listed = (0..SITES).filter(|site| http().get(url(*site)).call().is_ok()).count();
-            ensure!(listed == 2, "Patroni lists {listed} of the 2 standbys of cell {cell}");
-            Ok(())
-        })
+        let ask = |sql: &str| self.query(cell, self.primary(cell)?, postgres::ADMIN, sql);
+        self.until(&copies, || postgres::check_standbys(&self.layout, cell, ask))
     }
 
     /// Waits until a relay says that it is healthy.
@@ -200,23 +189,35 @@ impl Service {
         servers: &[Server],
         step: impl Fn() -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
-        let start = Instant::now();
-        while let Err(error) = step() {
+        await_step(&self.folder, step, || {
             let exits: Vec<_> =
                 self.each(servers, |it, slot| Ok((slot.warden.ask(&Order::Report)?.exits, it)))?;
-            let (exits, server) = exits.into_iter().max().context("no server is awaited")?;
-            if exits >= EXITS_MAX || start.elapsed() > PATIENCE {
-                let path = self.folder(server).join("log");
-                let log = String::from_utf8_lossy(&std::fs::read(&path)?).into_owned();
-                // Python's tracebacks would push the cause out of sight.
-                let end =
-                    log.lines().filter(|line| !line.starts_with("  ")).tail(LOG_LINES).join("\n");
-                bail!("{server} is not ready: {error:#}\n{path:?} ends with:\n{end}");
-            }
-            std::thread::sleep(POLL);
-        }
-        Ok(())
+            exits.into_iter().max().context("no server is awaited")
+        })
     }
+}
+
+/// Tries `step` until it works. `worst` gives the server that has died most often, and how often.
+pub(super) fn await_step(
+    folder: &Folder,
+    step: impl Fn() -> anyhow::Result<()>,
+    worst: impl Fn() -> anyhow::Result<(u32, Server)>,
+) -> anyhow::Result<()> {
+    let start = Instant::now();
+    while let Err(error) = step() {
+        let (exits, server) = worst()?;
+        if exits >= EXITS_MAX || start.elapsed() > PATIENCE {
+            let path = folder.of(server).join("log");
+            // One that has never run has no log.
+            let log = std::fs::read(&path).unwrap_or_default();
+            let log = String::from_utf8_lossy(&log);
+            // Python's tracebacks would push the cause out of sight.
+            let end = log.lines().filter(|line| !line.starts_with("  ")).tail(LOG_LINES).join("\n");
+            bail!("{server} is not ready: {error:#}\n{path:?} ends with:\n{end}");
+        }
+        std::thread::sleep(POLL);
+    }
+    Ok(())
 }
 
 /// Opens the doors: where the folder's service had them, or else at addresses that no service uses.

@@ -1,9 +1,11 @@
 //! The servers of a service, and where each one listens.
 
+use std::collections::BTreeMap;
 use std::fmt;
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 
+use anyhow::Context;
 use serde::{Deserialize, Serialize};
 
 use crate::relaying::{SITES, site_of};
@@ -25,11 +27,13 @@ pub enum Server {
     Bucket,
 }
 
-/// The addresses of a service. Each site has an IP address, and uses the same ports on it.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// The addresses of a service. Each site has an IP address, and uses the same ports on it, unless
+/// each server is listed with an address of its own.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Layout {
-    /// Each site's address.
-    pub sites: [Ipv4Addr; SITES],
+    sites: Vec<Ipv4Addr>,
+    #[serde(skip)]
+    listed: BTreeMap<Server, SocketAddr>,
     /// Where the S3 server answers. It also uses the next seven ports.
     pub bucket: SocketAddr,
 }
@@ -79,49 +83,69 @@ impl Layout {
     pub(super) fn on_loopback(number: u8) -> Self {
         let host = |last| Ipv4Addr::new(127, number, 0, last);
         let bucket = (host(4), 61_000 + 8 * u16::from(number)).into();
-        Self { sites: [1, 2, 3].map(host), bucket }
+        Self { sites: [1, 2, 3].map(host).into(), listed: BTreeMap::new(), bucket }
+    }
+
+    /// For servers that reach each other with no gates, and have no doors. Each uses its port and
+    /// the next. The S3 server leaves those two free, and uses the eight after them.
+    pub(crate) fn listed(listed: BTreeMap<Server, SocketAddr>) -> anyhow::Result<Self> {
+        let first = listed.get(&Server::Bucket).filter(|it| it.port() < u16::MAX - 10);
+        let first = first.context("the S3 server needs an address with ten ports")?;
+        Ok(Self { sites: Vec::new(), bucket: (first.ip(), first.port() + 2).into(), listed })
+    }
+
+    /// The IP address of a server.
+    pub(crate) fn host(&self, server: Server) -> IpAddr {
+        self.port(server, 0, 0).inner.ip()
+    }
+
+    /// Those of all servers that have a certificate.
+    pub(super) fn hosts(&self) -> impl Iterator<Item = IpAddr> {
+        self.sites.iter().map(|&it| it.into()).chain(self.listed.values().map(SocketAddr::ip))
     }
 
     /// Where phones reach a site's relays.
     pub fn door(&self, site: usize) -> SocketAddr {
-        self.at(site, 7500)
+        (self.sites[site], 7500).into()
     }
 
     /// Where a site's Patronis reach its etcd.
     pub fn etcd_clients(&self, site: usize) -> SocketAddr {
-        self.at(site, 7501)
+        self.port(Server::Etcd(site), 0, 7501).inner
     }
 
     /// Where a site's etcd meets the others.
     pub fn etcd_peers(&self, site: usize) -> Port {
-        self.port(site, 7502)
+        self.port(Server::Etcd(site), 1, 7502)
     }
 
     /// One copy's PostgreSQL.
     pub fn postgres(&self, cell: usize, site: usize) -> Port {
-        self.port(site, 7510 + 4 * cell)
+        self.port(Server::Copy { cell, site }, 0, 7510 + 4 * cell)
     }
 
     /// One copy's Patroni.
     pub fn patroni(&self, cell: usize, site: usize) -> Port {
-        self.port(site, 7512 + 4 * cell)
+        self.port(Server::Copy { cell, site }, 1, 7512 + 4 * cell)
     }
 
     /// Where a relay listens, behind its site's door.
     pub fn relay(&self, index: usize) -> SocketAddr {
-        self.at(site_of(index), 7600 + index / SITES)
+        self.port(Server::Relay(index), 0, 7600 + index / SITES).inner
     }
 
     /// Where a relay answers `/metrics` and `/health`.
     pub fn metrics(&self, index: usize) -> SocketAddr {
-        self.at(site_of(index), 7700 + index / SITES)
+        self.port(Server::Relay(index), 1, 7700 + index / SITES).inner
     }
 
-    fn port(&self, site: usize, port: usize) -> Port {
-        Port { inner: self.at(site, port), outer: self.at(site, port + 1) }
-    }
-
-    fn at(&self, site: usize, port: usize) -> SocketAddr {
-        (self.sites[site], port as u16).into()
+    /// A server's first or second port. In a site that has one address, that is `port`.
+    fn port(&self, server: Server, nth: u16, port: usize) -> Port {
+        if let Some(listed) = self.listed.get(&server) {
+            let address = (listed.ip(), listed.port() + nth).into();
+            return Port { inner: address, outer: address };
+        }
+        let host = server.site().map_or(self.bucket.ip(), |site| self.sites[site].into());
+        Port { inner: (host, port as u16).into(), outer: (host, port as u16 + 1).into() }
     }
 }

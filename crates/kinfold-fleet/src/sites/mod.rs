@@ -10,6 +10,7 @@
 //! | `warden` | Runs, freezes, kills and measures one server. |
 //! | `network` | Carries or loses the packets between them. |
 //! | `launch` | Starts them in order. |
+//! | `lone` | Runs just one of them, for a fleet on many machines. |
 
 pub(crate) mod command;
 mod etcd;
@@ -17,6 +18,7 @@ mod family;
 mod folder;
 mod launch;
 mod layout;
+pub(crate) mod lone;
 mod network;
 mod postgres;
 mod programs;
@@ -42,7 +44,7 @@ pub use self::network::PhoneTraffic;
 pub use self::programs::check as check_programs;
 use self::recipe::Recipe;
 use self::relay::Routes;
-use self::secrets::Secrets;
+pub(crate) use self::secrets::Secrets;
 use self::warden::{Order, Warden};
 use crate::relaying::SITES;
 use crate::run::usage::Usage;
@@ -173,8 +175,7 @@ impl Service {
 
     /// What a relay answers at `path`, such as `metrics` or `health`.
     pub fn ask_relay(&self, index: usize, path: &str) -> anyhow::Result<String> {
-        let url = format!("http://{}/{path}", self.layout.metrics(index));
-        Ok(http().get(url).call()?.body_mut().read_to_string()?)
+        ask_relay(&self.layout, index, path)
     }
 
     /// Leaves all that was used so far out of [`Service::usage`] and [`Service::phone_traffic`].
@@ -223,6 +224,11 @@ impl Drop for Service {
     fn drop(&mut self) {
         self.slots.get_mut().values_mut().for_each(|slot| slot.warden.dismiss());
     }
+}
+
+fn ask_relay(layout: &Layout, index: usize, path: &str) -> anyhow::Result<String> {
+    let url = format!("http://{}/{path}", layout.metrics(index));
+    Ok(http().get(url).call()?.body_mut().read_to_string()?)
 }
 
 /// A client for the service's own ports.

@@ -2,12 +2,13 @@
 
 use std::path::Path;
 
+use anyhow::ensure;
 use serde_json::json;
 
 use super::layout::cell_name;
 use super::recipe::Recipe;
 use super::secrets::Secrets;
-use super::{Layout, Server, programs};
+use super::{Layout, Server, http, programs};
 use crate::relaying::SITES;
 
 /// The name of the relays' role, and of their database.
@@ -15,12 +16,13 @@ pub const RELAYS: &str = "kinfold";
 /// The name of the superuser, and of the database that is there from the start.
 pub const ADMIN: &str = "postgres";
 
+/// `extra` is added to PostgreSQL's settings when the cell first starts.
 pub fn recipe(
     layout: &Layout,
     secrets: &Secrets,
-    cell: usize,
-    site: usize,
+    (cell, site): (usize, usize),
     folder: &Path,
+    extra: &toml::Table,
 ) -> Recipe {
     let (postgres, patroni) = (layout.postgres(cell, site), layout.patroni(cell, site));
     let file = |name| folder.join(name).display().to_string();
@@ -28,7 +30,7 @@ pub fn recipe(
         let (mode, root) = ("verify-full", file("ca.pem"));
         json!({ "username": name, "password": password, "sslmode": mode, "sslrootcert": root })
     };
-    let agreed = json!({
+    let mut agreed = json!({
         // The quickest failover that Patroni allows.
         "ttl": 20,
         "loop_wait": 2,
@@ -49,6 +51,9 @@ pub fn recipe(
             },
         },
     });
+    for (name, value) in extra {
+        agreed["postgresql"]["parameters"][name] = json!(value);
+    }
     let mut settings = json!({
         "scope": cell_name(cell),
         "name": Server::Copy { cell, site }.to_string(),
@@ -118,6 +123,21 @@ pub fn query(
     psql.env("PGDATABASE", database).env("PGCONNECT_TIMEOUT", "10");
     psql.args(["--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1"]);
     programs::output(psql.args(["--set=VERBOSITY=terse", "--file"]).arg(script.path()))
+}
+
+/// Fails unless a cell has two standbys that could each replace its primary, which `ask` queries.
+pub fn check_standbys(
+    layout: &Layout,
+    cell: usize,
+    ask: impl Fn(&str) -> anyhow::Result<String>,
+) -> anyhow::Result<()> {
+    let standbys = ask("SELECT count(*) FROM pg_stat_replication WHERE sync_state = 'quorum'")?;
+    ensure!(standbys == "2", "cell {cell} has {standbys} of its 2 standbys");
+    // Patroni promotes only a standby that it has listed in etcd, which comes a little later.
+    let url = |site| format!("http://{}/quorum", layout.patroni(cell, site).inner);
+    let listed = (0..SITES).filter(|site| http().get(url(*site)).call().is_ok()).count();
+    ensure!(listed == 2, "Patroni lists {listed} of the 2 standbys of cell {cell}");
+    Ok(())
 }
 
 /// The statements that give the relays their role and database, unless they have them.

@@ -9,7 +9,7 @@ use super::layout::{SITE_NAMES, cell_name};
 use super::postgres::RELAYS;
 use super::recipe::Recipe;
 use super::secrets::Secrets;
-use super::{Layout, seaweed};
+use super::{Layout, programs, seaweed};
 use crate::relaying::{SITES, site_of};
 
 /// Its settings, in its folder.
@@ -65,4 +65,10 @@ pub fn recipe(common: &Common, index: usize, routes: &Routes) -> anyhow::Result<
     let mut recipe = Recipe::new(&format!("relay --config {SETTINGS}"), files);
     recipe.words.insert(0, kinfold.display().to_string());
     Ok(Recipe { keeps_root: true, ..recipe })
+}
+
+/// Runs `kinfold service WORDS` with a relay's settings, and returns what it printed.
+pub fn operate(kinfold: &Path, settings: &Path, words: &[&str]) -> anyhow::Result<String> {
+    let mut command = programs::command(&kinfold.to_string_lossy());
+    programs::output(command.arg("service").args(words).arg("--config").arg(settings))
 }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Layout;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Secrets {
     /// The authority's certificate. Its key is thrown away.
     pub authority: String,
@@ -28,7 +28,7 @@ impl Secrets {
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
         // etcd also checks the address that a peer dials from, which on loopback is the last.
-        let names = layout.sites.iter().chain([&Ipv4Addr::LOCALHOST]).map(Ipv4Addr::to_string);
+        let names = layout.hosts().chain([Ipv4Addr::LOCALHOST.into()]).map(|it| it.to_string());
         let mut server = CertificateParams::new(names.collect::<Vec<_>>())?;
         server.distinguished_name.push(DnType::CommonName, "Kinfold local server");
         server.use_authority_key_identifier_extension = true;
