@@ -52,7 +52,7 @@ pub fn layout(servers: &[Server], addresses: &[(String, u16)]) -> anyhow::Result
 }
 
 /// Waits until every relay listens.
-pub async fn await_relays(machine: &Machine) -> anyhow::Result<()> {
+pub(super) async fn await_relays(machine: &Machine) -> anyhow::Result<()> {
     let all = async {
         for address in machine.relays.iter().flat_map(|service| service.addresses()) {
             while TcpStream::connect(address).await.is_err() {
@@ -64,7 +64,7 @@ pub async fn await_relays(machine: &Machine) -> anyhow::Result<()> {
 }
 
 /// Runs this machine's server until the hosts have finished.
-pub async fn run(machine: &Machine, layout: &Layout) -> anyhow::Result<()> {
+pub(super) async fn run(machine: &Machine, layout: &Layout) -> anyhow::Result<()> {
     let (server, scenario) = (machine.servers[machine.index], &machine.scenario);
     let (allowed, listed) = (machine.listen.ip(), layout.host(server));
     ensure!(allowed.is_unspecified() || allowed == listed, "{server} needs --listen {listed}");

@@ -67,7 +67,10 @@ impl<'a> Lone<'a> {
     pub fn found(&self) -> anyhow::Result<()> {
         let Shared { layout, secrets, cells, .. } = &self.shared;
         match self.server {
-            Server::Bucket => return self.run().and(self.until(|| seaweed::prepare(layout))),
+            Server::Bucket => {
+                self.run()?;
+                self.until(|| seaweed::prepare(layout))?;
+            }
             Server::Relay(0) => {
                 for cell in 0..*cells {
                     let ask = |sql: &str| self.query(cell, cell % SITES, sql);
@@ -78,7 +81,11 @@ impl<'a> Lone<'a> {
                 relay::operate(&std::env::current_exe()?, &settings, &["init"])?;
             }
             Server::Relay(_) => self.until(|| ask_relay(layout, 0, "health").map(drop))?,
-            Server::Etcd(_) | Server::Copy { .. } => {}
+            Server::Copy { cell, site } => {
+                self.run()?;
+                self.until(|| self.query(cell, site, "SELECT").map(drop))?;
+            }
+            Server::Etcd(_) => {}
         }
         self.run()
     }

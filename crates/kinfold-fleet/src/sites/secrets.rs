@@ -1,11 +1,12 @@
 //! A service's passwords and certificates, made once and kept in its folder.
 
-use std::net::Ipv4Addr;
-
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair, KeyUsagePurpose};
 use serde::{Deserialize, Serialize};
 
 use super::Layout;
+
+/// etcd also checks the address that a peer dials from, and Patroni calls that one by its name.
+const LOOPBACK: [&str; 2] = ["127.0.0.1", "localhost"];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Secrets {
@@ -27,8 +28,7 @@ impl Secrets {
         authority.distinguished_name.push(DnType::CommonName, "Kinfold local authority");
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        // etcd also checks the address that a peer dials from, which on loopback is the last.
-        let names = layout.hosts().chain([Ipv4Addr::LOCALHOST.into()]).map(|it| it.to_string());
+        let names = layout.hosts().map(|it| it.to_string()).chain(LOOPBACK.map(String::from));
         let mut server = CertificateParams::new(names.collect::<Vec<_>>())?;
         server.distinguished_name.push(DnType::CommonName, "Kinfold local server");
         server.use_authority_key_identifier_extension = true;
