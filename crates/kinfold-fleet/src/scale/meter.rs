@@ -117,7 +117,7 @@ impl Meter {
         let before = std::mem::replace(&mut *self.totals.lock(), now);
         let mut row = std::mem::take(&mut *self.row.lock());
         for column in TOTALS {
-            row[column as usize] = now[column as usize].saturating_sub(before[column as usize]);
+            row[column as usize] += now[column as usize].saturating_sub(before[column as usize]);
         }
         row[Column::ResidentKib as usize] = now[Column::ResidentKib as usize];
         row[Column::TimeS as usize] = time_s;

@@ -144,7 +144,7 @@ async fn play(options: Options) -> anyhow::Result<()> {
     let (absent, listener) = roll::call(gates, machines as u64, patience, &options.out).await?;
     let file = options.out.join("gates.json");
     let machine = Machine::new(options, scenario.clone(), listed, relays, &absent)?;
-    let hosts = machine.addresses.len() - machine.relays.len();
+    let hosts = machine.addresses.len() - machine.servers.len();
     let own_part = async {
         let result = machine.run().await;
         tokio::time::sleep(LINGER).await;

@@ -65,8 +65,8 @@ pub async fn sync(phone: &Phone) -> anyhow::Result<()> {
 pub async fn fill(phone: &Phone) -> anyhow::Result<()> {
     let report = phone.sync(SYNC_MAX).await?;
     ensure!(report.idle, "a sync ran out of time");
-    let mut causes = report.shortfalls.iter().map(|it| it.cause);
-    ensure!(causes.all(|it| it == Cause::Refilling), "a sync left a mailbox unfilled");
+    let cause = report.shortfalls.iter().map(|it| it.cause).find(|it| *it != Cause::Refilling);
+    ensure!(cause.is_none(), "a sync left a mailbox unfilled: {cause:?}");
     Ok(())
 }
 
