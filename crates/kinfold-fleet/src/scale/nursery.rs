@@ -43,14 +43,17 @@ pub fn raise(
 ) -> anyhow::Result<Band> {
     let of_home = |home| layout.band(band).map(move |index| Person { home, index });
     let people: Vec<_> = layout.positions().flat_map(of_home).collect();
-    let mut nursery = Nursery::new(layout, &people, &Hash::of("fleet band", &(seed, band)), config);
+    let mut nursery =
+        Nursery::new(layout, &people, &Hash::of("fleet band", &(seed, band)), &config);
     let invite = |&person| Ok((person, nursery.invite(person)?));
     let invitations: Vec<_> = people.iter().map(invite).collect::<anyhow::Result<_>>()?;
     invitations.iter().try_for_each(|(person, to)| nursery.found(*person, to))?;
     nursery.talk()?;
     invitations.iter().try_for_each(|(person, to)| nursery.check(*person, to))?;
     let Nursery { mut cluster, phones, .. } = nursery;
-    let images = phones.into_iter().map(|(phone, id)| image(phone, &mut cluster.peers[id]));
+    let images = phones
+        .into_iter()
+        .map(|(phone, id)| image(phone, config(phone).relays, &mut cluster.peers[id]));
     let images = images.collect::<anyhow::Result<_>>()?;
     Ok(Band { invitations, images })
 }
@@ -128,10 +131,14 @@ impl Nursery {
     }
 }
 
-fn image(phone: Place, Host { disk, node, .. }: &mut Host) -> anyhow::Result<Image> {
+fn image(
+    phone: Place,
+    relays: Vec<Contact>,
+    Host { disk, node, .. }: &mut Host,
+) -> anyhow::Result<Image> {
     let mut node = node.take().context("a phone did not open")?;
-    // A guardian keeps a ward's relay until a signed list drops it, and this one ends here.
-    node.set_signed_relays(Vec::new());
+    // Only a signed list moves a journal's home, and the nursery's relay ends here.
+    node.set_signed_relays(relays);
     node.flush()?;
     node.set_online(false);
     node.flush()?;
