@@ -187,7 +187,7 @@ fn phase(run: &Run, index: usize) -> Section {
     }
     for (&wait, histogram) in &figures.waits {
         section.line(wait, spread(histogram));
-        for limit_ms in [1, 3].map(|it| it * CATCH_UP_TARGET_MS) {
+        for limit_ms in [1000, CATCH_UP_TARGET_MS, 3 * CATCH_UP_TARGET_MS] {
             if [Wait::Upload, Wait::CatchUp].contains(&wait) {
                 let label = format!("within {}", duration(limit_ms));
                 section.line(label, percent(histogram.share_within(limit_ms)));
