@@ -45,6 +45,7 @@ impl Node {
             self.home.keep_home(id);
         }
         self.home.config.is_list_signed = false;
+        self.home.keeper.well_noted.clear();
         let before = std::mem::replace(&mut self.home.config.relays, relays);
         let lists = |relays: &[Contact], peer| relays.iter().any(|relay| relay.key == peer);
         let changed = |peer| lists(&before, peer) != lists(&self.home.config.relays, peer);

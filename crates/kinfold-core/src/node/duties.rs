@@ -33,7 +33,6 @@ impl Node {
             return self.tend(id);
         }
         self.net.set_calm(id, false);
-        self.net.end_own_calm(&self.home);
         self.tend(id)?;
         let is_calm = self.has_calmed(id)?;
         self.net.set_calm(id, is_calm);

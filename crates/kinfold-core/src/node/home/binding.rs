@@ -9,7 +9,7 @@ pub(in crate::node) mod landmarks;
 mod log;
 pub(in crate::node) mod moving;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,8 @@ pub(in crate::node) struct Keeper {
     next_entry: Option<EntryKind>,
     /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
     encoded: BTreeMap<JournalId, Vec<u8>>,
+    /// The records that have not changed since a device found its note of them up to date.
+    pub well_noted: BTreeSet<JournalId>,
     /// The records that wait for a commit, each with its version before the change.
     changed: BTreeMap<JournalId, u64>,
     /// The stamp that the vault had when it was read.
@@ -508,6 +510,7 @@ impl Keeper {
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
         self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
+        self.well_noted.remove(&id);
         Ok(record)
     }
 
@@ -516,6 +519,7 @@ impl Keeper {
         let record = self.bound.records.entry(id).or_insert(new);
         self.changed.entry(id).or_insert(record.version);
         self.encoded.remove(&id);
+        self.well_noted.remove(&id);
         record
     }
 
@@ -567,6 +571,7 @@ impl Keeper {
             redos: Vec::new(),
             next_entry: None,
             encoded: BTreeMap::new(),
+            well_noted: BTreeSet::new(),
             changed: BTreeMap::new(),
             own_changed: false,
             binding_version: VAULT_VERSION,

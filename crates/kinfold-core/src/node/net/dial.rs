@@ -89,7 +89,6 @@ impl Net {
         {
             topic.mailboxes.clear();
             home.keep_home(id);
-            self.end_own_calm(home);
             home.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
         self.confirm_home(home, id)?;

@@ -121,11 +121,6 @@ impl Net {
         self.topics.get_mut(&id).into_iter().for_each(|topic| topic.waits.is_calm = is_calm);
     }
 
-    /// A device notes its seats and mailboxes in other journals, so it looks again when those may have changed.
-    pub fn end_own_calm(&mut self, home: &Home) {
-        home.own_journal().into_iter().for_each(|own| self.set_calm(own, false));
-    }
-
     /// Does what the roles have asked for in this journal.
     pub fn meet_wants(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let id = journal.id;

@@ -99,7 +99,7 @@ impl Owner<'_> {
                 self.warn_of_space(journal);
                 if may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
-                    self.unless_calm(journal, Self::note_wards)?;
+                    self.note_wards(journal)?;
                     self.repeat_stuck_deletes(journal, &device)?;
                     self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;

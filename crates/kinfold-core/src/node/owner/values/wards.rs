@@ -34,10 +34,18 @@ impl Owner<'_> {
     /// Writes a note for each journal in which this phone's seats or mailboxes have changed, and
     /// deletes the notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(in crate::node::owner) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
-        let records = self.home.keeper.records().iter().filter(|_| journal.root.chain > 0);
-        let changed = records.filter(|(id, record)| record.noted != self.note_digest(**id, record));
-        for id in changed.map(|(id, _)| *id).collect::<Vec<JournalId>>() {
+        let keeper = &self.home.keeper;
+        debug_assert!(keeper.records().iter().all(|(id, record)| {
+            !keeper.well_noted.contains(id) || record.noted == self.note_digest(*id, record)
+        }));
+        let ids = keeper.records().keys().filter(|_| journal.root.chain > 0);
+        for id in Vec::from_iter(ids.copied().filter(|id| !keeper.well_noted.contains(id))) {
             let record = self.home.keeper.record(id)?;
+            let noted = self.note_digest(id, record);
+            if record.noted == noted {
+                self.home.keeper.well_noted.insert(id);
+                continue;
+            }
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
             let (mailboxes, home) = self.home.mailboxes_to_name(id);
@@ -46,7 +54,6 @@ impl Owner<'_> {
             let invitation =
                 Invitation { mailboxes, home, terms, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
-            let noted = self.note_digest(id, record);
             let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
