@@ -40,22 +40,27 @@ pub(crate) fn entropy() -> Result<[u8; 32]> {
     Ok(bytes)
 }
 
-/// Reads a file of settings. An error is one line, which quotes the line at fault unless that may hold a password.
+/// Reads a file of settings. An error is one line, which quotes the line at fault unless that may hold a secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
     let text = read_text(path)?;
     toml::from_str(&text).map_err(|error| {
         let span = error.span().filter(|span| span.end > 0);
-        let place = span.and_then(|span| text.get(..span.start)).map(|before| {
-            let index = before.matches('\n').count();
-            let line = text.lines().nth(index).unwrap_or_default().trim();
-            match line.contains("password") || (line.contains("://") && line.contains('@')) {
-                true => format!(", line {}", index + 1),
-                false => format!(", line {} `{line:.60}`", index + 1),
-            }
-        });
-        let why = error.message().trim().replace('\n', " ");
-        Error::Invalid(format!("{}{}: {why}", path.display(), place.unwrap_or_default()))
+        let index = span.and_then(|it| text.get(..it.start)).map(|it| it.matches('\n').count());
+        let line = text.lines().nth(index.unwrap_or(0)).unwrap_or_default().trim();
+        let mut why = error.message().trim().replace('\n', " ");
+        let mut place = index.map_or(String::new(), |index| format!(", line {}", index + 1));
+        if !may_hold_secret(line) {
+            place.extend(index.map(|_| format!(" `{line:.60}`")));
+        } else if let Some((first, last)) = why.find("string \"").zip(why.rfind('"')) {
+            why.replace_range(first..=last, "string");
+        }
+        Error::Invalid(format!("{}{place}: {why}", path.display()))
     })
+}
+
+fn may_hold_secret(line: &str) -> bool {
+    ["password", "secret", "token"].iter().any(|word| line.to_lowercase().contains(word))
+        || (line.contains("://") && line.contains('@'))
 }
 
 /// Wraps an I/O error, saying what could not be done.

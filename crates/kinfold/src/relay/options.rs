@@ -106,7 +106,7 @@ impl RelayOptions {
         if let Some(mail) = &self.urgent_mail {
             mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
-        self.service.as_ref().map_or(Ok(()), ServiceOptions::check)?;
+        self.service.iter().try_for_each(|it| it.check().and_then(|()| it.check_sites()))?;
         self.bucket.iter().try_for_each(BucketOptions::check)?;
         check_relays(&self.relays)
     }
@@ -229,9 +229,21 @@ mod tests {
             ("[urgent_mail]", "command"),
             ("[urgent_mail]\nurl = 'localhost/wake'", "url"),
             ("[urgent_mail]\nurl = 'http://localhost/wake'\npushes = 0", "pushes"),
+            ("[urgent_mail]\ntoken = 'hunter2'", "`token`"),
+            ("[bucket]\nAWS_SECRET_ACCESS_KEY=hunter2", "line 2"),
+            ("[service.cells]\na = 'postgres://k:hunter2@a'", "line 2"),
+            (
+                "[service]\nsite = 'A'\ncells.one = { a = 'host=a user=k', b = 'host=b user=k' }",
+                "a, b",
+            ),
+            (
+                "[service]\nsite = 'a'\ncells.one = { a = 'host=a user=k', b = 'host=a user=k' }",
+                "a:5432",
+            ),
         ] {
             let error = load(text).1.unwrap_err().to_string();
             assert!(error.contains(culprit) && error.contains("relay.toml"), "{error}");
+            assert!(!error.contains("hunter2"), "{error}");
         }
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::path::{Path, PathBuf};
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use tokio_postgres::Config;
 use tokio_postgres::config::{Host, SslMode};
@@ -52,6 +53,28 @@ impl ServiceOptions {
             }
         }
         Ok(())
+    }
+
+    /// Mistakes that would show only when a site fails.
+    pub(crate) fn check_sites(&self) -> Result<()> {
+        for (cell, copies) in &self.cells {
+            let addresses =
+                copies.iter().flat_map(|(site, text)| parse_connection(cell, site, text));
+            if let Some(address) = addresses.map(|it| it.1).duplicates().next() {
+                return Err(Error::Invalid(format!(
+                    "`service.cells.{cell}` has {address} in two sites: give each copy's own address"
+                )));
+            }
+        }
+        let sites = || self.cells.values().flat_map(BTreeMap::keys).unique();
+        match sites().contains(&self.site) {
+            true => Ok(()),
+            false => Err(Error::Invalid(format!(
+                "`service.site` is {}, but must be one of the cells' sites: {}",
+                self.site,
+                sites().join(", ")
+            ))),
+        }
     }
 
     pub(crate) fn within(self, folder: &Path) -> Self {
