@@ -15,4 +15,5 @@ mod launcher;
 mod pushes;
 mod store;
 mod support;
+mod upgrades;
 mod witness;

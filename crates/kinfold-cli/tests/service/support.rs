@@ -7,7 +7,7 @@ use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use kinfold_fleet::sites::{Plan, Service};
+use kinfold_fleet::sites::{Plan, Server, Service};
 use tempfile::TempDir;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_kinfold");
@@ -29,6 +29,19 @@ impl Rig {
         let dir = tempfile::tempdir().unwrap();
         let service = Service::start(Path::new(PROGRAM), &dir.path().join("service"), plan);
         Self { service: service.unwrap(), dir }
+    }
+
+    /// The sum over all relays of the samples whose names begin with `kinfold_` and `metric`.
+    pub fn total(&self, metric: &str) -> u64 {
+        let (relays, name) =
+            (self.servers(|it| matches!(it, Server::Relay(_))), format!("kinfold_{metric}"));
+        let all =
+            String::from_iter((0..relays.len()).map(|it| self.ask_relay(it, "metrics").unwrap()));
+        let samples = all.lines().filter(|line| line.starts_with(&name));
+        samples
+            .map(|it| it.rsplit_once(' ').unwrap().1.parse::<u64>().unwrap())
+            .reduce(|a, b| a + b)
+            .unwrap()
     }
 }
 

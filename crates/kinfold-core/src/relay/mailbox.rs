@@ -437,6 +437,7 @@ impl Mailbox {
             self.effects.is_urgent |= needs.is_some();
             self.effects.posts.extend(needs);
         }
+        self.effects.posts.extend(relay.time_news((journal, rows), now)?);
         self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
         journal.compact(rows)?;
         if journal.epoch.has_ended() && !had_ended {

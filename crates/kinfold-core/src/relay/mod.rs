@@ -26,6 +26,7 @@ mod node;
 mod objects;
 mod offers;
 mod passes;
+mod quorum_waits;
 mod refill;
 mod seats;
 mod sweep;
@@ -36,7 +37,7 @@ mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::cells::{
@@ -88,6 +89,8 @@ pub struct Mailboxes {
     absences: Mutex<absence::Absences>,
     counters: Mutex<Counters>,
     waking: OnceLock<Arc<Waking>>,
+    timekeeper: OnceLock<quorum_waits::Timekeeper>,
+    is_leaving: AtomicBool,
 }
 
 #[derive(Default)]
@@ -138,7 +141,15 @@ impl Mailboxes {
             absences: Default::default(),
             counters: Default::default(),
             waking: OnceLock::new(),
+            timekeeper: OnceLock::new(),
+            is_leaving: false.into(),
         })
+    }
+
+    /// From now on each link sends its phone to another relay of the service, once it has answered what it has read.
+    pub fn send_phones_away(&self) {
+        self.is_leaving.store(true, SeqCst);
+        lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
     }
 
     /// Has the mailboxes tell `waking` whom they wait for. Call it once, before the first visit.

@@ -206,6 +206,7 @@ impl Mailboxes {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
+            self.time_swept(journal, rows, now)?;
             self.objects.sweep(journal, rows, now)?;
             // Guardians that have yet to wake may find a cancel nowhere else.
             let unasked_s_max = match has_moved && !journal.is_opposed(rows)? {

@@ -214,10 +214,11 @@ impl Visit {
         let is_idle = self.session.is_idle()
             && (self.batches.is_empty() && self.put_off.is_empty() && self.held.is_empty());
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
-        let is_cut_off = self.relay.depot.is_cut_off();
-        if (is_evicted || is_cut_off) && !self.is_over {
+        let goes_elsewhere = self.relay.depot.is_cut_off()
+            || (self.relay.is_leaving.load(Relaxed) && !self.may_take_again());
+        if (is_evicted || goes_elsewhere) && !self.is_over {
             let busy = Message::Busy { retry_ms: BUSY_MS };
-            self.turn_away(if is_cut_off { Message::Elsewhere } else { busy });
+            self.turn_away(if goes_elsewhere { Message::Elsewhere } else { busy });
             frames.extend(self.session.take_frames(now_ms, &mut self.counters));
         }
         if self.counters != Counters::default() {
@@ -228,7 +229,9 @@ impl Visit {
 
     /// Whether to give it another frame. Frames that wait for a commit are kept, so there is a bound.
     pub fn takes_frames(&self) -> bool {
-        self.held.is_empty() || self.unconfirmed_bytes < self.relay.limits.link_window_bytes
+        self.held.is_empty()
+            || (self.unconfirmed_bytes < self.relay.limits.link_window_bytes
+                && !self.relay.is_leaving.load(Relaxed))
     }
 
     /// The monotonic time at which to work again.

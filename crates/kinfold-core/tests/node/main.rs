@@ -25,6 +25,7 @@ mod live;
 mod mailboxes;
 mod moving;
 mod offers;
+mod operator;
 mod orphans;
 mod out_of_reach;
 mod outdated;

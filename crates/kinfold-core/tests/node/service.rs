@@ -7,7 +7,7 @@ use kinfold_core::*;
 
 use crate::world::*;
 
-const RELAYS: usize = 6;
+pub const RELAYS: usize = 6;
 
 /// A world with no identity yet. Phone `i` goes to relay `i % 6`, which is in site `i % 3`.
 pub fn unfounded(cells: Cell) -> (World, Service) {
@@ -34,7 +34,7 @@ pub fn founded(cells: Cell) -> (World, Service) {
     (world, service)
 }
 
-fn stored(world: &World, service: &Service) -> Vec<FactId> {
+pub fn stored(world: &World, service: &Service) -> Vec<FactId> {
     tap::stored(service.rows(world.journal), world.journal, 0).unwrap().0
 }
 

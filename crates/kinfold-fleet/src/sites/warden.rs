@@ -19,8 +19,8 @@ use rustix::process::{Pid, Signal, WaitOptions, getpid, kill_process, wait};
 use serde::{Deserialize, Serialize};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use super::family;
 use super::recipe::Recipe;
+use super::{Server, Service, State, family};
 use crate::run::child;
 use crate::run::usage::Usage;
 
@@ -30,6 +30,8 @@ const TICK: Duration = Duration::from_millis(250);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 /// How long PostgreSQL gets to give back its shared memory, when the service ends.
 const FAREWELL: Duration = Duration::from_secs(2);
+/// How long a server gets after SIGTERM, as under systemd.
+const STOP_PATIENCE: Duration = Duration::from_secs(90);
 
 /// What a warden is told. It answers each with its [`Status`], once it has done it.
 #[derive(Serialize, Deserialize)]
@@ -37,6 +39,8 @@ pub enum Order {
     /// Let the server run in this folder. One that is alive keeps the recipe that it started with.
     Run(Recipe, PathBuf),
     Freeze,
+    /// Send it SIGTERM, and wait until it has ended.
+    Stop,
     Kill,
     /// Leave all that was used so far out of the usage.
     StartMeter,
@@ -55,6 +59,14 @@ pub struct Status {
 pub struct Warden {
     process: Child,
     answers: Box<dyn Iterator<Item = Status> + Send + Sync>,
+}
+
+impl Service {
+    /// Sends a relay SIGTERM, and returns once it has ended. [`Service::set_relays`] starts it again.
+    pub fn stop_relay(&self, index: usize) -> anyhow::Result<()> {
+        let relay = [Server::Relay(index)];
+        self.tell(&relay, &Order::Stop).and_then(|()| self.set(&relay, State::Down))
+    }
 }
 
 impl Warden {
@@ -135,6 +147,7 @@ impl Ward {
                 signal_all(Signal::CONT);
             }
             Order::Freeze => self.freeze(),
+            Order::Stop => self.stop(),
             Order::Kill => self.kill(),
             Order::StartMeter => {
                 self.peak_rss_bytes = 0;
@@ -178,6 +191,21 @@ impl Ward {
         signal_all(Signal::STOP);
     }
 
+    fn stop(&mut self) {
+        self.should_run = false;
+        self.first.into_iter().for_each(|first| signal(first, Signal::TERM));
+        self.kill_after(STOP_PATIENCE);
+    }
+
+    /// Kills whatever has not ended by itself in this time.
+    fn kill_after(&mut self, patience: Duration) {
+        let start = Instant::now();
+        while self.bury() && start.elapsed() < patience {
+            thread::sleep(Duration::from_millis(10));
+        }
+        self.kill();
+    }
+
     /// All are frozen first, so that none sees another die and says goodbye.
     fn kill(&mut self) {
         self.freeze();
@@ -197,11 +225,7 @@ impl Drop for Ward {
             signal(child, if self.first == Some(child) { Signal::KILL } else { Signal::QUIT });
         }
         signal_all(Signal::CONT);
-        let start = Instant::now();
-        while self.bury() && start.elapsed() < FAREWELL {
-            thread::sleep(Duration::from_millis(10));
-        }
-        self.kill();
+        self.kill_after(FAREWELL);
     }
 }
 

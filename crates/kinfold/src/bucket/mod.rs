@@ -20,7 +20,6 @@ use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
-use serde::Serialize;
 use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
@@ -62,7 +61,7 @@ struct Shared {
     counts: Counts,
 }
 
-#[derive(Default, Serialize)]
+#[derive(Default)]
 pub(crate) struct Counts {
     pub puts: AtomicU64,
     pub put_bytes: AtomicU64,

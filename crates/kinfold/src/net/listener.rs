@@ -51,6 +51,12 @@ impl Listener {
         self.port.address
     }
 
+    /// Refuses all further connections, and leaves those that there are.
+    #[cfg(feature = "relay")]
+    pub(crate) fn close_port(&self) {
+        self.port.incoming.0.lock().take();
+    }
+
     pub(crate) fn handshakes(&self) -> Arc<Mutex<Handshakes>> {
         self.hosts.handshakes.clone()
     }

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::admission::Admitting;
 use super::urgent::Pusher;
 use super::waits::Waits;
-use super::{RelayOptions, guest, hauls};
+use super::{RelayOptions, guest, hauls, leaving};
 use crate::bucket::OpenBucket;
 use crate::driver::{Clock, REOPEN_MAX, REOPEN_MIN};
 use crate::net::{Credentials, Handshakes, Host, Settings};
@@ -125,6 +125,7 @@ impl Keeper {
             started => started?,
         };
         service.pusher.iter().for_each(|pusher| mailboxes.wake_phones(pusher.waking.clone()));
+        service.options.metrics.inspect(|_| service.waits.quorum.follow(&mailboxes));
         let host = Host::new(&service.settings, service.credentials.clone(), &service.killed);
         host.old_keys.get_or_init(|| service.old_keys.clone());
         let (asked, shared) = (Arc::downgrade(&mailboxes), service.clone());
@@ -155,6 +156,9 @@ impl Keeper {
                 break Stop::Disk(error);
             }
         };
+        if matches!(stop, Stop::Close) && admitting.cells.is_some() {
+            leaving::send_phones_away(&self.listener, &host, &mailboxes);
+        }
         self.listener.remove(&host);
         host.cut();
         drop(hauls);

@@ -1,7 +1,8 @@
 //! `/metrics` in Prometheus's text format, and `/health`.
 
+mod figures;
+
 use std::convert::Infallible;
-use std::fmt::Write;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak, mpsc};
@@ -12,13 +13,14 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
-use kinfold_core::{Bucket, DiskError, TEND_MS};
-use serde::Serialize;
+use kinfold_core::{DiskError, TEND_MS};
+use prometheus_client::encoding::prometheus_text;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::keeper::{Opening, Service};
+pub use self::figures::QuorumWaits;
+use super::keeper::Service;
 use crate::files::cannot;
 use crate::net::{Incoming, Port};
 use crate::{Error, Result};
@@ -32,8 +34,6 @@ const UNTENDED_MS_MAX: u64 = TEND_MS + 5_000;
 /// How often the relay's runtime shows that it turns, and how long it may fail to.
 const TURN_EVERY: Duration = Duration::from_secs(1);
 const UNTURNED_MS_MAX: u64 = 10_000;
-/// The counters that can go down.
-const GAUGES: [&str; 3] = ["links", "channels", "held_bytes"];
 
 /// It has a thread of its own, so it answers even if all others are stuck on the disk.
 pub struct Server {
@@ -95,72 +95,21 @@ fn respond(path: &str, service: &Service) -> Response<String> {
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error}\n")),
     };
     let (status, body) = match path {
-        "/metrics" => answer(Ok(measure(service))),
+        "/metrics" => answer(measure(service)),
         "/health" => answer(check_health(service)),
         _ => (StatusCode::NOT_FOUND, "this port serves /metrics and /health\n".into()),
     };
     let mut response = Response::new(body);
     *response.status_mut() = status;
-    let text = HeaderValue::from_static("text/plain; version=0.0.4; charset=utf-8");
+    let text = HeaderValue::from_static(prometheus_text::CONTENT_TYPE);
     response.headers_mut().insert(CONTENT_TYPE, text);
     response
 }
 
-/// While the disk is down, it leaves out what only the open mailboxes know.
-fn measure(service: &Service) -> String {
-    let (opening, directory, mut text) =
-        (service.opening(), &service.settings.directory, String::new());
-    add(&mut text, "disk_open", u8::from(opening.is_ok()), true);
-    if let Ok(Opening { mailboxes, cells, host, .. }) = opening.as_deref() {
-        if let Some(cells) = cells {
-            text.push_str("# TYPE kinfold_cell_up gauge\n");
-            for (cell, health) in cells.health() {
-                writeln!(text, "kinfold_cell_up{{cell=\"{cell}\"}} {}", u8::from(health.is_ok()))
-                    .ok();
-            }
-        }
-        add_fields(&mut text, "", mailboxes.counters(), |name| GAUGES.contains(&name));
-        mailboxes
-            .journal_count()
-            .into_iter()
-            .for_each(|count| add(&mut text, "journals", count, true));
-        add(&mut text, "connections", host.connection_count(), true);
-        add(&mut text, "inbound_bytes", host.arriving_bytes(), true);
-        add(&mut text, "outbound_bytes", host.outbound_bytes.load(Relaxed), true);
-        add(&mut text, "backlog_bytes", mailboxes.backlog_bytes(), true);
-    }
-    add_fields(&mut text, "tcp_", service.settings.meter.read(), |_| false);
-    add(&mut text, "disk_failures", service.disk_failures.load(Relaxed), false);
-    add(&mut text, "relays", directory.relays().len(), true);
-    add(&mut text, "relay_list_version", directory.version().unwrap_or(0), true);
-
-    if let Some(bucket) = &service.bucket {
-        add(&mut text, "bucket_up", u8::from(bucket.client.is_up()), true);
-        add(
-            &mut text,
-            "bucket_hauls",
-            opening.as_ref().map_or(0, |it| it.mailboxes.haul_count()),
-            true,
-        );
-        add_fields(&mut text, "bucket_", bucket.client.counts(), |_| false);
-    }
-    if let Some(pusher) = &service.pusher {
-        add_fields(&mut text, "", &*pusher.counts, |_| false);
-        add(&mut text, "push_phones", pusher.waking.phones(), true);
-    }
-    let handshakes = service.handshakes.lock().clone();
-    add(&mut text, "handshakes_failed", handshakes.failed, false);
-    add(&mut text, "handshakes_refused", handshakes.refused, false);
-    add(&mut text, "connections_over_address_bound", handshakes.over_address_bound, false);
-    text.push_str("# TYPE kinfold_handshakes_total counter\n");
-    for (version, count) in handshakes.versions {
-        writeln!(text, "kinfold_handshakes_total{{wire_version=\"{version}\"}} {count}").ok();
-    }
-    let [backlog, hurried] = &service.waits.frames;
-    hurried.write(&mut text, "hurried_frame");
-    backlog.write(&mut text, "other_frame");
-    service.waits.disk.write(&mut text, "disk_work");
-    text
+fn measure(service: &Service) -> Result<String> {
+    let mut text = String::new();
+    let encoded = prometheus_text::encode(&mut text, &figures::gather(service));
+    encoded.map(|()| text).map_err(|error| Error::Io(format!("cannot write the metrics: {error}")))
 }
 
 fn check_health(service: &Service) -> Result<String> {
@@ -179,21 +128,4 @@ fn check_health(service: &Service) -> Result<String> {
         ..=UNTENDED_MS_MAX => Ok("ok\n".into()),
         since_ms => Err(Error::Io(format!("the disk has not been synced for {since_ms} ms"))),
     }
-}
-
-/// One metric for each field of `numbers`, so that a new counter needs no line here.
-fn add_fields(
-    text: &mut String,
-    prefix: &str,
-    numbers: impl Serialize,
-    is_gauge: fn(&str) -> bool,
-) {
-    for (name, value) in toml::Table::try_from(numbers).unwrap_or_default() {
-        add(text, &format!("{prefix}{name}"), value, is_gauge(&name));
-    }
-}
-
-fn add(text: &mut String, name: &str, value: impl std::fmt::Display, is_gauge: bool) {
-    let (suffix, kind) = if is_gauge { ("", "gauge") } else { ("_total", "counter") };
-    writeln!(text, "# TYPE kinfold_{name}{suffix} {kind}\nkinfold_{name}{suffix} {value}").ok();
 }

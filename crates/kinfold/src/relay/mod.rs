@@ -4,9 +4,9 @@ mod admission;
 mod descriptors;
 mod guest;
 mod hauls;
-mod histogram;
 mod import;
 mod keeper;
+mod leaving;
 mod metrics;
 mod options;
 mod stores;
@@ -175,7 +175,8 @@ impl Relay {
         result.unwrap_or_else(|| Err(Error::Io("the relay panicked".into())))
     }
 
-    /// Commits the mailboxes, and returns once the ports and the data folder are free.
+    /// Commits the mailboxes, and returns once the ports and the data folder are free. A relay of a
+    /// service first sends its phones to the others, which takes 3 s at most.
     pub async fn close(&self) -> Result<()> {
         self.0.metrics.lock().take();
         self.0.service.stop.send(Stop::Close).ok();

@@ -4,11 +4,12 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use prometheus_client::metrics::histogram::Histogram;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::task::JoinHandle;
 
-use super::histogram::Histogram;
+use super::metrics::QuorumWaits;
 use crate::Result;
 use crate::files::cannot;
 
@@ -17,6 +18,7 @@ use crate::files::cannot;
 const IDLE_MAX: Duration = Duration::from_secs(u32::MAX as u64);
 /// Room for each cell's commit and for the relay list. A thread starts only when it is needed.
 const SPAWNED_MAX: usize = 1 + 1024;
+const BOUNDS_S: [f64; 11] = [0.0001, 0.0003, 0.001, 0.003, 0.01, 0.05, 0.1, 0.3, 1.0, 3.0, 10.0];
 
 pub struct Waits {
     /// Only its blocking threads are used. It is `None` once this is being dropped.
@@ -29,6 +31,7 @@ pub struct Waits {
     pub frames: [Histogram; 2],
     /// How long work on the disk's threads took, without its wait for one.
     pub disk: Histogram,
+    pub quorum: QuorumWaits,
 }
 
 impl Waits {
@@ -38,9 +41,10 @@ impl Waits {
         pool.max_blocking_threads(2 * disk_threads_max.div_ceil(2) + SPAWNED_MAX);
         pool.thread_keep_alive(IDLE_MAX);
         let pool = pool.thread_name("kinfold-disk").build().map_err(cannot("start a runtime"))?;
-        let (handle, (frames, disk)) = (pool.handle().clone(), Default::default());
+        let (handle, histogram) = (pool.handle().clone(), || Histogram::new(BOUNDS_S));
+        let (frames, disk, quorum) = ([histogram(), histogram()], histogram(), QuorumWaits::new());
         drop(handle.spawn_blocking(|| {}));
-        Ok(Self { pool: Some(pool), handle, threads, frames, disk })
+        Ok(Self { pool: Some(pool), handle, threads, frames, disk, quorum })
     }
 
     /// Runs work of which only one piece is open at a time.
@@ -52,7 +56,7 @@ impl Waits {
     }
 
     pub fn note_frame(&self, is_hurried: bool, took: Duration) {
-        self.frames[usize::from(is_hurried)].add(took);
+        self.frames[usize::from(is_hurried)].observe(took.as_secs_f64());
     }
 
     pub async fn on_disk_thread<T: Send + 'static>(
@@ -66,7 +70,7 @@ impl Waits {
             (work(), start.elapsed())
         };
         let (result, took) = self.spawn(work).await?;
-        self.disk.add(took);
+        self.disk.observe(took.as_secs_f64());
         Ok(result)
     }
 }

@@ -12,6 +12,7 @@ use tokio_postgres::Row;
 use tokio_util::sync::CancellationToken;
 
 use super::copies::Copies;
+use super::meter::{CellMeter, Meter};
 use super::news::Outbox;
 use super::primary::Primary;
 use super::session::{Session, Values};
@@ -39,6 +40,9 @@ pub struct CellLine {
     pub confirmed: AtomicI64,
     pub seen: Mutex<Seen>,
     pub outbox: Outbox,
+    /// Those that could confirm a commit, when the primary was last inspected.
+    pub standbys: AtomicI64,
+    pub(super) meter: CellMeter,
 }
 
 /// The connections to one primary, until a write or the watch fails.
@@ -60,10 +64,10 @@ struct Pool {
 }
 
 impl CellLine {
-    pub fn new(copies: Copies, writer: i64) -> Self {
+    pub fn new(copies: Copies, writer: i64, meter: &Meter) -> Self {
         let link = RwLock::new(Err(Error::Io(format!("cell {} has yet to answer", copies.cell))));
-        let (confirmed, seen, outbox) = Default::default();
-        Self { copies, link, writer, confirmed, seen, outbox }
+        let (confirmed, seen, outbox, standbys) = Default::default();
+        Self { meter: meter.of(&copies), copies, link, writer, confirmed, seen, outbox, standbys }
     }
 
     pub fn link(&self) -> Result<Arc<Link>> {

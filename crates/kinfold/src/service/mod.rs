@@ -9,6 +9,7 @@ mod copies;
 mod draft;
 mod leaves;
 mod lists;
+mod meter;
 mod news;
 mod operator;
 mod options;
@@ -21,9 +22,12 @@ mod session;
 mod watch;
 
 pub use self::lists::{Followed, List};
+pub(crate) use self::meter::CellReading;
 pub use self::operator::{CellStatus, CopyStatus, ServiceOperator, ServiceStatus, check_backup};
 pub use self::options::ServiceOptions;
 pub use self::postgres::Postgres;
+#[doc(hidden)]
+pub use self::schema::Migration;
 
 /// The key that all relays of a service share. A relay must not make one of its own.
 pub(crate) fn open_shared_key(

@@ -20,6 +20,7 @@ use super::ServiceOptions;
 use super::cell::CellLine;
 use super::copies::Copies;
 use super::leaves::{LeafName, Leaves};
+use super::meter::Meter;
 use super::partitions::{PARTITIONS, Partitions, Place, partition_of};
 use super::reads::or_unserved;
 use super::session::column;
@@ -48,6 +49,7 @@ pub(super) struct Shared {
     pub cells: Vec<CellLine>,
     pub partitions: RwLock<Partitions>,
     pub leaves: Leaves,
+    pub meter: Meter,
     /// What the cells last said, and what the open mailboxes have yet to commit.
     pub held_bytes: AtomicI64,
     hearer: OnceLock<Hearer>,
@@ -69,12 +71,14 @@ impl Postgres {
             .enable_all()
             .build()
             .map_err(cannot("start a runtime"))?;
+        let meter = Meter::new();
         let shared = Arc::new(Shared {
             key,
             site: options.site.clone(),
             takes_duties: false.into(),
             partitions: Partitions::new(copies.len()).into(),
-            cells: copies.into_iter().map(|copies| CellLine::new(copies, writer)).collect(),
+            cells: copies.into_iter().map(|copies| CellLine::new(copies, writer, &meter)).collect(),
+            meter,
             leaves: Leaves::new(leaf_cache_bytes),
             held_bytes: 0.into(),
             hearer: OnceLock::new(),
@@ -185,7 +189,8 @@ impl Cells for Postgres {
     }
 
     fn commit(&self, cell: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
-        self.shared.commit(self.shared.cell(cell), swaps)
+        let cell = self.shared.cell(cell);
+        cell.meter.count(swaps, |swaps| self.shared.commit(cell, swaps))
     }
 
     fn seats(

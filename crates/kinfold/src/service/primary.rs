@@ -71,6 +71,11 @@ impl Primary {
         }
     }
 
+    /// How many of those there were.
+    pub fn standbys(&self) -> i64 {
+        self.senders.len() as i64
+    }
+
     /// Runs a statement that returns one row, and [confirms](Self::confirm) it, mostly in one round trip.
     pub async fn write(&mut self, sql: &'static str, values: Values<'_>) -> Result<Row> {
         let due = Instant::now() + self.session.socket.deadline;

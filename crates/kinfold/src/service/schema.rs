@@ -1,22 +1,33 @@
 //! A cell's tables, and the migrations that lead to them.
 //!
 //! Whoever connects first migrates, in one transaction and under a lock. A migration that only adds, such as a
-//! function with the next number in its name, breaks nothing, so relays of the release before go on.
+//! function with the next number in its name, breaks nothing, so relays of the release before go on. One that alters
+//! several tables should first take the lock `fence()`, which waits for their commits.
+
+use std::time::Duration;
 
 use kinfold_core::PeerKey;
 
 use super::session::{Session, column};
 use crate::Result;
 
-struct Migration {
-    sql: &'static str,
+/// One step of the schema.
+pub struct Migration {
+    /// Its statements.
+    pub sql: &'static str,
     /// Whether a program that does not know it must stop.
-    is_breaking: bool,
+    pub is_breaking: bool,
 }
 
 const MIGRATIONS: [Migration; 1] =
     [Migration { sql: include_str!("schema/1.sql"), is_breaking: true }];
-pub const VERSION: i32 = MIGRATIONS.len() as i32;
+const VERSION: i32 = MIGRATIONS.len() as i32;
+
+/// A migration may have much more to do than a request. If it were given up, each new try would hold up the relays again.
+const DEADLINE: Duration = Duration::from_secs(120);
+/// Relays queue behind a migration that waits for a table, as during a `pg_dump`. So it soon gives way, and is tried again.
+const BEGIN: &str =
+    "begin; select pg_advisory_xact_lock(7741532115); set local lock_timeout = '100ms'";
 
 /// Gives every partition of the cell a new generation.
 pub const RENEW: &str = "select pg_advisory_xact_lock(fence());
@@ -25,18 +36,24 @@ pub const RENEW: &str = "select pg_advisory_xact_lock(fence());
 
 /// Makes the tables, or brings them up to date.
 pub async fn migrate(session: &mut Session) -> Result<()> {
-    if version(session).await? < VERSION {
-        session.script("begin; select pg_advisory_xact_lock(7741532115)").await?;
-        let done = version(session).await?;
-        for (number, Migration { sql, is_breaking }) in
-            (1..).zip(&MIGRATIONS).filter(|it| it.0 > done)
-        {
-            session.script(sql).await?;
-            session.rows("insert into migrations values ($1, $2)", &[&number, is_breaking]).await?;
-        }
-        session.script("commit").await?;
-    }
+    migrate_with(session, &[]).await?;
     refuse_newer(session).await
+}
+
+/// The same as a program would that also knows the `later` migrations.
+pub async fn migrate_with(session: &mut Session, later: &[Migration]) -> Result<()> {
+    if version(session).await? >= VERSION + later.len() as i32 {
+        return Ok(());
+    }
+    session.script(BEGIN).await?;
+    let (done, known) = (version(session).await?, MIGRATIONS.iter().chain(later));
+    let usual = std::mem::replace(&mut session.socket.deadline, DEADLINE);
+    for (number, Migration { sql, is_breaking }) in (1i32..).zip(known).skip(done as usize) {
+        session.script(sql).await?;
+        session.rows("insert into migrations values ($1, $2)", &[&number, is_breaking]).await?;
+    }
+    session.socket.deadline = usual;
+    session.script("commit").await
 }
 
 pub async fn refuse_newer(session: &mut Session) -> Result<()> {

@@ -31,9 +31,13 @@ pub struct Seen {
     partitions_stamp: i64,
     pub banned_stamp: i64,
     pub admitted_stamp: i64,
-    held_bytes: i64,
+    pub held_bytes: i64,
     pub mailboxes: i64,
     relays: i64,
+    /// How many it serves.
+    pub partitions: i64,
+    /// The log that the slowest standby has yet to flush.
+    pub lag_bytes: i64,
     pub has_lease: bool,
     /// The primary's wall clock in milliseconds, and when it was read.
     pub clock: Option<(i64, Instant)>,
@@ -86,6 +90,7 @@ impl Watch<'_> {
         self.sign_in(session).await?;
         let (mut listening, _) = cell.copies.all[primary.index].reach(None).await?;
         let nearest = cell.copies.all.iter().position(|copy| copy.site == self.store.site);
+        cell.standbys.store(primary.standbys(), Relaxed);
         let link = Arc::new(Link::new(primary, nearest));
         cell.write(&link, BARRIER, &[], 0).await?;
         listening.script(LISTEN).await?;
@@ -119,7 +124,8 @@ impl Watch<'_> {
         loop {
             let confirmed = self.cell.confirmed.load(SeqCst);
             sleep(BEAT).await;
-            self.cell.with_writer(link, Primary::inspect).await?;
+            let inspect = async |it: &mut Primary| it.inspect().await.map(|()| it.standbys());
+            self.cell.standbys.store(self.cell.with_writer(link, inspect).await?, Relaxed);
             if confirmed == self.cell.confirmed.load(SeqCst) {
                 self.cell.write(link, BARRIER, &[], 0).await?;
             }
@@ -179,16 +185,19 @@ impl Watch<'_> {
     async fn look(&self, session: &mut Session, has_lease: bool) -> Result<()> {
         let sql =
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
-                (extract(epoch from clock_timestamp()) * 1000)::bigint
+                (extract(epoch from clock_timestamp()) * 1000)::bigint,
+                (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders())
             from cell, sums";
         let row = session.row(sql, &[]).await?;
-        let seen = Seen {
+        let mut seen = Seen {
             partitions_stamp: column(&row, 0)?,
             banned_stamp: column(&row, 1)?,
             admitted_stamp: column(&row, 2)?,
             held_bytes: column(&row, 3)?,
             mailboxes: column(&row, 4)?,
             relays: column(&row, 5)?,
+            partitions: self.cell.seen.lock().partitions,
+            lag_bytes: column(&row, 7)?,
             has_lease,
             clock: Some((column(&row, 6)?, Instant::now())),
         };
@@ -199,6 +208,7 @@ impl Watch<'_> {
                 let (number, generation) = (number as usize % PARTITIONS, generation as u64);
                 claims.push(Claim { number, moves: column(&row, 1)?, generation });
             }
+            seen.partitions = claims.len() as i64;
             self.store.partitions.write().hear(self.number, claims);
         }
         let before = std::mem::replace(&mut *self.cell.seen.lock(), seen);

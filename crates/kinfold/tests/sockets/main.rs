@@ -4,6 +4,7 @@
 
 mod bucket;
 mod cluster;
+mod monitoring;
 mod moves;
 mod passes;
 mod phone;

@@ -16,7 +16,6 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use kinfold_core::{PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking};
-use serde::Serialize;
 
 use self::provider::Providers;
 use self::queue::{Desk, Queue};
@@ -30,13 +29,13 @@ use crate::{Hook, Result, files};
 const PLAN_EVERY: Duration = Duration::from_millis(100);
 
 /// What became of the pushes since the relay started.
-#[derive(Default, Serialize)]
+#[derive(Default)]
 pub(super) struct Counts {
-    pushes_planned: AtomicU64,
-    pushes_delivered: AtomicU64,
-    pushes_dropped: AtomicU64,
-    push_requests_failed: AtomicU64,
-    push_tokens_dead: AtomicU64,
+    pub pushes_planned: AtomicU64,
+    pub pushes_delivered: AtomicU64,
+    pub pushes_dropped: AtomicU64,
+    pub push_requests_failed: AtomicU64,
+    pub push_tokens_dead: AtomicU64,
 }
 
 /// A relay's plan of pushes, and the queues that they go into.

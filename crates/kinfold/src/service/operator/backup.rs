@@ -1,6 +1,6 @@
 //! A file with all partitions, which can be restored to any number of cells.
 //!
-//! It is [`MAGIC`], the schema's version and the service's key, and then for each partition in turn its records and an
+//! It is [`MAGIC`], [`VERSION`] and the service's key, and then for each partition in turn its records and an
 //! empty one. A record is its length in 4 bytes, its checksum in 8, the number of its table, and rows in the binary
 //! form of `COPY`.
 
@@ -15,10 +15,11 @@ use super::ServiceOperator;
 use super::held::{TABLES, Table, survey};
 use crate::files::cannot;
 use crate::service::partitions::PARTITIONS;
-use crate::service::schema;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"kinfold service backup\n";
+/// It changes only with [`TABLES`], so a backup outlasts other migrations.
+const VERSION: u8 = 1;
 const SNAPSHOT: &str = "begin isolation level repeatable read read only;
     set local idle_in_transaction_session_timeout = '10min'";
 
@@ -96,7 +97,7 @@ fn unreadable(path: &Path, error: io::Error) -> Error {
 }
 
 fn header(key: PeerKey) -> Vec<u8> {
-    [MAGIC, &[schema::VERSION as u8], &key.0].concat()
+    [MAGIC, &[VERSION], &key.0].concat()
 }
 
 fn open_backup(path: &Path, key: PeerKey) -> Result<BufReader<File>> {
@@ -106,7 +107,7 @@ fn open_backup(path: &Path, key: PeerKey) -> Result<BufReader<File>> {
     let file = file.map_err(cannot(format!("read {}", path.display())))?;
     let why = match header.strip_prefix(MAGIC) {
         _ if header == expected => return Ok(BufReader::new(file)),
-        Some([version, ..]) if i32::from(*version) != schema::VERSION => "needs a newer program",
+        Some([version, ..]) if *version != VERSION => "needs a newer program",
         Some([_, ..]) => "is the backup of a service with another key",
         _ => "is no backup of a service",
     };

@@ -25,6 +25,8 @@ pub const ANNOUNCE: &str = "update cell set partitions_stamp = fresh(); notify k
 #[derive(Clone, Copy)]
 pub struct Table {
     pub name: &'static str,
+    /// Those that a move or a backup copies. One that a migration has added gets its default, until it is listed.
+    columns: &'static str,
     /// An expression that differs whenever the row of one name does.
     state: &'static str,
     /// How many rows are copied at once.
@@ -32,12 +34,22 @@ pub struct Table {
 }
 
 pub const TABLES: [Table; 6] = [
-    Table { name: "leaves", state: "0", batch_rows: 64 },
-    Table { name: "heads", state: "tag", batch_rows: 128 },
-    Table { name: "seats", state: "0", batch_rows: 4096 },
-    Table { name: "records", state: "hashtextextended(record::text, 0)", batch_rows: 1024 },
-    Table { name: "banned", state: "0", batch_rows: 4096 },
-    Table { name: "admitted", state: "0", batch_rows: 4096 },
+    Table { name: "leaves", columns: "name, page", state: "0", batch_rows: 64 },
+    Table {
+        name: "heads",
+        columns: "count, tag, held_bytes, name, base, tail",
+        state: "tag",
+        batch_rows: 128,
+    },
+    Table { name: "seats", columns: "name", state: "0", batch_rows: 4096 },
+    Table {
+        name: "records",
+        columns: "name, record",
+        state: "hashtextextended(record::text, 0)",
+        batch_rows: 1024,
+    },
+    Table { name: "banned", columns: "name", state: "0", batch_rows: 4096 },
+    Table { name: "admitted", columns: "name", state: "0", batch_rows: 4096 },
 ];
 
 pub struct Held {
@@ -140,7 +152,11 @@ impl Held {
 
     /// These of the rows that were listed, in the binary form of `COPY`.
     pub async fn dump(&mut self, table: Table, rows: &[(Vec<u8>, i64)]) -> Result<Vec<u8>> {
-        let sql = format!("copy (select * from {}) to stdout (format binary)", named(table, rows));
+        let sql = format!(
+            "copy (select {} from {}) to stdout (format binary)",
+            table.columns,
+            named(table, rows)
+        );
         let Session { client, socket, .. } = self.session();
         let parts: Vec<Bytes> =
             socket.run(async { client.copy_out(&sql).await?.try_collect().await }).await?;
@@ -148,7 +164,7 @@ impl Held {
     }
 
     pub async fn load(&mut self, table: Table, dump: Vec<u8>) -> Result<()> {
-        let sql = format!("copy {} from stdin (format binary)", table.name);
+        let sql = format!("copy {} ({}) from stdin (format binary)", table.name, table.columns);
         let Session { client, socket, .. } = self.session();
         let load = async {
             let mut sink = pin!(client.copy_in(&sql).await?);

@@ -52,6 +52,17 @@ impl ServiceOperator {
         Ok(())
     }
 
+    /// Migrates each cell as the first relay of a release with these `later` migrations would.
+    #[doc(hidden)]
+    pub async fn migrate_with(&self, later: &[schema::Migration]) -> Result<()> {
+        for copies in &self.cells {
+            let migrate =
+                async |mut it: Primary| schema::migrate_with(&mut it.session, later).await;
+            on_primary(copies, migrate).await?;
+        }
+        Ok(())
+    }
+
     fn index_of(&self, name: &str) -> Result<usize> {
         let unknown = || Error::NotFound(format!("`service.cells` has no cell named {name}"));
         self.cells.iter().position(|copies| copies.cell == name).ok_or_else(unknown)
@@ -77,10 +88,14 @@ impl ServiceOperator {
 }
 
 async fn hold(copies: &Copies) -> Result<Held> {
+    on_primary(copies, async |primary: Primary| Held::new(primary, &copies.cell).await).await
+}
+
+async fn on_primary<T>(copies: &Copies, work: impl AsyncFn(Primary) -> Result<T>) -> Result<T> {
     let start = Instant::now();
     let go_on = |error| match error {
         Error::Io(_) if start.elapsed() < PRIMARY_WAIT => Ok(()),
         error => Err(error),
     };
-    copies.seek(async |primary: Primary| Held::new(primary, &copies.cell).await, go_on).await
+    copies.seek(work, go_on).await
 }

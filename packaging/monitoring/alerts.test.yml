@@ -1,0 +1,177 @@
+# Unit tests of the alert rules, for `promtool test rules`. Each series has one value a minute.
+rule_files: [alerts.yml]
+tests:
+  - name: a restart passes, and a relay that stays down does not
+    interval: 1m
+    input_series:
+      - { series: 'up{job="kinfold",instance="a"}', values: 1 0 0 1x6 0x20 }
+      - { series: 'up{job="kinfold",instance="b"}', values: 1x19 0x10 }
+    alert_rule_test:
+      - { alertname: KinfoldRelayDown, eval_time: 2m, exp_alerts: [] }
+      - alertname: KinfoldRelayDown
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: { instance: a, job: kinfold, severity: ticket }
+            exp_annotations: { summary: "Relay a does not answer." }
+      - { alertname: KinfoldMostRelaysDown, eval_time: 16m, exp_alerts: [] }
+      - alertname: KinfoldMostRelaysDown
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Most relays do not answer." }
+  - name: a disk fails and opens again between two scrapes
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_disk_open{instance="a"}', values: 1x20 }
+      - { series: 'kinfold_disk_failures_total{instance="a"}', values: 0x9 1x10 }
+    alert_rule_test:
+      - { alertname: KinfoldDiskFailing, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldDiskFailing
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "The disk of a has failed." }
+  - name: the store fills
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_held_bytes{instance="a"}', values: 0+1x90 }
+      - { series: 'kinfold_held_max_bytes{instance="a"}', values: 100x90 }
+    alert_rule_test:
+      - { alertname: KinfoldStoreFilling, eval_time: 45m, exp_alerts: [] }
+      - alertname: KinfoldStoreFilling
+        eval_time: 80m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Mailboxes are near or past the half of total_bytes_max at which relays forget." }
+  - name: a storm of five minutes passes, and lasting overload does not
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_handshakes_refused_total{instance="a"}', values: 0+9x5 45x24 45+9x30 }
+    alert_rule_test:
+      - { alertname: KinfoldOverloaded, eval_time: 17m, exp_alerts: [] }
+      - alertname: KinfoldOverloaded
+        eval_time: 50m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: page }
+            exp_annotations: { summary: "Phones wait or are turned away at a." }
+  - name: one relay misses a list
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_relay_list_version{instance="a"}', values: 1x30 }
+      - { series: 'kinfold_relay_list_version{instance="b"}', values: 1 2x30 }
+    alert_rule_test:
+      - { alertname: KinfoldListsDiffer, eval_time: 5m, exp_alerts: [] }
+      - alertname: KinfoldListsDiffer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Relay a has an old list of relays." }
+  - name: quorums stop while saves go on
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_facts_stored_total{instance="a"}', values: 0+1000x200 }
+      - { series: 'kinfold_quorum_wait_seconds_count{instance="a"}', values: 0+100x100 10000x100 }
+    alert_rule_test:
+      - { alertname: KinfoldNoQuorums, eval_time: 100m, exp_alerts: [] }
+      - alertname: KinfoldNoQuorums
+        eval_time: 190m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Saves arrive, but none has got a quorum for an hour." }
+  - name: more and more journals wait
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_oldest_pending_seconds_count{instance="a"}', values: 0+100x400 }
+      - { series: 'kinfold_oldest_pending_seconds_bucket{instance="a",le="86400.0"}', values: 0+98x100 9800+50x300 }
+    alert_rule_test:
+      - { alertname: KinfoldSavesWaiting, eval_time: 100m, exp_alerts: [] }
+      - alertname: KinfoldSavesWaiting
+        eval_time: 300m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Over 10% of journals have a save that has waited a day for its quorum." }
+  - name: a failover passes, a site is cut off, and then the cell goes
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_cell_up{instance="a",cell="one"}', values: 1 0 1x7 0x30 }
+      - { series: 'kinfold_cell_up{instance="b",cell="one"}', values: 1 0 1x27 0x10 }
+      - { series: 'kinfold_cell_standbys{instance="a",cell="one"}', values: 2x40 }
+      - { series: 'kinfold_cell_standbys{instance="b",cell="one"}', values: 2x9 1x30 }
+    alert_rule_test:
+      - { alertname: KinfoldCellDown, eval_time: 2m, exp_alerts: [] }
+      - { alertname: KinfoldRelayCutOff, eval_time: 9m, exp_alerts: [] }
+      - { alertname: KinfoldStandbyMissing, eval_time: 15m, exp_alerts: [] }
+      - { alertname: KinfoldCellDown, eval_time: 25m, exp_alerts: [] }
+      - alertname: KinfoldRelayCutOff
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { instance: a, cell: one, severity: ticket }
+            exp_annotations: { summary: "Others reach cell one, but a does not." }
+      - alertname: KinfoldStandbyMissing
+        eval_time: 25m
+        exp_alerts:
+          - exp_labels: { cell: one, severity: ticket }
+            exp_annotations: { summary: "Cell one would stop if it lost one more site." }
+      - alertname: KinfoldCellDown
+        eval_time: 32m
+        exp_alerts:
+          - exp_labels: { cell: one, severity: page }
+            exp_annotations: { summary: "No relay can commit to cell one." }
+      - { alertname: KinfoldRelayCutOff, eval_time: 39m, exp_alerts: [] }
+  - name: a move goes on, and is then killed
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_cell_up{cell="one"}', values: 1x40 }
+      - { series: 'kinfold_cell_up{cell="two"}', values: 1x40 }
+      - { series: 'kinfold_cell_partitions{cell="one"}', values: 1023-1x20 1003x20 }
+      - { series: 'kinfold_cell_partitions{cell="two"}', values: 0+1x20 20x20 }
+    alert_rule_test:
+      - { alertname: KinfoldPartitionsUnserved, eval_time: 20m, exp_alerts: [] }
+      - alertname: KinfoldPartitionsUnserved
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "All cells are up, but none serves some partition." }
+  - name: commits grow slow
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_cell_commit_seconds_bucket{cell="one",le="0.5"}', values: 0+100x20 2000+90x30 }
+      - { series: 'kinfold_cell_commit_seconds_bucket{cell="one",le="1.0"}', values: 0+100x51 }
+      - { series: 'kinfold_cell_commit_seconds_bucket{cell="one",le="+Inf"}', values: 0+100x51 }
+    alert_rule_test:
+      - { alertname: KinfoldCommitsSlow, eval_time: 20m, exp_alerts: [] }
+      - alertname: KinfoldCommitsSlow
+        eval_time: 45m
+        exp_alerts:
+          - exp_labels: { cell: one, severity: ticket }
+            exp_annotations: { summary: "One commit in 100 takes over half a second in cell one." }
+  - name: the bucket loses objects, and then goes
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_bucket_up{instance="a"}', values: 1x19 0x20 }
+      - { series: 'kinfold_bucket_missing_total{instance="a"}', values: 0 1x9 1+5x30 }
+    alert_rule_test:
+      - { alertname: KinfoldObjectsMissing, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldObjectsMissing
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The bucket lacks objects that mailboxes name." }
+      - { alertname: KinfoldBucketDown, eval_time: 25m, exp_alerts: [] }
+      - alertname: KinfoldBucketDown
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "A relay cannot use the bucket." }
+  - name: a provider stops taking pushes
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_pushes_planned_total{instance="a"}', values: 0+100x150 }
+      - { series: 'kinfold_pushes_delivered_total{instance="a"}', values: 0+97x60 5820+50x90 }
+    alert_rule_test:
+      - { alertname: KinfoldPushesFailing, eval_time: 60m, exp_alerts: [] }
+      - alertname: KinfoldPushesFailing
+        eval_time: 140m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Providers take under 80% of the pushes." }

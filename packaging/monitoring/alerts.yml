@@ -1,0 +1,102 @@
+# Prometheus alert rules for relays and services. Scrape each relay's `metrics` address as the job `kinfold`.
+# docs/monitoring.md says what to do at each.
+groups:
+  - name: kinfold-relays
+    rules:
+      - alert: KinfoldRelayDown
+        expr: up{job="kinfold"} == 0 or absent(up{job="kinfold"})
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} does not answer." }
+      - alert: KinfoldMostRelaysDown
+        expr: avg(up{job="kinfold"}) < 0.5
+        for: 2m
+        labels: { severity: page }
+        annotations: { summary: "Most relays do not answer." }
+      - alert: KinfoldDiskFailing
+        expr: kinfold_disk_open == 0 or increase(kinfold_disk_failures_total[15m]) > 0
+        for: 1m
+        labels: { severity: ticket }
+        annotations: { summary: "The disk of {{ $labels.instance }} has failed." }
+      - alert: KinfoldStoreFilling
+        expr: max(kinfold_held_bytes / kinfold_held_max_bytes) > 0.45
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Mailboxes are near or past the half of total_bytes_max at which relays forget." }
+      - alert: KinfoldOverloaded
+        expr: >-
+          rate(kinfold_handshakes_refused_total[5m]) > 0
+          or kinfold_connections / kinfold_connections_max > 0.9
+          or kinfold_backlog_bytes / kinfold_backlog_max_bytes > 0.8
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "Phones wait or are turned away at {{ $labels.instance }}." }
+      - alert: KinfoldListsDiffer
+        expr: kinfold_relay_list_version < scalar(max(kinfold_relay_list_version))
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} has an old list of relays." }
+      - alert: KinfoldNoQuorums
+        expr: >-
+          sum(increase(kinfold_facts_stored_total[1h])) > 10000
+          and sum(increase(kinfold_quorum_wait_seconds_count[1h])) == 0
+        for: 15m
+        labels: { severity: page }
+        annotations: { summary: "Saves arrive, but none has got a quorum for an hour." }
+      - alert: KinfoldSavesWaiting
+        # Prometheus 3 writes a whole bound with ".0".
+        expr: >-
+          sum(increase(kinfold_oldest_pending_seconds_bucket{le=~"86400(\\.0)?"}[6h]))
+          / sum(increase(kinfold_oldest_pending_seconds_count[6h])) < 0.9
+        for: 1h
+        labels: { severity: ticket }
+        annotations: { summary: "Over 10% of journals have a save that has waited a day for its quorum." }
+  - name: kinfold-cells
+    rules:
+      - alert: KinfoldCellDown
+        expr: max by (cell) (kinfold_cell_up) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No relay can commit to cell {{ $labels.cell }}." }
+      - alert: KinfoldRelayCutOff
+        expr: kinfold_cell_up == 0 and on (cell) kinfold_cell_up == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations: { summary: "Others reach cell {{ $labels.cell }}, but {{ $labels.instance }} does not." }
+      # A relay that is cut off shows what it last saw, so these two ask only the others.
+      - alert: KinfoldStandbyMissing
+        expr: >-
+          max by (cell) (kinfold_cell_standbys and kinfold_cell_up == 1) < 2
+          or min by (cell) (kinfold_cell_lag_bytes and kinfold_cell_up == 1) > 1e9
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Cell {{ $labels.cell }} would stop if it lost one more site." }
+      - alert: KinfoldPartitionsUnserved
+        expr: >-
+          sum(max by (cell) (kinfold_cell_partitions and kinfold_cell_up == 1)) < 1024
+          and min(max by (cell) (kinfold_cell_up)) == 1
+          and sum(changes(kinfold_cell_partitions[5m])) == 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "All cells are up, but none serves some partition." }
+      - alert: KinfoldCommitsSlow
+        expr: histogram_quantile(0.99, sum by (cell, le) (rate(kinfold_cell_commit_seconds_bucket[5m]))) > 0.5
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "One commit in 100 takes over half a second in cell {{ $labels.cell }}." }
+  - name: kinfold-bucket-and-pushes
+    rules:
+      - alert: KinfoldBucketDown
+        expr: min(kinfold_bucket_up) == 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "A relay cannot use the bucket." }
+      - alert: KinfoldObjectsMissing
+        expr: sum(increase(kinfold_bucket_missing_total[1h])) > 10
+        labels: { severity: ticket }
+        annotations: { summary: "The bucket lacks objects that mailboxes name." }
+      - alert: KinfoldPushesFailing
+        expr: sum(rate(kinfold_pushes_delivered_total[30m])) / sum(rate(kinfold_pushes_planned_total[30m])) < 0.8
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Providers take under 80% of the pushes." }
