@@ -146,7 +146,11 @@ BUGS: dict[str, list[Edit]] = {
     "log-emptied-before-sync": [Edit("node/home/binding/log.rs", "rows.sync()?;", "let _ = rows;")],
     # R13: an entry of the log has the rows, and not what the phone has said.
     "log-forgets-records": [
-        Edit("node/home/binding/log.rs", "journals.iter().filter", "journals[..0].iter().filter")
+        Edit(
+            "node/home/binding/log.rs",
+            "bound.records.extend(decode_all(encoded)",
+            "drop(decode_all(encoded)",
+        )
     ],
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [

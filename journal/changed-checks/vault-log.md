@@ -5,7 +5,7 @@ The rules are in [vault-log.md](../vault-log.md).
 | Check | Change | Reason |
 | --- | --- | --- |
 | `unflushed-halves-tear-together`, in `tools/cases/phones/` | The cut comes in a command that makes a key, and no longer in a wake with a receipt. | It cuts at the second write of a whole blob. A receipt now writes none, so the set-up failed. `a_cut_leaves_the_last_entry_or_the_next` cuts the entries. |
-| `vault_bytes` in `tests/node/history.rs` and `copies.rs` | They measure a copy of the vault after a reboot. The limits are the same. | The entries would count as growth. A reboot folds them into the blob, and the log itself has 32 cells. |
+| `vault_bytes` in `tests/node/history.rs`, `copies.rs` and `space.rs` | They measure a copy of the vault after a reboot. The limits are the same. | The entries would count as growth. A reboot folds them into the blob, and the log itself has 32 cells. |
 | `a_vaults_name_is_synced_before_the_next_blob_is_written` | Replaced by `a_kill_before_a_names_sync_and_a_cut_in_the_next_store_make_no_copy`. | It demanded one sync, which is gone. The new test plays the faults that this sync was for. |
 | The writer in `tests/disk/crash.rs`, and `tools/check_power_loss.py` | Small rounds go through the log. The power is now cut for the vault's folder too, which must never pass for a copy. | The store is whole only with the log. |
 | The fixture `vault-4`, and tests that name offsets | The slot has the log's secret, and each half has room for a log. | Format 4 had not been released. |

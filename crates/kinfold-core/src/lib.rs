@@ -25,6 +25,8 @@ pub mod memory;
 mod node;
 mod packed;
 mod pass;
+#[doc(hidden)]
+pub mod patch;
 mod proposal;
 #[cfg(any(test, feature = "puppets"))]
 pub mod puppets;

@@ -145,11 +145,26 @@ impl<T> At<T> for io::Result<T> {
 /// Fails unless `path` still names `file`. Writes and syncs of a file that was deleted or replaced
 /// succeed, and keep nothing.
 pub(crate) fn check_name(path: &Path, file: &File) -> Result<(), DiskError> {
-    let (named, open) = (fs::metadata(path).at(path)?, file.metadata().at(path)?);
-    if (named.dev(), named.ino()) != (open.dev(), open.ino()) {
-        return Err(DiskError::Failed(format!("{} was replaced while in use", path.display())));
+    Inode::of(file).at(path)?.length_at(path).map(drop)
+}
+
+/// The device and number of an open file, for one whose name is checked often.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Inode(u64, u64);
+
+impl Inode {
+    pub(crate) fn of(file: &File) -> io::Result<Self> {
+        file.metadata().map(|found| Self(found.dev(), found.ino()))
     }
-    Ok(())
+
+    /// The file's length. Fails as [`check_name`] does.
+    pub(crate) fn length_at(self, path: &Path) -> Result<u64, DiskError> {
+        let named = fs::metadata(path).at(path)?;
+        if Self(named.dev(), named.ino()) != self {
+            return Err(DiskError::Failed(format!("{} was replaced while in use", path.display())));
+        }
+        Ok(named.len())
+    }
 }
 
 /// For bytes that need not be written now. Some file systems need room even to overwrite, and a full

@@ -361,8 +361,7 @@ fn scattered_edits_take_little_of_a_vault_and_all_go_in_time() {
     world.wake(&[OWNER, 2, 3, 4]);
     world.approve_all(&guardians);
     world.wake(&[2, 3, 4, 2]);
-    let Ok(VaultContents::Current(blob)) = world.peers[2].disk.vault().load() else { panic!() };
-    let vault_bytes = blob.len();
+    let vault_bytes = crate::history::vault_bytes(&world, 2);
     assert!((3_000..6_500).contains(&vault_bytes), "{vault_bytes}");
 
     // The proposal now survives only in the vaults.

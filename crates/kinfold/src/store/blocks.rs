@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::sectors::Sectors;
 use super::space::Extent;
 use crate::drive::Drive;
-use crate::folder::{At, Folder, check_name, lay_out, open_private};
+use crate::folder::{At, Folder, Inode, lay_out, open_private};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -29,6 +29,7 @@ pub(super) struct Address {
 
 pub(super) struct Blocks {
     file: File,
+    inode: Inode,
     path: PathBuf,
     drive: Arc<Drive>,
     sectors: Arc<Sectors>,
@@ -53,7 +54,8 @@ impl Blocks {
     pub fn open(folder: &Folder, name: &str, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         let path = folder.path().join(name);
         let file = open_private(&path).at(&path)?;
-        Ok(Self { file, path, drive: folder.drive().clone(), sectors })
+        let inode = Inode::of(&file).at(&path)?;
+        Ok(Self { file, inode, path, drive: folder.drive().clone(), sectors })
     }
 
     /// The bytes at `address`.
@@ -97,9 +99,9 @@ impl Blocks {
         self.drive.sync(&self.file).at(&self.path)
     }
 
-    /// Fails if the file has been deleted or replaced.
-    pub fn check_name(&self) -> Result<(), DiskError> {
-        check_name(&self.path, &self.file)
+    /// Fails if the file has been deleted or replaced. Returns how many whole blocks it has.
+    pub fn check_name(&self) -> Result<u64, DiskError> {
+        Ok(self.inode.length_at(&self.path)? / BLOCK_BYTES as u64)
     }
 
     /// How many whole blocks the file has.

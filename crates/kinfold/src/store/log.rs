@@ -24,7 +24,7 @@ use super::blocks::readable;
 use super::changes::Recent;
 use super::page::malformed;
 use super::sectors::Sectors;
-use crate::folder::{At, Folder, check_name, lay_out, open_private};
+use crate::folder::{At, Folder, Inode, lay_out, open_private};
 
 /// A commit syncs only the first.
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
@@ -36,7 +36,8 @@ const STEP_BYTES: u64 = 32 << 10;
 pub(super) struct Log {
     paths: [PathBuf; 2],
     /// The first file, once a write has needed it.
-    file: Option<File>,
+    file: Option<(File, Inode)>,
+    copy: Option<(File, Inode)>,
     records: Vec<u8>,
     /// The second file lacks the records from this byte on, because it had no room.
     uncopied: Option<usize>,
@@ -72,9 +73,18 @@ impl Log {
         let ends =
             found.iter().flat_map(|bytes| bytes.iter().skip(records.len()).take(PREFIX_BYTES));
         let (is_end_clear, is_unsynced) = (ends.copied().all(|byte| byte == 0), false);
-        let (file, uncopied) = (None, None);
-        let log =
-            Self { paths, file, records, uncopied, seed, is_settled, is_unsynced, is_end_clear };
+        let (file, copy, uncopied) = (None, None, None);
+        let log = Self {
+            paths,
+            file,
+            copy,
+            records,
+            uncopied,
+            seed,
+            is_settled,
+            is_unsynced,
+            is_end_clear,
+        };
         Ok((log, recent))
     }
 
@@ -99,8 +109,9 @@ impl Log {
         self.is_settled &= self.ends_as_written(sectors)?;
         self.settle(folder)?;
         if self.is_unsynced && !self.records.is_empty() {
-            let (file, path) = (open_once(&mut self.file, &self.paths[0])?, &self.paths[0]);
-            folder.drive().sync(file).at(path).and_then(|()| check_name(path, file))?;
+            let ((file, inode), path) =
+                (open_once(&mut self.file, &self.paths[0])?, &self.paths[0]);
+            folder.drive().sync(file).at(path).and_then(|()| inode.length_at(path))?;
         }
         self.is_unsynced = false;
         Ok(())
@@ -172,7 +183,7 @@ impl Log {
     fn ends_as_written(&mut self, sectors: &Sectors) -> Result<bool, DiskError> {
         let start = self.records.len().saturating_sub(512);
         let mut found = vec![0; self.records.len() - start];
-        let file = open_once(&mut self.file, &self.paths[0])?;
+        let (file, _) = open_once(&mut self.file, &self.paths[0])?;
         let read = readable(sectors.read(file, &self.paths[0], &mut found, start as u64))?;
         Ok(read.is_some() && found == self.records[start..])
     }
@@ -181,19 +192,25 @@ impl Log {
     /// It syncs the first `synced` of the two.
     fn write(&mut self, folder: &Folder, start: usize, synced: usize) -> Result<(), DiskError> {
         let [path, copy] = &self.paths;
-        let file = open_once(&mut self.file, path)?;
-        if file.metadata().at(path)?.len() == 0 {
+        let (file, inode) = open_once(&mut self.file, path)?;
+        let length = inode.length_at(path)?;
+        if length == 0 {
             // A commit syncs only the file, so its name must be on disk before its first byte.
             folder.sync()?;
         }
-        let write = |file: &File, index, start| {
-            write_from(file, &self.records, start)?;
+        let write = |file: &File, length, index, start| {
+            write_from(file, length, &self.records, start)?;
             if index < synced { folder.drive().sync(file) } else { Ok(()) }
         };
-        write(file, 0, start).at(path)?;
-        check_name(path, file)?;
+        write(file, length, 0, start).at(path)?;
         let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
-        match open_private(copy).and_then(|file| write(&file, 1, start)).at(copy) {
+        // A copy that has been deleted or replaced is opened again.
+        let known = self.copy.as_ref().and_then(|(_, inode)| inode.length_at(copy).ok());
+        self.copy.take_if(|_| known.is_none());
+        let copied = open_once(&mut self.copy, copy).and_then(|(file, inode)| {
+            write(file, known.map_or_else(|| inode.length_at(copy), Ok)?, 1, start).at(copy)
+        });
+        match copied {
             Err(DiskError::Full) => self.uncopied = Some(start),
             written => written?,
         }
@@ -202,13 +219,17 @@ impl Log {
     }
 }
 
-fn open_once<'a>(file: &'a mut Option<File>, path: &Path) -> Result<&'a File, DiskError> {
-    let opened = file.take().map_or_else(|| open_private(path).at(path), Ok)?;
+fn open_once<'a>(
+    file: &'a mut Option<(File, Inode)>,
+    path: &Path,
+) -> Result<&'a (File, Inode), DiskError> {
+    let open = || open_private(path).and_then(|file| Inode::of(&file).map(|inode| (file, inode)));
+    let opened = file.take().map_or_else(open, Ok).at(path)?;
     Ok(file.insert(opened))
 }
 
-fn write_from(file: &File, records: &[u8], start: usize) -> std::io::Result<()> {
-    let (length, end) = (file.metadata()?.len(), (records.len() + PREFIX_BYTES) as u64);
+fn write_from(file: &File, length: u64, records: &[u8], start: usize) -> std::io::Result<()> {
+    let end = (records.len() + PREFIX_BYTES) as u64;
     if length < end {
         lay_out(file, length..end.next_multiple_of(STEP_BYTES))?;
     }

@@ -26,7 +26,6 @@ mod import;
 mod log;
 mod merge;
 mod page;
-mod patch;
 mod salvage;
 mod sectors;
 mod space;
@@ -37,7 +36,7 @@ mod tree;
 use std::path::Path;
 use std::sync::Arc;
 
-use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor};
+use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor, patch};
 
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::Recent;
@@ -183,7 +182,7 @@ impl FileStore {
 
     /// Fails if damage is known without reading a page.
     fn check(&mut self) -> Result<(), DiskError> {
-        self.check_length()?;
+        self.check_length(self.tree.blocks.count()?)?;
         let Tree { blocks, header, unreadable_block, .. } = &mut self.tree;
         if let Some(bad) = self.sectors.bad() {
             *unreadable_block =
@@ -201,8 +200,8 @@ impl FileStore {
 
     /// The scrub would take weeks to reach the end of a file that was cut short, and a guardian would
     /// give receipts meanwhile.
-    fn check_length(&self) -> Result<(), DiskError> {
-        match self.is_salvaged || self.tree.blocks.count()? >= self.tree.header.blocks.into() {
+    fn check_length(&self, blocks: u64) -> Result<(), DiskError> {
+        match self.is_salvaged || blocks >= self.tree.header.blocks.into() {
             true => Ok(()),
             false => Err(self.tree.blocks.damaged("is cut short")),
         }
@@ -210,7 +209,7 @@ impl FileStore {
 
     /// Fails if the tree's file has been deleted, replaced or cut since it was opened.
     fn check_file(&mut self) -> Result<(), DiskError> {
-        self.tree.check_file().and_then(|()| self.check_length())
+        self.tree.check_file().and_then(|blocks| self.check_length(blocks))
     }
 
     fn run<T>(
@@ -289,7 +288,7 @@ impl FileStore {
         match self.log.append(&self.folder, &self.sectors, &record, redo.is_none()) {
             // The tree's file may have free blocks, and after a checkpoint the log starts again.
             Err(DiskError::Full) => self.checkpoint().map(|()| None),
-            appended => appended.and_then(|()| self.tree.blocks.check_name()).map(|()| redo),
+            appended => appended.map(|()| redo),
         }
     }
 

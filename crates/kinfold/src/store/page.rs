@@ -4,6 +4,7 @@
 //! inner page has one for each child: its first key, and then its last key and its address.
 
 use kinfold_core::DiskError;
+pub(crate) use kinfold_core::patch::{put_bytes, put_number, take_bytes, take_number};
 use serde::Serialize;
 
 use super::blocks::Address;
@@ -76,32 +77,6 @@ impl<'a> Child<'a> {
 
 pub(crate) fn encode(value: &impl Serialize) -> Vec<u8> {
     postcard::to_extend(value, Vec::new()).unwrap_or_default()
-}
-
-/// Appends `number` as a varint.
-pub(super) fn put_number(buffer: &mut Vec<u8>, mut number: usize) {
-    while number >= 0x80 {
-        buffer.push(number as u8 | 0x80);
-        number >>= 7;
-    }
-    buffer.push(number as u8);
-}
-
-/// Appends `bytes` after their length.
-pub(crate) fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
-    put_number(buffer, bytes.len());
-    buffer.extend_from_slice(bytes);
-}
-
-pub(super) fn take_number(rest: &mut &[u8]) -> Option<usize> {
-    let number;
-    (number, *rest) = postcard::take_from_bytes(rest).ok()?;
-    Some(number)
-}
-
-pub(crate) fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
-    let length = take_number(rest)?;
-    rest.split_off(..length)
 }
 
 pub(super) fn take_entry<'a>(rest: &mut &'a [u8]) -> Option<(&'a [u8], &'a [u8])> {

@@ -87,16 +87,17 @@ impl Tree {
         Ok(())
     }
 
-    /// Fails unless the file is still the one that was opened, and at the same checkpoint.
-    pub fn check_file(&mut self) -> Result<(), DiskError> {
-        self.blocks.check_name()?;
-        let Some(saved) = &self.saved else { return Ok(()) };
+    /// Fails unless the file is still the one that was opened, and at the same checkpoint. Returns
+    /// how many blocks it has.
+    pub fn check_file(&mut self) -> Result<u64, DiskError> {
+        let count = self.blocks.check_name()?;
+        let Some(saved) = &self.saved else { return Ok(count) };
         let found = readable(Header::read(&self.blocks))?;
         if found.as_ref().is_some_and(|(header, ..)| header.edition != saved.edition) {
             return Err(DiskError::Failed("the store was overwritten while in use".into()));
         }
         self.is_settled &= found.is_some_and(|(.., are_same)| are_same);
-        Ok(())
+        Ok(count)
     }
 
     /// Gives back the room of pages that were written past the file's end and never committed.

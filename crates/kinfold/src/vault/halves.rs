@@ -17,7 +17,7 @@ use super::log::{self, LOG_BYTES, Log, Secret};
 use super::origin::Place;
 use super::slot::Slot;
 use crate::drive::Drive;
-use crate::folder::{At, lay_out, unless_full, without_read_ahead};
+use crate::folder::{At, Inode, lay_out, unless_full, without_read_ahead};
 
 /// Halves are whole blocks, so that the loss of one never hits both. The largest blocks are those of
 /// F2FS under Android's pages of 16 KiB.
@@ -28,6 +28,7 @@ static ZEROS: [u8; BLOCK_BYTES] = [0; _];
 
 pub(super) struct Halves {
     pub file: File,
+    pub inode: Inode,
     pub place: Place,
     half_bytes: usize,
     /// No byte of a slot lies in either half from here on, so a write can leave the rest alone.
@@ -58,7 +59,16 @@ impl Halves {
     /// Takes a file that has just been made.
     pub fn new(file: File, drive: &Drive, path: &Path) -> Result<Self, DiskError> {
         let place = Place::of(&file, drive).at(path)?;
-        Ok(Self { file, place, half_bytes: 0, used_bytes: 0, log: None, unmatched: <_>::default() })
+        let inode = Inode::of(&file).at(path)?;
+        Ok(Self {
+            file,
+            inode,
+            place,
+            half_bytes: 0,
+            used_bytes: 0,
+            log: None,
+            unmatched: <_>::default(),
+        })
     }
 
     /// Opens the file whose name has the serial number `named`, and reads its newest sound slot with

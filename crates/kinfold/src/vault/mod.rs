@@ -29,7 +29,7 @@ use self::origin::{Place, tells_copies};
 pub use self::sealed::SealedVault;
 use self::slot::FORMAT;
 use crate::drive::FileSystem;
-use crate::folder::{At, Folder, check_name, open_private, unless_full};
+use crate::folder::{At, Folder, open_private, unless_full};
 
 const PREFIX: &str = "vault.";
 const UNFINISHED: &str = "unfinished";
@@ -175,7 +175,7 @@ impl FileVault {
             // Under its old name, the write is finished again before anything rests on it.
             self.folder.sync().inspect_err(|_| _ = self.folder.rename_unsynced(&after, &before))?;
         }
-        check_name(&self.path(serial), &halves.file)?;
+        halves.inode.length_at(&self.path(serial))?;
         Ok(Found { names: vec![serial], serial, original: Some(halves), is_current: true })
     }
 }

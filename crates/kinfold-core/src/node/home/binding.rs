@@ -4,6 +4,7 @@
 //! vault's stamp before it. So a node that opens can tell a crash between the two writes, which it
 //! completes, from an old data folder or an old vault.
 
+mod change;
 pub(in crate::node) mod eras;
 pub(in crate::node) mod landmarks;
 mod log;
@@ -16,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
+use self::change::{Change, Encoded, decode_all, remember};
 use self::eras::Reached;
 pub(in crate::node) use self::landmarks::Landmarks;
 use self::log::unreadable;
@@ -49,10 +51,12 @@ pub(in crate::node) struct Keeper {
     redos: Vec<ByteBuf>,
     /// What entry the next change would be. `None` if the whole blob must be stored for it.
     next_entry: Option<EntryKind>,
-    /// Each record that has not changed since it was last encoded, with its id. Most writes change one.
-    encoded: BTreeMap<JournalId, Vec<u8>>,
     /// The records that have not changed since a device found its note of them up to date.
     pub well_noted: BTreeSet<JournalId>,
+    /// Each record that has changed, as the vault still holds it.
+    unchanged: Encoded,
+    /// The journals whose grounds the vault does not hold as they are.
+    new_grounds: BTreeSet<JournalId>,
     /// The records that wait for a commit, each with its version before the change.
     changed: BTreeMap<JournalId, u64>,
     /// The stamp that the vault had when it was read.
@@ -137,14 +141,13 @@ pub(in crate::node) struct Stamp {
     nonce: u64,
 }
 
-/// The records that one change replaced, and all of [`Own`].
-#[derive(Deserialize)]
+/// What one change did.
 pub(in crate::node) struct Parts {
-    pub records: Vec<(JournalId, Record)>,
-    pub own: Own,
-    /// For each of those records, its version before the change.
-    pub versions: Vec<u64>,
-    pub reached: Reached,
+    /// The records that it replaced. Today's store can tell them only to a vault that lacks the change.
+    records: Vec<(JournalId, Record)>,
+    own: Option<Own>,
+    doubts: Doubts,
+    reached: Reached,
 }
 
 /// One change to [`Bound`], as the store has it.
@@ -175,8 +178,27 @@ impl Parts {
             let closed = it.guardian.closing.as_ref().map_or(0, |closing| closing.version);
             it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
         };
-        let versions = records.iter().map(|(_, record)| before(record));
-        Self { versions: versions.collect(), records, own: own.into(), reached: Reached::default() }
+        let versions = records.iter().map(|(_, record)| before(record)).collect();
+        Self::whole(records, own.into(), versions, Reached::default())
+    }
+
+    /// `versions` has each record's version before the change.
+    pub(in crate::node) fn whole(
+        records: Vec<(JournalId, Record)>,
+        own: Own,
+        versions: Vec<u64>,
+        reached: Reached,
+    ) -> Self {
+        let doubts =
+            records.iter().zip(versions).map(|((id, it), was)| (*id, (it.seats.clone(), was)));
+        Self { doubts: doubts.collect(), records, own: Some(own), reached }
+    }
+}
+
+impl Bound {
+    fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
+        self.grounds.remove(&id);
+        self.grounds.extend(grounds.map(|grounds| (id, grounds)));
     }
 }
 
@@ -224,9 +246,13 @@ impl Keeper {
             }
             0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
             VAULT_VERSION => {
-                let (unbound, rest) = take_from_bytes::<Unbound>(rest).map_err(|_| unreadable())?;
+                let (mut unbound, rest) =
+                    take_from_bytes::<Unbound>(rest).map_err(|_| unreadable())?;
                 let ((bound, logged), start) = (log::read(rest)?, blob.len() - rest.len());
-                let unbound = Unbound { clock: logged.clock.or(unbound.clock), ..unbound };
+                unbound.clock = logged.clock.or(unbound.clock);
+                for (id, closings) in logged.closings {
+                    unbound.landmarks.entry(id).or_default().closings = closings;
+                }
                 // What is left of the blob is `bound` as it is stored, which spares a second copy.
                 blob[..start].zeroize();
                 blob.drain(..start);
@@ -260,14 +286,13 @@ impl Keeper {
             self.had_no_binding = true;
             return Ok((Standing::StoreBehind, Doubts::new()));
         };
-        let Parts { records, own, versions, reached } = parts;
+        let Parts { records, own, doubts, reached } = parts;
         self.reached.add(reached);
         self.reached.note(after.count);
         if before == self.bound.stamp && before.count > 0 {
             self.bound.records.extend(records);
-            self.encoded.clear();
-            self.own_named = own.journal;
-            (self.bound.own, self.bound.stamp) = (own, after);
+            own.into_iter().for_each(|own| self.bound.own = own);
+            (self.own_named, self.bound.stamp) = (self.bound.own.journal, after);
             // The commit that a killed process left in the page cache may not be on disk yet.
             rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
             rows.commit()?;
@@ -277,7 +302,6 @@ impl Keeper {
         let has_no_seats = self.has_old_binding()
             && records.iter().all(|(_, it)| it.seats.is_empty())
             && records.iter().any(|(id, it)| it.lost.iter().any(|seat| is_held(*id, seat)));
-        let doubts = records.into_iter().zip(versions).map(|((id, it), was)| (id, (it.seats, was)));
         Ok(match after == self.bound.stamp {
             true => (Standing::InStep, Doubts::new()),
             false if self.reached.is_past(self.bound.stamp.count) => match has_no_seats {
@@ -285,7 +309,7 @@ impl Keeper {
                 false => (Standing::VaultStale, Doubts::new()),
             },
             false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
-            false => (Standing::StoreBehind, doubts.collect()),
+            false => (Standing::StoreBehind, doubts),
         })
     }
 
@@ -298,7 +322,7 @@ impl Keeper {
                 self.binding_version = version;
                 let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
                 let parts = plain.and_then(|plain| match version {
-                    VAULT_VERSION => decode(&plain.0),
+                    VAULT_VERSION => self.read_parts(&plain.0, before),
                     4 => contents_4::read_parts(&plain.0),
                     _ => contents_3::read_parts(&plain.0),
                 });
@@ -308,6 +332,17 @@ impl Keeper {
         let old = rows.get::<contents_2::Binding>(&binding_key_2())?;
         self.binding_version = if old.is_some() { 2 } else { VAULT_VERSION };
         Ok(old.map(Binding::from))
+    }
+
+    fn read_parts(&self, bytes: &[u8], before: Stamp) -> Option<Parts> {
+        let (change, doubts, reached): (Change, Doubts, _) = decode(bytes)?;
+        let mut encoded = Encoded::new();
+        if before == self.bound.stamp {
+            encoded.clone_from(&self.unchanged);
+            encoded.retain(|id, _| change.has(*id));
+            change.apply(&mut encoded, &self.bound.records)?;
+        }
+        Some(Parts { records: decode_all(encoded)?, own: change.own, doubts, reached })
     }
 
     /// Commits the store and then the vault, each only if it changed, and makes both durable.
@@ -323,17 +358,18 @@ impl Keeper {
             self.store_unbound(rows)?;
         }
         let has_own = std::mem::take(&mut self.own_changed);
-        let journals = Vec::from_iter(self.changed.keys().copied());
-        let binds = (has_own || !journals.is_empty()) && !self.moving().is_frozen();
-        if binds {
+        let is_frozen = self.moving().is_frozen();
+        let binds = (has_own || !self.changed.is_empty()) && !is_frozen;
+        let change = binds.then(|| self.take_change(has_own));
+        if let Some(change) = &change {
             let before = self.bound.stamp;
             self.bound.stamp = Stamp { count: before.count.saturating_add(1), nonce: rng.u64() };
             let changed = std::mem::take(&mut self.changed).into_iter();
-            let (records, versions): (Vec<_>, Vec<_>) = changed
-                .filter_map(|(id, version)| Some(((id, self.bound.records.get(&id)?), version)))
-                .unzip();
+            let doubts = BTreeMap::from_iter(changed.filter_map(|(id, version)| {
+                Some((id, (&self.bound.records.get(&id)?.seats, version)))
+            }));
             self.reached.forget(before.count);
-            let parts = Erased(encode(&(records, &self.bound.own, versions, &self.reached)));
+            let parts = Erased(encode(&(change, doubts, &self.reached)));
             let cipher = self.local_key().encrypt(&encode(&self.bound.stamp), &parts.0);
             if self.has_old_binding() {
                 // Those releases named no journal.
@@ -352,25 +388,17 @@ impl Keeper {
         }
         counters.store_commits += u64::from(rows.dirty > Dirty::No);
         counters.vault_writes += u64::from(binds || self.clock_changed);
-        if binds {
-            self.follow_records();
-            if let Some(kind) = self.next_entry.replace(EntryKind::Saves)
-                && self.log(
-                    rows,
-                    &journals,
-                    has_own,
-                    if has_own { EntryKind::Binding } else { kind },
-                )?
-            {
-                return Ok(());
-            }
+        if let Some(change) = change
+            && self.log(Some(rows), change)?
+        {
+            return Ok(());
         }
         if rows.dirty > Dirty::No {
             rows.commit()?;
         }
         if binds {
             self.store_bound(rows)?;
-        } else if self.clock_changed {
+        } else if self.clock_changed && (is_frozen || !self.log(None, Change::default())?) {
             self.store_unbound(rows)?;
         }
         Ok(())
@@ -501,24 +529,25 @@ impl Keeper {
     }
 
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
-        self.next_entry = self.next_entry.and(Some(EntryKind::Binding));
+        self.note_binding();
         self.record_for_save(id)
     }
 
     /// The same, only to note a new save in it.
     pub fn record_for_save(&mut self, id: JournalId) -> Result<&mut Record> {
+        self.record(id)?;
+        remember(&mut self.unchanged, &self.bound.records, id);
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
         self.changed.entry(id).or_insert(record.version);
-        self.encoded.remove(&id);
         self.well_noted.remove(&id);
         Ok(record)
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
         self.next_entry = None;
+        remember(&mut self.unchanged, &self.bound.records, id);
         let record = self.bound.records.entry(id).or_insert(new);
         self.changed.entry(id).or_insert(record.version);
-        self.encoded.remove(&id);
         self.well_noted.remove(&id);
         record
     }
@@ -530,9 +559,9 @@ impl Keeper {
     pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
         let version = self.bound.records.get(&id).map_or(0, |record| record.version);
         self.changed.entry(id).or_insert(version);
-        self.next_entry = None;
-        self.bound.grounds.remove(&id);
-        self.bound.grounds.extend(grounds.map(|grounds| (id, grounds)));
+        self.note_binding();
+        self.new_grounds.insert(id);
+        self.bound.set_grounds(id, grounds);
     }
 
     pub fn own(&self) -> &Own {
@@ -553,6 +582,7 @@ impl Keeper {
 
     pub fn own_mut(&mut self) -> &mut Own {
         self.own_changed = true;
+        self.note_binding();
         &mut self.bound.own
     }
 
@@ -570,8 +600,9 @@ impl Keeper {
             has_entries: false,
             redos: Vec::new(),
             next_entry: None,
-            encoded: BTreeMap::new(),
             well_noted: BTreeSet::new(),
+            unchanged: Encoded::new(),
+            new_grounds: BTreeSet::new(),
             changed: BTreeMap::new(),
             own_changed: false,
             binding_version: VAULT_VERSION,
@@ -582,37 +613,43 @@ impl Keeper {
         }
     }
 
-    /// Erases what no record needs any more, and notes their closings. No entry can do either.
-    fn follow_records(&mut self) {
+    /// Erases what no record needs any more, which no entry can do. Returns the closings that it
+    /// has noted.
+    fn follow_records(&mut self) -> BTreeMap<JournalId, landmarks::Closings> {
         let counts = |Self { unbound, bound, .. }: &Self| {
             let Unbound { seats, seal_keys, landmarks, .. } = unbound;
             [seats.len(), seal_keys.len(), landmarks.len(), bound.grounds.len()]
         };
-        let (before, has_closed) = (counts(self), self.note_closings());
+        let (before, closings) = (counts(self), self.note_closings());
         let Bound { records, grounds, .. } = &mut self.bound;
         grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
         let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
         named.sort_unstable();
         self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());
-        if has_closed || counts(self) != before {
+        if counts(self) != before {
             self.next_entry = None;
         }
+        closings
     }
 
     fn store_bound(&mut self, rows: &mut Rows) -> Result<()> {
         self.follow_records();
-        self.next_entry = Some(EntryKind::Saves);
-        let Bound { stamp, records, own, grounds } = &self.bound;
+        self.note_bound_stored();
         self.stored.clear();
-        encode_into(&mut self.stored, &(stamp, records.len()));
-        for entry @ (id, _) in records.iter() {
-            self.stored
-                .extend_from_slice(self.encoded.entry(*id).or_insert_with(|| encode(&entry)));
-        }
-        encode_into(&mut self.stored, &(own, grounds));
-        debug_assert!(self.stored == encode(&self.bound));
+        encode_into(&mut self.stored, &self.bound);
         rows.sync().and_then(|()| self.store_vault())
+    }
+
+    fn note_bound_stored(&mut self) {
+        self.unchanged.clear();
+        self.new_grounds.clear();
+        self.next_entry = Some(EntryKind::Saves);
+    }
+
+    /// The next change is more than saves.
+    fn note_binding(&mut self) {
+        self.next_entry = self.next_entry.and(Some(EntryKind::Binding));
     }
 
     fn store_vault(&mut self) -> Result<()> {

@@ -38,7 +38,7 @@ pub(in crate::node) fn read(bytes: &[u8]) -> Option<(binding::Unbound, binding::
 /// Reads the encrypted part of the store's copy of the last change to the vault.
 pub(in crate::node) fn read_parts(bytes: &[u8]) -> Option<binding::Parts> {
     let Parts { records, own, versions, reached } = decode(bytes)?;
-    Some(binding::Parts { records: convert(records), own: own.into(), versions, reached })
+    Some(binding::Parts::whole(convert(records), own.into(), versions, reached))
 }
 
 fn convert<Old: Into<New>, New, All: FromIterator<(JournalId, New)>>(

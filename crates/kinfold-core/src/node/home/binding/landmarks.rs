@@ -15,10 +15,12 @@ const CLOSINGS_MAX: usize = 16;
 /// In a log with more gaps than this, the facts after them count as lost too.
 const REPLACED_SPANS_MAX: usize = 16;
 
+/// Digests of a guardian's last closings, newest first. They take the same room at any age.
+pub(in crate::node) type Closings = [[u8; 4]; CLOSINGS_MAX];
+
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::node) struct Landmarks {
-    /// Digests of a guardian's last closings, newest first. They take the same room at any age.
-    pub closings: [[u8; 4]; CLOSINGS_MAX],
+    pub closings: Closings,
     /// By log: a device's parked facts whose writes have all been replaced. They are not lost, though
     /// their rows may be gone.
     pub replaced: BTreeMap<LogId, Spans>,
@@ -58,9 +60,9 @@ impl Keeper {
     }
 
     /// Remembers each closing. The vault must hold the records as they are, or be about to.
-    /// Says whether any was new.
-    pub(super) fn note_closings(&mut self) -> bool {
-        let mut has_new = false;
+    /// Returns those of each journal that has a new one.
+    pub(super) fn note_closings(&mut self) -> BTreeMap<JournalId, Closings> {
+        let mut changed = BTreeMap::new();
         let (all, records) = (&mut self.unbound.landmarks, &self.bound.records);
         all.retain(|id, _| records.get(id).is_some_and(|record| !record.is_deleted()));
         for (id, record) in records.iter().filter(|(_, it)| !it.is_deleted()) {
@@ -70,10 +72,10 @@ impl Keeper {
             {
                 landmarks.closings.rotate_right(1);
                 landmarks.closings[0] = digest(closing);
-                has_new = true;
+                changed.insert(*id, landmarks.closings);
             }
         }
-        has_new
+        changed
     }
 }
 

@@ -7,29 +7,32 @@
 #[cfg(test)]
 mod model;
 
-use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use postcard::take_from_bytes;
 use serde::{Deserialize, Serialize};
 use serde_bytes::{ByteBuf, Bytes};
 
+use super::change::{Change, Encoded, decode_all};
+use super::landmarks::Closings;
 use super::{Bound, Keeper, Stamp};
 use crate::clock::Clock;
 use crate::crypto::Erased;
 use crate::ids::{encode, encode_into};
-use crate::node::home::record::{Own, Record};
+use crate::node::home::record::Grounds;
 use crate::rows::Rows;
-use crate::{DiskError, EntryKind, JournalId, Result};
+use crate::{DiskError, JournalId, Result};
 
 /// The length of a redo takes at most this much.
 const LENGTH_BYTES_MAX: usize = 5;
 
 /// The first part of an entry. The redo follows, which is empty if the store has synced.
 #[derive(Serialize, Deserialize)]
-struct Change<'a> {
+struct Entry<G> {
     stamp: Stamp,
-    records: Vec<(JournalId, Cow<'a, Record>)>,
-    own: Option<Cow<'a, Own>>,
+    change: Change,
+    grounds: Vec<(JournalId, Option<G>)>,
+    closings: BTreeMap<JournalId, Closings>,
     clock: Option<Clock>,
 }
 
@@ -37,6 +40,7 @@ struct Change<'a> {
 #[derive(Default)]
 pub(super) struct Logged {
     pub clock: Option<Clock>,
+    pub closings: BTreeMap<JournalId, Closings>,
     /// One for each entry.
     pub redos: Vec<ByteBuf>,
 }
@@ -44,18 +48,18 @@ pub(super) struct Logged {
 /// Decodes a [`Bound`], and applies the entries that follow it.
 pub(super) fn read(bytes: &[u8]) -> Result<(Bound, Logged)> {
     let (mut bound, mut rest) = take_from_bytes::<Bound>(bytes).map_err(|_| unreadable())?;
-    let mut logged = Logged::default();
+    let (mut logged, mut encoded) = (Logged::default(), Encoded::new());
     while !rest.is_empty() {
-        let (change, redo): (Change, ByteBuf);
-        ((change, redo), rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
-        bound.stamp = change.stamp;
-        bound.records.extend(change.records.into_iter().map(|(id, it)| (id, it.into_owned())));
-        if let Some(own) = change.own {
-            bound.own = own.into_owned();
-        }
-        logged.clock = change.clock;
+        let (entry, redo): (Entry<Grounds>, ByteBuf);
+        ((entry, redo), rest) = take_from_bytes(rest).map_err(|_| unreadable())?;
+        entry.change.apply(&mut encoded, &bound.records).ok_or_else(unreadable)?;
+        (bound.stamp, bound.own) = (entry.stamp, entry.change.own.unwrap_or(bound.own));
+        entry.grounds.into_iter().for_each(|(id, grounds)| bound.set_grounds(id, grounds));
+        logged.clock = entry.clock;
+        logged.closings.extend(entry.closings);
         logged.redos.push(redo);
     }
+    bound.records.extend(decode_all(encoded).ok_or_else(unreadable)?);
     Ok((bound, logged))
 }
 
@@ -84,31 +88,24 @@ impl Keeper {
         self.store_vault()
     }
 
-    /// Commits the store and logs the change to these `journals`, unless the vault has no room for
-    /// that. Says whether it did.
-    pub(super) fn log(
-        &mut self,
-        rows: &mut Rows,
-        journals: &[JournalId],
-        has_own: bool,
-        kind: EntryKind,
-    ) -> Result<bool> {
-        let Bound { stamp, records, own, .. } = &self.bound;
-        let record = |id: &JournalId| Some((*id, Cow::Borrowed(records.get(id)?)));
-        let mut entry = Erased(encode(&Change {
-            stamp: *stamp,
-            records: journals.iter().filter_map(record).collect(),
-            own: has_own.then_some(Cow::Borrowed(own)),
-            clock: self.unbound.clock,
-        }));
+    /// Commits `rows` and logs `change`, unless the whole blob must be stored for that. Says whether
+    /// it did. With no rows, it logs only the clock.
+    pub(super) fn log(&mut self, rows: Option<&mut Rows>, change: Change) -> Result<bool> {
+        let closings = if rows.is_some() { self.follow_records() } else { BTreeMap::new() };
+        let Some(kind) = self.next_entry else { return Ok(false) };
+        let Bound { stamp, grounds, .. } = &self.bound;
+        let grounds = self.new_grounds.iter().map(|id| (*id, grounds.get(id))).collect();
+        let clock = self.unbound.clock;
+        let mut entry = Erased(encode(&Entry { stamp: *stamp, change, grounds, closings, clock }));
         let needed_bytes = entry.0.len() + LENGTH_BYTES_MAX;
         let Some(room_bytes) = self.vault.room_bytes().checked_sub(needed_bytes) else {
             return Ok(false);
         };
-        let redo = rows.commit_unsynced(room_bytes)?.unwrap_or_default();
-        encode_into(&mut entry.0, Bytes::new(&redo));
+        let redo = rows.map_or(Ok(None), |rows| rows.commit_unsynced(room_bytes))?;
+        encode_into(&mut entry.0, Bytes::new(&redo.unwrap_or_default()));
         self.vault.append(&entry.0, kind)?;
         self.stored.extend_from_slice(&entry.0);
+        self.note_bound_stored();
         (self.has_entries, self.clock_stored, self.clock_changed) = (true, self.clock(), false);
         Ok(true)
     }

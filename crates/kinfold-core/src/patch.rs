@@ -1,9 +1,7 @@
-//! A value as its difference from an earlier one.
+//! A value as its difference from an earlier one, for the logs of the store, the vault and the depot.
 //!
 //! A patch is a list of steps. Each has bytes to add, and then the length of a stretch to copy from
 //! the earlier value and how far that lies from where the last stretch would have gone on.
-
-use super::page::{put_bytes, put_number, take_bytes, take_number};
 
 /// A shorter stretch saves nothing.
 const STRETCH_BYTES_MIN: usize = 5;
@@ -14,7 +12,7 @@ const VALUE_BYTES_MAX: usize = 16 << 10;
 
 /// A patch from `old` to `new`, if one is found that is shorter than `new`. It looks only for
 /// bytes that stayed in place, or moved as they do when a number grows or an item comes or goes.
-pub(super) fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+pub fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
     if new.len() > VALUE_BYTES_MAX {
         return None;
     }
@@ -43,7 +41,7 @@ pub(super) fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// `None` if the patch was not made for `old`.
-pub(super) fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
+pub fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
     let (mut new, mut shift) = (Vec::with_capacity(old.len() + patch.len()), 0_isize);
     while !patch.is_empty() {
         new.extend_from_slice(take_bytes(&mut patch)?);
@@ -58,10 +56,42 @@ pub(super) fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
 }
 
 /// How many bytes both start with.
-pub(super) fn common_bytes(one: &[u8], other: &[u8]) -> usize {
+pub fn common_bytes(one: &[u8], other: &[u8]) -> usize {
     let words = one.as_chunks::<8>().0.iter().zip(other.as_chunks::<8>().0);
     let start = 8 * words.take_while(|(one, other)| one == other).count();
     start + one[start..].iter().zip(&other[start..]).take_while(|(one, other)| one == other).count()
+}
+
+/// Appends `number` as a varint.
+#[inline]
+pub fn put_number(buffer: &mut Vec<u8>, mut number: usize) {
+    while number >= 0x80 {
+        buffer.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    buffer.push(number as u8);
+}
+
+/// Appends `bytes` after their length.
+#[inline]
+pub fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
+    put_number(buffer, bytes.len());
+    buffer.extend_from_slice(bytes);
+}
+
+/// Takes what [`put_number`] wrote.
+#[inline]
+pub fn take_number(rest: &mut &[u8]) -> Option<usize> {
+    let number;
+    (number, *rest) = postcard::take_from_bytes(rest).ok()?;
+    Some(number)
+}
+
+/// Takes what [`put_bytes`] wrote.
+#[inline]
+pub fn take_bytes<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
+    let length = take_number(rest)?;
+    rest.split_off(..length)
 }
 
 #[cfg(test)]
