@@ -97,7 +97,11 @@ name! {
 impl Hash {
     /// Hashes the binary encoding of `value` under `domain`.
     pub fn of(domain: &str, value: &impl Serialize) -> Self {
-        Self(blake3::hash(&encode(&(domain, value))).into())
+        // Most values are short, and so need no allocation.
+        Self(match postcard::to_slice(&(domain, value), &mut [0; 512]) {
+            Ok(bytes) => blake3::hash(bytes).into(),
+            Err(_) => blake3::hash(&encode(&(domain, value))).into(),
+        })
     }
 
     /// The first eight bytes, for places where a collision costs only time.

@@ -223,15 +223,19 @@ impl Home {
             let Some(number) = journal.epoch.device(device).map(|it| it.number) else { continue };
             let said = journal.statement(&mut self.rows, proof_slot(me.1, device))?;
             // What it held when it first answered is enough, since that was after the challenge.
-            let named = match said.as_ref().map(|said| &said.body) {
-                Some(Body::Proof { nonce: met, holds, .. }) if *met == nonce => Some(holds.clone()),
-                _ => None,
+            let (named, signed) = match said.as_ref().map(|said| &said.body) {
+                Some(Body::Proof { nonce: met, holds, share, .. }) if *met == nonce => {
+                    // A guardian that has closed names the next epoch, which a deal may begin.
+                    let is_same_deal = journal.epoch.dealt < holds.epoch.max(1);
+                    (Some(holds.clone()), is_same_deal.then(|| share.clone()))
+                }
+                _ => (None, None),
             };
             all &= digest.is_some();
             if digest.is_none() && (named.is_some() || !has_drained) {
                 continue;
             }
-            let share = share.sign(NAMESPACE, &nonce.0);
+            let share = signed.unwrap_or_else(|| share.sign(NAMESPACE, &nonce.0));
             let seal = self.give_seal_key(journal, number, nonce)?;
             let holds = if named.is_some() { named } else { self.holds(journal)? };
             let Some(holds) = holds else {
