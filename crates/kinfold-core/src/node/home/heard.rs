@@ -100,7 +100,7 @@ impl Heard {
                 self.since_s = Some(home.steady_s());
                 (self.has_fetched, self.has_drained) = (false, false);
                 (self.has_level_peer, self.has_shared_peer) = (false, false);
-                (self.vote_ms, self.put_off_ms) = Default::default();
+                (self.vote_ms, self.put_off_ms, self.is_calm) = Default::default();
                 self.offers_fit.take_if(|fit| *fit);
             }
             Want::PutOff(step, until_ms) => self.put_off_ms[step as usize] = until_ms,
