@@ -23,6 +23,7 @@ mod members;
 mod migrate;
 mod news;
 mod node;
+mod notes;
 mod objects;
 mod offers;
 mod passes;
@@ -81,6 +82,7 @@ pub struct Mailboxes {
     sweep: Mutex<sweep::Sweep>,
     commits: commits::Commits,
     hearsay: Mutex<news::Hearsay>,
+    noted: Mutex<notes::Noted>,
     ticks: AtomicU64,
     /// Mailboxes that were locked when one of their links ended, and so still list it.
     deserted: Mutex<BTreeSet<JournalId>>,
@@ -134,6 +136,7 @@ impl Mailboxes {
             sweep: Default::default(),
             commits: Default::default(),
             hearsay: Default::default(),
+            noted: Default::default(),
             ticks: Default::default(),
             deserted: Default::default(),
             visits: Default::default(),
@@ -169,10 +172,16 @@ impl Mailboxes {
         }
         self.hear(&[]);
         self.recheck(now);
+        self.save_notes(now.monotonic_ms, now)?;
         unless_passing(self.sweep(now))?;
         self.tend_objects();
         self.tend_cells(now)?;
         unless_passing(self.commits.watch(self.depot.tidy().map_err(Into::into))).map(drop)
+    }
+
+    /// The last tending, for a clean shutdown.
+    pub fn close(&self, now: Time) -> Result<()> {
+        self.save_notes(u64::MAX, now).and_then(|()| self.tend(now))
     }
 
     /// Whether the disk itself has no room, whatever the limits allow.
@@ -182,7 +191,10 @@ impl Mailboxes {
 
     /// Whether [`tend`](Self::tend) has anything urgent to do.
     pub fn wants_tending(&self) -> bool {
-        self.commits.is_needed() || lock(&self.sweep).is_wanted || self.wants_hauls()
+        self.commits.is_needed()
+            || !lock(&self.noted).is_empty()
+            || lock(&self.sweep).is_wanted
+            || self.wants_hauls()
     }
 
     /// Whether a phone that dials with this rank is worth a handshake. All are, unless there is a crowd

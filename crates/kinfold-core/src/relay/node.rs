@@ -193,7 +193,7 @@ impl RelayNode {
 
     /// Makes everything durable, for a clean shutdown.
     pub fn close(self) -> Result<()> {
-        self.mailboxes.tend(self.now)
+        self.mailboxes.close(self.now)
     }
 
     /// Has it tended once it can have noticed a change in its store. A real relay is tended all the time.

@@ -73,7 +73,7 @@ impl Gaps {
         (gaps.lacks_device, gaps.lineage) = rows.get(&lineage_row())?.unwrap_or_default();
         let stint = relay.stint(id, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
-        let mut has_changed = before != stint;
+        let (mut has_changed, listing) = (before != stint, gaps.listing);
         if before.folder != stint.folder {
             gaps.lose(rows, None, now)?;
         } else if before != stint {
@@ -81,7 +81,6 @@ impl Gaps {
             gaps.open.insert(Gap::Downtime, Refill::new(now));
         }
         if has_changed || gaps.listing != relay.listing_number() {
-            let listing = gaps.listing;
             gaps.follow_lists(rows, relay, id, now)?;
             has_changed |= gaps.listing != listing;
         }
@@ -92,7 +91,12 @@ impl Gaps {
                 (refill.clock, has_changed) = (clock, true);
             }
         }
-        if has_changed {
+        // A crash is downtime again.
+        let is_only_downtime =
+            before != stint && (before.folder, listing) == (stint.folder, gaps.listing);
+        if is_only_downtime {
+            relay.note((id, rows), now, |rows| gaps.save(rows))?;
+        } else if has_changed {
             gaps.save(rows)?;
         }
         Ok(gaps)

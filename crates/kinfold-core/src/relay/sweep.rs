@@ -15,7 +15,7 @@ use super::{Mailbox, Mailboxes, lock};
 use super::{forgetting, members};
 use crate::journal::{Cut, Journal};
 use crate::limits::GRACE_S;
-use crate::rows::{Rows, missing};
+use crate::rows::{Dirty, Rows, missing};
 use crate::sync::{Access, Reader, chunks_to_send, note_needed, unwanted};
 use crate::wire::{Ask, Chunks};
 use crate::{Hash, JournalId, PeerKey, Result, Time};
@@ -55,8 +55,15 @@ impl Mailboxes {
         ask: &Ask,
         now: Time,
     ) -> Result<bool> {
-        members::note_asked(journal, now.wall_s);
-        Idle::note_asked(rows, now)?;
+        self.note((journal.id, rows), now, |rows| {
+            let was_dirty = journal.dirty;
+            members::note_asked(journal, now.wall_s);
+            members::note_member(journal, member, None, now.wall_s);
+            if std::mem::replace(&mut journal.dirty, was_dirty) != was_dirty {
+                rows.dirty = Dirty::Yes;
+            }
+            Idle::note_asked(rows, now)
+        })?;
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
         if ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
             && journal.size(rows).fact_bytes > 0
@@ -65,7 +72,6 @@ impl Mailboxes {
             self.depot.purge()?;
             return Err(missing());
         }
-        members::note_member(journal, member, None, now.wall_s);
         if !self.lets_go() && !journal.has_forgotten_any() {
             return Ok(false);
         }

@@ -167,7 +167,7 @@ impl Keeper {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),
             Stop::Close => {
                 let now = service.clock.now();
-                Ok(mailboxes.tend(now).and_then(|()| mailboxes.close_pushes(now)))
+                Ok(mailboxes.close(now).and_then(|()| mailboxes.close_pushes(now)))
             }
             Stop::Panic => Ok(Err(Error::Io("the relay panicked".into()))),
             Stop::Disk(error) => Err(error),

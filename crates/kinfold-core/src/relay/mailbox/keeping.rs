@@ -198,8 +198,18 @@ impl Mailbox {
         }
     }
 
+    /// Has the next commit take its [notes](Mailboxes::note).
+    pub fn save_notes(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        if let Some(replica) = self.replica.as_mut().filter(|it| it.rows.dirty == Dirty::Hearsay) {
+            replica.rows.dirty = Dirty::Yes;
+            self.look(relay, now, |_, _| Ok(()))?;
+        }
+        Ok(())
+    }
+
     /// Returns whether it is gone from memory. If not, it will be the next time, unless it is used.
     pub fn unload_unless_used(&mut self, relay: &Mailboxes, now: Time) -> Result<bool> {
+        unless_passing(self.save_notes(relay, now))?;
         // A shared store would not show the next reader what has yet to be swapped in.
         let is_at_stake = |it: &Arc<Checkout>| relay.depot.is_shared() && it.is_at_stake();
         if self.replica.as_mut().is_some_and(|replica| std::mem::take(&mut replica.uses) > 2)
@@ -260,10 +270,12 @@ impl Mailbox {
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
+        // The summary may have notes, which go with any other change.
+        journal.dirty |= rows.dirty == Dirty::Yes;
         journal.tally(rows);
         relay.objects.note_work(bulk, journal);
         *uses += 1;
-        let is_newly_dirty = saved_bytes.is_none() && (journal.dirty || rows.dirty > Dirty::No);
+        let is_newly_dirty = saved_bytes.is_none() && journal.dirty;
         if is_newly_dirty {
             *saved_bytes = Some(bytes_before);
         }
