@@ -18,7 +18,7 @@ const PROBE_MS: u64 = 250;
 /// A commit costs a shared store about the same whatever it holds. So after a burst of this many, a
 /// relay lets work gather for this long between the commits of one cell.
 const BURST_COMMITS: u64 = 8;
-const PACE_MS: u64 = 10;
+const PACE_MS: u64 = 25;
 /// Slower commits count as taking this long, so that no mailbox rests until its phones are told `busy`.
 const COMMIT_MS_MAX: u64 = 100;
 
