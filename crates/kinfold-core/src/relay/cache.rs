@@ -8,7 +8,7 @@ use super::{Mailbox, Mailboxes, lock};
 use crate::{JournalId, Result, Time};
 
 /// The map of mailboxes is cut into this many parts, each with a lock.
-const SHARDS: usize = 64;
+const SHARDS: usize = 1024;
 
 pub(super) type Shared = Arc<Mutex<Mailbox>>;
 
@@ -81,7 +81,7 @@ impl Cache {
     }
 
     fn shard(&self, id: JournalId) -> &Mutex<BTreeMap<JournalId, Shared>> {
-        &self.shards[usize::from(id.0[0]) % SHARDS]
+        &self.shards[usize::from(u16::from_le_bytes([id.0[0], id.0[1]])) % SHARDS]
     }
 }
 
