@@ -105,7 +105,7 @@ impl<'a> Batch<'a> {
         self.afters.push(to.tag as i64);
         self.sizes.push(edit.held_bytes.map(|bytes| bytes as i64));
         self.wipes.push(edit.wipes);
-        self.bases.push(edit.base.as_deref());
+        self.bases.push(edit.base.as_deref().or(edit.replaces_tail.then_some(&[])));
         self.tails.push(&edit.tail);
         self.leaf_names.extend(edit.new_leaves.iter().map(|(name, _)| name.to_bytes()));
         self.pages.extend(edit.new_leaves.iter().map(|(_, page)| &page[..]));

@@ -31,8 +31,9 @@ pub struct Edit {
     /// Whether all leaves from before it go. With no new base, the head goes too.
     pub wipes: bool,
     pub held_bytes: Option<u64>,
-    /// With a new base the tail is new too. Otherwise it goes in front of the old one.
     pub base: Option<Vec<u8>>,
+    /// Whether `tail` takes the place of the old one, as it does with a new base. Otherwise it goes in front.
+    pub replaces_tail: bool,
     pub tail: Vec<u8>,
     pub new_leaves: Vec<(LeafName, Bytes)>,
     pub dropped_leaves: Vec<LeafName>,
@@ -189,7 +190,7 @@ impl Shelf for CellShelf {
     const TAIL_BYTES_MAX: usize = 3_500;
 
     fn layers_to_keep(layer_bytes: &[usize]) -> usize {
-        if layer_bytes.len() < LAYERS_MAX { layer_bytes.len() } else { 0 }
+        if layer_bytes.len() < LAYERS_MAX { layer_bytes.len() } else { 1 }
     }
 
     fn read_leaf(
@@ -233,9 +234,11 @@ impl Shelf for CellShelf {
         leaves.map_or(Ok(()), |places| self.change_leaves(pending, &places, pages))?;
         let edit = pending.edit.get_or_insert_default();
         edit.held_bytes = Some(held_bytes);
+        if kept <= 1 {
+            (edit.replaces_tail, edit.tail) = (true, Vec::new());
+        }
         if kept == 0 {
             edit.base = Some(seal(id, &[&encode(&self.numbers)[..], layer].concat()));
-            edit.tail.clear();
         } else {
             let older = std::mem::take(&mut edit.tail);
             put_bytes(&mut edit.tail, &seal(id, layer));

@@ -116,7 +116,8 @@ end $$;
 
 -- A group commit. It swaps each head that still has its tag in `befores`, and only compares the checked ones. It
 -- returns the journals that have another tag or generation, or that this cell does not serve. Journals come in
--- order, so two commits cannot deadlock. A tag of 0 stands for no head.
+-- order, so two commits cannot deadlock. A tag of 0 stands for no head. With no base, the tail goes in front of the old one.
+-- With an empty base, it replaces the old tail, and the base stays.
 create function commit_1(
     writer bigint, commit_number bigint,
     ids bytea[], generations bigint[], befores bigint[], afters bigint[], sizes bigint[], wipes boolean[],
@@ -147,7 +148,7 @@ begin
             on conflict do nothing returning held_bytes into growth;
         else
             update heads set count = count + 1, tag = swap.after, held_bytes = coalesce(swap.size, held_bytes),
-                base = coalesce(swap.base, base),
+                base = coalesce(nullif(swap.base, ''), base),
                 tail = case when swap.base is null then swap.tail || tail else swap.tail end
             where name = swap.id and tag = swap.before
             returning held_bytes - (select earlier.held_bytes from heads earlier where earlier.name = swap.id)

@@ -298,7 +298,11 @@ impl<S: Shelf> Store for OpenBin<S> {
         let mut pieces = self.seal();
         let mut layer = self.write_layer(self.layers_to_keep());
         if self.layer_bytes[1..].iter().sum::<usize>() > S::TAIL_BYTES_MAX {
-            layer = self.write_layer(0);
+            // Receipts and summaries replace each other, so the tail may shrink enough by itself.
+            layer = self.write_layer(1);
+            if layer.len() > S::TAIL_BYTES_MAX {
+                layer = self.write_layer(0);
+            }
         }
         let kept = (self.layer_bytes.len() - 1) as u8;
         pieces.push(layer);

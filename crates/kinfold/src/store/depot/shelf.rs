@@ -6,7 +6,7 @@
 use kinfold_core::{DiskError, Wish};
 
 pub(crate) trait Shelf: Send {
-    /// The layers above the first take no more than this. A commit that would pass it joins them all.
+    /// The layers above the first take no more than this. A commit that would pass it joins them, with the first if need be.
     const TAIL_BYTES_MAX: usize;
 
     /// How many of the layers with these lengths the next commit leaves as they are.
