@@ -19,7 +19,7 @@ use crate::store::{BinName, Change, OpenBin, Shelf, encode, put_bytes, take_byte
 /// Each layer costs a cold mailbox a little time to apply.
 const LAYERS_MAX: usize = 12;
 /// How much of one range of rows is fetched ahead.
-const AHEAD_BYTES_MAX: u64 = 256 << 10;
+const AHEAD_BYTES_MAX: u64 = 512 << 10;
 
 const CHECKSUM_BYTES: usize = size_of::<u64>();
 

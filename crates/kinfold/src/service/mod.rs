@@ -4,6 +4,7 @@
 //! other sites. The rules by which a relay uses this store are in the core, behind [`Cells`](kinfold_core::Cells).
 
 mod batch;
+mod buffered;
 mod cell;
 mod copies;
 mod draft;

@@ -18,6 +18,7 @@ use tokio_postgres::types::{FromSql, FromSqlOwned, ToSql};
 use tokio_postgres::{AsyncMessage, Client, Config, Notification, Row, Socket, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
+use super::buffered::Buffered;
 use crate::{Error, Result};
 
 /// How long a relay waits for an answer by default. Inside a site that is cut off, TCP works and commits hang.
@@ -35,7 +36,7 @@ const SETTINGS: &str = "set search_path = kinfold; set synchronous_commit = on;
     set idle_in_transaction_session_timeout = '10s'";
 
 pub type Values<'a> = &'a [&'a (dyn ToSql + Sync)];
-type Stream = <MakeRustlsConnect as MakeTlsConnect<Socket>>::Stream;
+type Stream = <Buffered<MakeRustlsConnect> as MakeTlsConnect<Socket>>::Stream;
 
 /// Drop it after any error.
 pub struct Session {
@@ -60,7 +61,7 @@ impl Session {
         label: Arc<str>,
         deadline: Duration,
     ) -> Result<Self> {
-        let (client, connection) = within(&label, deadline, config.connect(tls)).await?;
+        let (client, connection) = within(&label, deadline, config.connect(Buffered(tls))).await?;
         let (connection, on_notification) = (Box::new(connection), Box::new(drop));
         let mut socket = Driven { connection, label, deadline, on_notification };
         socket.run(client.batch_execute(SETTINGS)).await?;
