@@ -2,7 +2,7 @@
 
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
-use crate::journal::Place;
+use crate::journal::{Journal, Place};
 use crate::statement::{Body, Statement};
 use crate::wire::Message;
 use crate::{JournalId, Lane, Wish};
@@ -51,6 +51,15 @@ impl Mailboxes {
         self.cache.release(id, shared);
         result
     }
+}
+
+/// Whether these messages are one small save on top of its log's tip. Storing that needs no leaf.
+pub(super) fn only_appends(journal: &Journal, messages: &[Message]) -> bool {
+    let [Message::Run(run)] = messages else { return false };
+    let mut tips = journal.live_branches().map(|(_, branch)| branch.tip.fact);
+    run.log.lane == Lane::Main
+        && (run.parents.is_empty() && run.base.is_none())
+        && tips.any(|tip| tip == run.previous)
 }
 
 /// A question reads on from the asker's tips, and a receipt reads the runs at its heads.

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use kinfold_core::{Bin, DiskError, Draft, JournalId, PeerKey, Store, Wish};
 use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
 
 use super::leaves::LeafName;
 use super::postgres::{Shared, random};
@@ -201,7 +202,10 @@ impl Shelf for CellShelf {
         let name = self.name(place).ok_or_else(damaged)?;
         let page = match self.at_hand(name) {
             Some(page) => page,
-            None => self.draft.store.read_leaf(name, self.to_fetch(later).map(|(name, _)| name))?,
+            None => {
+                let later = self.to_fetch(later).map(|(name, _)| name);
+                without_other_tasks(|| self.draft.store.read_leaf(name, later))?
+            }
         };
         // Its checksum was checked when it arrived.
         Ok(page[..page.len() - CHECKSUM_BYTES].into())
@@ -263,6 +267,15 @@ pub fn is_sound(id: JournalId, piece: &[u8]) -> bool {
 
 pub fn damaged() -> DiskError {
     DiskError::Damaged("part of a mailbox is missing from its cell, or fails its checksum".into())
+}
+
+/// A save is taken on a thread that serves other links too, and may set off a trim or a compaction that reads a leaf.
+/// Those links then move to another thread.
+fn without_other_tasks<T>(wait: impl FnOnce() -> T) -> T {
+    match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+        Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(wait),
+        _ => wait(),
+    }
 }
 
 fn seal(id: JournalId, bytes: &[u8]) -> Vec<u8> {
