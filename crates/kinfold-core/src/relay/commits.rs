@@ -18,7 +18,10 @@ const PROBE_MS: u64 = 250;
 /// A commit costs a shared store about the same whatever it holds. So after a burst of this many, a
 /// relay lets work gather for this long between the commits of one cell.
 const BURST_COMMITS: u64 = 8;
-const PACE_MS: u64 = 25;
+const PACE_MS: u64 = 10;
+/// After a commit of several mailboxes it waits for longer. A few phones that race for one head are not slowed.
+const MAILBOX_PACE_MS: u64 = 5;
+const PACE_MS_MAX: u64 = 25;
 /// Slower commits count as taking this long, so that no mailbox rests until its phones are told `busy`.
 const COMMIT_MS_MAX: u64 = 100;
 
@@ -111,7 +114,7 @@ impl Mailboxes {
     /// How long to wait before the next [`commit`](Self::commit) of a cell.
     pub fn commit_pause_ms(&self, cell: Cell, now: Time) -> u64 {
         let ahead_ms = self.commits.with(cell, |it| it.paced_ms.saturating_sub(now.monotonic_ms));
-        let pause_ms = ahead_ms.saturating_sub(BURST_COMMITS * PACE_MS).min(PACE_MS);
+        let pause_ms = ahead_ms.saturating_sub(BURST_COMMITS * PACE_MS).min(PACE_MS_MAX);
         if self.depot.is_shared() { pause_ms } else { 0 }
     }
 
@@ -207,7 +210,9 @@ impl Mailboxes {
             queue.is_urged &= queue.began_ms.is_some();
             (queue.began_ms.is_none() && queue.is_needed()).then(|| {
                 queue.began_ms = Some(now.monotonic_ms);
-                queue.paced_ms = queue.paced_ms.max(now.monotonic_ms) + PACE_MS;
+                let pace_ms =
+                    (queue.joined.len() as u64 * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX);
+                queue.paced_ms = queue.paced_ms.max(now.monotonic_ms) + pace_ms;
                 if let Some(at_ms) = queue.followed_ms.take() {
                     queue.commit_ms = now.monotonic_ms.saturating_sub(at_ms);
                 }

@@ -10,7 +10,7 @@ use crate::rows::{Dirty, Rows};
 use crate::{JournalId, Result, Time};
 
 /// A note that no other change has taken along by then is saved by itself.
-const WAIT_MS: u64 = 5_000;
+const WAIT_MS: u64 = 2_000;
 
 /// The mailboxes that may have notes, and when each is due. It has those of the last [`WAIT_MS`].
 pub(super) type Noted = VecDeque<(u64, JournalId)>;

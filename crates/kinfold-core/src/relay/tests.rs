@@ -25,6 +25,7 @@ struct Probe {
     /// The rows that were put since the last commit, and the most that there have been.
     uncommitted: AtomicU64,
     uncommitted_max: AtomicU64,
+    commits: AtomicU64,
     /// If set, a sync waits here twice: once to say that it has begun, and once to go on.
     hang: OnceLock<Barrier>,
 }
@@ -82,6 +83,7 @@ impl Store for Faulty<Box<dyn Store>> {
 
     fn commit(&mut self) -> Result<(), DiskError> {
         self.1.uncommitted.store(0, SeqCst);
+        self.1.commits.fetch_add(1, SeqCst);
         self.fail(COMMIT_MEETS_DAMAGE, DiskError::Damaged("rot".into()))
     }
 
@@ -160,6 +162,25 @@ fn a_second_link_is_not_shown_an_upload_before_it_is_synced() {
     assert_eq!(sent_bytes(), 0);
     mailboxes.sync(Time::at(NOW_S)).unwrap();
     assert!(sent_bytes() > 0);
+}
+
+#[test]
+fn what_a_question_notes_waits_for_another_change_but_not_for_long() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let (mut band, now) = (found(&mailboxes, 1), Time::at(NOW_S));
+    make(&mailboxes, band.save(|_| 5)).unwrap();
+    let ends: [&dyn Fn() -> Result<()>; 3] = [
+        &|| mailboxes.tend(Time { monotonic_ms: now.monotonic_ms + 2_000, ..now }),
+        &|| mailboxes.close(now),
+        &|| make(&mailboxes, band.clone().save(|_| 1)).map(drop),
+    ];
+    for (guardian, end) in ends.iter().enumerate() {
+        drop(visit(&mailboxes, &mut band.rehearse(guardian, 0)));
+        mailboxes.tend(now).unwrap();
+        let commits = probe.commits.load(SeqCst);
+        end().unwrap();
+        assert_eq!(probe.commits.load(SeqCst), commits + 1);
+    }
 }
 
 #[test]

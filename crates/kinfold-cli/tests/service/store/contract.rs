@@ -19,6 +19,7 @@ fn two_relays_share_two_cells() {
     seats_are_found_in_all_cells(&stores);
     records_and_lists_are_shared(&stores);
     a_commit_is_news_to_the_other(&stores);
+    rows_that_replace_each_other_leave_the_base_alone(&rig, &stores);
 
     let [first, second] = stores;
     let leases = |store: &Postgres| [0, 1].map(|cell| store.leads(cell));
@@ -75,6 +76,21 @@ fn a_mailbox_is_an_ordered_map(rig: &Rig, stores: &[Postgres; 2]) {
         ""
     );
     until("empty sums", || (sums(&stores[1]) == (0, 0)).then_some(()));
+}
+
+fn rows_that_replace_each_other_leave_the_base_alone(rig: &Rig, stores: &[Postgres; 2]) {
+    let bases = || rig.sql(0, "select md5(base) from kinfold.heads order by name").unwrap();
+    let (mut model, mut first) = (Rows::new(), None);
+    for turn in 0..60 {
+        let mut mailbox = Mailbox::open(&stores[usize::from(turn % 2)], journal(77)).unwrap();
+        assert!(mailbox.all().unwrap() == model, "turn {turn}");
+        // First too many layers, and then too many bytes.
+        let (key, value) = (vec![turn % 5], vec![turn; if turn < 30 { 20 } else { 500 }]);
+        assert!(mailbox.put(&key, &value).unwrap());
+        model.insert(key, value);
+        first.get_or_insert_with(bases);
+    }
+    assert_eq!(first, Some(bases()));
 }
 
 fn of_two_swaps_one_wins_and_the_other_leaves_nothing(rig: &Rig, stores: &[Postgres; 2]) {
