@@ -11,6 +11,7 @@ mod crowd;
 mod drill;
 mod failures;
 mod import;
+mod keys;
 mod launcher;
 mod pushes;
 mod store;
