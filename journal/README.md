@@ -146,5 +146,8 @@ One file for each design decision: the problem, the options that were tried, the
 - [Two false alarms of the promise check](promise-check-false-alarms.md)
 - [An independent review of the core](review.md)
 - [Three sites on one machine](three-sites-on-one-machine.md)
+- [A service, or three separate relays](service-or-three-relays.md)
+- [What an operator sees](metrics.md)
+- [Rolling upgrades, and the operator's files](rolling-upgrades.md)
 - [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
 - [What the simulator missed](what-the-simulator-missed.md)
