@@ -28,6 +28,13 @@ The store's log could now lose a record in its middle and keep a later one. If t
 The next commit overwrites it, but without a sync. After a second power loss the old record would be back, and the confirmed commit's redo would no longer fit.
 So an empty prefix follows the last record, a redo is synced in both of the log's files, and a record that replaces anything else is synced.
 
+Three more came from real files.
+
+- A name more than one behind its slot used to mean a copy, so each whole write first synced the folder. To save that sync, the older half was made the proof that a lagging name is the file's own.
+  That was wrong: mending overwrites that half before it renames, so a power cut and then a kill cost every seat. The rule itself was needless. The vault's own file in its own folder has forgotten nothing if it is ahead of its name.
+- A kill could leave the first file's name unsynced, and saves then went into a file that a power loss removed. `tools/check_power_loss.py` found that. The file is now `vault.0` until it is surely in the folder.
+- A power loss freed the room by which the store's log had grown. If other apps took it, the redo did not fit, and reads failed. A record that makes the file longer is now synced.
+
 ## What the log does not replace
 
 The second copy of pending runs stays. A phone can be offline for any number of saves, and the log holds 32 entries. A log that kept them all would make each opening read them.

@@ -50,6 +50,8 @@ pub(super) struct Log {
     pub is_unsynced: bool,
     /// Whether neither file has the start of a record that could follow the last.
     is_end_clear: bool,
+    /// The length of the first file.
+    laid_bytes: u64,
 }
 
 impl Log {
@@ -73,7 +75,7 @@ impl Log {
         let ends =
             found.iter().flat_map(|bytes| bytes.iter().skip(records.len()).take(PREFIX_BYTES));
         let (is_end_clear, is_unsynced) = (ends.copied().all(|byte| byte == 0), false);
-        let (file, copy, uncopied) = (None, None, None);
+        let (file, copy, uncopied, laid_bytes) = (None, None, None, found[0].len() as u64);
         let log = Self {
             paths,
             file,
@@ -84,13 +86,16 @@ impl Log {
             is_settled,
             is_unsynced,
             is_end_clear,
+            laid_bytes,
         };
         Ok((log, recent))
     }
 
     /// The redo of `record` as the next one, unless that must be synced.
     pub fn redo_of(&self, record: &[u8]) -> Option<Vec<u8>> {
-        self.is_end_clear.then(|| [&self.seed.to_le_bytes(), record].concat())
+        // A power loss would free the room by which the file has grown, and a redo must need none.
+        let fits = self.is_end_clear && self.end_with(record) <= self.laid_bytes;
+        fits.then(|| [&self.seed.to_le_bytes(), record].concat())
     }
 
     /// Adds the record of `redo` if it is the next one. It is written when the log is settled.
@@ -171,7 +176,8 @@ impl Log {
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
-    pub fn erase(&self, folder: &Folder) -> Result<(), DiskError> {
+    pub fn erase(&mut self, folder: &Folder) -> Result<(), DiskError> {
+        self.laid_bytes = 0;
         self.paths.iter().try_for_each(|path| {
             let file = open_private(path).at(path)?;
             file.set_len(0).and_then(|()| folder.drive().sync(&file)).at(path)
@@ -203,6 +209,7 @@ impl Log {
             if index < synced { folder.drive().sync(file) } else { Ok(()) }
         };
         write(file, length, 0, start).at(path)?;
+        self.laid_bytes = laid_bytes(length, &self.records);
         let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
         // A copy that has been deleted or replaced is opened again.
         let known = self.copy.as_ref().and_then(|(_, inode)| inode.length_at(copy).ok());
@@ -229,11 +236,14 @@ fn open_once<'a>(
 }
 
 fn write_from(file: &File, length: u64, records: &[u8], start: usize) -> std::io::Result<()> {
-    let end = (records.len() + PREFIX_BYTES) as u64;
-    if length < end {
-        lay_out(file, length..end.next_multiple_of(STEP_BYTES))?;
-    }
+    lay_out(file, length..laid_bytes(length, records))?;
     file.write_all_at(&[&records[start..], &[0; PREFIX_BYTES]].concat(), start as u64)
+}
+
+/// How long a file of `length` is once it has `records`.
+fn laid_bytes(length: u64, records: &[u8]) -> u64 {
+    let end = (records.len() + PREFIX_BYTES) as u64;
+    if length < end { end.next_multiple_of(STEP_BYTES) } else { length }
 }
 
 /// The record at the start of `bytes` and its checksum, if it is sound and follows `seed`.

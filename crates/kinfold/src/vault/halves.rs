@@ -44,8 +44,6 @@ pub(super) struct Halves {
 pub(super) struct Newest {
     pub slot: Slot,
     pub entries: Vec<Erased>,
-    /// The lowest number that a write which was cut short can leave in the file's name.
-    pub named_min: u64,
 }
 
 impl Newest {
@@ -81,7 +79,6 @@ impl Halves {
         let (found, failure): ([&[u8]; 2], _) =
             (bytes.0.split_at(halves.half_bytes).into(), failure.at(path));
         let sound = [Slot::decode(found[0])?, Slot::decode(found[1])?];
-        let oldest = sound.iter().flatten().map(|slot| slot.serial).min();
         let are_sound = sound.iter().all(Option::is_some);
         let sound = (0..).zip(sound).filter_map(|(half, slot)| Some((half, slot?)));
         let Some((half, slot)) = sound.min_by_key(|(_, slot)| Reverse(slot.serial)) else {
@@ -97,9 +94,7 @@ impl Halves {
         }
         // An entry that was cut short must never be completed by a later one's cells.
         cells[last_cells.end..].fill(&ZEROS);
-        // The flush between the halves syncs the name. Earlier formats did that before either half.
-        let replaced = oldest.filter(|_| halves.log.is_some()).unwrap_or(slot.serial);
-        let newest = Newest { slot, entries, named_min: replaced.saturating_sub(1) };
+        let newest = Newest { slot, entries };
         // The part that could not be read may have what the name says, and an error that passes must
         // cost no seat.
         if newest.serial() < named {

@@ -6,7 +6,7 @@
 //! - Copied over the folder, it lies beside the newer file under its older name.
 //! - In place of the newer file, it has another origin than the one written in it.
 //! - As a hard link, it lies in another folder than the one written in it. Linked back into that folder,
-//!   it is the newer file under an older name, since that file is never replaced.
+//!   it is the newer file under an older name, since that file is never replaced. So it has forgotten nothing.
 //!
 //! Renaming the folder or a parent, changing owners, modes or times, rebooting and updating the system
 //! change none of that.
@@ -90,7 +90,10 @@ impl FileVault {
             1 => file.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
             _ => file.made(slot.mark) && slot.folder_mark.is_none_or(|mark| folder.made(mark)),
         };
-        let own_names = newest.named_min..=newest.serial();
+        // A file that is ahead of its name has forgotten nothing, and a power loss can undo many renames.
+        // Earlier formats synced each, and did not know their folder, so two ahead meant a link.
+        let named_min = if slot.format < FORMAT { slot.serial.saturating_sub(1) } else { 0 };
+        let own_names = named_min..=newest.serial();
         let is_current = is_original && names.len() == 1 && own_names.contains(&named);
         let (serial, original) = (named.max(newest.serial()), is_original.then_some(halves));
         Ok((Found { names, serial, original, is_current }, Some(newest)))
@@ -124,7 +127,7 @@ impl FileVault {
             unless_full(halves.mend(self.folder.drive(), &path))?;
         }
         self.found = Some(found);
-        let Some(Newest { mut slot, entries, .. }) = newest else {
+        let Some(Newest { mut slot, entries }) = newest else {
             return Ok((VaultContents::Empty, Vec::new()));
         };
         if !is_current {
@@ -189,7 +192,8 @@ impl Vault for FileVault {
     fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
         let Found { names, serial, original, .. } = self.take_found()?;
         let serial = serial.checked_add(1).ok_or(DiskError::Full)?;
-        let (&named, copies) = names.split_last().unwrap_or((&serial, &[]));
+        // Even the first file gets its own name only once it is surely in the folder.
+        let (&named, copies) = names.split_last().unwrap_or((&0, &[]));
         let halves = match original {
             Some(mut halves) => halves
                 .write(self.folder.drive(), &self.path(named), serial, blob)

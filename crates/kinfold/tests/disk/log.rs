@@ -5,6 +5,7 @@ use std::path::Path;
 
 use itertools::iproduct;
 use kinfold::crypto::Rng;
+use kinfold::store::FileStore;
 use kinfold::vault::{FileVault, SealedVault};
 use kinfold::{EntryKind, Store, Vault};
 use tempfile::tempdir;
@@ -55,6 +56,23 @@ fn a_cut_leaves_the_last_entry_or_the_next() {
             }
         });
     }
+}
+
+#[test]
+fn a_cut_as_the_log_is_emptied_and_another_in_the_next_opening_make_no_copy() {
+    cut_at_each_call(Disk::new, |disk, rng| {
+        let (dir, fault) = (tempdir().unwrap(), disk.take_fault());
+        let (mut vault, mut blob) = with_blob(dir.path());
+        (0..3).for_each(|_| append(&mut vault, &mut blob, 100));
+        disk.set_fault(Some(Box::new(|_, path| path.is_dir().then_some(rustix::io::Errno::IO))));
+        let newer = pattern(0, 16_000);
+        assert!(vault.store(&newer).is_err());
+        disk.cut_power(dir.path(), rng);
+        disk.set_fault(fault);
+        drop(vault.load());
+        disk.cut_power(dir.path(), rng);
+        assert!(found(&mut vault) == Found::Current(newer));
+    });
 }
 
 #[test]
@@ -162,10 +180,25 @@ fn commit(store: &mut dyn Store, key: u8, value: &[u8]) -> Option<Vec<u8>> {
     store.put(&[key], value).and_then(|()| store.commit_unsynced(usize::MAX)).unwrap()
 }
 
+/// A store whose log has room for unsynced commits.
+fn with_room(dir: &Path) -> FileStore {
+    let mut store = open(dir);
+    store.delete(b"", &[0]).and_then(|()| store.commit()).unwrap();
+    store
+}
+
+#[test]
+fn a_commit_that_makes_the_log_longer_is_synced() {
+    let dir = tempdir().unwrap();
+    let mut store = with_room(dir.path());
+    let redos = [0, 1, 2].map(|key| commit(&mut store, key, &pattern(0, 20_000)).is_some());
+    assert_eq!(redos, [true, false, true]);
+}
+
 #[test]
 fn a_redo_fits_only_the_store_that_it_was_made_on() {
     let home = tempdir().unwrap();
-    let (mut store, mut redos) = (open(&home.path().join("data")), Vec::new());
+    let (mut store, mut redos) = (with_room(&home.path().join("data")), Vec::new());
     for key in 0..5 {
         shell(home.path(), &format!("cp -r data before-{key}"));
         store.put(&[key], b"value").unwrap();
@@ -182,10 +215,10 @@ fn a_redo_fits_only_the_store_that_it_was_made_on() {
 #[test]
 fn a_commit_over_a_torn_record_is_synced() {
     let dir = tempdir().unwrap();
-    assert!(commit(&mut open(dir.path()), 0, &pattern(0, 5000)).is_some());
+    assert!(commit(&mut with_room(dir.path()), 0, &pattern(0, 5000)).is_some());
     ["store-log", "store-log-copy"]
         .iter()
-        .for_each(|it| crate::truncate(&dir.path().join(it), 4096));
+        .for_each(|it| crate::flip_bit(&dir.path().join(it), 8 * 4096));
     let mut store = open(dir.path());
     assert_eq!(commit(&mut store, 1, &pattern(0, 5000)), None);
     assert!(commit(&mut store, 2, b"next").is_some());
@@ -194,13 +227,13 @@ fn a_commit_over_a_torn_record_is_synced() {
 #[test]
 fn a_commit_that_one_power_loss_has_hidden_is_not_brought_to_light_by_the_next() {
     let dir = tempdir().unwrap();
-    let mut store = open(dir.path());
+    let mut store = with_room(dir.path());
     let mut redos = Vec::from_iter(commit(&mut store, 0, b"confirmed"));
     commit(&mut store, 1, b"never in the vault");
     drop(store);
     ["store-log", "store-log-copy"]
         .iter()
-        .for_each(|it| crate::flip_bit(&dir.path().join(it), 120));
+        .for_each(|it| crate::flip_bit(&dir.path().join(it), 8 * 30));
 
     let disk = Disk::new();
     let mut store = open(dir.path());

@@ -105,9 +105,8 @@ fn a_hard_link_never_brings_an_older_blob_back() {
             shell(home.path(), "cp -al vault backup");
             (1..=stores_since).for_each(|seed| store(&dir, &pattern(seed, length)));
             shell(home.path(), "cp -al vault later; rm vault/vault.*; ln backup/vault.* vault");
-            // One store behind, the name is that of a store which was cut short.
-            let expected = if stores_since == 1 { Found::Current } else { Found::Copied };
-            (0..2).for_each(|_| assert!(load(&dir) == expected(pattern(stores_since, length))));
+            (0..2)
+                .for_each(|_| assert!(load(&dir) == Found::Current(pattern(stores_since, length))));
 
             store(&dir, b"afresh");
             assert_eq!(load(&dir), Found::Current(b"afresh".into()));
