@@ -1,6 +1,7 @@
-//! The async side of a driver: starting it, calling it and ending it.
+//! The async side of a node's thread: starting it, calling it and ending it.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 use std::time::Duration;
 
 use kinfold_core::{Busy, PeerKey};
@@ -8,9 +9,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
-use super::inbox::{self, Inbox, Inputs};
+use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
-use super::workers::Workers;
 use super::{Clock, Driver, Input, is_repairable, open};
 use crate::files::cannot;
 use crate::net::{Directory, Meter, Proxy, Settings};
@@ -29,12 +29,12 @@ pub struct Handle {
     pub meter: Arc<Meter>,
     pub proxy: Arc<Mutex<Option<Proxy>>>,
     inbox: Inbox,
-    /// The process that has the threads. A child that was forked from it has not.
+    /// The process that has the thread. A child that was forked from it has not.
     process: u32,
     room: Arc<Semaphore>,
     killed: CancellationToken,
     switch: Mutex<CancellationToken>,
-    /// How the driver ended, once it has let go of its files and its listener.
+    /// How the thread ended, once it has let go of its files and its listener.
     ended: watch::Receiver<Option<Result<()>>>,
 }
 
@@ -42,42 +42,33 @@ pub struct Handle {
 pub struct Place(#[expect(dead_code, reason = "it is held for its drop")] OwnedSemaphorePermit);
 
 impl Handle {
-    /// Returns once the node is open and its first flush is done.
+    /// Starts the thread, and returns once the node is open and its first flush is done.
     pub async fn start(
         mut home: Home,
         settings: Settings,
         clock: Clock,
         connected: bool,
     ) -> Result<Self> {
-        let workers = Workers::shared().map_err(cannot("start a thread"))?;
-        let inputs = Inputs::new(workers.clone());
-        let inbox = inputs.inbox.clone();
+        let (sender, inputs) = mpsc::channel();
         let (end, ended) = watch::channel(None);
         let killed = CancellationToken::new();
         let switch = killed.child_token();
         let (directory, meter) = (settings.directory.clone(), settings.meter.clone());
         let proxy = settings.proxy.clone();
         let key = Arc::new(Mutex::new(PeerKey::default()));
-        let shared = (killed.clone(), switch.clone(), key.clone());
+        let shared = (sender.clone(), killed.clone(), switch.clone(), key.clone());
         let (opened, is_open) = oneshot::channel();
-        workers.run(move || {
-            let (killed, switch, key) = shared;
-            let live = match open(&mut home, &settings, &clock, false) {
-                Ok(live) => live,
-                Err(error) => {
-                    drop((home, settings));
-                    end.send_replace(Some(Err(error)));
-                    return;
-                }
-            };
+        let run = move || {
+            let (sender, killed, switch, key) = shared;
+            let live = open(&mut home, &settings, &clock, false)?;
             *key.lock() = live.credentials.key;
             let opened = answer(opened, Ok(()));
-            let mut driver = Box::new(Driver {
+            let driver = Driver {
                 answers: vec![Box::new(|failure| opened(failure.filter(|it| !is_repairable(it))))],
                 key,
                 home,
                 settings,
-                inputs,
+                inbox: Inbox { sender, thread: thread::current() },
                 clock,
                 node: Ok(live),
                 openings: 1,
@@ -87,18 +78,19 @@ impl Handle {
                 connected,
                 switch,
                 metered: false,
-                killed,
-                end,
-            });
-            driver.flush();
-            inbox::rest(driver).into_iter().for_each(Driver::run);
-        });
+            };
+            driver.run(&inputs, &killed)
+        };
+        let running = thread::Builder::new()
+            .name("kinfold-node".into())
+            .spawn(move || end.send_replace(Some(run())))
+            .map_err(cannot("start a thread"))?;
         let handle = Self {
             key,
             directory,
             meter,
             proxy,
-            inbox,
+            inbox: Inbox { sender, thread: running.thread().clone() },
             process: std::process::id(),
             room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
             killed,
@@ -185,13 +177,13 @@ impl Handle {
         std::mem::replace(&mut *self.switch.lock(), self.killed.child_token()).cancel();
     }
 
-    /// Ends the driver after the calls that already wait.
+    /// Ends the thread after the calls that already wait.
     pub async fn close(&self) -> Result<()> {
         self.inbox.send(Input::Stop);
         self.ended().await
     }
 
-    /// Ends the driver without another flush.
+    /// Ends the thread without another flush.
     pub async fn kill(&self) {
         self.killed.cancel();
         self.close().await.ok();

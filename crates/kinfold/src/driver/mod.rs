@@ -1,28 +1,26 @@
-//! What runs a phone's node.
+//! The thread that owns a phone's node.
 //!
-//! A node blocks on its disk, so it takes each turn on a thread of the library's own, "the node's
-//! thread", and never holds up tokio's workers. A turn takes every call and frame that waits, flushes
-//! once, and only then answers: that is the group commit.
+//! A node blocks on its disk, so it gets a thread of its own and never holds up tokio's workers.
+//! The thread takes every call and frame that waits, flushes once, and only then answers: that is
+//! the group commit.
 
 mod clock;
 mod handle;
 mod inbox;
 mod live;
 mod waiters;
-mod workers;
 
-use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
 use kinfold_core::{Busy, Contact, DiskError, Node, PeerKey, Time};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::clock::Clock;
 pub use self::handle::Handle;
-use self::inbox::Inputs;
+use self::inbox::Inbox;
 use self::live::Live;
 pub use self::waiters::SyncReport;
 use self::waiters::Waiters;
@@ -49,23 +47,21 @@ pub struct Start {
 enum Input {
     Call(Job),
     Network(Delivery),
-    /// A deadline has come.
-    Alarm,
     /// Commit and end. With `killed` set, only end.
     Stop,
 }
 
 /// Runs a call, and returns what sends its answer once it is known whether the flush worked.
 type Job = Box<dyn FnOnce(&mut Driver) -> Answer + Send>;
-type Answer = Box<dyn FnOnce(Option<&DiskError>) + Send>;
+type Answer = Box<dyn FnOnce(Option<&DiskError>)>;
 
-/// All that a turn works on. Calls get it while they run.
+/// The thread's state. Calls get it for their turn.
 pub struct Driver {
     /// The key of the node that was opened last.
     key: Arc<Mutex<PeerKey>>,
     pub home: Home,
     settings: Settings,
-    inputs: Inputs,
+    inbox: Inbox,
     clock: Clock,
     node: std::result::Result<Live, Down>,
     /// How many times a node was opened.
@@ -80,9 +76,6 @@ pub struct Driver {
     /// Cancelled the moment that the app disconnects.
     switch: CancellationToken,
     metered: bool,
-    killed: CancellationToken,
-    /// Last, so that even a panic lets go of the files before anyone hears of the end.
-    end: watch::Sender<Option<Result<()>>>,
 }
 
 /// Why no node is open.
@@ -176,54 +169,40 @@ impl Driver {
         }
     }
 
-    /// Takes turns until there is nothing to do.
-    fn run(mut self: Box<Self>) {
+    fn run(mut self, inputs: &Receiver<Input>, killed: &CancellationToken) -> Result<()> {
+        let mut stopping = false;
         loop {
-            if let ControlFlow::Break(result) = self.take_turn() {
-                let end = self.end.clone();
-                drop(self);
-                end.send_replace(Some(result));
-                return;
+            self.flush();
+            if stopping {
+                return match self.node {
+                    Ok(live) => live.close(),
+                    Err(Down::Failed { error, .. }) => Err(error.into()),
+                    Err(Down::Suspended) => Ok(()),
+                };
             }
-            let Some(driver) = inbox::rest(self) else { return };
-            self = driver;
-        }
-    }
-
-    /// Breaks with how the phone has ended.
-    fn take_turn(&mut self) -> ControlFlow<Result<()>> {
-        self.reopen_if_due();
-        // The time is read after the first input has come.
-        let (mut next, start, mut stopping) = (self.inputs.next(), Instant::now(), false);
-        if let Ok(live) = &mut self.node {
-            live.node.set_time(self.clock.now());
-        }
-        while let Some(input) = next.take().filter(|_| !self.killed.is_cancelled()) {
-            match input {
-                Input::Call(job) => {
-                    let answer = job(self);
-                    self.answers.push(answer);
+            let mut next = inbox::next(inputs, self.deadline());
+            self.reopen_if_due();
+            let start = Instant::now();
+            if let Ok(live) = &mut self.node {
+                live.node.set_time(self.clock.now());
+            }
+            while let Some(input) = next.take().filter(|_| !killed.is_cancelled()) {
+                match input {
+                    Input::Call(job) => {
+                        let answer = job(&mut self);
+                        self.answers.push(answer);
+                    }
+                    Input::Network(delivery) => self.receive(delivery),
+                    Input::Stop => stopping = true,
                 }
-                Input::Network(delivery) => self.receive(delivery),
-                Input::Alarm => {}
-                Input::Stop => stopping = true,
+                if !stopping && start.elapsed() < BATCH_FULL {
+                    next = inputs.try_recv().ok();
+                }
             }
-            if !stopping && start.elapsed() < BATCH_FULL {
-                next = self.inputs.next();
+            if killed.is_cancelled() {
+                return Ok(());
             }
         }
-        if self.killed.is_cancelled() {
-            return ControlFlow::Break(Ok(()));
-        }
-        self.flush();
-        if !stopping {
-            return ControlFlow::Continue(());
-        }
-        ControlFlow::Break(match std::mem::replace(&mut self.node, Err(Down::Suspended)) {
-            Ok(live) => live.close(),
-            Err(Down::Failed { error, .. }) => Err(error.into()),
-            Err(Down::Suspended) => Ok(()),
-        })
     }
 
     fn receive(&mut self, delivery: Delivery) {
@@ -285,7 +264,7 @@ impl Driver {
             live.node.set_online(false);
         }
         if online && live.network.is_none() {
-            let inbox = self.inputs.inbox.clone();
+            let inbox = self.inbox.clone();
             let deliver = move |delivery| inbox.send(Input::Network(delivery));
             let credentials = live.credentials.clone();
             live.network = Some(Network::start(&self.settings, credentials, &self.switch, deliver));

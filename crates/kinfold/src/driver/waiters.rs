@@ -265,7 +265,7 @@ impl Wake {
 }
 
 /// Sends `result`, unless the flush behind it failed.
-pub(super) fn answer<T: Send + 'static>(reply: Reply<T>, result: Result<T>) -> Answer {
+pub(super) fn answer<T: 'static>(reply: Reply<T>, result: Result<T>) -> Answer {
     Box::new(move |failure| {
         drop(reply.send(failure.map_or(result, |error| Err(error.clone().into()))));
     })
