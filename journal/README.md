@@ -124,6 +124,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Why saves were late](on-time.md)
 - [Runs on many machines, and what broke](scale-runs.md)
 - [What a save must cost](wake-roofline.md)
+- [A short path for facts and receipts](short-path.md)
 
 ## The code's shape
 
