@@ -137,6 +137,8 @@ pub(crate) enum Message {
     Stamp(Stamp),
     /// From a relay, before it denies a journal that it lacks: the wall time at which its store was made, wiped or restored.
     Born(u64),
+    /// From a service, before an answer: it does not know whether it has been down.
+    Service,
 }
 
 /// A phone's push token, or its removal.

@@ -149,6 +149,11 @@ impl Checkout {
         *swaps >= STREAK_SWAPS_MAX
     }
 
+    /// Lets its next swap go with no rest.
+    pub fn end_streak(&self) {
+        lock(&self.state).streak.0 = 0;
+    }
+
     /// Its part in that commit.
     pub fn send(&self, now_ms: u64) -> Option<Swap> {
         let mut state = lock(&self.state);

@@ -269,6 +269,9 @@ impl Mailbox {
         caller: &mut Caller,
         seen: Option<Stamp>,
     ) -> Result<()> {
+        if caller.relay.depot.is_shared() {
+            caller.session.send(self.id, &Message::Service);
+        }
         if journal.root.chain == 0 {
             caller.session.send(self.id, &Message::Born(caller.relay.depot.born_s(self.id)));
             return Ok(());

@@ -193,10 +193,11 @@ impl Gaps {
         gaps.begin(rows, Gap::Missed, now)
     }
 
-    /// Notes that the mailbox holds all that `imported` did, so a stamp from there shows no loss.
+    /// Notes that the mailbox holds all that `imported` did, so only a later stamp from there shows a loss.
     pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
         self.lacks_device &= imported.lacks_device;
-        self.renew(rows, Some(imported.stamp()), now)
+        self.lineage.succeed(Some(imported.stamp()), (self.stint, now.wall_s, now.boot));
+        self.save_lineage(rows)
     }
 
     /// Ends the gap of missed facts that began at `since`, unless another has begun in its place.

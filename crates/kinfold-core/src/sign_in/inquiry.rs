@@ -19,6 +19,8 @@ use crate::{
 
 /// No replica holds more closings of one epoch, even if every guardian has signed several.
 const CLOSINGS_MAX: usize = 2 * HOLDERS_MAX * HOLDERS_MAX;
+/// The pause before dialling a service again, after one of its relays has sent the inquiry away.
+const ELSEWHERE_MS: u32 = 100;
 
 /// One mailbox's part in a [`LookUp`](super::LookUp).
 ///
@@ -38,6 +40,7 @@ pub struct Inquiry {
     proof: Vec<Statement>,
     pub(super) answer: Answer,
     pub(super) has_signed_list: bool,
+    pub(super) is_service: bool,
 }
 
 /// What to do with the link.
@@ -90,6 +93,7 @@ impl Inquiry {
             proof,
             answer,
             has_signed_list: false,
+            is_service: false,
         }
     }
 
@@ -153,6 +157,7 @@ impl Inquiry {
             Message::Commit(number, beginning) => return self.take(number, &beginning),
             Message::Statement(said) if said.closing().is_some() => return self.take_closing(said),
             Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
+            Message::Service => self.is_service = true,
             // It has no room for a commit.
             Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),
             Message::Done(_) if !self.proof.is_empty() => return self.end(Answer::Bad),
@@ -166,6 +171,10 @@ impl Inquiry {
             Message::Busy { retry_ms } => {
                 self.fail(Cause::Busy);
                 return Next::Redial { after_ms: retry_ms };
+            }
+            Message::Elsewhere => {
+                self.fail(Cause::Busy);
+                return Next::Redial { after_ms: ELSEWHERE_MS };
             }
             Message::Denied { .. } => return self.fail(Cause::Denied),
             Message::Unadmitted { is_banned: true } => return self.fail(Cause::Banned),

@@ -54,6 +54,12 @@ impl LookUp {
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
             let cause = match inquiry.answer {
+                Answer::Whole(None) if inquiry.is_service && !has_heard_mailboxes => {
+                    return Some(format!(
+                        "{} may have missed what another mailbox holds",
+                        inquiry.relay
+                    ));
+                }
                 Answer::Whole(gap) if is_level && (gap.is_none() || has_heard_all) => return None,
                 Answer::Whole(_) if is_level && has_heard_mailboxes => {
                     return unheard

@@ -158,3 +158,62 @@ fn an_import_that_is_cut_short_is_run_again_though_a_phone_has_filled_the_mailbo
         .for_each(|it| assert_eq!(import(&mut world, &service, it), Imported::Merged));
     assert_carries_on(&mut world, saves);
 }
+
+#[test]
+fn a_service_that_was_away_while_another_mailbox_took_saves_is_no_evidence_alone() {
+    let (mut world, service) = before();
+    import(&mut world, &service, RELAYS[0]);
+    world.wake(&ROSTER);
+    let save = world.put(OWNER, "note", b"new");
+    [OWNER, 2, 3, 4, OWNER].into_iter().for_each(|phone| mail(&mut world, phone, RELAYS[1]));
+    assert!(world.acked(OWNER, save));
+    world.set_online(RELAYS[1], false);
+    assert_ne!(sync(&mut world, SECOND), []);
+    world.set_online(RELAYS[1], true);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_later_stamp_than_an_imported_mailbox_had_shows_that_it_had_gone_back() {
+    let (mut world, service) = before();
+    let disks = RELAYS.map(|relay| world.peers[relay].disk.snapshot());
+    world.put(SECOND, "other", b"pending");
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.only(&[]);
+    for (relay, disk) in RELAYS.into_iter().zip(&disks) {
+        world.peers[relay].disk.restore_data(disk);
+        import(&mut world, &service, relay);
+    }
+    assert!(sync(&mut world, SECOND).contains(&(Cause::Refilling, Some(RELAYS[0]))));
+}
+
+#[test]
+fn a_value_that_the_first_relay_has_lost_comes_from_the_second() {
+    let ((mut world, service), bucket) = (before(), MemoryBucket::default());
+    world.peers[RELAYS[0]].bucket = Some(bucket.clone());
+    world.restart(RELAYS[0]);
+    world.put(OWNER, "photo", &bytes(3, 300_000));
+    RELAYS.into_iter().for_each(|relay| mail(&mut world, OWNER, relay));
+    assert!(!std::mem::take(&mut bucket.state().objects).is_empty());
+    assert_eq!(
+        RELAYS.map(|it| import(&mut world, &service, it)),
+        [Imported::Copied, Imported::Merged]
+    );
+    world.wake(&[2, 3, 4, SECOND]);
+    assert!(world.settled(SECOND, "photo") == [bytes(3, 300_000)]);
+}
+
+#[test]
+fn a_mailbox_of_50_mb_comes_along() {
+    let (mut world, service) = before();
+    world.put(OWNER, "film", &bytes(4, 50_000_000));
+    world.only(&[OWNER]);
+    world.run_for(600_000);
+    world.only(&[]);
+    assert_eq!(
+        RELAYS.map(|it| import(&mut world, &service, it)),
+        [Imported::Copied, Imported::Merged]
+    );
+    assert!(world.counters(RELAYS[0]).held_bytes > 50_000_000);
+}

@@ -142,11 +142,19 @@ impl Handle {
 
     /// Changes a setting that outlasts the node, so that it holds through a repair too.
     pub async fn set(&self, change: impl FnOnce(&mut Driver) + Send + 'static) -> Result<()> {
-        let set = self.call(None, |driver| {
+        let set = self.try_set(|driver| {
             change(driver);
             Ok(())
         });
-        match set.await {
+        set.await
+    }
+
+    /// The same for a change that may be refused.
+    pub async fn try_set(
+        &self,
+        change: impl FnOnce(&mut Driver) -> Result<()> + Send + 'static,
+    ) -> Result<()> {
+        match self.call(None, change).await {
             Err(Error::Disk(error)) if is_repairable(&error) => Ok(()),
             result => result,
         }

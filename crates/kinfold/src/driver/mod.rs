@@ -72,7 +72,7 @@ pub struct Driver {
     answers: Vec<Answer>,
     pub waiters: Waiters,
     /// The app wants to stay online.
-    pub connected: bool,
+    connected: bool,
     /// Cancelled the moment that the app disconnects.
     switch: CancellationToken,
     metered: bool,
@@ -115,6 +115,16 @@ impl Driver {
         let Err(Down::Suspended) = self.node else { return Ok(()) };
         self.home.relock()?;
         self.reopen(false).inspect_err(|_| self.home.unlock())
+    }
+
+    /// Keeps the node online until `switch` is cancelled, also through a repair.
+    pub fn connect(&mut self, switch: CancellationToken) -> Result<()> {
+        if let Err(Down::Suspended) = self.node {
+            return Err(Error::Busy(Busy::Suspended));
+        }
+        self.allow_online(switch);
+        self.connected = true;
+        Ok(())
     }
 
     /// Lets the node be online until `switch` is cancelled.

@@ -113,11 +113,7 @@ impl Phone {
     /// Goes online and stays so. It does not wait for any peer.
     pub async fn connect(&self) -> Result<()> {
         let switch = self.handle.switch();
-        let connect = self.handle.set(|driver| {
-            driver.allow_online(switch);
-            driver.connected = true;
-        });
-        connect.await
+        self.handle.try_set(|driver| driver.connect(switch)).await
     }
 
     /// Goes offline, and ends any [`Self::sync`]. Connections are cut with no goodbye when this is

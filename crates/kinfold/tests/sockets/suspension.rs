@@ -31,6 +31,7 @@ async fn an_app_and_its_extension_take_turns_with_each_kind_of_vault() {
         app.create_identity().await.unwrap();
         tokio::try_join!(biased; app.put(&before, b"1"), app.suspend()).unwrap();
         assert_eq!(app.put(&before, b"2").await, Err(SUSPENDED));
+        assert_eq!(app.connect().await, Err(SUSPENDED));
 
         let extension = open().await;
         assert_eq!(value(&extension, "before").await, b"1");

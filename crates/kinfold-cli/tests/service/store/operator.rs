@@ -151,6 +151,24 @@ fn a_backup_comes_back_whole_under_a_new_generation() {
     until("the sums", || (store.mailbox_count() == Ok(2)).then_some(()));
 }
 
+#[test]
+#[ignore = "needs ./test-service"]
+fn rows_that_a_killed_move_left_get_a_new_generation_if_their_next_cell_was_wiped() {
+    let rig = start_cells(2);
+    let of_partition =
+        |cell| rig.sql(cell, "select generation from kinfold.partitions where number = 9").unwrap();
+    let before = of_partition(0);
+    rig.sql(
+        0,
+        "update kinfold.partitions set state = 'leaving', next_cell = 'cell1' where number = 9",
+    )
+    .unwrap();
+    until("a wipe", || rig.sql(1, "drop schema kinfold cascade").ok());
+    rig.operate(&["init"]).unwrap();
+    rig.operate(&["move", "9", "--to", "cell1"]).unwrap();
+    assert!(![before, String::new()].contains(&of_partition(1)));
+}
+
 fn refusal(rig: &Rig, words: &[&str]) -> String {
     format!("{:#}", rig.operate(words).unwrap_err())
 }

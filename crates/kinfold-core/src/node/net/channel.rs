@@ -34,6 +34,8 @@ pub(in crate::node) struct Channel {
     pub is_alias: bool,
     /// The wall time at which its store began, if it has lacked the journal.
     pub born_s: u64,
+    /// The mailbox is in a service, which cannot tell whether it has been down.
+    pub is_service: bool,
     /// What this phone has answered to its gaps.
     pub witnessed: Option<Witness>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
@@ -151,6 +153,7 @@ impl Channel {
             lacks_device: false,
             is_alias: false,
             born_s: 0,
+            is_service: false,
             witnessed: None,
             denied_chain: 0,
             has_long_been_empty: false,

@@ -11,6 +11,9 @@
 //! - For downtime, all the mailboxes of the home, if none has lost anything. What went through
 //!   any of them is still on its disk.
 //!
+//! No relay of a service knows whether all of it was away. So beside another mailbox, a service always
+//! counts as having been down.
+//!
 //! Devices close no gap, since a recovery replaces them all without their knowing.
 
 use std::collections::BTreeMap;
@@ -86,8 +89,9 @@ impl Net {
             channels.any(|it| it.has_shown_all() && gap(it) < Some(Gap::Lost))
         };
         match gap(channel) {
-            None => true,
-            Some(Gap::Downtime) => home.home_of(id).all(has_shown_all),
+            None if !channel.is_service || home.home_of(id).nth(1).is_none() => true,
+            None if self.are_all_empty(home, id, topic) => true,
+            None | Some(Gap::Downtime) => home.home_of(id).all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
         }
     }

@@ -3,6 +3,7 @@
 use super::{Import, later, settle};
 use crate::journal::{Cut, Miss, Place, STEP_BYTES, Segment};
 use crate::relay::mailbox::Replica;
+use crate::relay::objects;
 use crate::rows::{RowKey, Table, unreadable};
 use crate::statement::{Section, Slot};
 use crate::sync::{Access, Intake, Transfer};
@@ -17,7 +18,28 @@ impl Import<'_> {
         let waiting = self.send_tail()?;
         // A receipt is kept only after its facts.
         self.send(Transfer::new(u64::MAX, slots, None, None))?;
+        self.send_bodies()?;
         self.take_pass().map(|()| waiting)
+    }
+
+    /// An earlier import may have brought rows whose bodies that relay's bucket had lost.
+    fn send_bodies(&mut self) -> Result<()> {
+        let (service, id, now) = (self.service, self.journal.id, self.now);
+        for (log, span) in
+            service.step(id, now, |_, it| objects::lacked(&it.journal, &mut it.rows))?
+        {
+            let [from, to] = [span.start, span.end].map(|seq| self.journal.up_to([(log, seq - 1)]));
+            for mut next in self.journal.firsts_between(&from, &to) {
+                while to.has(next) {
+                    let Segment { run, .. } = self.journal.segment(&mut self.rows, next)?;
+                    service.step(id, now, |_, it| {
+                        objects::take_lacked(&mut it.journal, &mut it.rows, &run)
+                    })?;
+                    next.seq = run.last() + 1;
+                }
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn take_pass(&mut self) -> Result<()> {

@@ -93,6 +93,11 @@ impl Mailboxes {
         now: Time,
         mut work: impl FnMut(&mut Mailbox, &mut Replica) -> Result<T>,
     ) -> Result<T> {
+        // An import has one time throughout, so no rest would ever end.
+        let mut work = |mailbox: &mut Mailbox, replica: &mut Replica| {
+            mailbox.checkout()?.end_streak();
+            work(mailbox, replica)
+        };
         let mut tries = (0..TRIES).map(|_| self.transact(id, now, &mut work).transpose());
         tries.find_map(|done| done).unwrap_or_else(|| Err(later("its cell takes no commit")))
     }

@@ -357,7 +357,7 @@ impl Mailbox {
         relay.commits.watch(result)
     }
 
-    fn checkout(&self) -> Result<&Arc<Checkout>> {
+    pub fn checkout(&self) -> Result<&Arc<Checkout>> {
         Ok(self.checkout.as_ref().ok_or(DiskError::Replaced)?)
     }
 

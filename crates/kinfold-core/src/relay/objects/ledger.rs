@@ -96,6 +96,11 @@ impl Ledger {
         self.named.get(name).is_some_and(|note| note.is_lost)
     }
 
+    /// Whether the bucket lacks the object. One with no note was in an imported relay's.
+    pub fn lacks(&self, name: &ObjectName) -> bool {
+        self.is_lost(name) || !self.has(name)
+    }
+
     pub fn note_lost(&mut self, name: &ObjectName) {
         if let Some(note) = self.named.get_mut(name) {
             (note.is_lost, self.reviewed) = (true, None);

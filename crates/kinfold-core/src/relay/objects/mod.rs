@@ -21,7 +21,7 @@ use self::haul::{Haul, read_whole};
 use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
-pub(super) use self::refill::Refill;
+pub(super) use self::refill::{Refill, lacked, take_lacked};
 pub(super) use self::upload::{Arrival, Needs, Upload};
 use super::{Mailboxes, lock};
 use crate::journal::Journal;

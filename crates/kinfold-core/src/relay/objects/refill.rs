@@ -1,13 +1,16 @@
 //! Getting the bodies of a lost object back from a member, and nothing else.
 
+use std::ops::Range;
+
 use super::ObjectName;
 use super::ledger::Ledger;
-use crate::Result;
+use crate::fact::Run;
 use crate::journal::{Journal, Place, Usage};
 use crate::limits::HEADS_MAX;
 use crate::relay::mailbox::Caller;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{Ask, Chunks, Message, Stretch};
+use crate::{LogId, Result};
 
 /// Another member is asked once the last one has sent nothing for this long.
 const TURN_MS: u64 = 10_000;
@@ -57,19 +60,14 @@ impl Refill {
         if wanted.is_empty() {
             return Ok(false);
         }
-        let (mut ledger, count, mut has_taken) =
-            (Ledger::load(journal, rows)?, wanted.len(), false);
+        let (count, mut has_taken) = (wanted.len(), false);
         for message in goods {
             let Message::Run(run) = message else { continue };
             if caller.relay.quota().total_room_bytes(rows) < run.weight_bytes() {
                 break;
             }
             let positions = run.first..run.last() + 1;
-            let back = journal.bring_back(rows, (run.log, positions.clone()), |seq, away| {
-                let body = run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes();
-                (ledger.is_lost(&away.object) && away.is(body)).then_some(body)
-            })?;
-            if !back.is_empty() {
+            if take_lacked(journal, rows, run)? {
                 // Until the haul's review, which reads the rows.
                 wanted.retain_mut(|it| {
                     if it.last.log == run.log && positions.contains(&it.first) {
@@ -77,8 +75,7 @@ impl Refill {
                     }
                     it.first <= it.last.seq
                 });
-                ledger.note_back(&back);
-                ledger.save(rows).and_then(|()| save(rows, &wanted))?;
+                save(rows, &wanted)?;
                 self.turn_ends_ms = caller.now.monotonic_ms + TURN_MS;
                 caller.relay.objects.stir(journal.id, run.weight_bytes());
                 has_taken = true;
@@ -89,6 +86,35 @@ impl Refill {
         }
         Ok(has_taken)
     }
+}
+
+/// The positions of the bodies that are in neither the store nor the bucket.
+pub(in crate::relay) fn lacked(
+    journal: &Journal,
+    rows: &mut Rows,
+) -> Result<Vec<(LogId, Range<u64>)>> {
+    let ledger = Ledger::load(journal, rows)?;
+    let lacked = journal.objects(rows)?.into_iter().filter(|(name, _)| ledger.lacks(name));
+    let spans = lacked.flat_map(|(_, usage)| usage.spans);
+    Ok(spans.map(|(branch, span)| (journal.root.branches[branch].tip.log, span)).collect())
+}
+
+/// Takes those of them that `run` has. Says whether there were any.
+pub(in crate::relay) fn take_lacked(
+    journal: &mut Journal,
+    rows: &mut Rows,
+    run: &Run,
+) -> Result<bool> {
+    let mut ledger = Ledger::load(journal, rows)?;
+    let back = journal.bring_back(rows, (run.log, run.first..run.last() + 1), |seq, away| {
+        let body = run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes();
+        (ledger.lacks(&away.object) && away.is(body)).then_some(body)
+    })?;
+    if back.is_empty() {
+        return Ok(false);
+    }
+    ledger.note_back(&back);
+    ledger.save(rows).map(|()| true)
 }
 
 /// Notes that the bodies in these objects, and no others, are to be asked for.

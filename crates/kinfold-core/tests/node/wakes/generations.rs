@@ -77,15 +77,15 @@ fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
         world.restart(relay);
         world.set_online(relay, relay == RELAY + SECOND);
     }
-    // With a second mailbox that is down, any downtime would fail the wake.
-    let config = &mut world.peers[SECOND].config;
-    config.relays.push(Contact { key: PeerKey([100; 32]), address: Some("gone:1".into()) });
-    config.is_list_signed = true;
-    world.restart(SECOND);
     let now = world.time(RELAY + SECOND);
     world.peers[RELAY + SECOND].relay.as_ref().unwrap().mailboxes().expect_within(2_000, now);
     world.pass(3);
+    world.frames.clear();
     assert_eq!(sync(&mut world, SECOND), []);
+    let said = String::from_iter(
+        world.frames.iter().map(|(.., frame)| kinfold_core::tap::describe(frame)),
+    );
+    assert!(said.contains("Service") && !said.contains("Refilling"), "{said}");
     assert_eq!(world.settled(SECOND, "note"), [b"new"]);
 }
 

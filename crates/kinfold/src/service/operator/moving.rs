@@ -110,8 +110,10 @@ impl ServiceOperator {
 async fn hand_over([old, new]: [&mut Held; 2], number: usize) -> Result<()> {
     let part = parts(old.session()).await?.into_iter().find(|part| part.number == number);
     let part = part.ok_or_else(|| old.session().fail("a partition has vanished"))?;
+    // A cell that does not await it may have served it, and been wiped since.
+    let is_awaited = parts(new.session()).await?.iter().any(|part| part.number == number);
     copy_changes(old, new, number).await?;
-    new.open(number, part.moves + 1, Some(part.generation)).await?;
+    new.open(number, part.moves + 1, is_awaited.then_some(part.generation)).await?;
     old.remove(number).await
 }
 

@@ -81,6 +81,9 @@ impl Net {
             Message::Born(wall_s) => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.born_s = wall_s)
             }
+            Message::Service => {
+                self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
+            }
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
             Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
             Message::DiskFull => {
