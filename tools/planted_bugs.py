@@ -422,7 +422,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "a-version-may-go-back": (
         "a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back",
-        Edit("relay/refill/lineage.rs", "seen.version <= self.stamp.version", "true"),
+        Edit("relay/refill/lineage.rs", "seen.version <= it.version", "true"),
     ),
     "a-restore-is-no-loss": (
         "a_service_that_was_restored_or_wiped_is_no_evidence",
