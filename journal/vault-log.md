@@ -8,6 +8,26 @@ The rule is in [disks.md](../docs/protocol/disks.md).
 A fact of 500 bytes made 2.5 changes on phones: a save, receipts and a view. Each synced the store, both halves of the vault, and its folder.
 `benches/disk_use/run` counted 11.2 syncs and 184 KB of flash for each fact on 0.7.0. The [flush between the halves](flushes.md) had since added to that.
 
+## What each step gained
+
+One run each of `benches/disk_use/run` on the tests' build. [figures.md](../docs/figures.md#syncs-and-flash-on-a-phone) has the result on other seeds, with the fixes below.
+
+| Step | Identities | Syncs for a fact | KB of flash |
+| --- | --- | --- | --- |
+| Before | 40 | 12.3 | 157 |
+| The log, with whole records in its entries, and votes as before | 40 | 5.4 | 87 |
+| The four changes below, which were measured only together | 60 | 5.0 | 72 |
+
+- An entry, and the store's note of the same change, hold each record as a patch. A guardian's 30 whole records would not fit in an entry.
+- Votes, closings and the clock go through the log too.
+- A whole write no longer begins with a sync of the folder.
+- A file that has grown gets zeros only where its second slot was. A trace of the writes had shown 8 KB for each fact in whole blobs and their zeros.
+
+A small write now checks each of its four files with one `statx`, where it took 12. An opening's file calls are as they were, and it reads 256 KiB more.
+
+The aims were 5 syncs for a fact, and 60 syncs and 3 MB for a guardian's day. All three are missed. A guardian's wake with news of 30 journals is too large for a redo, so
+it syncs the store, the entry and the name. That makes 60 in 20 wakes before any checkpoint.
+
 ## Choices
 
 | Question | Chosen | The other way, and why not |
@@ -20,7 +40,7 @@ A fact of 500 bytes made 2.5 changes on phones: a save, receipts and a view. Eac
 | Blocks of 16 KiB | The second half has the cells in another order | Cells of 16 KiB would write four times as much, or leave room for eight entries. |
 | Erasing the entries | Each slot has a new key for its log | Writing zeros over them would double the log's flash. |
 | The name after a save | Not synced, except on F2FS | A sync costs 1 more for each fact. A save binds its phone to nothing, and R2 keeps both facts if an old copy saves again. |
-| The name after a receipt or view | Synced | Without it, a power loss and then a restore hide a copy that has forgotten a receipt. The model finds that. These 1.4 syncs are most of the way to the limit of 2.7. |
+| The name after a receipt or view | Synced | Without it, a power loss and then a restore hide a copy that has forgotten a receipt. The model finds that. These syncs are about half of the gap to the limit of 2.7. |
 
 ## What attacking the rule found
 

@@ -446,7 +446,7 @@ impl Store for FileStore {
 impl Drop for FileStore {
     fn drop(&mut self) {
         if self.is_marked && self.state.is_ok() && self.tree.is_settled && self.log.is_settled {
-            // On failure the mark stays, which costs the next opening three syncs.
+            // On failure the mark stays, which costs the next opening a few syncs.
             let _ = self.folder.lock_file().set_len(0);
         }
     }

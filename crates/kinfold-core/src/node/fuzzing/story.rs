@@ -13,6 +13,8 @@ mod handovers;
 #[cfg(test)]
 mod interleaved;
 #[cfg(test)]
+mod logged;
+#[cfg(test)]
 mod silences;
 #[cfg(test)]
 mod stalls;

@@ -1,6 +1,6 @@
 //! Keeping in whatever the vault never recorded (R13).
 //!
-//! A phone syncs its store and then its vault. A data folder from between the two holds a change
+//! A phone writes its store and then its vault. A data folder from between the two holds a change
 //! that never left. If that folder is set aside, the phone goes on to say other things, and the
 //! folder may come back at any time. Its change must never leave then.
 //!
