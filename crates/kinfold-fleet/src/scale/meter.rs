@@ -119,7 +119,7 @@ impl Meter {
         for column in TOTALS {
             row[column as usize] += now[column as usize].saturating_sub(before[column as usize]);
         }
-        row[Column::ResidentKib as usize] = now[Column::ResidentKib as usize];
+        row[Column::ResidentKib as usize] += now[Column::ResidentKib as usize];
         row[Column::TimeS as usize] = time_s;
         records::append(&self.series, &row)?;
         self.store()
