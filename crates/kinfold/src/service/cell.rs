@@ -23,8 +23,7 @@ use crate::{Error, Result};
 /// backlog.
 const READERS: usize = 6;
 const LEAF_READERS: usize = 4;
-/// A standby that fails to answer in the first of these is left alone for the second.
-const STANDBY_WAIT: Duration = Duration::from_millis(500);
+/// A standby that fails to answer in time is left alone for this long.
 const STANDBY_REST: Duration = Duration::from_secs(5);
 /// A commit has one more deadline's time for each so many bytes.
 const BYTES_PER_DEADLINE: usize = 8 << 20;
@@ -53,6 +52,7 @@ pub struct Link {
     /// The copy in the relay's own site, unless that is the primary, and when it last failed.
     standby: Option<Pool>,
     standby_failed: Mutex<Option<Instant>>,
+    standby_readers: Semaphore,
     failure: OnceLock<Error>,
     failed: CancellationToken,
 }
@@ -94,14 +94,16 @@ impl CellLine {
         Ok(self.in_time(read).await??.0)
     }
 
-    /// Asks the standby in the relay's own site, if there is one and it answers soon. It may be behind.
+    /// Asks the standby in the relay's own site, if there is one and it answers in time. It may be behind.
     pub async fn read_nearby(&self, sql: &'static str, values: Values<'_>) -> Option<Vec<Row>> {
         let link = self.link().ok()?;
-        let has_rested = link.standby_failed.lock().is_none_or(|at| at.elapsed() > STANDBY_REST);
-        let standby = link.standby.as_ref().filter(|_| has_rested)?;
-        let Ok(Ok((rows, _))) =
-            timeout(STANDBY_WAIT, standby.read(&self.copies, sql, values)).await
-        else {
+        let standby = link.standby.as_ref()?;
+        // The wait behind other reads is not the standby's fault, and the primary has no room for them.
+        let _place = link.standby_readers.acquire().await;
+        if link.standby_failed.lock().is_some_and(|at| at.elapsed() <= STANDBY_REST) {
+            return None;
+        }
+        let Ok(Ok((rows, _))) = self.in_time(standby.read(&self.copies, sql, values)).await else {
             *link.standby_failed.lock() = Some(Instant::now());
             standby.idle.lock().clear();
             return None;
@@ -159,6 +161,7 @@ impl Link {
             leaf_readers: Semaphore::new(LEAF_READERS),
             standby: nearest.filter(|copy| *copy != primary.index).map(Pool::new),
             standby_failed: Mutex::default(),
+            standby_readers: Semaphore::new(READERS),
             writer: Some(primary).into(),
             failure: OnceLock::new(),
             failed: CancellationToken::new(),
