@@ -1,6 +1,6 @@
 //! An open mailbox whose pieces are in a cell, and its commits until they are part of a swap.
 //!
-//! A head's *base* is the numbers of its leaves and then its first layer. Its *tail* is the other layers, each after
+//! A head's *base* is the numbers of its leaves, a random number, and its first layer. Its *tail* is the other layers, each after
 //! its length. The newest is first, because PostgreSQL does not log the end of a row again if that is unchanged.
 //! The base, each layer of the tail and each leaf end in a checksum.
 
@@ -22,7 +22,7 @@ const LAYERS_MAX: usize = 12;
 /// How much of one range of rows is fetched ahead.
 const AHEAD_BYTES_MAX: u64 = 512 << 10;
 
-const CHECKSUM_BYTES: usize = size_of::<u64>();
+pub const CHECKSUM_BYTES: usize = size_of::<u64>();
 
 type Numbers = Vec<[u8; 8]>;
 
@@ -242,7 +242,9 @@ impl Shelf for CellShelf {
             (edit.replaces_tail, edit.tail) = (true, Vec::new());
         }
         if kept == 0 {
-            edit.base = Some(seal(id, &[&encode(&self.numbers)[..], layer].concat()));
+            // Relays tell bases apart by their checksums, so no phone may be able to choose one.
+            let start = encode(&(&self.numbers, random()?));
+            edit.base = Some(seal(id, &[&start[..], layer].concat()));
         } else {
             let older = std::mem::take(&mut edit.tail);
             put_bytes(&mut edit.tail, &seal(id, layer));
@@ -258,7 +260,8 @@ impl Shelf for CellShelf {
 
 /// The numbers of a head's leaves, and its first layer.
 pub fn split_base(id: JournalId, base: &[u8]) -> Result<(Numbers, &[u8]), DiskError> {
-    postcard::take_from_bytes(unseal(id, base)?).map_err(|_| damaged())
+    let split = postcard::take_from_bytes::<(Numbers, u64)>(unseal(id, base)?);
+    split.map(|((numbers, _), layer)| (numbers, layer)).map_err(|_| damaged())
 }
 
 pub fn is_sound(id: JournalId, piece: &[u8]) -> bool {

@@ -1,4 +1,6 @@
 //! The leaves that a relay has lately read or written. A leaf never changes, so none is ever out of date.
+//!
+//! It also keeps the last base of each head. That counts only once the cell has said that it still has the same.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -25,6 +27,11 @@ struct Shard {
 }
 
 impl LeafName {
+    /// No leaf has the number 0.
+    pub fn of_base(id: JournalId) -> Self {
+        Self(id, [0; 8])
+    }
+
     pub fn to_bytes(self) -> Vec<u8> {
         [&self.0.0[..], &self.1].concat()
     }
@@ -41,10 +48,11 @@ impl Leaves {
 
     pub fn keep(&self, name: LeafName, page: Bytes) {
         let (mut shard, bytes) = (self.shard(name).lock(), page.len());
-        if shard.pages.insert(name, page).is_none() {
-            shard.oldest_first.push_back(name);
-            shard.bytes += bytes;
+        match shard.pages.insert(name, page) {
+            Some(replaced) => shard.bytes -= replaced.len(),
+            None => shard.oldest_first.push_back(name),
         }
+        shard.bytes += bytes;
         while shard.bytes > self.shard_bytes_max
             && let Some(oldest) = shard.oldest_first.pop_front()
         {

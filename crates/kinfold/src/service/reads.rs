@@ -9,7 +9,7 @@ use itertools::Itertools;
 use kinfold_core::{Cell, DiskError, HeadVersion, JournalId, Opened, Term};
 use tokio_postgres::Row;
 
-use super::draft::{CellDraft, damaged, is_sound, split_base};
+use super::draft::{CHECKSUM_BYTES, CellDraft, damaged, is_sound, split_base};
 use super::leaves::LeafName;
 use super::partitions::partition_of;
 use super::postgres::{Shared, unavailable};
@@ -131,12 +131,18 @@ impl Shared {
         let names = Vec::from_iter(ids.iter().map(|id| id.0));
         let all = self.by_cell(&names, async |cell, indexes| {
             let wanted = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));
+            // Most commits change only the tail, and each relay with a listener then reads the head again.
+            let base_of = |index: &usize| self.leaves.get(LeafName::of_base(ids[*index]));
+            let bases = Vec::from_iter(indexes.iter().map(|it| base_of(it).unwrap_or_default()));
+            let checksums = bases.iter().map(|it| &it[it.len().saturating_sub(CHECKSUM_BYTES)..]);
             let sql = "select (select generation from served where number = partition_of(it.id)),
-                    count, tag, held_bytes, base, tail
-                from unnest($1::bytea[]) with ordinality it(id, place) left join heads on name = it.id
-                order by place";
-            let (rows, term) = self.cell(cell).read(sql, &[&wanted]).await?;
-            indexes.iter().zip(rows).map(|(index, row)| self.opened(ids[*index], (cell, term), &row)).collect()
+                    count, tag, held_bytes,
+                    case when it.known = '' or substr(base, length(base) - 7) <> it.known then base end, tail
+                from unnest($1::bytea[], $2::bytea[]) with ordinality it(id, known, place)
+                left join heads on name = it.id order by place";
+            let (rows, term) = self.cell(cell).read(sql, &[&wanted, &Vec::from_iter(checksums)]).await?;
+            let heads = indexes.iter().zip(rows).zip(&bases);
+            heads.map(|((index, row), base)| self.opened(ids[*index], (cell, term), &row, base)).collect()
         });
         all.await.into_iter().map(|opened| opened?.transpose()).collect()
     }
@@ -146,6 +152,7 @@ impl Shared {
         id: JournalId,
         (cell, term): (Cell, Term),
         row: &Row,
+        known_base: &[u8],
     ) -> Result<Option<Opened>> {
         let number = |index| column::<Option<i64>>(row, index).map(|it| it.unwrap_or(0) as u64);
         let version = HeadVersion { generation: number(0)?, count: number(1)?, tag: number(2)? };
@@ -156,9 +163,13 @@ impl Shared {
             self.partitions.write().places[partition_of(&id.0)].generation = version.generation;
         }
         let draft = Box::new(CellDraft::new(self.clone(), id));
+        let base = column::<Option<&[u8]>>(row, 4)?;
+        if let Some(base) = base.filter(|base| is_sound(id, base)) {
+            self.leaves.keep(LeafName::of_base(id), Bytes::copy_from_slice(base));
+        }
         let rows = match version.tag {
             0 => draft.empty_rows(),
-            _ => draft.rows(number(3)?, column(row, 4)?, column(row, 5)?),
+            _ => draft.rows(number(3)?, base.unwrap_or(known_base), column(row, 5)?),
         };
         Ok(Some(Opened { cell, term, version, rows, draft }))
     }

@@ -5,7 +5,7 @@ use std::sync::mpsc;
 use kinfold::service::{Followed, List, Postgres};
 use kinfold::{Cells, DiskError, PeerKey, RecordSwap};
 
-use super::{Mailbox, Rows, connect, journal, start_cells};
+use super::{Mailbox, Rows, connect, connect_caching, journal, start_cells};
 use crate::support::{Rig, until};
 
 #[test]
@@ -13,13 +13,15 @@ use crate::support::{Rig, until};
 fn two_relays_share_two_cells() {
     let rig = start_cells(2);
     let stores = [0, 1].map(|relay| connect(&rig, relay));
+    let caching = [0, 1].map(|relay| connect_caching(&rig, relay, |options| options, 64 << 20));
     a_mailbox_is_an_ordered_map(&rig, &stores);
+    a_mailbox_is_an_ordered_map(&rig, &caching);
     of_two_swaps_one_wins_and_the_other_leaves_nothing(&rig, &stores);
     a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(&rig, &stores);
     seats_are_found_in_all_cells(&stores);
     records_and_lists_are_shared(&stores);
     a_commit_is_news_to_the_other(&stores);
-    rows_that_replace_each_other_leave_the_base_alone(&rig, &stores);
+    rows_that_replace_each_other_leave_the_base_alone(&rig, &caching);
 
     let [first, second] = stores;
     let leases = |store: &Postgres| [0, 1].map(|cell| store.leads(cell));
@@ -91,6 +93,13 @@ fn rows_that_replace_each_other_leave_the_base_alone(rig: &Rig, stores: &[Postgr
         first.get_or_insert_with(bases);
     }
     assert_eq!(first, Some(bases()));
+
+    // Only a relay that is sent the base can see this.
+    rig.sql(0, "update kinfold.heads set base = set_byte(base, 0, 99)").unwrap();
+    assert!(Mailbox::open(&stores[0], journal(77)).unwrap().all().unwrap() == model);
+    let newcomer = connect(rig, 0);
+    let opened = Mailbox::open(&newcomer, journal(77)).unwrap().opened;
+    assert!(matches!(opened.rows, Err(DiskError::Damaged(_))));
 }
 
 fn of_two_swaps_one_wins_and_the_other_leaves_nothing(rig: &Rig, stores: &[Postgres; 2]) {

@@ -38,9 +38,18 @@ fn connect(rig: &Rig, relay: usize) -> Postgres {
 }
 
 fn connect_with(rig: &Rig, relay: usize, change: fn(ServiceOptions) -> ServiceOptions) -> Postgres {
+    connect_caching(rig, relay, change, 0)
+}
+
+fn connect_caching(
+    rig: &Rig,
+    relay: usize,
+    change: fn(ServiceOptions) -> ServiceOptions,
+    cache_bytes: usize,
+) -> Postgres {
     let options = RelayOptions::load(&rig.relay_settings(relay).unwrap()).unwrap();
     let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
-    let store = Postgres::connect(&change(options.service.unwrap()), key, 0).unwrap();
+    let store = Postgres::connect(&change(options.service.unwrap()), key, cache_bytes).unwrap();
     await_cells(&store);
     store
 }
