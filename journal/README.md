@@ -110,6 +110,8 @@ One file for each design decision: the problem, the options that were tried, the
 - [Reaching 60 mailboxes over two connections](routing.md)
 - [The storm on few relays](storm-on-few-relays.md)
 - [Many relays on one mailbox: the swap and the barrier](swap-and-barrier.md)
+- [The CPU of relays and databases](servers-cpu.md)
+- [Slow readers leave half of the window to the others](slow-readers.md)
 - [A relay's line: whole wakes, in one order on all relays](the-line.md)
 - [Urgent frames: an agreement need not wait behind the crowd](urgent-frames.md)
 

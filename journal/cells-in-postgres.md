@@ -11,7 +11,7 @@ whose wait is cancelled reports success with one copy, and a primary that has be
 ## The design
 
 The folder and the database share one layout, `OpenBin`, and differ only in a `Shelf` that keeps its pieces. A head's row has a *base*, which is stored apart, and a *tail* of up to 3,500 bytes
-in the row. A small commit adds to the tail. A larger one, or each twelfth, writes a new base.
+in the row. A small commit adds to the tail. A tail that no longer fits, even with its layers joined, goes into a new base.
 
 | Question | Chosen | Not chosen, and why |
 | --- | --- | --- |
