@@ -12,6 +12,14 @@ fn the_promises_hold_while_buckets_fail() {
 }
 
 #[test]
+#[should_panic(expected = "bytes, and its limit is")]
+fn known_issue_uploads_that_await_their_commit_count_against_a_services_limit() {
+    for seed in [246, 169, 122] {
+        hold(Trials { kind: Kind::Buckets, service: true }, seed..seed + 1, &[]);
+    }
+}
+
+#[test]
 fn all_hear_the_statements_of_a_later_release() {
     hold(Kind::Releases, 0..20, &["later_hint", "later_statement"]);
 }
@@ -117,8 +125,9 @@ fn they_hold_on_seeds_that_have_failed() {
     ];
     let honest = honest.map(|seed| (Kind::Honest, seed));
     let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
-    let moves = [551, 2659, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
-    let edits = [7_310_190, 8_100_150, 93_000_444].map(|seed| (Kind::Edits, seed));
+    let moves =
+        [551, 2659, 8_100_293, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
+    let edits = [7_310_190, 8_100_150, 8_200_063, 93_000_444].map(|seed| (Kind::Edits, seed));
     let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
     let repairs = [760, 6_200_232].map(|seed| (Kind::Repairs, seed));
     for (kind, seed) in [&narrow[..], &moves, &edits, &repairs, &people, &honest, &others].concat()

@@ -205,6 +205,20 @@ fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current
 }
 
 #[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_direct_links() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| world.kill(relay));
+    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
+    remove_second(&mut world);
+    world.only(&[]);
+    RELAYS.into_iter().for_each(|relay| world.restart(relay));
+    let set = look_up(&mut world, None).key_set;
+    assert!(set.keys.len() == 1 || !set.current, "the removed key is current");
+}
+
+#[test]
 fn a_mailbox_that_alters_a_commit_changes_no_key_and_fails_no_look_up() {
     let mut world = World::new(2);
     commit(&mut world, Operation::Rotate);

@@ -101,7 +101,10 @@ impl Calm {
         unfinished: impl Fn(&mut Trial<'_>) -> Result<Option<String>>,
     ) -> Result<()> {
         // A deal waits a week for a failed guardian's seal key, and another for its word (R10).
-        let (mut weeks_left, mut last_round) = (2, ROUNDS_MAX);
+        let is_deal =
+            |it: &&Entry| it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. });
+        let deals = trial.ledger.0.values().filter(is_deal).count().max(1);
+        let (mut weeks_left, mut last_round) = (2 * deals, ROUNDS_MAX);
         for round in 1.. {
             self.round(trial)?;
             match unfinished(trial)? {

@@ -486,7 +486,6 @@ impl<'a> Trial<'a> {
         // A new device takes back a base that fits nowhere, once it has signed another (R16). No quorum
         // can have held the first.
         if let [fact] = gone[..]
-            && self.plan.small_quota
             && self.devices.contains(&phone)
             && self.told_full.contains(&phone)
             && let Some(first) = truth::run_of(&before, fact).filter(|run| run.is_base)
@@ -545,7 +544,7 @@ impl<'a> Trial<'a> {
 
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
-        if self.plan.small_quota && tap::says_full(frame, self.journal) {
+        if tap::says_full(frame, self.journal) {
             self.told_full.insert(to);
         }
         self.presence.spoke(self.world.name(from), self.world.now_us());
