@@ -57,10 +57,11 @@ impl Absences {
     /// The journal's mailboxes, with this relay under its present key.
     fn mailboxes(&self, list: &List, id: JournalId) -> BTreeSet<PeerKey> {
         let listed = mailboxes(&id.0, &list.relays, Config::default().mailboxes);
-        listed
-            .iter()
-            .map(|it| if self.old_keys.contains(&it.key) { self.key } else { it.key })
-            .collect()
+        listed.iter().map(|it| self.present_key(it.key)).collect()
+    }
+
+    fn present_key(&self, key: PeerKey) -> PeerKey {
+        if self.old_keys.contains(&key) { self.key } else { key }
     }
 
     fn moves(&self, list: &List, id: JournalId) -> bool {
@@ -161,7 +162,9 @@ impl Mailboxes {
             .map(|it| Placing { version: it.version, mailboxes: absences.mailboxes(it, id) });
         let mut former =
             BTreeSet::from_iter(unseen.iter().flat_map(|list| absences.mailboxes(list, id)));
-        former.extend(before.into_iter().flat_map(|it| &it.mailboxes));
+        former.extend(
+            before.into_iter().flat_map(|it| &it.mailboxes).map(|key| absences.present_key(*key)),
+        );
         Some(Listing {
             number,
             has_moved: lists.last().is_some_and(moves),

@@ -243,9 +243,10 @@ impl Gaps {
         let Some(listing) = relay.listing(id, self.listing, before.as_ref()) else { return Ok(()) };
         let is_back = !listing.has_moved && (self.has_moved || listing.had_moved);
         (self.listing, self.has_moved) = (listing.number, listing.has_moved);
+        let may_have_been_down = self.open.contains_key(&Gap::Downtime) || relay.depot.is_shared();
         if is_back {
             self.begin(rows, Gap::Lost, now)?;
-        } else if listing.has_lost_one && self.open.contains_key(&Gap::Downtime) {
+        } else if listing.has_lost_one && may_have_been_down {
             // All mailboxes together close downtime, and the one that was up may no longer be among them.
             self.begin(rows, Gap::Missed, now)?;
         }

@@ -53,14 +53,13 @@ impl LookUp {
         let has_heard_all = has_heard_mailboxes && unheard.is_none();
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
+            let counts_alone = !inquiry.is_service || inquiries.len() == 1;
             let cause = match inquiry.answer {
-                Answer::Whole(None) if inquiry.is_service && !has_heard_mailboxes => {
-                    return Some(format!(
-                        "{} may have missed what another mailbox holds",
-                        inquiry.relay
-                    ));
+                Answer::Whole(gap)
+                    if is_level && ((gap.is_none() && counts_alone) || has_heard_all) =>
+                {
+                    return None;
                 }
-                Answer::Whole(gap) if is_level && (gap.is_none() || has_heard_all) => return None,
                 Answer::Whole(_) if is_level && has_heard_mailboxes => {
                     return unheard
                         .as_ref()

@@ -217,3 +217,24 @@ fn a_mailbox_of_50_mb_comes_along() {
     );
     assert!(world.counters(RELAYS[0]).held_bytes > 50_000_000);
 }
+
+#[test]
+fn a_list_that_leaves_a_service_alone_opens_a_gap_unless_it_has_taken_the_other_over() {
+    for takes_over in [false, true] {
+        let (mut world, service) = before();
+        let (list, key) = (world.peers[OWNER].config.relays.clone(), world.peers[RELAYS[0]].key);
+        import(&mut world, &service, RELAYS[0]);
+        let relay = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
+        relay.follow_list(key, 1, &list);
+        world.wake(&ROSTER);
+        world.only(&[]);
+        let (kept, left): (Vec<_>, Vec<_>) = list.into_iter().partition(|it| it.key == key);
+        let relay = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
+        relay.answer_for(Vec::from_iter(takes_over.then_some(left[0].key)));
+        relay.follow_list(key, 2, &kept);
+        let config = &mut world.peers[SECOND].config;
+        (config.relays, config.is_list_signed) = (kept, true);
+        world.restart(SECOND);
+        assert_eq!(sync(&mut world, SECOND).is_empty(), takes_over);
+    }
+}

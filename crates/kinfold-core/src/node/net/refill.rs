@@ -256,7 +256,7 @@ impl Net {
             && sources.any(|it| {
                 has_all(it)
                     && self.is_current(home, id, topic, it)
-                    && !(has_spare && it.gap.is_some())
+                    && !(has_spare && (it.gap.is_some() || it.is_service))
             });
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
