@@ -107,6 +107,17 @@ fn nothing_goes_without_consent_or_a_second_yes() {
 }
 
 #[test]
+fn a_deal_that_loses_to_one_from_the_storm_is_made_again() {
+    hold(Trials { kind: Kind::Consent, service: true }, 28..29, &[]);
+}
+
+#[test]
+#[should_panic(expected = "a replaced value stays")]
+fn known_issue_a_replaced_value_goes_after_the_guardians_second_yeses() {
+    hold(Trials { kind: Kind::Consent, service: true }, 69..70, &[]);
+}
+
+#[test]
 fn people_can_say_no_and_change_roles() {
     hold(Kind::People, 0..6, &["declined_recovery", "cancelled", "hand_on", "revoke"]);
 }

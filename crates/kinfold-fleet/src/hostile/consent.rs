@@ -6,9 +6,10 @@ use kinfold_core::{Answer, Key, Node, Operation, Role, SaveState, Scope, Subject
 
 use super::calm::{self, Calm, WAKE_US};
 use super::check::Consent;
+use super::ledger::Outcome;
 use super::life::pass_days;
 use super::months::PHOTOS;
-use super::people::{achieve, free_device, must};
+use super::people::{achieve, await_line, free_device, must};
 use super::storm::{new_device, phones};
 use super::trial::Trial;
 use super::truth;
@@ -98,8 +99,22 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
 /// Deals to the same guardians, whose yeses let all present devices count.
 fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
     let guardians = trial.plan.names_of(&calm::guardians(trial));
-    achieve(trial, calm, lead, Call::SetGuardians { guardians })?;
-    calm.until(trial, calm::finished)
+    let open = trial
+        .ledger
+        .0
+        .iter()
+        .filter(|(_, it)| it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. }));
+    let rivals = Vec::from_iter(open.map(|(line, _)| *line));
+    let line = trial.call(super::plan::OWNER, lead, Call::SetGuardians { guardians })?;
+    await_line(trial, calm, line)?;
+    calm.until(trial, calm::finished)?;
+    let has_won = |line| trial.ledger.0[&line].outcome == Some(Outcome::Done);
+    if has_won(line) {
+        return Ok(());
+    }
+    // Only another device's change, left over from the storm, may beat it.
+    ensure!(rivals.into_iter().any(has_won), "line {line} was refused");
+    deal(trial, calm, lead)
 }
 
 /// Each guardian says yes to the end of a wait, if it is asked. They never do so by themselves.

@@ -247,7 +247,7 @@ pub(super) fn achieve(
     Ok(())
 }
 
-fn await_line(trial: &mut Trial<'_>, calm: &mut Calm, line: Line) -> Result<()> {
+pub(super) fn await_line(trial: &mut Trial<'_>, calm: &mut Calm, line: Line) -> Result<()> {
     calm.until(trial, |trial| {
         Ok(trial.ledger.0[&line].outcome.is_none().then(|| format!("line {line} never ends")))
     })

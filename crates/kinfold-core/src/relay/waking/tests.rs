@@ -292,3 +292,15 @@ fn a_guardian_that_sleeps_for_days_is_reminded_weekly_while_saves_wait() {
         assert_eq!(relay.pushes(20 * DAY_S..30 * DAY_S), []);
     }
 }
+
+#[test]
+#[should_panic(expected = "pushes in an hour")]
+fn known_issue_a_phones_budget_outlasts_a_wipe_of_the_store() {
+    let mut times = Vec::new();
+    for start in [0, HOUR_S / 4, HOUR_S / 2] {
+        let empty = service(1);
+        empty.note(0, 0, start, wanted(Need::Agreement));
+        times.extend(empty.times(start..start + HOUR_S / 4, Agreement));
+    }
+    assert!(times.len() <= 2, "{} pushes in an hour", times.len());
+}

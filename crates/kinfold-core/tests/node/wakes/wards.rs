@@ -258,3 +258,22 @@ fn guardians_that_do_not_know_the_home_say_so_until_a_token_names_it() {
     assert!(world.acked(OWNER, save));
     assert_eq!(sync(&mut world, 2), []);
 }
+
+/// A mailbox of an earlier release passes for one that a device has used, as the third relay's has here.
+#[test]
+#[should_panic(expected = "caught up without the home")]
+fn known_issue_a_guardian_that_guesses_the_home_does_not_count_its_own_old_relay() {
+    let mut world = with_a_guardians_own_relay();
+    let [home, own] = [OWNER, 6].map(|phone| world.peers[phone].config.relays.clone());
+    for relays in [&own, &home] {
+        set_apps(&mut world, &[OWNER], relays);
+        sync(&mut world, OWNER);
+    }
+    set_apps(&mut world, &[6], &home);
+    sync(&mut world, 6);
+    node(&mut world, 6).set_signed_relays(Vec::new());
+    sync(&mut world, 6);
+    set_apps(&mut world, &[6], &own);
+    save_without_the_second_device(&mut world);
+    assert!(!sync(&mut world, 6).is_empty(), "caught up without the home");
+}
