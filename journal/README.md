@@ -6,6 +6,7 @@ One file for each design decision: the problem, the options that were tried, the
 ## Saving and reading
 
 - [One log for a device, or a lane for bulk](bulk-lane.md)
+- [The order of photos and notes](order-of-photos.md)
 - [Who carries a save: its origin, friends, or mailboxes](carriers.md)
 - [No save vanishes without a word](edits-and-orphans.md)
 - [A device's index: packed pages, filled by merging](index-pages.md)
