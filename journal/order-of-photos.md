@@ -24,7 +24,7 @@ It also adds `mbit` and `wake_s` to scenarios, and the two scenarios below.
 ## Figures
 
 Percentages before and after, from `fleet sim` and `check_history.py --links`. Before is 0.7.0 in the rows with plain "Two", and otherwise
-0.8.0 without the patch. A lone figure is with the patch. Nothing was tuned on seeds 11 and 12.
+0.8.0 without the patch. A lone figure is with the patch. Each is one run, and nothing was tuned on seed 13.
 
 | Scenario, seed | Relays | `photos_in_turn` | `caught_up_link` | `notes_on_time` |
 | --- | --- | --- | --- | --- |
@@ -32,6 +32,10 @@ Percentages before and after, from `fleet sim` and `check_history.py --links`. B
 | `photos`, 1 | Two, `--no-direct` | 72.5 to 83.5 | 100.0 to 100.0 | 99.0 to 100.0 |
 | `photo-storm`, 1 | Three, `--cells 1` | 54.2 to 71.1 | 34.8 to 52.3 | 56.2 to 82.0 |
 | `photo-storm`, 1 | Two, `--no-direct` | 50.7 to 62.7 | 31.9 to 50.0 | 57.1 to 70.5 |
+| `photos`, 13 | Two | 76.1 to 89.1 | 100.0 to 100.0 | 99.6 to 99.7 |
+| `photos`, 13 | Three, `--cells 1` | 93.5 | 100.0 | 99.0 |
+| `photo-storm`, 13 | Two | 60.8 to 72.6 | 26.4 to 47.7 | 81.8 to 92.1 |
+| `photo-storm`, 13 | Three, `--cells 1` | 81.7 | 49.2 | 92.5 |
 
 ## What fails
 
