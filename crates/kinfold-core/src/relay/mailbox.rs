@@ -273,7 +273,12 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Service);
         }
         if journal.root.chain == 0 {
-            caller.session.send(self.id, &Message::Born(caller.relay.depot.born_s(self.id)));
+            let born_s = match caller.session.old_key {
+                // That relay may have the genesis, and not be imported yet.
+                Some(_) => u64::MAX,
+                None => caller.relay.depot.born_s(self.id),
+            };
+            caller.session.send(self.id, &Message::Born(born_s));
             return Ok(());
         }
         let (gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;

@@ -261,3 +261,18 @@ async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload
     assert_eq!(causes(&ann).await, []);
     assert_eq!(ann.traffic().connections, before.connections + 1);
 }
+
+#[tokio::test]
+async fn an_empty_mailbox_under_an_old_key_is_not_taken_for_a_drafts() {
+    let mut cluster = Cluster::start(1).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    found(&ann, &guardians).await;
+    assert_eq!(causes(&guardians[0]).await, []);
+    let mut options = cluster.relay_options(0);
+    options.old_key_files = vec![std::mem::replace(&mut options.key_file, cluster.home("new.key"))];
+    cluster.relays[0].close().await.unwrap();
+    cluster.relays[0] = Relay::start(options).await.unwrap();
+    assert_eq!(causes(&guardians[0]).await, [Cause::Denied]);
+    assert_eq!(causes(&ann).await, []);
+    assert_eq!(causes(&guardians[0]).await, []);
+}
