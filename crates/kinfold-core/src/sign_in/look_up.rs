@@ -53,7 +53,7 @@ impl LookUp {
         let has_heard_all = has_heard_mailboxes && unheard.is_none();
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
-            let counts_alone = !inquiry.is_service || inquiries.len() == 1;
+            let counts_alone = !inquiry.is_service || all.len() == 1;
             let cause = match inquiry.answer {
                 Answer::Whole(gap)
                     if is_level && ((gap.is_none() && counts_alone) || has_heard_all) =>
@@ -63,7 +63,7 @@ impl LookUp {
                 Answer::Whole(_) if is_level && has_heard_mailboxes => {
                     return unheard
                         .as_ref()
-                        .map(|why| format!("{} was down, and {why}", inquiry.relay));
+                        .map(|why| format!("{} may have been down, and {why}", inquiry.relay));
                 }
                 Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
                 Answer::Short(cause) => cause,

@@ -29,6 +29,7 @@ fn begin(world: &mut World, earlier: Option<&LookedUp>) -> LookUp {
 fn inquire(world: &mut World, look_up: &LookUp, relay: usize, change: fn(&mut [u8])) -> Inquiry {
     let mut inquiry =
         look_up.inquiry(Contact { key: world.peers[relay].key, address: None }, &key());
+    let mut now = world.time(relay);
     let (relay, mut next) = (world.peers[relay].relay.as_mut().unwrap(), Next::Listen);
     while next != Next::End {
         relay.link_up(LINK, PeerKey(key().public()));
@@ -38,7 +39,16 @@ fn inquire(world: &mut World, look_up: &LookUp, relay: usize, change: fn(&mut [u
             let frames = inquiry.take_frames();
             assert!(!frames.is_empty(), "each side waits for the other");
             frames.iter().for_each(|frame| relay.handle_frame(LINK, frame).unwrap());
-            for output in relay.flush().unwrap() {
+            let mut outputs = relay.flush().unwrap();
+            // A service answers once its store has.
+            for _ in 0..100 {
+                if outputs.is_empty() {
+                    now.monotonic_ms += 1;
+                    relay.set_time(now);
+                    outputs = relay.flush().unwrap();
+                }
+            }
+            for output in outputs {
                 if let (Output::Send(LINK, mut frame), Next::Listen) = (output, next) {
                     change(&mut frame);
                     next = inquiry.receive(&frame);
@@ -337,5 +347,17 @@ fn a_state_is_read_back_only_whole_and_for_its_own_identity() {
     assert!(LookUp::new(world.journal, IdentityId([1; 32]), Some(&state)).is_err());
     for damaged in ["", &text[..text.len() - 4], &text.replacen('A', "B", 1)] {
         assert!(matches!(damaged.parse::<KeyState>(), Err(Error::Invalid(_))));
+    }
+}
+
+#[test]
+fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
+    let (mut world, _) = crate::service::founded(1);
+    for has_spare in [false, true] {
+        let look_up = begin(&mut world, None);
+        let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
+        let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
+        let spares = Vec::from_iter(has_spare.then_some(silent));
+        assert_eq!(look_up.finish(&inquiries, Some(&spares)).unwrap().key_set.current, !has_spare);
     }
 }
