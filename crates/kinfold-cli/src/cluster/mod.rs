@@ -8,7 +8,7 @@ pub(crate) mod up;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -316,9 +316,14 @@ fn relay_name(number: usize) -> String {
 }
 
 /// A free loopback port below those that the system gives to outgoing connections, so that it is
-/// still free when its process starts again.
+/// still free when its process starts again. This process keeps the UDP port of the same number,
+/// so that no other cluster chooses it meanwhile.
 fn free_address() -> Result<SocketAddr> {
-    let ports = std::iter::repeat_with(|| fastrand::u16(12_000..32_000)).take(100);
-    let candidates: Vec<_> = ports.map(|port| (Ipv4Addr::LOCALHOST, port).into()).collect();
-    Ok(TcpListener::bind(&candidates[..])?.local_addr()?)
+    let mut addresses = std::iter::repeat_with(|| fastrand::u16(12_000..32_000))
+        .take(100)
+        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
+    let claim = addresses
+        .find_map(|it| UdpSocket::bind(it).ok().filter(|_| TcpListener::bind(it).is_ok()))
+        .ok_or_else(|| Kind::Failed.because("no port on 127.0.0.1 is free"))?;
+    Ok(Box::leak(Box::new(claim)).local_addr()?)
 }
