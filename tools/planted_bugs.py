@@ -1,16 +1,17 @@
 #!/usr/bin/env python3
 """Plant each known bug in a copy of the source, and require the hostile simulator or a test to catch it.
 
+The copy is built once, with all the bugs, and the variable PLANTED_BUG switches one on.
 Exits 1 if a bug goes unnoticed, or if the code that it replaces has changed.
 """
 
 import argparse
+import json
 import os
 import re
 import shutil
 import subprocess
 import sys
-import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -18,23 +19,39 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 TARGET = ROOT / "target" / "planted"
+COPY = TARGET / "source"
 CORE = Path("crates/kinfold-core/src")
+# A function as rustfmt lays it out.
+FUNCTION = re.compile(r"(?ms)^( *)(pub(\([^)]*\))? )?fn [^{]*\{\n(?P<body>.*?)^\1\}")
+TWIN = """if {{
+    static IS_ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
+    *IS_ON.get_or_init(|| std::env::var("PLANTED_BUG").is_ok_and(|it| it == "{name}"))
+}} {{ return {{ {body} }}; }}
+"""
 
 
 @dataclass(frozen=True)
 class Edit:
-    """Replaces the one occurrence of `old` in a file of the core, whatever its spacing."""
+    """Replaces the one occurrence of `old` in the functions of a file of the core, whatever its spacing."""
 
     file: str
     old: str
     new: str
 
-    def apply(self, source: str) -> str:
-        pattern = r"\s*".join(map(re.escape, self.old.split()))
-        planted, count = re.subn(pattern, lambda _: self.new, source)
-        if count != 1:
-            sys.exit(f"{self.file} has {count} places, not one, that read: {self.old}")
-        return planted
+    @property
+    def pattern(self) -> re.Pattern[str]:
+        return re.compile(r"\s*".join(map(re.escape, self.old.split())))
+
+    def body(self, source: str) -> tuple[int, int]:
+        """Where the body of the function starts and ends."""
+        bodies = [it.span("body") for it in FUNCTION.finditer(source)]
+        found = [body for body in bodies for _ in self.pattern.finditer(source, *body)]
+        if len(found) != 1:
+            sys.exit(f"{self.file} has {len(found)} places in functions that read: {self.old}")
+        return found[0]
+
+    def apply(self, body: str) -> str:
+        return self.pattern.sub(lambda _: self.new, body)
 
 
 BUGS: dict[str, list[Edit]] = {
@@ -88,8 +105,8 @@ BUGS: dict[str, list[Edit]] = {
     "one-receipt-a-guardian": [
         Edit(
             "statement.rs",
-            "pub fn is_passing(self) -> bool { matches!(self, Self::Vote",
-            "pub fn is_passing(self) -> bool { matches!(self, Self::Receipt | Self::Vote",
+            "matches!(self, Self::Vote",
+            "matches!(self, Self::Receipt | Self::Vote",
         )
     ],
     # R4: a receipt or closing counts in the epochs before its own.
@@ -107,18 +124,19 @@ BUGS: dict[str, list[Edit]] = {
     "lock-leavers-out": [
         Edit(
             "sync/access.rs",
-            "filter(|_| !journal.root.leavers_free)",
-            "filter(|_| false)",
+            f"members(journal).any(|seat| {test}",
+            f"journal.epoch.seats().any(|(_, seat)| {test}",
         )
+        for test in ("seat.phone()", "is_held_by")
     ],
     # R11: a base is settled as soon as it is stored.
     "base-without-receipts": [
-        Edit("journal/settle.rs", "fn settle(", "pub(super) fn settle("),
         Edit(
             "journal/runs.rs",
             "let first = segment.run.first;",
             "let first = segment.run.first;"
-            "if segment.run.base.is_some() { self.settle(rows, vec![last])?; }",
+            "if segment.run.base.is_some() { let closure = self.closure(rows, last)?;"
+            "self.root.settled.join(&closure.ancestors); self.news.push(super::News::Settled); }",
         ),
     ],
     # R14: a guardian that lost its data folder signs before it has refetched what it vouched for.
@@ -166,8 +184,8 @@ BUGS: dict[str, list[Edit]] = {
     "trust-an-earlier-wake": [
         Edit(
             "node/wakes.rs",
-            "pub fn begin_wake(&mut self) {",
-            "pub fn begin_wake(&mut self) { if true { return; }",
+            "self.net.wake_began_ms = Some(",
+            "if true { return; } self.net.wake_began_ms = Some(",
         )
     ],
     # What a peer still owed is forgotten when its link is cut.
@@ -185,6 +203,10 @@ BUGS: dict[str, list[Edit]] = {
             "&& self.holds_within(rows, current, extent)?",
             "&& (self.holds_within(rows, current, extent)? || true)",
         )
+    ],
+    "complete-without-a-quorum": [
+        Edit("node/owner/completeness.rs", "proofs.len() < journal.epoch.quorum()", "false"),
+        Edit("node/owner/completeness.rs", "journal.epoch.quorum() - 1", "0"),
     ],
     "caught-up-while-metered": [
         Edit(
@@ -353,6 +375,8 @@ BUGS: dict[str, list[Edit]] = {
     "any-device-is-a-witness": [
         Edit("consent.rs", "it.is_established && it.is_used", "it.consents"),
     ],
+    # R17: a thief removes the device that would not consent.
+    "removal-is-consent": [Edit("consent.rs", "!self.has_lost_device", "true")],
     "deal-ignores-a-silent-guardian": [
         Edit("eligibility.rs", "(!self.has_silence || is_week_over)", "(true || is_week_over)")
     ],
@@ -405,12 +429,12 @@ KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-ques
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
-KINDS |= {"relay-skips-a-statement": "releases"}
+KINDS |= {"relay-skips-a-statement": "releases", "removal-is-consent": "consent"}
 KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 
 HOME = "node/home/journal_home.rs"
-# These need an order of wakes that no seed draws, so each has a test in tests/node that must fail.
+# These need real files, or an order of wakes that no seed draws, so each has a test that must fail.
 TESTED: dict[str, tuple[str, Edit]] = {
     "any-list-moves-the-home": (
         "new_apps_do_not_move_the_home_for_devices_either",
@@ -428,11 +452,44 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_service_that_was_restored_or_wiped_is_no_evidence",
         Edit("relay/refill.rs", "if before.folder != stint.folder {", "if false {"),
     ),
+    "time-makes-a-mailbox-current": (
+        "a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days",
+        Edit("relay/refill.rs", "self.open.keys().next_back().copied()", "recent.map(|it| *it.0)"),
+    ),
+    "a-vault-fits-any-folder": (
+        "a_snapshot_of_hard_links_is_a_copy_and_using_it_leaves_the_original_alone",
+        Edit("../../kinfold/src/vault/mod.rs", "|mark| folder.made(mark)", "|_| true"),
+    ),
+    "revocation-takes-one-address": (
+        "a_revocation_goes_to_all_of_a_relays_addresses_at_once_and_none_is_remembered",
+        Edit(
+            "node/net/errands.rs",
+            "peers.insert(relay.clone());",
+            "peers.retain(|it: &Contact| it.key != relay.key); peers.insert(relay.clone());",
+        ),
+    ),
+    "object-named-without-its-note": (
+        "a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_that",
+        Edit("relay/objects/haul.rs", "if !ledger.is_writing(journal, name) {", "if false {"),
+    ),
+    "upload-named-without-its-note": (
+        "an_upload_whose_object_another_relay_has_collected_is_sent_again",
+        Edit("relay/objects/upload.rs", "self.ledger.has(&self.object)", "true"),
+    ),
+    "sweep-by-an-old-head": (
+        "a_relay_with_an_old_head_spares_an_object_that_another_has_named_since",
+        Edit(
+            "relay/objects/haul.rs",
+            "self.commit(|journal, rows| Ledger::load(journal, rows))?",
+            "self.look(|_, _, ledger| Ok(ledger))?",
+        ),
+    ),
 }
 BUGS |= {name: [edit] for name, (_, edit) in TESTED.items()}
 
 
 def copy_source(to: Path) -> None:
+    shutil.rmtree(to, ignore_errors=True)
     listed = subprocess.run(
         ["git", "ls-files", "-z"], cwd=ROOT, check=True, capture_output=True, text=True
     )
@@ -441,55 +498,61 @@ def copy_source(to: Path) -> None:
         shutil.copy(ROOT / name, to / name)
 
 
-def cargo(copy: Path, *words: str) -> subprocess.CompletedProcess[str]:
-    command = ["cargo", "--locked", *words]
-    environment = os.environ | {"CARGO_TARGET_DIR": str(TARGET)}
-    return subprocess.run(
-        command, cwd=copy, env=environment, capture_output=True, check=False, text=True
+def planted(bugs: dict[str, list[Edit]]) -> dict[str, str]:
+    """The changed files. Each edited function starts with a faulty twin of its body for each bug."""
+    files = {edit.file for edits in bugs.values() for edit in edits}
+    sources = {file: (ROOT / CORE / file).read_text() for file in files}
+    twins: dict[tuple[int, str, str], str] = {}
+    for name, edits in bugs.items():
+        for edit in edits:
+            start, end = edit.body(sources[edit.file])
+            place = (start, edit.file, name)
+            twins[place] = edit.apply(twins.get(place, sources[edit.file][start:end]))
+    for (start, file, name), body in sorted(twins.items(), reverse=True):
+        twin = TWIN.format(name=name, body=body)
+        sources[file] = sources[file][:start] + twin + sources[file][start:]
+    return sources
+
+
+def build(copy: Path) -> dict[str, str]:
+    """The paths of the program and of the tests, by the names of their targets."""
+    command = "cargo build --locked --quiet --workspace --bin kinfold --test node --test disk"
+    built = subprocess.run(
+        [*command.split(), "--message-format=json-render-diagnostics"],
+        cwd=copy,
+        env=os.environ | {"CARGO_TARGET_DIR": str(TARGET)},
+        capture_output=True,
+        check=False,
+        text=True,
     )
-
-
-def build(copy: Path, program: Path) -> Path:
-    built = cargo(copy, "build", "--quiet", "--package", "kinfold-cli")
     if built.returncode:
         sys.exit(built.stderr)
-    return Path(shutil.copy(TARGET / "debug" / "kinfold", program))
+    made = map(json.loads, built.stdout.splitlines())
+    return {it["target"]["name"]: it["executable"] for it in made if it.get("executable")}
 
 
 @contextmanager
-def planting(copy: Path, edits: list[Edit]) -> Iterator[None]:
-    files = [copy / CORE / edit.file for edit in edits]
-    sound = {file: file.read_text() for file in files}
-    for edit, file in zip(edits, files):
-        file.write_text(edit.apply(file.read_text()))
-    yield
-    for file, source in sound.items():
-        file.write_text(source)
-
-
-def failed_test(copy: Path, test: str) -> str | None:
-    ran = cargo(copy, "test", "--package", "kinfold-core", "--test", "node", test)
-    return next((line for line in ran.stdout.splitlines() if line.endswith("... FAILED")), None)
-
-
-@contextmanager
-def failures(program: Path, kind: str, seeds: str) -> Iterator[Iterator[str]]:
-    """Runs seeds, and gives the simulator's line about each that fails."""
-    command = [str(program), "fleet", "hostile", "--kind", *kind.split(), "--seeds", seeds]
+def failures(command: list[str], bug: str) -> Iterator[Iterator[str]]:
+    """Runs seeds or tests with a bug switched on, and gives the line about each that fails."""
     with subprocess.Popen(
-        command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True
-    ) as simulator:
+        command,
+        cwd=(ROOT / CORE).parent,
+        env=os.environ | {"PLANTED_BUG": bug},
+        stdout=subprocess.PIPE,
+        stderr=subprocess.DEVNULL,
+        text=True,
+    ) as run:
         try:
-            yield (line.strip() for line in simulator.stdout or [] if line.startswith("seed "))
+            yield (it.strip() for it in run.stdout or [] if re.match("seed |test .* FAILED$", it))
         finally:
-            simulator.kill()
+            run.kill()
 
 
-def catch(planted: Path, sound: Path, kind: str, seeds: str) -> str | None:
-    """The first failure whose seed passes without the bug."""
-    with failures(planted, kind, seeds) as lines:
+def catch(bug: str, command: list[str], cases: str) -> str | None:
+    """The first failure of a seed or test that passes without the bug."""
+    with failures([*command, cases], bug) as lines:
         for line in lines:
-            with failures(sound, kind, line.split()[1].rstrip(":")) as unplanted:
+            with failures([*command, line.split()[1].rstrip(":")], "") as unplanted:
                 if not (other := next(unplanted, None)):
                     return line
             print(f"this fails without any planted bug too: {other[:140]}", file=sys.stderr)
@@ -500,31 +563,30 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bugs", nargs="*", metavar="BUG", help=f"default: {', '.join(BUGS)}")
     parser.add_argument("--seeds", default="0..5000", help="the seeds to try")
+    parser.add_argument("--threads", default=str(os.cpu_count()), help="default: one for each core")
     parser.add_argument("--dry-run", action="store_true", help="only check that each still fits")
     args = parser.parse_args()
     if unknown := set(args.bugs) - BUGS.keys():
         parser.error(f"there is no bug {', '.join(sorted(unknown))}")
-    chosen = {name: BUGS[name] for name in args.bugs or BUGS}
-    for edits in chosen.values():
-        for edit in edits:
-            edit.apply((ROOT / CORE / edit.file).read_text())
+    sources = planted(BUGS)
     if args.dry_run:
         return 0
 
+    copy_source(COPY)
+    for file, source in sources.items():
+        (COPY / CORE / file).write_text(source)
+    programs = build(COPY)
+    hostile = [programs["kinfold"], "fleet", "hostile", "--threads", args.threads]
     missed = 0
-    with tempfile.TemporaryDirectory(prefix="kinfold-planted-") as folder:
-        copy = Path(folder)
-        copy_source(copy)
-        sound = build(copy, copy / "sound")
-        for name, edits in chosen.items():
-            kind = KINDS.get(name, "honest")
-            with planting(copy, edits):
-                if name in TESTED:
-                    failure = failed_test(copy, TESTED[name][0])
-                else:
-                    failure = catch(build(copy, copy / "planted"), sound, kind, args.seeds)
-            missed += failure is None
-            print(f"{name}: {(failure or 'NOT CAUGHT')[:140]}", flush=True)
+    for name in args.bugs or BUGS:
+        if name in TESTED:
+            test = TESTED[name][0]
+            failure = catch(name, [programs["node"]], test) or catch(name, [programs["disk"]], test)
+        else:
+            kind = KINDS.get(name, "honest").split()
+            failure = catch(name, [*hostile, "--kind", *kind, "--seeds"], args.seeds)
+        missed += failure is None
+        print(f"{name}: {(failure or 'NOT CAUGHT')[:140]}", flush=True)
     return 1 if missed else 0
 
 
