@@ -89,7 +89,7 @@ BUGS: dict[str, list[Edit]] = {
     # The vote goes with the data folder.
     "forgotten-vote": [
         Edit(
-            "node/mending/open.rs",
+            "node/opening.rs",
             "record.behind = true;",
             "record.behind = true; record.guardian.vote = None;",
         )
@@ -149,8 +149,8 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R13: a copy from between the store's sync and the vault's releases what the vault never held.
     "release-unremembered-words": [
-        Edit("node/mending/open.rs", "self.unsay(journal, doubt)?;", "let _ = doubt;"),
-        Edit("node/mending/open.rs", "record.skip_versions();", ""),
+        Edit("node/opening.rs", "self.mending().unsay(journal, doubt)?;", "let _ = doubt;"),
+        Edit("node/opening.rs", "record.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
     "forget-later-seats": [
@@ -286,7 +286,7 @@ BUGS: dict[str, list[Edit]] = {
     # R19: the new phone gives its receipt whatever its data folder holds.
     "receipt-without-the-parcel": [
         Edit(
-            "node/mending/moving.rs",
+            "node/moving.rs",
             "self.check_whole(receipt.parcel).map(|()| receipt)",
             "Ok(receipt)",
         )

@@ -90,7 +90,7 @@ impl Node {
             self.index_hearsay(journal)?;
             self.net.note_waiting_values(&mut self.home, journal)?;
         }
-        self.catch_up(journal)?;
+        self.mending().catch_up(journal)?;
         self.unless_calm(journal, Self::heed_removal)?;
 
         if self.home.keeper.record(journal.id)?.behind {
@@ -250,7 +250,7 @@ impl Node {
         }
         self.guardian(journal.id).restore_vote(journal)?;
         journal.try_commit(&mut self.home.rows)?;
-        self.catch_up(journal)?;
+        self.mending().catch_up(journal)?;
         if self.home.keeper.record(journal.id)?.behind
             && self.heard(journal.id).has_fetched
             && !journal.root.halted
@@ -258,7 +258,7 @@ impl Node {
         {
             self.guardian(journal.id).guard(journal)?;
             self.guardian(journal.id).keep_grounds(journal)?;
-            self.catch_up(journal)?;
+            self.mending().catch_up(journal)?;
         }
         self.net.fetch_vouched(&mut self.home, journal)
     }

@@ -2,6 +2,7 @@
 
 mod cards;
 mod challenges;
+mod completeness;
 mod dates;
 mod deletion;
 mod dialling;
@@ -19,18 +20,22 @@ pub mod liar;
 mod links;
 mod margin;
 mod mending;
-mod migrate;
+mod moving;
 mod net;
 mod news;
+mod opening;
 mod operations;
 mod orphans;
 mod owner;
+mod parcel;
 mod questions;
 mod reads;
 mod recovery;
+mod repairs;
 mod revocations;
 mod saves;
 mod seats;
+mod second_yes;
 mod sign_in;
 mod situation;
 mod status;
@@ -46,10 +51,11 @@ use self::guardian::Guardian;
 use self::home::heard::Heard;
 use self::home::timers::Timer;
 use self::home::{Home, Totals};
-pub use self::mending::parcel::Taken;
+use self::mending::Mending;
 use self::net::Net;
 pub use self::owner::Upload;
 use self::owner::{Owner, OwnerState};
+pub use self::parcel::Taken;
 pub use self::situation::Situation;
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Table};
@@ -79,17 +85,20 @@ pub struct Node {
     /// Cached journals whose summary is not yet in the store.
     unsaved: BTreeSet<JournalId>,
     net: Net,
-    parcel: mending::parcel::Parcel,
+    parcel: parcel::Parcel,
 }
 
 impl Node {
     fn guardian(&mut self, id: JournalId) -> Guardian<'_> {
-        Guardian { heard: self.heard(id), home: &mut self.home }
+        guardian(&mut self.home, &self.net, id)
     }
 
     fn owner(&mut self) -> Owner<'_> {
-        let heard = self.home.own_journal().map(|id| self.heard(id)).unwrap_or_default();
-        Owner { home: &mut self.home, heard, state: &mut self.state }
+        owner(&mut self.home, &self.net, &mut self.state)
+    }
+
+    fn mending(&mut self) -> Mending<'_> {
+        Mending { home: &mut self.home, state: &mut self.state, net: &self.net }
     }
 
     fn heard(&self, id: JournalId) -> Heard {
@@ -257,4 +266,13 @@ impl Node {
         }
         Ok(())
     }
+}
+
+fn guardian<'a>(home: &'a mut Home, net: &Net, id: JournalId) -> Guardian<'a> {
+    Guardian { heard: net.heard(home, id), home }
+}
+
+fn owner<'a>(home: &'a mut Home, net: &Net, state: &'a mut OwnerState) -> Owner<'a> {
+    let heard = home.own_journal().map(|id| net.heard(home, id)).unwrap_or_default();
+    Owner { home, heard, state }
 }

@@ -1,7 +1,5 @@
 //! The questions that people answer (R6, R12, R17, R18).
 
-mod waits;
-
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Home, Node};

@@ -23,7 +23,7 @@ impl Node {
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
             let (phase, is_shown) =
-                (node.net.phase(&node.home, journal)?, node.bind_roster(journal)?);
+                (node.net.phase(&node.home, journal)?, node.mending().bind_roster(journal)?);
             let members = if is_shown && phase != Phase::Deleted {
                 node.members(journal)?
             } else {
@@ -185,7 +185,7 @@ impl Node {
 
     /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.
     pub(super) fn check_roster(&mut self, journal: &Journal) -> Result<()> {
-        match self.bind_roster(journal)? {
+        match self.mending().bind_roster(journal)? {
             true => Ok(()),
             false => {
                 let phase = self.net.phase(&self.home, journal)?;

@@ -345,7 +345,7 @@ impl Node {
             self.owner().index(journal)?;
         }
         self.owner().open_former(journal)?;
-        self.catch_up(journal)?;
+        self.mending().catch_up(journal)?;
         if may_lack {
             return Ok(());
         }

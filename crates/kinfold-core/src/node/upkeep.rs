@@ -1,5 +1,8 @@
 //! Looking after the store, one short step in each flush: repairing, compacting, tidying and scrubbing.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeSet;
 
 use super::home::heard::Want;

@@ -1,7 +1,5 @@
 //! The calls that have a phone woken, begin a wake and say what it came to.
 
-mod completeness;
-
 use super::Node;
 use super::net::Net;
 use super::net::channel::{Channel, State};

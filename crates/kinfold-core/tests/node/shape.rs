@@ -4,11 +4,13 @@ use std::path::Path;
 use std::{fs, io};
 
 /// Each folder of `node/`, with the types and modules that it must not import.
-const FORBIDDEN: [(&str, &[&str]); 4] = [
-    ("home", &["Node", "Net", "Guardian", "Owner", "net", "guardian", "owner"]),
-    ("net", &["Node", "Guardian", "Owner", "guardian", "owner", "mending", "upgrade"]),
-    ("guardian", &["Node", "Net", "Owner", "net", "owner", "mending", "upgrade"]),
-    ("owner", &["Node", "Net", "Guardian", "net", "guardian", "mending", "upgrade"]),
+const FORBIDDEN: [(&str, &[&str]); 6] = [
+    ("mending", &["Node", "upgrade"]),
+    ("upgrade", &["Node", "Net", "Guardian", "Owner", "Mending"]),
+    ("home", &["Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner"]),
+    ("net", &["Node", "Guardian", "Owner", "Mending", "guardian", "owner", "mending", "upgrade"]),
+    ("guardian", &["Node", "Net", "Owner", "Mending", "net", "owner", "mending", "upgrade"]),
+    ("owner", &["Node", "Net", "Guardian", "Mending", "net", "guardian", "mending", "upgrade"]),
 ];
 
 /// The names in each path of `source` that starts at `node` or `super`.

@@ -12,7 +12,7 @@ use crate::crypto::{DataKey, Rng};
 use crate::ids::encode;
 use crate::memory::MemoryDisk;
 use crate::node::home::binding::Packed;
-use crate::node::mending::parcel::{Place, VERSION};
+use crate::node::parcel::{Place, VERSION};
 use crate::{MoveKey, MoveRequest, Node, Result, Situation, Taken, VaultContents};
 
 const PAGES: u8 = 0;

@@ -1,11 +1,11 @@
 //! Whether the data folder holds all that the vault remembers of a journal (R14).
 
 use crate::journal::Journal;
-use crate::node::{Home, Node};
+use crate::node::{Home, Mending, guardian, owner};
 use crate::rows::Dirty;
 use crate::{Event, Head, Lane, Result, Role};
 
-impl Node {
+impl Mending<'_> {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
     pub(in crate::node) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
         let was_behind = self.home.keeper.record(journal.id)?.behind;
@@ -15,7 +15,7 @@ impl Node {
             self.bind_roster(journal)?;
             self.review_missing(journal, was_behind)?;
             if has_caught_up {
-                self.owner().doubt_index(journal)?;
+                owner(self.home, self.net, self.state).doubt_index(journal)?;
                 journal.recount_room(&mut self.home.rows, &self.home.config.limits)?;
             }
         } else if self.home.is_former(journal.id) {
@@ -25,8 +25,8 @@ impl Node {
             return Ok(());
         }
         self.home.keeper.record_mut(journal.id)?.behind = false;
-        self.guardian(journal.id).forget_pending(journal)?;
-        self.guardian(journal.id).restore_vote(journal)?;
+        guardian(self.home, self.net, journal.id).forget_pending(journal)?;
+        guardian(self.home, self.net, journal.id).restore_vote(journal)?;
         self.home.emit(Event::Settled(journal.id));
         if self.home.own_journal() == Some(journal.id) {
             // Reads were refused until now, also of keys that no fact has changed.
@@ -78,7 +78,7 @@ impl Node {
             return Ok(());
         }
         let (device, is_draft) = (record.device.clone(), record.founding.is_some());
-        let is_asked = self.heard(journal.id).has_drained;
+        let is_asked = self.net.heard(self.home, journal.id).has_drained;
         if !was_behind && !is_asked && device.awaits_large {
             return Ok(());
         }

@@ -1,11 +1,15 @@
-//! Opening a phone on whatever its disk holds, repairing it, and moving it (R14, R15, R19).
+//! Mending one journal whose data folder is damaged, or older than the vault (R13, R14).
 
 mod behind;
-mod moving;
-mod open;
-pub(super) mod parcel;
 pub(super) mod parked;
 pub(super) mod repair;
-#[cfg(test)]
-mod tests;
 mod unsaid;
+
+use super::{Home, Net, OwnerState};
+
+/// What a repair may touch. It only reads what the network has shown, and signs only through a role.
+pub(super) struct Mending<'a> {
+    pub home: &'a mut Home,
+    pub state: &'a mut OwnerState,
+    pub net: &'a Net,
+}

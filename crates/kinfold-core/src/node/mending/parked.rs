@@ -5,11 +5,10 @@
 //! again whenever the journal has grown. A row goes only once the journal holds what it says.
 
 use crate::journal::{Journal, Work};
-use crate::node::home::calm::Dutiful;
 use crate::node::home::record::Record;
-use crate::node::{Home, Node, owner};
+use crate::node::{Home, Mending, owner};
 use crate::rows::{Dirty, RowKey, Table};
-use crate::{Error, JournalId, Result, Role};
+use crate::{JournalId, Result, Role};
 
 /// One step, after which a phone commits. A repair needs little more free room than its bytes.
 pub(in crate::node) const STEP: Work = Work { units: 2_000, bytes: 1 << 20 };
@@ -21,59 +20,7 @@ const SOURCES: [Table; 5] =
 /// A journal's commits and facts when it was last offered a prefix, and whether it was behind.
 type Offered = Option<(u64, u64, bool)>;
 
-impl Node {
-    /// Does a journal's duties, and looks after its parked rows.
-    pub(in crate::node) fn tend(&mut self, id: JournalId) -> Result<()> {
-        // A phone that was restored without its vault may just have asked for a seat.
-        if self.home.own_journal() == Some(id) && !self.home.keeper.record(id)?.device.ready {
-            self.with(id, Self::shed_foreign_keys)?;
-        }
-        if self.net.is_calm(id) {
-            debug_assert!(self.home.parked(id)?.is_empty(), "a calm journal has parked rows");
-        } else if !self.home.is_repairing(id) {
-            self.offer_all_parked(id)?;
-        }
-        self.with(id, |node, journal| {
-            node.do_duties(journal)?;
-            node.forget_spread_genesis(journal)?;
-            node.erase_parked(journal)
-        })?;
-        self.tend_own_saves(id)
-    }
-
-    /// Takes in what has become placeable.
-    pub(in crate::node) fn mend(&mut self, id: JournalId) -> Result<()> {
-        self.with(id, |node, journal| node.owner().note_still_seated(journal))?;
-        self.offer_all_parked(id)?;
-        self.tend_own_saves(id)
-    }
-
-    /// Looks after the saves that only this device may have.
-    fn tend_own_saves(&mut self, id: JournalId) -> Result<()> {
-        if self.home.own_journal() != Some(id) || self.home.is_repairing(id) {
-            return Ok(());
-        }
-        self.with(id, |node, journal| {
-            node.unless_calm(journal, |node, journal| node.owner().tend_parked_writes(journal))?;
-            let has_drained = node.heard(id).has_drained;
-            node.home.tend_second_copies(journal, has_drained)?;
-            node.unless_calm(journal, |node, journal| match node.owner().save_astray(journal) {
-                Err(error @ Error::Disk(_)) => Err(error),
-                // If it cannot save just now, a later wake does it.
-                _ => node.owner().seal(journal),
-            })
-        })
-    }
-
-    fn offer_all_parked(&mut self, id: JournalId) -> Result<()> {
-        while !self.home.parked(id)?.is_empty()
-            && !self.with(id, |node, journal| node.offer_parked(journal, &mut { STEP }))?
-        {
-            self.commit()?;
-        }
-        Ok(())
-    }
-
+impl Mending<'_> {
     /// Those, and the prefix of the rows that it holds.
     pub(in crate::node) fn prefixes(&mut self, journal: &Journal) -> Result<Vec<u64>> {
         let mut prefixes = self.home.parked(journal.id)?;
@@ -129,7 +76,7 @@ impl Node {
                 )?;
                 self.take_keys(journal, old)?;
                 let taken = journal.take_runs(&mut self.home.rows, old, work)?;
-                self.owner().remember_unparked(journal, old, &taken)?;
+                owner(self.home, self.net, self.state).remember_unparked(journal, old, &taken)?;
                 journal.take_statements(&mut self.home.rows, old, !is_behind, work)?;
                 if !work.is_left() {
                     return Ok(false);
@@ -146,7 +93,7 @@ impl Node {
     }
 
     /// A phone that keeps only a journal's commits keeps no other parked row of it.
-    fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
+    pub(in crate::node) fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id);
         let has_let_go = |it: &Record| it.is_deleted() || (it.retired && it.role != Role::Device);
         if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {

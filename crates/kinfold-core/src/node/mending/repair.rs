@@ -11,21 +11,19 @@ use serde::{Deserialize, Serialize};
 
 use super::parked::STEP;
 use crate::ids::decode;
-use crate::journal::{Journal, Segment, Work};
-use crate::node::{Home, Node, Totals};
+use crate::journal::{Journal, Segment};
+use crate::node::{Home, Mending, Totals};
 use crate::rows::{RowKey, Table};
 use crate::statement::Statement;
 use crate::{DiskError, Error, JournalId, KeyRange, Result};
 
 /// The time of one step, between which a phone answers calls and frames.
 pub(in crate::node) const STEP_WORK: u64 = STEP.units;
-/// A phone does this much as it opens, which mends most journals before anyone asks for them.
-const OPENING_UNITS: u64 = 5 * STEP_WORK;
 
 /// A journal that is being made again.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct Repair {
-    journal: JournalId,
+    pub journal: JournalId,
     /// The prefix of the rows that it had, if 0.6.0 began the repair. They are parked first.
     old: Option<u64>,
 }
@@ -56,7 +54,7 @@ impl Home {
     }
 }
 
-impl Node {
+impl Mending<'_> {
     /// Lists the journals that have no summary or had rows in `lost`. With `None`, any row may be
     /// missing or wrong.
     pub(in crate::node) fn begin_repairs(&mut self, lost: Option<&[KeyRange]>) -> Result<()> {
@@ -115,21 +113,6 @@ impl Node {
         self.home.rows.put(&key, &self.home.totals)
     }
 
-    /// Keeps a phone from acting on the journals that are being mended, and mends what it quickly can.
-    pub(in crate::node) fn resume_repairs(&mut self) -> Result<()> {
-        for Repair { journal, .. } in self.home.totals.repairs.clone() {
-            if self.home.keeper.record(journal).is_ok_and(|record| !record.behind) {
-                self.home.keeper.record_mut(journal)?.behind = true;
-            }
-        }
-        let mut units = OPENING_UNITS;
-        while units > 0 && !self.home.totals.repairs.is_empty() {
-            units = self.repair_step(units)?;
-            self.commit()?;
-        }
-        Ok(())
-    }
-
     /// Parks the rows that a repair of 0.6.0 had yet to take in.
     pub(in crate::node) fn park_old_repairs(&mut self) -> Result<()> {
         for Repair { journal, old } in std::mem::take(&mut self.home.totals.repairs) {
@@ -137,41 +120,6 @@ impl Node {
             self.home.list_repair(journal);
         }
         Ok(())
-    }
-
-    /// Mends journals for one step, of at most `units` of [work](Work).
-    pub(in crate::node) fn repair(&mut self, units: u64) -> Result<()> {
-        self.repair_step(units).map(drop)
-    }
-
-    /// Returns the units that are left.
-    fn repair_step(&mut self, units: u64) -> Result<u64> {
-        let work = &mut Work { units, ..STEP };
-        while let Some(&Repair { journal: id, .. }) =
-            self.home.totals.repairs.last().filter(|_| work.is_left())
-        {
-            self.with(id, |node, journal| {
-                let is_held = node.home.keeper.record(id).is_ok();
-                if is_held {
-                    node.redraft(journal)?;
-                }
-                let is_done = node.offer_parked(journal, work)?;
-                // What it held before is no news to anyone.
-                journal.news.clear();
-                if is_done {
-                    node.home.totals.repairs.pop();
-                }
-                if is_done && is_held {
-                    node.fall_behind(journal)?;
-                    node.home.due.insert(id);
-                }
-                Ok(())
-            })?;
-            if !self.home.is_repairing(id) && self.home.keeper.record(id).is_ok() {
-                self.mend(id)?;
-            }
-        }
-        Ok(work.units)
     }
 
     /// The journals that summaries name, by their prefixes.

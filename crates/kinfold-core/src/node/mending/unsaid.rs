@@ -13,7 +13,7 @@ use crate::chain::Beginning;
 use crate::journal::{Journal, Segment};
 use crate::node::home::binding::{Doubt, Landmarks};
 use crate::node::home::record::Record;
-use crate::node::{Node, owner};
+use crate::node::{Mending, owner};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Statement};
 
@@ -59,7 +59,7 @@ impl Sieve<'_> {
     }
 }
 
-impl Node {
+impl Mending<'_> {
     /// Deletes what may be unsaid from a data folder that is not the vault's latest. The journal is
     /// then made again from the rest, as if damage had hit those rows.
     pub(in crate::node) fn unsay(

@@ -7,4 +7,5 @@ pub(super) mod contents_3;
 #[allow(clippy::needless_update, reason = "the conversions hold for fields yet to come")]
 pub(super) mod contents_4;
 pub(super) mod parcel_1;
-pub(super) mod waits;
+pub(super) mod rows_2;
+pub(super) mod rows_3;

@@ -133,7 +133,7 @@ fn an_old_folder_that_cannot_say_what_it_signed_last_gives_up_its_handover() -> 
     stage.deal_again(OWNER)?;
     let (id, guardian) = (stage.story.journal, GUARDIANS[0]);
     assert_eq!(stage.handovers(guardian)?, GUARDIANS.len());
-    stage.node(guardian).with(id, |node, journal| node.unsay(journal, None))?;
+    stage.node(guardian).with(id, |node, journal| node.mending().unsay(journal, None))?;
     stage.node(guardian).resume_repairs()?;
     assert_eq!(stage.handovers(guardian)?, GUARDIANS.len() - 1);
     stage.rounds(2)?;

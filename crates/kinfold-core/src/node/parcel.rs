@@ -7,7 +7,6 @@ use serde_bytes::ByteBuf;
 use super::moving::refuse;
 use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
-use crate::journal::Journal;
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
 use crate::node::Node;
 use crate::node::home::binding::moving::newer;
@@ -18,14 +17,14 @@ use crate::{Error, Hash, KeyRange, Result};
 
 /// Each page starts with this, and then with its version.
 const MAGIC: &[u8] = b"KFMOVE\n";
-pub(in crate::node) const VERSION: u8 = 2;
+pub(super) const VERSION: u8 = 2;
 
 /// A row's key starts with a journal's number and a table. Walks through the store count on that.
 const KEY_BYTES_MIN: usize = 6;
 
 /// Where a page belongs. Pages of two readings never mix, since the store may have changed between.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::node) struct Place {
+pub(super) struct Place {
     pub reading: u64,
     pub index: u64,
 }
@@ -35,7 +34,7 @@ type Batch = (Vec<(ByteBuf, ByteBuf)>, bool);
 
 /// How far this node has read or taken a parcel.
 #[derive(Default)]
-pub(in crate::node) struct Parcel {
+pub(super) struct Parcel {
     /// On the old phone: the next page, and its first row unless all have been read.
     reading: Option<(Place, Option<RowKey>)>,
     taking: Option<Taking>,
@@ -191,7 +190,7 @@ impl Node {
     }
 
     /// The last parcel that this store has taken whole.
-    pub(in crate::node) fn whole_parcel(&mut self) -> Result<Option<Hash>> {
+    pub(super) fn whole_parcel(&mut self) -> Result<Option<Hash>> {
         self.home.rows.get(&whole_key())
     }
 
@@ -227,7 +226,7 @@ impl Node {
     }
 
     /// A store amid a move has no keys to mend it with, so it only notes what is to be mended.
-    pub(in crate::node) fn open_frozen(&mut self, repair: bool) -> Result<()> {
+    pub(super) fn open_frozen(&mut self, repair: bool) -> Result<()> {
         if repair {
             let lost = self.home.rows.salvage()?;
             let lost = self.with_lost_in_move(lost)?;
@@ -239,36 +238,12 @@ impl Node {
     }
 
     /// Whether a move has left rows out of the store.
-    pub(in crate::node) fn is_incomplete(&mut self) -> Result<bool> {
+    pub(super) fn is_incomplete(&mut self) -> Result<bool> {
         Ok(self.home.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
     }
 
-    /// 0.6.0 did not mark a store that had only the first pages of a parcel. Rows come in order,
-    /// so such a store lacks the last of a journal's rows.
-    pub(in crate::node) fn mend_if_cut_short(&mut self, journal: &mut Journal) -> Result<()> {
-        let root = &journal.root;
-        let needed = [
-            (Table::Beginning, root.chain > 0),
-            (Table::DataKey, root.local.newest_key.is_some()),
-            (Table::Newest, root.local.indexed.places().next().is_some()),
-        ];
-        let needed = needed.into_iter().filter(|(_, is_needed)| *is_needed);
-        let mut needed = Vec::from_iter(needed.map(|(table, _)| journal.key(table)));
-        let runs = |tip: crate::journal::Place| {
-            journal.key(Table::Segment).index(tip.branch).number(tip.seq)
-        };
-        needed.extend(journal.branches().last().map(|(tip, _)| runs(tip)));
-        needed.extend(root.recent.last().map(|item| journal.slot_key(item.slot)));
-        for start in needed {
-            if self.home.rows.first_bytes(&start, &start.clone().end())?.is_none() {
-                return self.home.make_again(journal);
-            }
-        }
-        Ok(())
-    }
-
     /// Adds to `lost` what a move has left out, and forgets that. `None` stands for any row.
-    pub(in crate::node) fn with_lost_in_move(
+    pub(super) fn with_lost_in_move(
         &mut self,
         lost: Option<Vec<KeyRange>>,
     ) -> Result<Option<Vec<KeyRange>>> {

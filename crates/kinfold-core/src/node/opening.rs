@@ -6,7 +6,7 @@ use crate::crypto::Rng;
 use crate::journal::Journal;
 use crate::node::home::binding::{Doubt, Keeper, OldRepair, Standing};
 use crate::node::home::timers::Timers;
-use crate::node::upgrade::waits;
+use crate::node::upgrade::{rows_2, rows_3};
 use crate::node::{Node, Totals, net};
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
 use crate::statement::{Kind, Statement};
@@ -37,7 +37,10 @@ impl Node {
         }
         let is_migrated = node.open_store(repair)?;
         let (mut standing, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
-        if standing == Standing::VaultStale && is_migrated && node.is_another_phones_store()? {
+        if standing == Standing::VaultStale
+            && is_migrated
+            && rows_2::is_another_phones_store(&mut node.home)?
+        {
             standing = Standing::StoreBehind;
         }
         if standing == Standing::StoreWithoutSeats && node.shows_seats_lost()? {
@@ -48,7 +51,7 @@ impl Node {
             && node.home.keeper.old_repair() == OldRepair::Ended
         {
             // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
-            node.begin_repairs(None)?;
+            node.mending().begin_repairs(None)?;
         }
         if standing == Standing::VaultStale {
             node.home.keeper.begin_search();
@@ -59,14 +62,14 @@ impl Node {
             let mut is_doubtful = standing != Standing::InStep;
             if node.home.keeper.has_old_binding() {
                 // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
-                is_doubtful |=
-                    node.home.is_repairing(id) || node.with(id, Self::has_other_genesis)?;
+                is_doubtful |= node.home.is_repairing(id)
+                    || node.with(id, |node, it| rows_3::has_other_genesis(&node.home, it))?;
                 if !node.home.is_repairing(id) {
-                    node.with(id, Self::mend_if_cut_short)?;
+                    node.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.home, it))?;
                 }
             }
             if node.home.keeper.is_upgrading() && !node.home.is_repairing(id) {
-                node.with(id, |node, journal| waits::upgrade(&mut node.home, journal))?;
+                node.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;
             }
             if is_doubtful {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
@@ -127,7 +130,7 @@ impl Node {
     }
 
     /// Says whether the store was 0.5.0's.
-    pub(in crate::node) fn open_store(&mut self, repair: bool) -> Result<bool> {
+    pub(super) fn open_store(&mut self, repair: bool) -> Result<bool> {
         let lost = if repair { self.home.rows.salvage()? } else { Some(Vec::new()) };
         let repair = repair || self.is_incomplete()?;
         let lost = if repair { self.with_lost_in_move(lost)? } else { None };
@@ -154,12 +157,12 @@ impl Node {
         let is_old = version == Some(2);
         if repair || (is_old && self.home.keeper.old_repair() == OldRepair::Begun) {
             // Today's code cannot read 0.5.0's summaries.
-            self.begin_repairs(lost.as_deref().filter(|_| !is_old))?;
+            self.mending().begin_repairs(lost.as_deref().filter(|_| !is_old))?;
         } else if is_old {
-            self.migrate_from_2()?;
+            rows_2::migrate(&mut self.home)?;
         } else if let Some(totals) = self.home.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.home.totals, self.totals_stored) = (totals.clone(), totals);
-            self.park_old_repairs()?;
+            self.mending().park_old_repairs()?;
         }
         Ok(is_old)
     }
@@ -169,24 +172,11 @@ impl Node {
         ids.into_iter().try_for_each(|id| self.home.lose_seats(id))
     }
 
-    /// Whether a store that 0.5.0 wrote has no roster with this phone. Only later releases
-    /// encrypt their last change, which shows whose it is.
-    fn is_another_phones_store(&mut self) -> Result<bool> {
-        let mut is_foreign = self.home.totals.repairs.is_empty();
-        let phone = self.home.keeper.phone().public();
-        self.for_each_root(|node, _, id| {
-            let epoch = Journal::load(&mut node.home.rows, id)?.epoch;
-            is_foreign &= epoch.seats().all(|(_, seat)| seat.phone().0 != phone);
-            Ok(())
-        })?;
-        Ok(is_foreign)
-    }
-
     /// Whether the store has a statement that this vault has forgotten, or a report that one of its
     /// seats is lost.
     fn shows_seats_lost(&mut self) -> Result<bool> {
         for id in self.home.journals() {
-            for number in self.with(id, |node, journal| node.prefixes(journal))? {
+            for number in self.with(id, |node, journal| node.mending().prefixes(journal))? {
                 let (record, table) =
                     (self.home.keeper.record(id)?, RowKey::new(number, Table::Statement));
                 let mut from = table.clone();
@@ -204,15 +194,10 @@ impl Node {
         Ok(false)
     }
 
-    fn has_other_genesis(&mut self, journal: &mut Journal) -> Result<bool> {
-        let known = self.home.keeper.record(journal.id)?.identity;
-        Ok(journal.root.chain > 0 && known.is_some_and(|known| known != journal.epoch.identity))
-    }
-
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.
     fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         let is_draft = self.home.keeper.record(journal.id)?.founding.is_some();
-        for number in self.prefixes(journal)? {
+        for number in self.mending().prefixes(journal)? {
             // A later acceptance or request may have replaced the first. The others may be from a
             // seat that has since been removed.
             for table in [Table::Awaited].into_iter().chain((!is_draft).then_some(Table::Admitted))
@@ -221,13 +206,13 @@ impl Node {
                 self.home.rows.delete_range(&table, &table.clone().end())?;
             }
         }
-        self.unsay(journal, doubt)?;
-        self.shed_foreign_keys(journal)?;
+        self.mending().unsay(journal, doubt)?;
+        self.mending().shed_foreign_keys(journal)?;
         if self.home.is_repairing(journal.id) { Ok(()) } else { self.fall_behind(journal) }
     }
 
     /// The data folder may hold less than the vault remembers of this journal.
-    pub(in crate::node) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(super) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
         if self.home.own_journal() == Some(journal.id) {
             self.owner().renew_notes()?;
             self.home.doubt_second_copies(journal.id)?;
@@ -242,6 +227,6 @@ impl Node {
         self.outdate_proofs(journal)?;
         self.redraft(journal)?;
         self.owner().remember_held_part(journal)?;
-        self.catch_up(journal)
+        self.mending().catch_up(journal)
     }
 }

@@ -9,7 +9,7 @@ use crate::{DeviceNote, Hash, Result, Subject};
 
 impl Home {
     /// Whether this phone has counted out each wait that `change` would end.
-    pub(in crate::node) fn are_waits_over(&self, journal: &Journal, change: &Change) -> bool {
+    pub(super) fn are_waits_over(&self, journal: &Journal, change: &Change) -> bool {
         journal.root.compactions.timed_by == Some(Hash(self.keeper.phone().public()).short())
             && journal.ended_by(change).all(|it| it.left_s(self.steady_s()) == 0)
     }
@@ -30,7 +30,7 @@ impl Home {
     }
 
     /// The open proposals that need a second yes.
-    pub(in crate::node) fn second_questions<'a>(
+    pub(super) fn second_questions<'a>(
         &mut self,
         journal: &Journal,
         poll: &'a Poll,

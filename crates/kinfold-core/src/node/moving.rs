@@ -157,7 +157,7 @@ impl Node {
     }
 
     /// Forgets the mailboxes that came with a move, where this phone's own list has them anyway.
-    pub(in crate::node) fn settle_in(&mut self) -> Result<()> {
+    pub(super) fn settle_in(&mut self) -> Result<()> {
         if let Moving::Arrived { .. } = self.home.keeper.moving() {
             self.home
                 .journals()
@@ -168,7 +168,7 @@ impl Node {
     }
 
     /// A holder's seat cannot be given up at once, so it would block a move that has begun.
-    pub(in crate::node) fn check_not_asking(&self) -> Result<()> {
+    pub(super) fn check_not_asking(&self) -> Result<()> {
         if self.home.keeper.moving().asking().is_some() && self.home.own_journal().is_none() {
             let why = "this phone has asked for a move, which a seat would block: finish the move \
                        first, or abandon it";
@@ -200,14 +200,14 @@ impl Home {
         self.keeper.is_spent()
     }
 
-    pub(in crate::node) fn check_not_spent(&self) -> Result<()> {
+    pub(super) fn check_not_spent(&self) -> Result<()> {
         match self.is_spent() {
             true => Err(DiskError::Failed("a move has replaced the vault".into()).into()),
             false => Ok(()),
         }
     }
 
-    pub(in crate::node) fn check_not_moving(&self) -> Result<()> {
+    pub(super) fn check_not_moving(&self) -> Result<()> {
         refuse(match self.keeper.moving() {
             Moving::Leaving { .. } => {
                 "this phone is frozen for a move: `move finish` with the new phone's receipt hands \

@@ -1,0 +1,53 @@
+//! What a store of 0.7.0 or 0.6.0, in layout 3, needs as it is first opened.
+
+use crate::Result;
+use crate::journal::Journal;
+use crate::node::Home;
+use crate::rows::Table;
+
+/// For the waits that began under an earlier release, whose guardians asked for no consent.
+pub(in crate::node) fn upgrade_waits(home: &mut Home, journal: &Journal) -> Result<()> {
+    // A guardian noted there the mailboxes that might hold a cancel.
+    for table in [Table::Missed, Table::Mailboxes] {
+        let row = journal.key(table);
+        if home.rows.first_bytes(&row, &row.clone().next())?.is_some() {
+            home.rows.delete(&row)?;
+        }
+    }
+    // Guardians may have approved the end of a wait that is over, so a cancel of it is late.
+    let waiting = journal.root.compactions.waiting.iter();
+    let over = waiting.filter(|it| it.left_s(home.steady_s()) == 0).map(|it| it.epoch).max();
+    if over.is_some() && home.device(journal).is_some() {
+        home.keeper.record_mut(journal.id)?.device.consenting.signed_up_to = over;
+    }
+    Ok(())
+}
+
+/// 0.6.0 did not mark a store that had only the first pages of a parcel. Rows come in order,
+/// so such a store lacks the last of a journal's rows.
+pub(in crate::node) fn mend_if_cut_short(home: &mut Home, journal: &mut Journal) -> Result<()> {
+    let root = &journal.root;
+    let needed = [
+        (Table::Beginning, root.chain > 0),
+        (Table::DataKey, root.local.newest_key.is_some()),
+        (Table::Newest, root.local.indexed.places().next().is_some()),
+    ];
+    let needed = needed.into_iter().filter(|(_, is_needed)| *is_needed);
+    let mut needed = Vec::from_iter(needed.map(|(table, _)| journal.key(table)));
+    let runs =
+        |tip: crate::journal::Place| journal.key(Table::Segment).index(tip.branch).number(tip.seq);
+    needed.extend(journal.branches().last().map(|(tip, _)| runs(tip)));
+    needed.extend(root.recent.last().map(|item| journal.slot_key(item.slot)));
+    for start in needed {
+        if home.rows.first_bytes(&start, &start.clone().end())?.is_none() {
+            return home.make_again(journal);
+        }
+    }
+    Ok(())
+}
+
+/// 0.6.0 kept any genesis that an old folder had.
+pub(in crate::node) fn has_other_genesis(home: &Home, journal: &Journal) -> Result<bool> {
+    let known = home.keeper.record(journal.id)?.identity;
+    Ok(journal.root.chain > 0 && known.is_some_and(|known| known != journal.epoch.identity))
+}
