@@ -46,6 +46,12 @@ impl<'a> Draw<'a> {
         whole_ms(start + self.rng.random::<f64>() * (end - start))
     }
 
+    /// The speed of a phone's link in whole kbit/s, if the scenario sets one.
+    pub fn mbit(&mut self) -> Option<f64> {
+        let (least, most) = self.scenario.mbit?;
+        Some((1000.0 * least * (most / least).powf(self.rng.random())).round() / 1000.0)
+    }
+
     /// A phone's windows. Wakes that overlap become one.
     pub fn windows(&mut self) -> Vec<Window> {
         let scenario = self.scenario;
@@ -66,7 +72,10 @@ impl<'a> Draw<'a> {
         starts.sort_by(f64::total_cmp);
         let mut windows: Vec<Window> = Vec::new();
         for start in starts.into_iter().filter(|&start| start < scenario.end_s()) {
-            let end = whole_ms(start + scenario.wake_s());
+            let end = match scenario.wake_s {
+                Some((least, most)) => self.between(start + least, start + most),
+                None => whole_ms(start + scenario.even_wake_s()),
+            };
             match windows.last_mut() {
                 Some(last) if last.end >= start => last.end = end,
                 _ => windows.push(Window { start, end }),

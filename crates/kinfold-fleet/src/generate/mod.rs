@@ -271,7 +271,9 @@ impl Generator<'_> {
     }
 
     fn phone(&mut self, name: String, from: f64) -> usize {
-        self.script.phones.push(PhoneSpec::new(name, self.draw.windows()));
+        let plain = PhoneSpec::new(name, self.draw.windows());
+        let mbit = self.draw.mbit().unwrap_or(plain.mbit);
+        self.script.phones.push(PhoneSpec { mbit, ..plain });
         self.in_use.push(from..f64::INFINITY);
         self.in_use.len() - 1
     }
@@ -381,6 +383,21 @@ mod tests {
     }
 
     #[test]
+    fn links_and_wakes_spread_over_their_ranges() {
+        let script = script("identities = 100\nwakes = 1\nwake_s = [8, 30]\nmbit = [1, 100]");
+        let mut speeds = Vec::from_iter(script.phones.iter().map(|phone| phone.mbit));
+        let windows = script.phones.iter().flat_map(|phone| &phone.windows);
+        let mut lengths = Vec::from_iter(windows.map(|it| whole_ms(it.end - it.start)));
+        for (drawn, all, middle) in
+            [(&mut speeds, 1.0..=100.0, 7.0..14.0), (&mut lengths, 8.0..=30.0, 17.0..21.0)]
+        {
+            drawn.sort_by(f64::total_cmp);
+            assert!(drawn.iter().all(|it| all.contains(it)));
+            assert!(middle.contains(&drawn[drawn.len() / 2]));
+        }
+    }
+
+    #[test]
     fn a_bad_scenario_names_its_field() {
         for (text, field) in [
             ("wake = 4", "wake"),
@@ -390,6 +407,8 @@ mod tests {
             ("days = -1", "days"),
             ("friends = [0, 5]", "friends"),
             ("photo_bytes = [2, 1]", "photo_bytes"),
+            ("wake_s = [30, 8]", "wake_s"),
+            ("mbit = [0, 1]", "mbit"),
             ("faults.sites = [{index = 3, down_day = 0}]", "index"),
         ] {
             let error = Scenario::parse(text, &[]).and_then(|scenario| generate(&scenario));

@@ -38,6 +38,10 @@ pub struct Scenario {
     pub wakes: usize,
     /// The total length of a day's wakes.
     pub online_s: f64,
+    /// The shortest and longest wake, in place of `online_s`. Lengths between are equally likely.
+    pub wake_s: Option<(f64, f64)>,
+    /// The slowest and fastest link of a phone. Each doubling between is equally likely.
+    pub mbit: Option<(f64, f64)>,
     /// The part of a day, from its start, in which people are up: 07:00 to 23:00.
     pub daytime_share: f64,
     /// The share of wakes that start at night.
@@ -146,6 +150,8 @@ impl Default for Scenario {
             day_s: 86_400.0,
             wakes: 4,
             online_s: 1200.0,
+            wake_s: None,
+            mbit: None,
             daytime_share: 16.0 / 24.0,
             night_wake_share: 0.05,
             saves: 60.0,
@@ -245,7 +251,7 @@ impl Scenario {
         );
         ensure!((1.0..=86_400.0).contains(&self.day_s), "`day_s` must be from 1 to 86400");
         ensure!(
-            self.wakes == 0 || self.wake_s() >= 0.01,
+            self.wakes == 0 || self.even_wake_s() >= 0.01,
             "`online_s` must give a wake 0.01 s or more"
         );
         ensure!(
@@ -265,8 +271,8 @@ impl Scenario {
         self.check_sizes()
     }
 
-    /// The length of a wake.
-    pub(super) fn wake_s(&self) -> f64 {
+    /// The length of a wake, if all are equally long.
+    pub(super) fn even_wake_s(&self) -> f64 {
         self.online_s / self.wakes as f64
     }
 
@@ -286,6 +292,12 @@ impl Scenario {
             ensure!(
                 1 <= least && least <= most && most <= VALUE_BYTES_MAX,
                 "`{name}` must be a range within 1 to {VALUE_BYTES_MAX}"
+            );
+        }
+        for (name, range) in [("wake_s", self.wake_s), ("mbit", self.mbit)] {
+            ensure!(
+                range.is_none_or(|(least, most)| 0.01 <= least && least <= most && most <= 1e5),
+                "`{name}` must be a range within 0.01 to 100000"
             );
         }
         let fewest = self.holder_phones_min();
