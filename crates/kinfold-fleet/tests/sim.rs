@@ -45,7 +45,8 @@ fn pushes_wake_a_quorum_and_then_the_device_and_nobody_else() {
     // Relays that these phones do not use take none of their turns.
     for relays in [2, 16] {
         check("pushed", relays, true);
-        let history = history("pushed", Options { seed: 0, relaying: Relaying::new(relays) });
+        let history =
+            history("pushed", Options { seed: 0, relaying: Relaying::new(relays), trace: None });
         let lines = str::from_utf8(&history).unwrap().lines();
         let pushed: Vec<_> = lines.filter(|line| line.contains("\"pushed\"")).collect();
         assert!(pushed.len() == 4 && pushed[3].contains("ann-1"), "{pushed:#?}");
@@ -59,14 +60,16 @@ fn pushes_alone_carry_a_rotation() {
     let script = script.replace(put, r#""rotate", "identity": "ann", "phone": "ann-1""#);
     let script = Script::parse(&script.replace("3500", "20000")).unwrap();
     let mut history = Writer::new(Vec::new());
-    sim::run(&script, Options { seed: 0, relaying: Relaying::new(2) }, &mut history).unwrap();
+    sim::run(&script, Options { seed: 0, relaying: Relaying::new(2), trace: None }, &mut history)
+        .unwrap();
     let history = String::from_utf8(history.finish().unwrap()).unwrap();
     assert!(history.contains("\"done\"") && !history.contains("gus-1"), "{history}");
 }
 
 #[test]
 fn one_seed_gives_one_history() {
-    let history = |seed| history("two-recoveries", Options { seed, relaying: Relaying::new(2) });
+    let history =
+        |seed| history("two-recoveries", Options { seed, relaying: Relaying::new(2), trace: None });
     assert_eq!(history(1), history(1));
     assert_ne!(history(1), history(2));
 }
@@ -79,7 +82,7 @@ fn check(name: &str, relays: u16, expect: bool) {
 #[cfg(test)]
 fn check_on(name: &str, relaying @ Relaying { relays, .. }: Relaying, expect: bool) {
     let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("sim-{name}-{relays}.jsonl"));
-    std::fs::write(&path, history(name, Options { seed: 0, relaying })).unwrap();
+    std::fs::write(&path, history(name, Options { seed: 0, relaying, trace: None })).unwrap();
     let mut checker = Command::new("python3");
     checker.arg(root().join("tools/check_history.py"));
     checker.arg(root().join(format!("scripts/{name}.jsonl"))).arg(path);

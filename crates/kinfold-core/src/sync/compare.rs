@@ -2,7 +2,7 @@
 
 use super::shelves::{older_sums, page};
 use super::transfer::Answer;
-use super::{Access, Session, Transfer, chunks_to_send};
+use super::{Access, Awaited, Session, Transfer, chunks_to_send};
 use crate::journal::{Cut, Holding, Journal, Place};
 use crate::limits::SMALL_FACTS_MAX;
 use crate::rows::Rows;
@@ -92,7 +92,8 @@ pub(crate) fn answer(
         true => older_sums(journal, rows, detail.shelves)?,
         false => Vec::new(),
     };
-    let transfer = Transfer::new(detail.chain, slots, facts, chunks).answering(Answer {
+    let transfer = Transfer::new(detail.chain, slots, facts, chunks);
+    let transfer = transfer.awaiting(Awaited::at(journal, session.peer)).answering(Answer {
         lacks,
         pages,
         chunks: wanted,

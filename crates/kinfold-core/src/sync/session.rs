@@ -26,7 +26,7 @@ const STALL_MS: u64 = 30_000;
 const CONFIRM_MS: u64 = 2_000;
 /// A sender asks for a confirmation each time that it has sent this much.
 const CONFIRM_BYTES: u64 = 256 << 10;
-/// A transfer goes to the back of its link's line after this many pages.
+/// A transfer goes behind the others of its rank after this many pages.
 const TURN_PAGES: u32 = 4;
 /// Credit is twice what arrived in a period of this length.
 const CREDIT_PERIOD_MS: u64 = 500;
@@ -459,12 +459,15 @@ impl Session {
         self.sending.credit_bytes.min(self.sending.credit_bytes_max).max(1)
     }
 
-    /// The place in line of the first transfer that may go on. A link has one read from a bucket at a time,
-    /// and sends what that has brought before all else.
+    /// The place in line of the most urgent transfer that may go on. A link has one read from a bucket at a
+    /// time, and sends what that has brought before all else.
     fn first_ready(&self) -> Option<usize> {
         let may_read = !self.line.iter().any(|it| it.transfer.supply.is_waiting());
         let first = |can_go: &dyn Fn(&Supply) -> bool| {
-            self.line.iter().position(|it| can_go(&it.transfer.supply) && !self.asides.has(it.id))
+            let line = self.line.iter().enumerate();
+            let ready =
+                line.filter(|(_, it)| can_go(&it.transfer.supply) && !self.asides.has(it.id));
+            ready.min_by_key(|(_, it)| it.transfer.rank).map(|(place, _)| place)
         };
         first(&Supply::is_ready)
             .or_else(|| first(&|it| !it.is_waiting() && (may_read || it.wanted.is_none())))

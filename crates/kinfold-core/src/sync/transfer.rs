@@ -5,6 +5,7 @@
 use std::collections::VecDeque;
 
 use super::Access;
+use super::order::{Awaited, Goal, Rank, count_lacking};
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
@@ -27,6 +28,9 @@ pub(crate) struct Transfer {
     /// Facts whose bodies the peer has lost.
     again: Vec<Stretch>,
     pub supply: Supply,
+    awaited: Awaited,
+    /// Its place in its link's line, as of its last page.
+    pub(super) rank: Rank,
 }
 
 /// What an answer says besides what the asker lacks.
@@ -44,8 +48,13 @@ pub(super) struct Answer {
 impl Transfer {
     /// The commits from `chain` on, the statements in `slots`, and the facts beyond `facts`.
     pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
-        let (has_begun, answer, again, supply) = Default::default();
-        Self { chain, slots: slots.into(), facts, chunks, has_begun, answer, again, supply }
+        let (has_begun, answer, again, supply, awaited, rank) = Default::default();
+        let slots = slots.into();
+        Self { chain, slots, facts, chunks, has_begun, answer, again, supply, awaited, rank }
+    }
+
+    pub fn awaiting(self, awaited: Awaited) -> Self {
+        Self { awaited, ..self }
     }
 
     /// Only these facts, for a mailbox that has lost their bodies.
@@ -106,10 +115,9 @@ impl Transfer {
         }
         // A few facts of the main lane pass all backlog, whatever chunks are to follow them.
         let is_backlog = is_first && self.lacking(journal, Lane::Main, None) > SMALL_FACTS_MAX;
-        let bulk = (self.chunks.as_ref(), is_first);
-        let is_done = match &mut self.facts {
+        let is_done = match self.facts {
             Some(_) if is_backlog => false,
-            Some(theirs) => journal.write_runs((rows, &mut self.supply), theirs, bulk, out, end)?,
+            Some(_) => self.write_facts((journal, rows), is_first, out, end)?,
             None if is_first => self.again.is_empty(),
             None => self.write_again(journal, rows, out, end)?,
         };
@@ -146,6 +154,36 @@ impl Transfer {
         }
     }
 
+    /// Appends runs towards the next goal, and ranks the rest. Says whether none is left.
+    fn write_facts(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        is_first: bool,
+        out: &mut Vec<u8>,
+        end: usize,
+    ) -> Result<bool> {
+        let Self { facts: Some(theirs), chunks, supply, awaited, .. } = self else {
+            return Ok(true);
+        };
+        let (allowed, start) = (chunks.as_ref(), out.len());
+        let goal = |rows: &mut Rows, theirs: &Cut| {
+            Goal::next((journal, rows), (theirs, allowed), *awaited)
+        };
+        let (mut is_done, mut end) = (true, end);
+        if !is_first && let Some(Goal { chunks: Some(first), .. }) = goal(rows, theirs)? {
+            is_done =
+                journal.write_runs((rows, supply), theirs, (Some(&first), false), out, end)?;
+            // Other chunks wait for their own rank, unless nothing can be sent towards this goal.
+            end = if out.len() > start { out.len() } else { end };
+        }
+        is_done =
+            is_done && journal.write_runs((rows, supply), theirs, (allowed, is_first), out, end)?;
+        if !is_done {
+            self.rank = goal(rows, theirs)?.map(|it| it.rank).unwrap_or_default();
+        }
+        Ok(is_done)
+    }
+
     /// Says whether none is left.
     fn write_again(
         &mut self,
@@ -177,13 +215,7 @@ impl Transfer {
 
     /// How many facts of `lane` the peer still lacks, of all or of those `within` a cut.
     fn lacking(&self, journal: &Journal, lane: Lane, within: Option<&Cut>) -> u64 {
-        let Some(theirs) = &self.facts else { return 0 };
-        let branches = journal.branches().filter(|(_, branch)| branch.tip.log.lane == lane);
-        let lacking = branches.map(|(tip, branch)| {
-            let last = within.map_or(tip.seq, |cut| cut.get(tip.branch));
-            last.saturating_sub(theirs.get(tip.branch).max(branch.start))
-        });
-        lacking.sum()
+        self.facts.as_ref().map_or(0, |theirs| count_lacking(journal, theirs, lane, within))
     }
 }
 

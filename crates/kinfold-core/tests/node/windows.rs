@@ -1,5 +1,6 @@
 //! Large copies: how much a link has in flight, and whose turn it is.
 
+mod order;
 mod progress;
 mod uploads;
 

@@ -1,18 +1,20 @@
 //! `kinfold fleet sim`: a script played by the production [`kinfold_core::Node`] in virtual time.
 
 mod actors;
+mod trace;
 mod world;
 
 use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::bail;
-use kinfold_core::cluster::{Agenda, Calm, Service};
+use kinfold_core::cluster::{Agenda, Service};
 pub(crate) use kinfold_core::cluster::{HostId, MILLISECOND_US, SECOND_US, Weather};
 use kinfold_core::crypto::Rng;
 use kinfold_core::{Config, Hash, PushBudget};
 
 pub(crate) use self::actors::Report;
+use self::trace::Trace;
 pub(crate) use self::world::{Settings, World};
 use crate::history::{Event, Writer};
 use crate::relaying::Relaying;
@@ -34,7 +36,7 @@ pub struct Args {
 }
 
 /// How to simulate a script.
-#[derive(Clone, Copy, Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Options {
     /// The source of every key and random choice. One seed gives one history
     #[arg(long, default_value_t = 0)]
@@ -42,6 +44,9 @@ pub struct Options {
     /// The relays
     #[command(flatten)]
     pub relaying: Relaying,
+    /// Print each frame that this phone sends or gets, as it arrives
+    #[arg(long, value_name = "PHONE")]
+    pub trace: Option<String>,
 }
 
 impl Args {
@@ -72,8 +77,10 @@ pub fn run(
         push_budget: script.has_pushes().then(PushBudget::default),
         ..Settings::default()
     };
-    let mut world = World::new(&script.phones, settings, Calm);
+    let trace = Trace::new(&script.phones, options.trace.as_deref())?;
+    let mut world = World::new(&script.phones, settings, trace);
     world.set_up(&script.identities)?;
+    world.weather.forget();
     let mut player = Player {
         zero_us: world.now_us(),
         world,
@@ -96,7 +103,7 @@ pub fn run(
 }
 
 struct Player<'a, W: Write> {
-    world: World<Calm>,
+    world: World<Trace>,
     /// When set-up ended.
     zero_us: u64,
     script: &'a Script,
@@ -165,6 +172,7 @@ impl<W: Write> Player<'_, W> {
 
     fn write_reports(&mut self) -> anyhow::Result<()> {
         let t = self.now();
+        self.world.weather.print(t)?;
         for (host, report) in self.world.take_reports() {
             if let Report::History(Event::Pushed { .. }) = report
                 && let Some(window) = self.pushes.draw(&mut self.rng, t)

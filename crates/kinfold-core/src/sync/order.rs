@@ -1,0 +1,120 @@
+//! Which backlog a link sends first.
+//!
+//! A value is of use only once it is whole, and a wake may end at any moment. So a link finishes one
+//! thing before it starts the next, and starts with what somebody waits for.
+
+use crate::journal::{Branch, Cut, Journal, Place};
+use crate::rows::Rows;
+use crate::{Lane, PeerKey, Result, Role};
+
+/// The lowest goes first. Transfers of equal rank take turns.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Rank {
+    pub class: Class,
+    /// How many must still cross before the peer has the end of a log.
+    pub chunks: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Class {
+    /// Commits, statements, the main lane, and the chunks that it descends from.
+    #[default]
+    Small,
+    /// Chunks that a save, a device or an agreement waits for.
+    Awaited,
+    /// Chunks that only add a copy.
+    Further,
+}
+
+/// The chunks for which somebody waits until a peer holds them.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum Awaited {
+    #[default]
+    All,
+    Pending,
+    None,
+}
+
+/// What a transfer is to finish next.
+pub(super) struct Goal {
+    pub rank: Rank,
+    /// The chunks for that, if others must wait for them.
+    pub chunks: Option<Cut>,
+}
+
+impl Awaited {
+    /// A phone that may read without a seat is about to get one, and needs everything for that.
+    pub fn at(journal: &Journal, phone: PeerKey) -> Self {
+        match journal.epoch.seats().find(|(_, seat)| seat.phone() == phone) {
+            Some((Role::Friend, _)) => Self::None,
+            Some((Role::Guardian, _)) => Self::Pending,
+            Some((Role::Device, _)) | None => Self::All,
+        }
+    }
+}
+
+impl Goal {
+    /// The best for a peer that holds `theirs`, and may have the `allowed` chunks, or with `None` all.
+    /// There is none if it gets no chunks.
+    pub fn next(
+        (journal, rows): (&Journal, &mut Rows),
+        (theirs, allowed): (&Cut, Option<&Cut>),
+        awaited: Awaited,
+    ) -> Result<Option<Self>> {
+        if count_lacking(journal, theirs, Lane::Bulk, allowed) == 0 {
+            return Ok(None);
+        }
+        let lacking = || journal.branches().filter(|(tip, _)| !theirs.has(*tip));
+        let goals = lacking().filter_map(|it| Self::of(journal, it, (theirs, allowed), awaited));
+        let Some(mut goal) = goals.min_by_key(|goal| goal.rank) else { return Ok(None) };
+        // Closings may name settled chunks too (R10).
+        if goal.rank.class == Class::Further
+            && awaited == Awaited::Pending
+            && !journal.poll(rows)?.approvers.is_empty()
+        {
+            goal.rank.class = Class::Awaited;
+        }
+        // Orphans must come after all other chunks, since a peer that is full stops at them.
+        let has_orphans = lacking().any(|(tip, branch)| {
+            !journal.epoch.has_device(branch.tip.log.seat) && !journal.root.settled.has(tip)
+        });
+        goal.chunks.take_if(|_| has_orphans);
+        Ok(Some(goal))
+    }
+
+    /// Bringing the peer to the end of one branch, unless it may have nothing more of that.
+    fn of(
+        journal: &Journal,
+        (tip, branch): (Place, &Branch),
+        (theirs, allowed): (&Cut, Option<&Cut>),
+        awaited: Awaited,
+    ) -> Option<Self> {
+        let mut needed = branch.lineage.ancestors.clone();
+        needed.raise(tip);
+        allowed.inspect(|allowed| needed.meet(allowed));
+        let chunks = count_lacking(journal, theirs, Lane::Bulk, Some(&needed));
+        let class = match awaited {
+            _ if branch.tip.log.lane == Lane::Main => Class::Small,
+            _ if chunks == 0 => return None,
+            Awaited::All => Class::Awaited,
+            Awaited::Pending if !journal.root.settled.has(tip) => Class::Awaited,
+            Awaited::Pending | Awaited::None => Class::Further,
+        };
+        Some(Self { rank: Rank { class, chunks }, chunks: Some(needed) })
+    }
+}
+
+/// How many facts of `lane` are not among `theirs`, of all or of those `within` a cut.
+pub(super) fn count_lacking(
+    journal: &Journal,
+    theirs: &Cut,
+    lane: Lane,
+    within: Option<&Cut>,
+) -> u64 {
+    let branches = journal.branches().filter(|(_, branch)| branch.tip.log.lane == lane);
+    let lacking = branches.map(|(tip, branch)| {
+        let last = within.map_or(tip.seq, |cut| cut.get(tip.branch));
+        last.saturating_sub(theirs.get(tip.branch).max(branch.start))
+    });
+    lacking.sum()
+}
