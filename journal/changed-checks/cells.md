@@ -1,9 +1,23 @@
-# The cells' own tests, and a disk that stalls
+# The cells' tests and the bucket's story
 
-`a_cell_with_one_site_confirms_nothing_and_holds_up_no_other` failed once, while six other services started on the same disk. A commit to the cell that had no fault got no answer in 2 s, and the relay gave it up, as its rule says. The disk is the likely cause, but that was not shown.
-Every test in `tests/service/store/` had assumed that no commit takes that long, which made them timed.
+Two fault tests were made weaker after they had failed, in 1e941e94 and 599e4388. Both demand again what they did, and the system has changed instead.
 
-| Tests | Change | Still required |
+## A disk that stalls
+
+`a_cell_with_one_site_confirms_nothing_and_holds_up_no_other` failed once, while six other services started on the same disk. A commit to the cell that had no fault got no answer in 2 s, and the relay gave it up.
+The disk is the likely cause, but that was not shown.
+
+Every test in `tests/service/store/` has the usual deadline again, and one try for each step. A relay now tells a slow cell from one that is cut off: while the primary and a standby answer a query,
+it waits for a commit for up to 8 s. Phones still hear `busy` after 2 s. `a_slow_commit_is_not_given_up_while_the_cell_is_whole` holds a commit up for 3 s.
+A stall of over 8 s would still fail these tests, and so would a read that takes 2 s.
+
+## A write that lands late
+
+A write that timed out while the bucket hung could land after the relay had listed the journal's objects. That stray then stayed for up to two days.
+The relay now lists them again once the bucket has been back for 22 s: `a_write_that_lands_after_an_outage_is_collected_soon`.
+
+The story has its upload after the outage again, and demands that no object but the lost one is replaced. One check differs from the first version:
+
+| It was | It is | Why |
 | --- | --- | --- |
-| The two in `faults.rs` | They keep the deadline of 2 s. A step that must succeed is tried again while the cell is `Unavailable`. | Each step that must fail has one try. The second cell must take a write while the first still has one site. |
-| The others, which cut no link, and the reads from a failing standby | Their relays have `deadline_s = 60`. | Every assertion is unchanged. |
+| Each photo adds exactly one object, and a refill sends less than two photos. | The objects have the photos' bytes, and under 10 KB more in all. A refill sends less than twice the lost object. | A service writes an upload's first megabyte while the rest arrives, so a photo may be two objects. A stray or a second copy of any chunk still fails. |

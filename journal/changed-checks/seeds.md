@@ -7,7 +7,6 @@
 | The deal of `consent` (seed 28, on a service) | It is made again if it is refused and a change left over from the storm has won. | Any other refusal fails. |
 | `a_second_link_is_not_shown_an_upload_before_it_is_synced` (7c976563) | It demands no byte before the sync, and some after it. | Stricter. Before, frames came with a flag for the runtime to obey. |
 | The crowd in `relay/line/tests.rs` (7c976563) | It syncs after each piece of work, since answers now wait for that. | No cost or bound changed. |
-| The bucket's story (599e4388) | It waits for the store to empty, and not for a count of objects, which a late write can raise. | A refill may pass its object by 1 MB, where it was 1.5. But it no longer demands that only one object is replaced, and uploads no fourth photo after the outage. |
 
 ## The second reading
 

@@ -3,14 +3,13 @@
 #[path = "../../../kinfold/tests/sockets/bucket/story.rs"]
 mod story;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::process::Command;
 
 use kinfold::JournalId;
 use kinfold_fleet::sites::{Plan, Server, State};
 
-use self::story::{Family, Hands};
+use self::story::{Family, Hands, Objects};
 use crate::cluster::Cluster;
 use crate::support::{PROGRAM, Rig, until};
 
@@ -29,7 +28,7 @@ fn http() -> ureq::Agent {
 }
 
 impl Hands for Rig {
-    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64> {
+    fn objects(&self, journal: JournalId) -> Objects {
         let listing = http().get(folder_url(self, journal)).header("Accept", "application/json");
         let listing = listing.call().unwrap().body_mut().read_to_vec().unwrap();
         let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap_or_default();
@@ -73,12 +72,14 @@ fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_objec
         rig.sql(0, "DROP FUNCTION refuse CASCADE").unwrap();
         rig.set_relays(3).unwrap();
         until("another in its place", || {
-            written().filter(|it| stray.keys().all(|name| !it.contains_key(name)))
+            written().filter(|it| it.len() == 1 && stray.keys().all(|name| !it.contains_key(name)))
         });
         story::await_move(&rig).await;
         family.catch_up(5, &[]).await;
 
         family.outlast_an_outage_and_a_loss(&rig).await;
+        let sql = "SELECT count(*) < 4 FROM kinfold.leaves";
+        until("the photos to leave the cell", || (rig.sql(0, sql).unwrap() == "t").then_some(()));
         family.delete(&cluster, &rig).await;
     });
 }

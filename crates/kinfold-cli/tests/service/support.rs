@@ -31,6 +31,15 @@ impl Rig {
         Self { service: service.unwrap(), dir }
     }
 
+    /// Has each swap in a cell take this long, until the function `slow` is dropped.
+    pub fn delay_swaps(&self, cell: usize, seconds: u32) {
+        let sql = format!(
+            "create function slow() returns trigger language plpgsql as 'begin perform pg_sleep({seconds}); return new; end';
+            create trigger slow after update on kinfold.heads execute function slow()"
+        );
+        self.sql(cell, &sql).unwrap();
+    }
+
     /// The sum over all relays of the samples whose names begin with `kinfold_` and `metric`.
     pub fn total(&self, metric: &str) -> u64 {
         let (relays, name) =

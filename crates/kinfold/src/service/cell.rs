@@ -123,10 +123,9 @@ impl CellLine {
         self.with_writer(link, async |primary| {
             let number = self.confirmed.load(SeqCst) + 1;
             let first: Values = &[&self.writer, &number];
-            primary.session.socket.deadline =
-                self.copies.deadline * (1 + bytes / BYTES_PER_DEADLINE) as u32;
+            primary.session.socket.deadline +=
+                self.copies.deadline * (bytes / BYTES_PER_DEADLINE) as u32;
             let row = primary.write(sql, &[first, values].concat()).await?;
-            primary.session.socket.deadline = self.copies.deadline;
             self.confirmed.store(number, SeqCst);
             Ok((row, primary.term))
         })
@@ -141,8 +140,8 @@ impl CellLine {
     ) -> Result<T> {
         let mut writer = link.writer.lock().await;
         let mut primary = writer.take().ok_or_else(|| link.fail(Error::Closed))?;
-        let done =
-            link.unless_failed(work(&mut primary)).await.map_err(|error| link.fail(error))?;
+        let work = primary.patiently(&self.copies, work);
+        let done = link.unless_failed(work).await.map_err(|error| link.fail(error))?;
         *writer = Some(primary);
         Ok(done)
     }

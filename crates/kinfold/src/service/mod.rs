@@ -15,6 +15,7 @@ mod news;
 mod operator;
 mod options;
 mod partitions;
+mod patience;
 mod postgres;
 mod primary;
 mod reads;

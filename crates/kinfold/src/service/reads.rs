@@ -137,12 +137,15 @@ impl Shared {
             let checksums = bases.iter().map(|it| &it[it.len().saturating_sub(CHECKSUM_BYTES)..]);
             let sql = "select (select generation from served where number = partition_of(it.id)),
                     count, tag, held_bytes,
-                    case when it.known = '' or substr(base, length(base) - 7) <> it.known then base end, tail
+                    case when it.known = '' or base_sum <> it.known then base end, tail
                 from unnest($1::bytea[], $2::bytea[]) with ordinality it(id, known, place)
                 left join heads on name = it.id order by place";
-            let (rows, term) = self.cell(cell).read(sql, &[&wanted, &Vec::from_iter(checksums)]).await?;
+            let (rows, term) =
+                self.cell(cell).read(sql, &[&wanted, &Vec::from_iter(checksums)]).await?;
             let heads = indexes.iter().zip(rows).zip(&bases);
-            heads.map(|((index, row), base)| self.opened(ids[*index], (cell, term), &row, base)).collect()
+            heads
+                .map(|((index, row), base)| self.opened(ids[*index], (cell, term), &row, base))
+                .collect()
         });
         all.await.into_iter().map(|opened| opened?.transpose()).collect()
     }

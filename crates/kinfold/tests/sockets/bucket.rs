@@ -2,7 +2,6 @@
 
 mod story;
 
-use std::collections::BTreeMap;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
@@ -10,7 +9,7 @@ use std::path::PathBuf;
 
 use kinfold::{BucketOptions, JournalId, Relay, RelayOptions};
 
-use self::story::{Family, Hands};
+use self::story::{Family, Hands, Objects};
 use crate::cluster::*;
 
 struct Folder(PathBuf, Relay);
@@ -22,7 +21,7 @@ impl Folder {
 }
 
 impl Hands for Folder {
-    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64> {
+    fn objects(&self, journal: JournalId) -> Objects {
         let files = fs::read_dir(self.of(journal)).into_iter().flatten().flatten();
         let sized = files
             .filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len())));

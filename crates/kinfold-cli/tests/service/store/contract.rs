@@ -13,7 +13,7 @@ use crate::support::{Rig, until};
 fn two_relays_share_two_cells() {
     let rig = start_cells(2);
     let stores = [0, 1].map(|relay| connect(&rig, relay));
-    let caching = [0, 1].map(|relay| connect_caching(&rig, relay, |options| options, 64 << 20));
+    let caching = [0, 1].map(|relay| connect_caching(&rig, relay, 64 << 20));
     a_mailbox_is_an_ordered_map(&rig, &stores);
     a_mailbox_is_an_ordered_map(&rig, &caching);
     of_two_swaps_one_wins_and_the_other_leaves_nothing(&rig, &stores);

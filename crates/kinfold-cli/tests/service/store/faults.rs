@@ -3,10 +3,10 @@
 use std::thread;
 
 use kinfold::service::Postgres;
-use kinfold::{Cells, DiskError, ServiceOptions};
+use kinfold::{Cells, DiskError};
 use kinfold_fleet::sites::{Server, State};
 
-use super::{Mailbox, await_cells, connect, connect_with, journal, start_cells};
+use super::{Mailbox, await_cells, connect, journal, start_cells};
 use crate::support::{Rig, until};
 
 /// Cancels each wait for a standby, for longer than a relay waits for a commit.
@@ -15,37 +15,22 @@ const CANCEL_WAITS: &str = "do $$ begin for turn in 1..400 loop
         perform pg_stat_clear_snapshot(), pg_sleep(0.01);
     end loop; end $$";
 
-/// With the usual deadline. So any step may fail for a while, if the machine's disk stalls.
-fn connect_as_usual(rig: &Rig, relay: usize) -> Postgres {
-    connect_with(rig, relay, |options| ServiceOptions { deadline_s: None, ..options })
-}
-
-fn open(store: &Postgres, partition: u16) -> Mailbox {
-    until("a read", || Mailbox::open(store, journal(partition)).ok())
-}
-
-fn save(store: &Postgres, partition: u16, key: &[u8]) -> Mailbox {
-    until("a write", || {
-        let mut mailbox = open(store, partition);
-        (mailbox.put(key, b"") == Ok(true)).then_some(mailbox)
-    })
-}
-
 #[test]
 #[ignore = "needs ./test-service"]
 fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
     let rig = start_cells(2);
-    let (store, primary) = (connect_as_usual(&rig, 0), rig.primary(0).unwrap());
+    let (store, primary) = (connect(&rig, 0), rig.primary(0).unwrap());
     let standbys =
         rig.servers(|it| matches!(it, Server::Copy { cell: 0, site } if site != primary));
     for (partition, meanwhile) in [(0, CANCEL_WAITS), (1, "")] {
-        let [mut mailbox, mut repeat] = [(); 2].map(|()| open(&store, partition));
+        let [mut mailbox, mut repeat] =
+            [(); 2].map(|()| Mailbox::open(&store, journal(partition)).unwrap());
         rig.set(&standbys, State::Cut).unwrap();
         thread::scope(|scope| {
             scope.spawn(|| rig.sql(0, meanwhile).unwrap());
             assert!(matches!(mailbox.put(b"row", b"1"), Err(DiskError::Unavailable(_))));
         });
-        save(&store, 1023, b"row");
+        assert!(Mailbox::open(&store, journal(1023)).unwrap().put(b"row", b"1").unwrap());
 
         // Each try that wrote would hang, and keep one of the server's connections.
         for _ in 0..30 {
@@ -58,12 +43,17 @@ fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
         // Whether or not the first has taken effect, the row is written once.
         rig.set(&standbys, State::Up).unwrap();
         until("a commit", || store.commit(0, Vec::new()).ok());
-        let repeated = repeat.put(b"row", b"1");
-        let count = open(&store, partition).opened.version.count;
-        assert!(count == 1 || (count == 0 && repeated.is_err()));
+        repeat.put(b"row", b"1").unwrap();
+        assert_eq!(Mailbox::open(&store, journal(partition)).unwrap().opened.version.count, 1);
         rig.await_copies(0).unwrap();
     }
+    a_slow_commit_is_not_given_up_while_the_cell_is_whole(&rig, &store);
     leaves_come_from_the_primary_if_the_nearest_copy_fails(&rig);
+}
+
+fn a_slow_commit_is_not_given_up_while_the_cell_is_whole(rig: &Rig, store: &Postgres) {
+    rig.delay_swaps(0, 3);
+    assert!(Mailbox::open(store, journal(0)).unwrap().put(b"late", b"").unwrap());
 }
 
 /// A standby that is cut off lacks the newest leaves, and one that is silent gives none.
@@ -83,28 +73,27 @@ fn leaves_come_from_the_primary_if_the_nearest_copy_fails(rig: &Rig) {
 fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewed() {
     let rig = start_cells(1);
     let old = rig.primary(0).unwrap();
-    let [inside, outside] = [old, (old + 1) % 3].map(|relay| connect_as_usual(&rig, relay));
-    let mut stale = save(&inside, 0, b"first");
+    let [inside, outside] = [old, (old + 1) % 3].map(|relay| connect(&rig, relay));
+    let mut stale = Mailbox::open(&inside, journal(0)).unwrap();
+    assert!(stale.put(b"first", b"").unwrap());
 
     rig.set_site(old, State::Cut).unwrap();
-    let current = until("a new primary", || {
+    let mut current = until("a new primary", || {
         assert!(stale.swap().is_err());
         Mailbox::open(&outside, journal(0)).ok()
     });
-    until("only one to be cut off", || {
-        (inside.is_cut_off() && !outside.is_cut_off()).then_some(())
-    });
+    assert!(inside.is_cut_off() && !outside.is_cut_off());
     assert!(
         current.opened.version == stale.opened.version && current.opened.term != stale.opened.term
     );
-    let mut current = save(&outside, 0, b"second");
+    assert!(current.put(b"second", b"").unwrap());
     rig.set_site(old, State::Up).unwrap();
-    let is_current = |mailbox: &mut Mailbox| until("a check", || mailbox.swap().ok());
-    assert!(!is_current(&mut stale) && is_current(&mut current));
+    await_cells(&inside);
+    assert!(!stale.swap().unwrap() && current.swap().unwrap());
 
     // What a forced failover leaves, and what a dump does that is loaded elsewhere.
     for put_back in ["writers set commits = 0", "cell set origin = ''"] {
-        let before = open(&outside, 0).opened.version.generation;
+        let before = Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation;
         let login = |word| rig.sql(0, &format!("alter role kinfold {word}")).unwrap();
         login("nologin");
         rig.sql(0, "select pg_terminate_backend(pid, 60000) from pg_stat_activity where usename = 'kinfold'").unwrap();
@@ -114,7 +103,7 @@ fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewe
         });
         login("login");
         [&inside, &outside].into_iter().for_each(await_cells);
-        assert_ne!(open(&outside, 0).opened.version.generation, before);
+        assert_ne!(Mailbox::open(&outside, journal(0)).unwrap().opened.version.generation, before);
     }
-    assert!(!is_current(&mut current) && current.put(b"third", b"") != Ok(true));
+    assert!(!current.swap().unwrap() && !current.put(b"third", b"").unwrap());
 }

@@ -10,8 +10,7 @@ use std::collections::BTreeMap;
 
 use kinfold::service::Postgres;
 use kinfold::{
-    Cells, DiskError, HeadVersion, JournalId, Opened, PeerKey, RelayOptions, ServiceOptions, Store,
-    Swap,
+    Cells, DiskError, HeadVersion, JournalId, Opened, PeerKey, RelayOptions, Store, Swap,
 };
 use kinfold_fleet::sites::Plan;
 
@@ -19,37 +18,22 @@ use crate::support::{Rig, until};
 
 type Rows = BTreeMap<Vec<u8>, Vec<u8>>;
 
-/// Its relays wait long for a cell, since the machine's disk may stall for seconds.
-fn plan(cells: usize, relays: usize) -> Plan {
-    let relay_settings = "service.deadline_s = 60".parse().unwrap();
-    Plan { bucket: false, relay_settings, ..Plan::new(cells, relays) }
-}
-
 /// Cells that have been initialised, with no relay.
 fn start_cells(count: usize) -> Rig {
-    let rig = Rig::start(plan(count, 0));
+    let rig = Rig::start(Plan { bucket: false, ..Plan::new(count, 0) });
     rig.operate(&["init"]).unwrap();
     rig
 }
 
 /// The store as the relay with this number has it, but with no cache of leaves.
 fn connect(rig: &Rig, relay: usize) -> Postgres {
-    connect_with(rig, relay, |options| options)
+    connect_caching(rig, relay, 0)
 }
 
-fn connect_with(rig: &Rig, relay: usize, change: fn(ServiceOptions) -> ServiceOptions) -> Postgres {
-    connect_caching(rig, relay, change, 0)
-}
-
-fn connect_caching(
-    rig: &Rig,
-    relay: usize,
-    change: fn(ServiceOptions) -> ServiceOptions,
-    cache_bytes: usize,
-) -> Postgres {
+fn connect_caching(rig: &Rig, relay: usize, cache_bytes: usize) -> Postgres {
     let options = RelayOptions::load(&rig.relay_settings(relay).unwrap()).unwrap();
     let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
-    let store = Postgres::connect(&change(options.service.unwrap()), key, cache_bytes).unwrap();
+    let store = Postgres::connect(&options.service.unwrap(), key, cache_bytes).unwrap();
     await_cells(&store);
     store
 }

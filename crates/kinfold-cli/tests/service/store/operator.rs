@@ -67,11 +67,9 @@ fn partitions_move_under_writes_and_a_killed_move_resumes() {
 
 /// The commit has found the partition open, and is then held up for a second.
 fn a_move_waits_for_a_commit_that_has_begun(rig: &Rig, store: &Postgres) {
-    let slow = "create function slow() returns trigger language plpgsql as 'begin perform pg_sleep(1); return new; end';
-        create trigger slow after update on kinfold.heads execute function slow()";
     let mut mailbox = Mailbox::open(store, journal(10)).unwrap();
     assert!(mailbox.put(b"early", b"").unwrap());
-    rig.sql(0, slow).unwrap();
+    rig.delay_swaps(0, 1);
     let has_won = thread::scope(|scope| {
         scope.spawn(|| rig.operate(&["move", "10", "--to", "cell1"]).unwrap());
         mailbox.put(b"late", b"") == Ok(true)

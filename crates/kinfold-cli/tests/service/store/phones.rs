@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use kinfold_cli::cluster::{Cluster, GUARDIANS, Lifetime, OWNER, text};
-use kinfold_fleet::sites::{Server, State};
+use kinfold_fleet::sites::{Plan, Server, State};
 
 use crate::support::{PROGRAM, Rig, until};
 
@@ -12,7 +12,7 @@ const PHOTO_BYTES: usize = 2 << 20;
 #[test]
 #[ignore = "needs ./test-service"]
 fn phones_go_on_through_a_new_cell_and_a_restore_until_they_are_banned() {
-    let rig = Rig::start(super::plan(1, 3));
+    let rig = Rig::start(Plan { bucket: false, ..Plan::new(1, 3) });
     let path = |name| rig.dir.path().join(name).display().to_string();
     let mut phones =
         Cluster::open(Path::new(PROGRAM), Path::new(&path("phones")), Lifetime::Attached).unwrap();

@@ -5,6 +5,7 @@ use std::thread;
 
 use kinfold::service::Postgres;
 use kinfold::{Cells, PeerKey, RelayOptions, ServiceOptions};
+use kinfold_fleet::sites::Plan;
 
 use super::{await_cells, connect};
 use crate::support::{PROGRAM, Rig, until};
@@ -12,7 +13,7 @@ use crate::support::{PROGRAM, Rig, until};
 #[test]
 #[ignore = "needs ./test-service"]
 fn each_mistake_is_named_and_no_password_is_shown() {
-    let rig = Rig::start(super::plan(1, 0));
+    let rig = Rig::start(Plan { bucket: false, ..Plan::new(1, 0) });
     let relay = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
     let options = relay.service.unwrap();
     let password = std::fs::read_to_string(options.password_file.as_ref().unwrap()).unwrap();
@@ -89,7 +90,6 @@ fn each_mistake_is_named_and_no_password_is_shown() {
         .values_mut()
         .flatten()
         .for_each(|(_, text)| *text = format!("postgresql://kinfold@{address}"));
-    lost.deadline_s = None;
     let health = Postgres::connect(&lost, key, 0).unwrap().health().next().unwrap().1;
     assert!(health.unwrap_err().to_string().contains(&address));
 

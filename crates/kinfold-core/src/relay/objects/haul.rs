@@ -8,7 +8,7 @@ use super::queue::Chore;
 use super::{Bucket, Delivery, Miss, ObjectName};
 use crate::journal::{Cut, Journal, Load};
 use crate::limits::{CHUNK_BYTES, OBJECT_BYTES_MAX};
-use crate::relay::Mailboxes;
+use crate::relay::{Mailboxes, lock};
 use crate::rows::Rows;
 use crate::{Error, JournalId, Result, Time};
 
@@ -171,7 +171,8 @@ impl Haul<'_> {
         if bytes > 0 {
             await_delivery(|to| {
                 self.bucket.put(self.id, name, std::mem::take(&mut load.bytes), to)
-            })?;
+            })
+            .inspect_err(|_| lock(&self.relay.objects.queue).note_unanswered(self.id))?;
         }
         let is_named = self.commit(|journal, rows| {
             let mut ledger = Ledger::load(journal, rows)?;

@@ -15,7 +15,7 @@ const AGE_S: u64 = 7 * 24 * 3600;
 /// The facts of a smaller mailbox are not worth a request.
 const AGING_BYTES_MIN: u64 = 16 << 10;
 /// After this long, another haul may take the note from one that is writing. A wrong clock only wastes work.
-const WRITING_S_MAX: u64 = 20;
+pub(super) const WRITING_S_MAX: u64 = 20;
 /// Further uploads go through the store.
 const UPLOADS_MAX: usize = 16;
 

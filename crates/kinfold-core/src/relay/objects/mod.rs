@@ -67,7 +67,7 @@ pub enum Keep {
 #[derive(Default)]
 pub(super) struct Objects {
     bucket: OnceLock<(Arc<dyn Bucket>, Keep)>,
-    queue: Mutex<Queue>,
+    queue: Arc<Mutex<Queue>>,
     /// What transfers have asked the bucket for, and have yet to send.
     read_bytes: Arc<AtomicUsize>,
     /// What links keep until their uploads are in the bucket.
@@ -202,8 +202,9 @@ impl Mailboxes {
 
     /// Call it with each tending.
     pub(super) fn tend_objects(&self) {
-        lock(&self.objects.queue).tick();
-        if self.objects.bucket_if_up().is_some() {
+        let is_up = self.objects.bucket_if_up().is_some();
+        lock(&self.objects.queue).tick(is_up);
+        if is_up {
             let short = std::mem::take(&mut *lock(&self.objects.short));
             short.into_iter().for_each(|id| self.have_compared(id));
         }

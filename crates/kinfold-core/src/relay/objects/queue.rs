@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::ObjectName;
+use super::ledger::WRITING_S_MAX;
 use crate::journal::Journal;
 use crate::limits::OBJECT_BYTES_MAX;
 use crate::{JournalId, Lane};
 
 /// A haul waits for this many tendings with no upload, so that objects are few and large.
 const QUIET_TENDINGS: u8 = 3;
+/// A write that got no answer may land once the bucket is back. So its journal's objects are listed after this many
+/// tendings with the bucket up. Its note is stale by then.
+const LATE_TENDINGS: u64 = WRITING_S_MAX + 2;
 /// Further mailboxes are left to the sweep.
 const WAITING_MAX: usize = 65_536;
 
@@ -18,6 +22,9 @@ pub(super) struct Queue {
     /// Those of them whose wait is over.
     due: VecDeque<JournalId>,
     running: BTreeSet<JournalId>,
+    /// The journals of such writes, each with the count of those tendings at which it is due.
+    unanswered: BTreeMap<JournalId, u64>,
+    tendings_up: u64,
 }
 
 /// What a haul is to do besides what the mailbox's ledger shows.
@@ -92,7 +99,18 @@ impl Queue {
         }
     }
 
-    pub fn tick(&mut self) {
+    pub fn note_unanswered(&mut self, id: JournalId) {
+        if self.unanswered.len() < WAITING_MAX {
+            self.unanswered.insert(id, self.tendings_up + LATE_TENDINGS);
+        }
+    }
+
+    pub fn tick(&mut self, is_bucket_up: bool) {
+        self.tendings_up += u64::from(is_bucket_up);
+        let now = self.tendings_up;
+        for (id, _) in Vec::from_iter(self.unanswered.extract_if(.., |_, due| *due <= now)) {
+            self.add(id, |chore| chore.lists = true);
+        }
         for (id, chore) in &mut self.chores {
             chore.quiet_tendings = chore.quiet_tendings.saturating_add(1);
             self.due.extend((!self.running.contains(id) && chore.falls_due()).then_some(*id));

@@ -2,16 +2,17 @@
 //! through a shared store. The steps are a haul's: a note, the object, and then rows that name it.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use super::ledger::Ledger;
+use super::queue::Queue;
 use super::{Miss, ObjectName};
 use crate::fact::{FactBody, Run};
 use crate::journal::{Away, Journal};
 use crate::relay::checkout::{Outcome, Stake};
 use crate::relay::commits::unless_passing;
 use crate::relay::mailbox::Replica;
-use crate::relay::{Inbox, Mailbox, Mailboxes};
+use crate::relay::{Inbox, Mailbox, Mailboxes, lock};
 use crate::rows::Rows;
 use crate::sync::{Access, Reader};
 use crate::wire::Message;
@@ -24,6 +25,8 @@ pub(in crate::relay) struct Upload {
     /// What it counts of `all_bytes`.
     bytes: usize,
     all_bytes: Arc<AtomicUsize>,
+    /// Once it has begun to write: who is told if that comes to nothing.
+    queue: Option<Arc<Mutex<Queue>>>,
 }
 
 enum Stage {
@@ -62,6 +65,7 @@ impl Upload {
             stage: Stage::Gathering,
             bytes: 0,
             all_bytes: relay.objects.upload_bytes.clone(),
+            queue: None,
         })
     }
 
@@ -129,6 +133,7 @@ impl Upload {
         if let (Stage::Noting(name, _), Some(bucket)) = (noted, relay.objects.bucket_if_up()) {
             let (written, inbox) = (Arc::new(OnceLock::new()), inbox.clone());
             self.stage = Stage::Writing(name, written.clone());
+            self.queue = Some(relay.objects.queue.clone());
             let bytes =
                 Vec::from_iter(runs.flat_map(|run| &run.bodies).map(FactBody::bytes)).concat();
             let deliver = move |result| {
@@ -156,6 +161,9 @@ impl Upload {
 impl Drop for Upload {
     fn drop(&mut self) {
         self.all_bytes.fetch_sub(self.bytes, Relaxed);
+        if !matches!(self.needs(), Needs::Nothing(Some(_))) {
+            self.queue.iter().for_each(|queue| lock(queue).note_unanswered(self.id));
+        }
     }
 }
 

@@ -275,6 +275,17 @@ fn a_write_that_hangs_holds_up_no_note_behind_it_and_its_chunks_go_through_the_s
 }
 
 #[test]
+fn a_write_that_lands_after_an_outage_is_collected_soon() {
+    let (mut world, _, bucket) = service_with_bucket();
+    bucket.state().hangs_next_write = true;
+    upload(&mut world, 0);
+    let (named, late) = (bucket.state().objects.len(), (world.journal, 1u64.to_be_bytes()));
+    assert!(bucket.state().objects.insert(late, vec![1]).is_none());
+    (0..12).for_each(|_| rest(&mut world));
+    assert!(bucket.state().deleted == [late.1] && bucket.state().objects.len() == named);
+}
+
+#[test]
 fn an_upload_whose_object_another_relay_has_collected_is_sent_again() {
     let (mut world, service, bucket) = service_with_bucket();
     let other = Mailboxes::on(service.connect(RELAY + 5, 0), Limits::relay(), usize::MAX, 1);

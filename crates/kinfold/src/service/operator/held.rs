@@ -37,7 +37,7 @@ pub const TABLES: [Table; 6] = [
     Table { name: "leaves", columns: "name, page", state: "0", batch_rows: 64 },
     Table {
         name: "heads",
-        columns: "count, tag, held_bytes, name, base, tail",
+        columns: "count, tag, held_bytes, name, base_sum, base, tail",
         state: "tag",
         batch_rows: 128,
     },

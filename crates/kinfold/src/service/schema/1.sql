@@ -50,6 +50,8 @@ create table heads (
     tag bigint not null,
     held_bytes bigint not null,
     name bytea primary key,
+    -- The end of the base, which is its checksum.
+    base_sum bytea not null,
     base bytea not null,
     tail bytea not null
 ) with (
@@ -59,8 +61,8 @@ create table heads (
     toast.vacuum_truncate = off
 );
 alter table heads
-    alter name set storage plain, alter base set storage external, alter tail set storage plain,
-    alter base set statistics 0, alter tail set statistics 0;
+    alter name set storage plain, alter base_sum set storage plain, alter base set storage external,
+    alter tail set storage plain, alter base set statistics 0, alter tail set statistics 0;
 
 -- A leaf never changes. Its name is its journal's id and eight random bytes.
 create table leaves (name bytea primary key, page bytea not null) with (
@@ -134,7 +136,8 @@ declare
 begin
     perform pg_advisory_xact_lock_shared(fence());
     for swap in
-        select it.*, it.generation = (select generation from served where number = partition_of(it.id)) as is_served
+        select it.*, substr(it.base, length(it.base) - 7) as base_sum,
+            it.generation = (select generation from served where number = partition_of(it.id)) as is_served
         from (
             select unnest(ids) as id, unnest(generations) as generation, unnest(befores) as before,
                 unnest(afters) as after, unnest(sizes) as size, unnest(wipes) as wipes, unnest(bases) as base,
@@ -144,11 +147,13 @@ begin
         if swap.is_served is not true then
             growth := null;
         elsif swap.before = 0 then
-            insert into heads values (1, swap.after, coalesce(swap.size, 0), swap.id, coalesce(swap.base, ''), swap.tail)
+            insert into heads values (
+                1, swap.after, coalesce(swap.size, 0), swap.id, coalesce(swap.base_sum, ''), coalesce(swap.base, ''), swap.tail
+            )
             on conflict do nothing returning held_bytes into growth;
         else
             update heads set count = count + 1, tag = swap.after, held_bytes = coalesce(swap.size, held_bytes),
-                base = coalesce(nullif(swap.base, ''), base),
+                base_sum = coalesce(nullif(swap.base_sum, ''), base_sum), base = coalesce(nullif(swap.base, ''), base),
                 tail = case when swap.base is null then swap.tail || tail else swap.tail end
             where name = swap.id and tag = swap.before
             returning held_bytes - (select earlier.held_bytes from heads earlier where earlier.name = swap.id)

@@ -7,12 +7,16 @@ use kinfold::{Direct, JournalId, Operation, Phase, Phone, PhoneOptions};
 use crate::cluster::*;
 
 const PHOTO_BYTES: usize = 1_500_000;
+/// What encryption adds to all photos. It is less than any chunk of one.
+const SEALS_BYTES_MAX: u64 = 10_000;
 const NAMES: [&str; 6] = ["ann", "bo", "cy", "di", "ed", "flo"];
+
+/// Each name, with the length.
+pub type Objects = BTreeMap<String, u64>;
 
 /// The bucket, as its owner sees it.
 pub trait Hands {
-    /// Each name, with the length.
-    fn objects(&self, journal: JournalId) -> BTreeMap<String, u64>;
+    fn objects(&self, journal: JournalId) -> Objects;
     /// What the relays keep outside it.
     async fn held_bytes(&self) -> u64;
     fn lose(&self, journal: JournalId, object: &str);
@@ -53,14 +57,20 @@ impl Family {
     }
 
     pub async fn outlast_an_outage_and_a_loss(&self, bucket: &impl Hands) {
-        let ann = &self.phones[0];
+        let (ann, before) = (&self.phones[0], bucket.objects(self.journal));
+        // How a photo is cut into objects depends on the pace of its upload. But each byte is there once.
+        let await_photos = async |count: usize| {
+            await_move(bucket).await;
+            let least = before.values().sum::<u64>() + (count * PHOTO_BYTES) as u64;
+            let is_exact =
+                |it: &Objects| (least..least + SEALS_BYTES_MAX).contains(&it.values().sum());
+            let listed = async || Some(bucket.objects(self.journal)).filter(is_exact);
+            eventually("the photos, and no stray object", listed).await
+        };
         for number in [1, 2] {
             self.upload(number, PHOTO_BYTES).await;
-            await_move(bucket).await;
+            await_photos(number.into()).await;
         }
-        // After the outage there may be strays too, from writes that have come late.
-        let (object, object_bytes) =
-            bucket.objects(self.journal).into_iter().max_by_key(|it| it.1).unwrap();
 
         bucket.set_reachable(false);
         let note = ann.put(&"note".into(), b"text").await.unwrap();
@@ -68,21 +78,25 @@ impl Family {
         for guardian in &self.phones[1..4] {
             assert!(!catches_up(guardian).await, "it lacks the photos");
         }
-        self.catch_up(0, &[]).await;
+        ann.sync(PATIENCE).await.unwrap();
         acknowledged(ann, note).await;
         bucket.set_reachable(true);
         self.catch_up(1, &[]).await;
-        await_move(bucket).await;
+        await_photos(3).await;
+        self.upload(4, PHOTO_BYTES).await;
+        let mut others = await_photos(4).await;
 
+        let lost = others.iter().max_by_key(|it| it.1).unwrap().0.clone();
+        let lost_bytes = others.remove(&lost).unwrap();
         let sent_bytes = || self.phones.iter().map(|it| it.traffic().sent_bytes).sum::<u64>();
         let sent_before = sent_bytes();
-        bucket.lose(self.journal, &object);
+        bucket.lose(self.journal, &lost);
         self.catch_up(2, &[1, 0]).await;
         let refill_bytes = sent_bytes() - sent_before;
-        assert!((object_bytes..object_bytes + 1_000_000).contains(&refill_bytes), "{refill_bytes}");
-        let is_gone = async || (!bucket.objects(self.journal).contains_key(&object)).then_some(());
-        eventually("the lost object to go", is_gone).await;
-        await_move(bucket).await;
+        assert!((lost_bytes..2 * lost_bytes).contains(&refill_bytes), "{refill_bytes}");
+        let replaced = async || Some(await_photos(4).await).filter(|it| !it.contains_key(&lost));
+        let after = eventually("a new object in its place", replaced).await;
+        assert!(others.keys().all(|name| after.contains_key(name)), "only one is replaced");
         self.catch_up(3, &[]).await;
     }
 
