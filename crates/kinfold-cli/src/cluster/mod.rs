@@ -285,7 +285,8 @@ impl Cluster {
         Ok(())
     }
 
-    fn contact(&self, relay: &str) -> Result<String> {
+    /// What phones are given for a relay.
+    pub fn contact(&self, relay: &str) -> Result<String> {
         let config = format!("--config={}", self.relay_config(relay).display());
         Ok(text(&self.run(relay, &["relay", "--contact", &config])?["contact"]))
     }
