@@ -1,14 +1,20 @@
 //! Reading what a frame will need of a shared store, in one batch for the heads and one for the leaves.
 
+use std::collections::BTreeMap;
+
 use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::{Journal, Place};
+use crate::limits::SMALL_FACTS_MAX;
 use crate::statement::{Body, Statement};
 use crate::wire::Message;
-use crate::{JournalId, Lane, Wish};
+use crate::{JournalId, Lane};
 
 /// The most mailboxes in one batch.
 pub(super) const AHEAD_JOURNALS_MAX: usize = 64;
+
+/// Where each of a link's backlogs begins, until its leaves are fetched.
+pub(super) type Unread = BTreeMap<JournalId, Vec<Place>>;
 
 impl Mailboxes {
     /// Loads the mailboxes of these messages. A failure shows when each is served.
@@ -26,13 +32,44 @@ impl Mailboxes {
         }
     }
 
-    /// Fetches the small facts that these messages will read.
-    pub(super) fn read_ahead(&self, batches: &[(JournalId, &[Message])]) {
+    /// Fetches the small facts that these messages will read. A backlog is only noted in `unread`, since the link
+    /// may yet be refused.
+    pub(super) fn read_ahead(&self, batches: &[(JournalId, &[Message])], unread: &mut Unread) {
+        self.fetch(batches.iter().copied(), |journal, id, messages| {
+            let mut starts = Vec::new();
+            for message in messages {
+                let (places, facts) = reads_of(journal, message);
+                match matches!(message, Message::Ask(_)) && facts > SMALL_FACTS_MAX {
+                    true => drop(unread.insert(id, places)),
+                    false => starts.extend(places),
+                }
+            }
+            starts
+        });
+    }
+
+    /// Fetches the backlog of journal `id`, if that is `unread`, and those of the next journals with it.
+    pub(super) fn read_backlog(&self, id: JournalId, unread: &mut Unread) {
+        if let Some(first) = unread.remove_entry(&id) {
+            let all = [first].into_iter().chain(std::iter::from_fn(|| unread.pop_first()));
+            self.fetch(all.take(AHEAD_JOURNALS_MAX), |_, _, starts| starts);
+        }
+    }
+
+    /// Fetches each journal's facts from the places that `starts` gives on.
+    fn fetch<T>(
+        &self,
+        journals: impl Iterator<Item = (JournalId, T)>,
+        mut starts: impl FnMut(&Journal, JournalId, T) -> Vec<Place>,
+    ) {
         let mut wishes = Vec::new();
-        for (id, messages) in batches.iter().filter(|(id, _)| !self.is_out_of_reach(*id)) {
-            self.locked(*id, |mailbox| {
-                if let Some(replica) = mailbox.peek().filter(|it| !it.rows.is_resident()) {
-                    messages.iter().for_each(|message| wish(replica, message, &mut wishes));
+        for (id, wanted) in journals.filter(|(id, _)| !self.is_out_of_reach(*id)) {
+            self.locked(id, |mailbox| {
+                if let Some(Replica { journal, rows, .. }) = mailbox.peek()
+                    && !rows.is_resident()
+                {
+                    let starts = starts(journal, id, wanted).into_iter();
+                    wishes.extend(starts.filter_map(|start| journal.wish_from(rows, start)));
                 }
             });
         }
@@ -62,14 +99,16 @@ pub(super) fn only_appends(journal: &Journal, messages: &[Message]) -> bool {
         && tips.any(|tip| tip == run.previous)
 }
 
-/// A question reads on from the asker's tips, and a receipt reads the runs at its heads.
-fn wish(Replica { journal, rows, .. }: &mut Replica, message: &Message, wishes: &mut Vec<Wish>) {
+/// A question reads on from the asker's tips, and a receipt reads the runs at its heads. Returns those places, and
+/// how many facts lie beyond them.
+fn reads_of(journal: &Journal, message: &Message) -> (Vec<Place>, u64) {
+    let (mut starts, mut facts) = (Vec::new(), 0);
     let (positions, is_question) = match message {
         Message::Ask(ask) if let Some(detail) = &ask.detail => (detail.positions(), true),
         Message::Statement(Statement { body: Body::Receipt { heads, .. }, .. }) => {
             (heads.iter().map(|head| (head.log, head.seq)).collect(), false)
         }
-        _ => return,
+        _ => return (starts, facts),
     };
     for (tip, branch) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
         let seq = positions.iter().find(|(log, _)| *log == branch.tip.log).map(|(_, seq)| *seq);
@@ -77,6 +116,8 @@ fn wish(Replica { journal, rows, .. }: &mut Replica, message: &Message, wishes: 
             true => Some(seq.unwrap_or(0)).filter(|seq| *seq < tip.seq),
             false => seq.filter(|seq| *seq <= tip.seq),
         };
-        wishes.extend(first.and_then(|seq| journal.wish_from(rows, Place { seq, ..tip })));
+        starts.extend(first.map(|seq| Place { seq, ..tip }));
+        facts += first.map_or(0, |seq| tip.seq - seq);
     }
+    (starts, facts)
 }

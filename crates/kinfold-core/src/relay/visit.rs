@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::Waker;
 
+use super::ahead::Unread;
 use super::cache::Shared;
 use super::checkout::Tick;
 use super::held::Held;
@@ -53,6 +54,7 @@ pub struct Visit {
     put_off_bytes: usize,
     /// The journals whose last question met with a backlog, in either direction, that is still there.
     backlogs: BTreeSet<JournalId>,
+    unread: Unread,
     has_saved: bool,
     used_ms: u64,
     is_over: bool,
@@ -115,6 +117,7 @@ impl Visit {
             put_off: BTreeMap::new(),
             put_off_bytes: 0,
             backlogs: BTreeSet::new(),
+            unread: Unread::new(),
             has_saved: false,
             used_ms: now_ms,
             is_over: false,

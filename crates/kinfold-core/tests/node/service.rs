@@ -105,8 +105,8 @@ fn a_relay_stores_what_a_phone_sent_before_it_hung_up_though_the_swap_is_lost() 
     assert!(saves.iter().all(|save| stored(&world, &service).contains(&save.fact)));
 }
 
-#[test]
-fn a_guardian_of_many_wards_costs_one_round_trip_for_heads_and_one_for_leaves() {
+/// Whether a guardian with several backlogs catches up at cold relays, and what that costs.
+fn return_to_cold_relays(transfers_max: usize) -> (bool, Trips) {
     let (mut world, service) = unfounded(1);
     for ward in SPARE {
         world.found(ward, &[], &GUARDIANS, 0);
@@ -118,14 +118,27 @@ fn a_guardian_of_many_wards_costs_one_round_trip_for_heads_and_one_for_leaves() 
     }
     world.run();
     world.only(&[]);
-    (PHONES..PHONES + RELAYS).for_each(|relay| world.restart(relay));
+    for relay in PHONES..PHONES + RELAYS {
+        world.peers[relay].config.limits.transfers_max = transfers_max;
+        world.restart(relay);
+    }
     service.take_trips();
     sync(&mut world, 3);
     world.run_for(500);
-    assert!(is_caught_up(&mut world, 3));
-    let Trips { opens, reads, commits, lost_swaps } = service.take_trips();
-    assert_eq!((opens, reads, lost_swaps), (1, 1, 0));
+    (is_caught_up(&mut world, 3), service.take_trips())
+}
+
+#[test]
+fn a_guardian_of_many_wards_costs_one_round_trip_for_heads_and_one_for_leaves() {
+    let (has_caught_up, Trips { opens, reads, commits, lost_swaps }) = return_to_cold_relays(1);
+    assert_eq!((has_caught_up, opens, reads, lost_swaps), (true, 1, 1, 0));
     assert!(commits <= 3, "{commits} commits");
+}
+
+#[test]
+fn a_backlog_that_is_refused_costs_no_leaf() {
+    let (has_caught_up, Trips { opens, reads, .. }) = return_to_cold_relays(0);
+    assert_eq!((has_caught_up, opens, reads), (false, 1, 0));
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Visit {
             let batches = hurried().filter_map(|it| Some((it.id?, &it.messages[..])));
             let batches = Vec::from_iter(batches.take(AHEAD_JOURNALS_MAX));
             self.relay.load_ahead(&batches);
-            self.relay.read_ahead(&batches);
+            self.relay.read_ahead(&batches, &mut self.unread);
         }
         loop {
             let index = match self.next_batch(now, blocking)? {
@@ -83,7 +83,7 @@ impl Visit {
                     loaded_to = last;
                 }
                 if need == Need::Load || !self.relay.gate.is_behind(now.monotonic_ms) {
-                    self.relay.read_ahead(&batches);
+                    self.relay.read_ahead(&batches, &mut self.unread);
                     read_to = loaded_to;
                 }
             }
@@ -118,6 +118,9 @@ impl Visit {
                 if self.relay.is_out_of_reach(id) {
                     self.refuse_unreached(id);
                     continue;
+                }
+                if blocking == Blocking::Allowed {
+                    self.relay.read_backlog(id, &mut self.unread);
                 }
                 let Some(mut mailbox) = self.acquire(&shared, blocking, true) else {
                     return Ok(false);
