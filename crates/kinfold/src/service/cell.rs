@@ -2,11 +2,9 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
 
 use kinfold_core::Term;
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_postgres::Row;
 use tokio_util::sync::CancellationToken;
@@ -15,16 +13,11 @@ use super::copies::Copies;
 use super::meter::{CellMeter, Meter};
 use super::news::Outbox;
 use super::primary::Primary;
-use super::session::{Session, Values};
+use super::readers::Readers;
+use super::session::Values;
 use super::watch::Seen;
 use crate::{Error, Result};
 
-/// Connections for reads from one copy. At the primary leaves take only some, so that a save never waits behind a
-/// backlog.
-const READERS: usize = 6;
-const LEAF_READERS: usize = 4;
-/// A standby that fails to answer in time is left alone for this long.
-const STANDBY_REST: Duration = Duration::from_secs(5);
 /// A commit has one more deadline's time for each so many bytes.
 const BYTES_PER_DEADLINE: usize = 8 << 20;
 
@@ -47,20 +40,9 @@ pub struct CellLine {
 /// The connections to one primary, until a write or the watch fails.
 pub struct Link {
     writer: tokio::sync::Mutex<Option<Primary>>,
-    primary: Pool,
-    leaf_readers: Semaphore,
-    /// The copy in the relay's own site, unless that is the primary, and when it last failed.
-    standby: Option<Pool>,
-    standby_failed: Mutex<Option<Instant>>,
-    standby_readers: Semaphore,
+    pub readers: Readers,
     failure: OnceLock<Error>,
     failed: CancellationToken,
-}
-
-struct Pool {
-    copy: usize,
-    places: Semaphore,
-    idle: Mutex<Vec<(Session, Option<Term>)>>,
 }
 
 impl CellLine {
@@ -77,7 +59,7 @@ impl CellLine {
     /// Asks the primary. A read that fails costs only its own connection, since it may just have been slow.
     pub async fn read(&self, sql: &'static str, values: Values<'_>) -> Result<(Vec<Row>, Term)> {
         let link = self.link()?;
-        let read = link.unless_failed(link.primary.read(&self.copies, sql, values));
+        let read = link.unless_failed(link.readers.primary.read(&self.copies, sql, values));
         match self.in_time(read).await?? {
             (rows, Some(term)) => Ok((rows, term)),
             (_, None) => Err(link.fail(Error::Io("its primary has become a standby".into()))),
@@ -88,27 +70,22 @@ impl CellLine {
     pub async fn read_leaves(&self, sql: &'static str, values: Values<'_>) -> Result<Vec<Row>> {
         let link = self.link()?;
         let read = async {
-            let _place = link.leaf_readers.acquire().await;
+            let _place = link.readers.leaf_readers.acquire().await;
             self.read(sql, values).await
         };
         Ok(self.in_time(read).await??.0)
     }
 
-    /// Asks the standby in the relay's own site, if there is one and it answers in time. It may be behind.
-    pub async fn read_nearby(&self, sql: &'static str, values: Values<'_>) -> Option<Vec<Row>> {
+    /// Asks whichever copy has room, which may be behind. Returns nothing unless that answers in time.
+    pub async fn read_any(&self, sql: &'static str, values: Values<'_>) -> Option<Vec<Row>> {
         let link = self.link().ok()?;
-        let standby = link.standby.as_ref()?;
-        // The wait behind other reads is not the standby's fault, and the primary has no room for them.
-        let _place = link.standby_readers.acquire().await;
-        if link.standby_failed.lock().is_some_and(|at| at.elapsed() <= STANDBY_REST) {
-            return None;
-        }
-        let Ok(Ok((rows, _))) = self.in_time(standby.read(&self.copies, sql, values)).await else {
-            *link.standby_failed.lock() = Some(Instant::now());
-            standby.idle.lock().clear();
-            return None;
+        let read = async {
+            // The wait behind other reads is no copy's fault.
+            let (pool, _place) = link.readers.any().await;
+            let read = self.in_time(pool.read(&self.copies, sql, values)).await.flatten();
+            read.inspect_err(|_| link.readers.note_failure(pool))
         };
-        Some(rows)
+        Some(link.unless_failed(read).await.ok()?.0)
     }
 
     /// Calls a function that ends in a barrier, and returns once that is in two sites. Its first two values are
@@ -153,14 +130,9 @@ impl CellLine {
 }
 
 impl Link {
-    /// `nearest` is the copy in the relay's own site.
-    pub fn new(primary: Primary, nearest: Option<usize>) -> Self {
+    pub fn new(primary: Primary, readers: Readers) -> Self {
         Self {
-            primary: Pool::new(primary.index),
-            leaf_readers: Semaphore::new(LEAF_READERS),
-            standby: nearest.filter(|copy| *copy != primary.index).map(Pool::new),
-            standby_failed: Mutex::default(),
-            standby_readers: Semaphore::new(READERS),
+            readers,
             writer: Some(primary).into(),
             failure: OnceLock::new(),
             failed: CancellationToken::new(),
@@ -176,28 +148,5 @@ impl Link {
 
     pub async fn unless_failed<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         self.failed.run_until_cancelled(work).await.unwrap_or_else(|| Err(self.fail(Error::Closed)))
-    }
-}
-
-impl Pool {
-    fn new(copy: usize) -> Self {
-        Self { copy, places: Semaphore::new(READERS), idle: Mutex::default() }
-    }
-
-    async fn read(
-        &self,
-        copies: &Copies,
-        sql: &'static str,
-        values: Values<'_>,
-    ) -> Result<(Vec<Row>, Option<Term>)> {
-        let _place = self.places.acquire().await;
-        let idle = self.idle.lock().pop();
-        let (mut session, term) = match idle {
-            Some(reader) => reader,
-            None => Box::pin(copies.all[self.copy].reach(None)).await?,
-        };
-        let rows = session.rows(sql, values).await?;
-        self.idle.lock().push((session, term));
-        Ok((rows, term))
     }
 }

@@ -18,6 +18,7 @@ mod partitions;
 mod patience;
 mod postgres;
 mod primary;
+mod readers;
 mod reads;
 mod schema;
 mod session;

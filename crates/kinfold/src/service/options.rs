@@ -11,7 +11,7 @@ use tokio_postgres::config::{Host, SslMode};
 
 use crate::{Error, Result};
 
-/// Each cell takes a thread and eight connections on every relay.
+/// Each cell takes a thread and up to 16 connections on every relay.
 const CELLS_MAX: usize = 64;
 const NAME_BYTES_MAX: usize = 30;
 

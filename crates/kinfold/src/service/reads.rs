@@ -92,7 +92,7 @@ impl Shared {
         }
     }
 
-    /// It asks the nearest copy and then the primary, and caches the sound leaves that it finds.
+    /// It asks any copy and then the primary, and caches the sound leaves that it finds.
     pub async fn fetch_leaves(&self, names: &[LeafName]) -> Vec<Option<Result<Option<Bytes>>>> {
         let ids = Vec::from_iter(names.iter().map(|name| name.0.0));
         self.by_cell(&ids, async |cell, indexes| {
@@ -109,7 +109,7 @@ impl Shared {
                 Ok(page.inspect(|page| self.leaves.keep(names[indexes[place]], page.clone())))
             };
             for (place, row) in
-                cell.read_nearby(sql, &[&wanted]).await.into_iter().flatten().enumerate()
+                cell.read_any(sql, &[&wanted]).await.into_iter().flatten().enumerate()
             {
                 pages[place] = keep(place, row)?;
             }

@@ -13,6 +13,7 @@ use super::cell::{BARRIER, CellLine, Link};
 use super::partitions::{Claim, PARTITIONS};
 use super::postgres::Shared;
 use super::primary::Primary;
+use super::readers::Readers;
 use super::session::{Session, column};
 use super::{news, schema};
 use crate::{Error, Result};
@@ -77,6 +78,7 @@ impl Watch<'_> {
             let Err(error) = tokio::select! {
                 ended = link.unless_failed(self.listen(session)) => ended,
                 ended = self.beat(&link) => ended,
+                never = link.readers.tend(&self.cell.copies) => Ok(never),
             };
             self.cell.seen.lock().has_lease = false;
             note(link.fail(error));
@@ -91,7 +93,8 @@ impl Watch<'_> {
         let (mut listening, _) = cell.copies.all[primary.index].reach(None).await?;
         let nearest = cell.copies.all.iter().position(|copy| copy.site == self.store.site);
         cell.standbys.store(primary.standbys(), Relaxed);
-        let link = Arc::new(Link::new(primary, nearest));
+        let readers = Readers::new(cell.copies.all.len(), primary.index, nearest);
+        let link = Arc::new(Link::new(primary, readers));
         cell.write(&link, BARRIER, &[], 0).await?;
         listening.script(LISTEN).await?;
         self.look(&mut listening, false).await?;
