@@ -29,6 +29,11 @@ A relay's opening rewrites `origin` and an old index. Copying the folder first w
 
 Operators will copy folders between machines, and a relay cannot tell a fresh copy from last month's backup. Treating each as lost would be safe, but would fail every `sync` until a quorum has woken. So the command asks.
 
+## A relay that was killed
+
+An import of 0.5.0 or 0.6.0 can lack an upload that the relay had just confirmed. Those releases [had not written it](bugs/relay-confirms-before-its-disk.md): killed right after a `sync` and
+started again, with no import, each lost 5 of 5 uploads, and 0.7.0 none. The save stays pending on its device, which sends it again.
+
 ## Not done
 
 Push tokens that a relay of this release keeps are not imported. The speed of a large import has not been measured.

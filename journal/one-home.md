@@ -27,11 +27,18 @@ The first two rows cure the outages, and the fourth cures the upgrade, each by i
 - At first a founder's home was sure at once. One typo in a relay's key would then have failed its wakes for good. So a home is sure only once it has answered.
 - Then every home that was not sure needed a device's visit. That failed guardians who had the journal straight from their owner. A home that the founder chose now counts without one.
 - We meant to have a home that is not sure follow the app's list. A guardian that was updated before its first wake would have left the true one.
+- We took a mailbox from before this release to have had a device. So an upgraded guardian counted its own app's relay, and could become sure of it for good. Such a mailbox now says that it does not know.
+- A device's visit proved too little: its app could drop that relay later. Each member now keeps a listed mailbox that a device has used, up to the four places that it has for tokens'.
+
+## What no rule can cure
+
+Take a guardian whose earlier vault names no mailbox, on a relay of an earlier release. In one history that is its ward's relay, and the ward sleeps. In another its app has changed relays, and
+the ward saves elsewhere. Neither the vault nor the mailbox wrote down anything that differs. Failing both would fail nearly every guardian's wakes until its last ward has upgraded.
+So that wake succeeds, but says that it is level with no mailbox, and names the relay as `NotHome`. `tools/cases/upgrades/own-old-relay-vouches.sh` checks that on the real programs.
 
 ## Cost and limits
 
 An app that stops all its relays with no signed list fails `sync` until it ships one. Saves go through meanwhile. A token grows by 3 to 7 bytes.
-A mailbox from before this release is taken to have had a device. So until an upgraded guardian has once reached its ward's mailboxes, its own app's old relay still counts.
 A phone that cannot follow the home's operator takes a move on a token's word. It goes on dialling the relays that have answered.
 
-The model check lets a guardian's app get any lists and tokens. It fails without the signature, the operator, the device's visit or the doubt of tokens.
+The model check lets a guardian's app get any lists and tokens. It fails without the signature, the operator, the device's visit, the doubt of tokens or that of old mailboxes.

@@ -40,7 +40,15 @@ both had answered, and accepted the removed device.
 | The look-up asks the spares too | Chosen. A server that forgets to name them would be wrong as before, so a relay's signed list tells the look-up that there may be some. |
 
 Neither was enough alone: the removed phone's own `sync` told both mailboxes that they were filled. So a phone with spares leaves that to a quorum of guardians.
-Phones that commit over direct links while all mailboxes are down still go unseen, as they do when all mailboxes are cut off.
+A service is held to the same rule, so under a signed list its spares must be named. A spare that has banned the journal has not answered, since it may have carried a commit before.
+
+## A removal over direct links
+
+No rule can make a look-up notice this. In one history all mailboxes are cut off for an hour, and nothing happens. In another, the owner and three guardians meet in that hour and remove a device.
+The mailboxes have received the same bytes in both, and the look-up can reach nobody else. Doubting a mailbox that knows it was down would not cover that, and would stop all sign-ins after a restart.
+A date from the guardians' proofs would be that of a device's challenge, which the thief's device can choose.
+
+So the answer no longer says that the keys are `current`. It says `from_current_mailbox`, which is all that it knows.
 
 ## Cost
 

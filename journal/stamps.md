@@ -19,7 +19,6 @@ Only the chosen ones were built.
 | Their order | A list of eight former ones | Versions that jump to the wall clock | That trusts a clock. |
 | The version | A count of intakes | The count of the head's swaps | A folder does not sync the swaps that only note a visit, so a crash would look like a loss. |
 | When the phone writes | With its next commit | At once | An upload raises the version, so each save would cost one more sync. |
-| A draft's invitation | Its date, against the time at which the store began | The generation itself | A draft dials no relay, so its inviter has never seen one. |
 
 A question grows by 6 to 8 bytes, and an answer with news by about 9. Each intake writes one more row of about 10 bytes.
 
@@ -28,10 +27,20 @@ A question grows by 6 to 8 bytes, and an answer with news by about 9. Each intak
 We compared the stamp where the question is answered. But a device sends its pending saves ahead of its question, and those made up a version that had gone back by one.
 The mailbox now compares before it takes them.
 
+## A first guardian
+
+A guardian that sleeps through the founding, and then finds empty mailboxes, cannot tell a wipe from a draft.
+
+| Option | Verdict |
+| --- | --- |
+| The invitation carries the store's generation | A draft dials no relay, so its inviter has never seen one. |
+| Its date, against the time at which the store began | Built first. It failed with a wrong clock, and on a file system with no birth times. Nor does either notice a relay that has forgotten one mailbox. |
+| No empty mailbox is evidence | Chosen. Later invitations had that rule already, so it deletes a message, a field in the vault and each store's birthday. |
+
+The cost is that a first guardian's `sync` exits with 5 until the founder's first wake, or for 30 days if the draft is given up. Its other journals are served as before.
+
 ## What is left
 
 - If other phones have raised the version again before the one with the later stamp asks, nothing shows.
-- A first guardian still takes a wiped store for a draft's if the inviter's clock is ahead by more than the time from invitation to wipe, or the relay's file system tells no birth time.
-- If the store is younger than the invitation and the identity is still a draft, that guardian's `sync` fails until the founding.
 
 A false stamp needs a seat, as `Outdated` does, and does no more harm: no vote, receipt or recovery waits for a current mailbox. A phone keeps one stamp for each relay's key, so a bad relay's reach no other.

@@ -333,10 +333,7 @@ impl Call {
         match (message, self.fetches.get_mut(&id)) {
             (Message::Statement(_) | Message::Has(_) | Message::Changed(_), _) => {}
             // A relay that has been restarted says so. Each fetch is checked against the upload anyway.
-            (
-                Message::Refilling { .. } | Message::Stamp(_) | Message::Born(_) | Message::Service,
-                _,
-            ) => {}
+            (Message::Refilling { .. } | Message::Stamp(_) | Message::Service, _) => {}
             (Message::Run(run), Some(fetch)) => {
                 let mut bodies = (run.first..).zip(&run.bodies);
                 if (run.log, run.first) != (LOG, fetch.next)

@@ -99,11 +99,10 @@ fn messages() {
         Message::Refilling(crate::wire::OpenGaps {
             worst: Some(crate::wire::Gap::Lost),
             recent: Some(crate::wire::Gap::Downtime),
-            lacks_device: true,
+            device: crate::wire::DeviceUse::Unknown,
             is_alias: false,
         }),
         Message::Stamp(STAMP),
-        Message::Born(1_800_000_000),
         Message::Service,
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,

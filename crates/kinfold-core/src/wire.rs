@@ -135,8 +135,6 @@ pub(crate) enum Message {
     },
     /// From a mailbox, before an answer: its stamp, unless the asker has brought that.
     Stamp(Stamp),
-    /// From a relay, before it denies a journal that it lacks: the wall time at which its store was made, wiped or restored.
-    Born(u64),
     /// From a service, before an answer: it does not know whether it has been down.
     Service,
 }
@@ -189,10 +187,20 @@ pub(crate) struct OpenGaps {
     pub worst: Option<Gap>,
     /// The worst of those that began in the last 30 days. Only these fail a holder's wake.
     pub recent: Option<Gap>,
-    /// No device of the journal has asked since the mailbox was filled anew, so it may not be the home.
-    pub lacks_device: bool,
+    pub device: DeviceUse,
     /// It was dialled by the key of a relay that it has replaced, so it may be another of the asker's mailboxes too.
     pub is_alias: bool,
+}
+
+/// Whether a device of the journal has asked a mailbox. If none has, it may not be the home.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum DeviceUse {
+    #[default]
+    Seen,
+    /// None has since an earlier release kept the mailbox, which did not note that.
+    Unknown,
+    /// None has since a phone filled it anew.
+    Absent,
 }
 
 /// Why a mailbox may lack acknowledged facts or commits, the worst last.

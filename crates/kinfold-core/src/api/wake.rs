@@ -62,7 +62,7 @@ pub enum Cause {
     Metered,
     /// The mailbox may lack acknowledged facts, and too few guardians have filled it since.
     Refilling,
-    /// This phone does not know the journal's home, and no device of the journal has used this relay.
+    /// This phone does not know the journal's home, and no device of the journal is known to use this relay.
     NotHome,
     /// The peer could not be reached, or its link was cut and could not be made again.
     Unreachable,
@@ -118,8 +118,8 @@ impl fmt::Display for Shortfall {
             }
             Cause::NotHome => write!(
                 f,
-                "no device of the journal's owner has used {peer}. If this lasts, ask the owner for \
-                 a new invitation, which names the right relays"
+                "no device of the journal's owner is known to use {peer}. If this lasts, ask the \
+                 owner for a new invitation, which names the right relays"
             ),
             Cause::Unreachable => write!(f, "{peer} is unreachable"),
             Cause::Missing => write!(f, "{peer} named facts that it cannot hand over yet"),

@@ -80,7 +80,7 @@ impl Node {
         };
         self.await_seat(id, role, seat.key)?;
         let record = self.home.keeper.record_mut(id)?;
-        (record.invited, record.invited_s) = (invited, Some(terms.offer.wall_s));
+        record.invited = invited;
         if role != Role::Device && is_device && !is_revoked {
             // Its note waits for a fetch. If that brings its removal, it must revoke the seat itself.
             record.noted.get_or_insert(0);

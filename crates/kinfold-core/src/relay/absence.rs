@@ -106,15 +106,15 @@ impl Mailboxes {
         }
     }
 
-    /// That of journal `id`. Each pause begins a new one, unless other relays have served the store meanwhile.
-    pub(super) fn stint(&self, id: JournalId, now: Time) -> Stint {
-        let folder = self.depot.generation(id);
+    /// That of a head of `generation`. Each pause begins a new one, unless other relays have served the store meanwhile.
+    pub(super) fn stint(&self, generation: u64, now: Time) -> Stint {
         if self.depot.is_shared() {
-            return Stint { folder, id: 0 };
+            return Stint { folder: generation, id: 0 };
         }
         let mut absences = lock(&self.absences);
         absences.check(now);
-        Stint { folder, id: self.depot.stint().id.wrapping_add(absences.pauses) }
+        let Stint { folder, id } = self.depot.stint();
+        Stint { folder, id: id.wrapping_add(absences.pauses) }
     }
 
     /// Whether the list gives the journal's mailboxes to other relays.

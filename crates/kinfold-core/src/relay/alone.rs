@@ -129,10 +129,6 @@ impl Cells for Alone {
         self.depot.stint()
     }
 
-    fn born_s(&self, _: JournalId) -> u64 {
-        self.depot.born_s()
-    }
-
     fn tidy(&self) -> Result<(), DiskError> {
         self.depot.tidy()
     }

@@ -173,14 +173,9 @@ pub trait Cells: Send + Sync {
     }
 
     /// It changes when the part of the store that has journal `id` is wiped or restored, and not when a
-    /// partition moves. It is at least as new as that of any head that has been opened.
+    /// partition moves. It may be out of date, so a mailbox goes by [`HeadVersion::generation`].
     fn generation(&self, _id: JournalId) -> u64 {
         self.stint().folder
-    }
-
-    /// The wall time at which that generation began, or 0 if it is unknown.
-    fn born_s(&self, _id: JournalId) -> u64 {
-        0
     }
 
     /// The wall clock on which all its relays agree, in milliseconds, if it has one.

@@ -35,6 +35,8 @@ pub enum Outcome {
 pub(super) struct Checkout {
     pub id: JournalId,
     pub cell: Cell,
+    /// That of the store from which the head was read.
+    pub generation: u64,
     /// The server that was read, and when the read began.
     read: (Term, Tick),
     state: Mutex<State>,
@@ -100,7 +102,7 @@ impl Checkout {
         draft: Box<dyn Draft>,
     ) -> Arc<Self> {
         let state = Mutex::new(State { version, draft: Some(draft), ..State::default() });
-        Arc::new(Self { id, cell, read, state })
+        Arc::new(Self { id, cell, generation: version.generation, read, state })
     }
 
     /// The head that it has last read or made, unless it is void.

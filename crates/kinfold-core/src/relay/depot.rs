@@ -50,11 +50,6 @@ pub trait Depot: Send + Sync {
         Stint::default()
     }
 
-    /// The wall time at which it was made or copied, or 0 if that is unknown.
-    fn born_s(&self) -> u64 {
-        0
-    }
-
     /// Drops all rows of a bin that is not open, even if they are damaged.
     fn forget(&self, bin: Bin) -> Result<(), DiskError>;
 
@@ -98,7 +93,6 @@ pub struct StoreDepot(Arc<Mutex<Shared>>, Stint);
 struct Shared {
     store: Box<dyn Store>,
     held_bytes: u64,
-    born_s: u64,
 }
 
 struct Prefixed {
@@ -112,17 +106,13 @@ impl StoreDepot {
 
     /// Reads the whole store, and empties it if any of it is damaged.
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let mut shared = Shared { store, held_bytes: 0, born_s: 0 };
+        let mut shared = Shared { store, held_bytes: 0 };
         shared.recount()?;
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
 
-    /// Tells this stint from the others by its time. It cannot tell that its store is a copy,
-    /// and takes an empty one for new.
+    /// Tells this stint from the others by its time. It cannot tell that its store is a copy.
     pub(super) fn opened_at(self, now: Time) -> Self {
-        if self.held_bytes() == 0 {
-            lock(&self.0).born_s = now.wall_s;
-        }
         let [a, b, c, d, e, f, g, h, ..] = Hash::of("kinfold 1 stint", &(now.wall_s, now.boot)).0;
         Self(self.0, Stint { id: u64::from_le_bytes([a, b, c, d, e, f, g, h]), ..self.1 })
     }
@@ -136,10 +126,6 @@ impl StoreDepot {
 }
 
 impl Depot for StoreDepot {
-    fn born_s(&self) -> u64 {
-        lock(&self.0).born_s
-    }
-
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError> {
         Ok(Box::new(Prefixed { depot: self.clone(), prefix: prefix(bin) }))
     }

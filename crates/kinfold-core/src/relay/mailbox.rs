@@ -86,8 +86,8 @@ pub(super) struct Caller<'a> {
 }
 
 impl Caller<'_> {
-    fn gaps(&self, id: JournalId, rows: &mut Rows) -> Result<Gaps> {
-        Gaps::load(rows, self.relay, id, self.now)
+    fn gaps(&self, read: (JournalId, u64), rows: &mut Rows) -> Result<Gaps> {
+        Gaps::load(rows, self.relay, read, self.now)
     }
 
     fn send_full(&mut self, id: JournalId, is_final: bool) {
@@ -102,6 +102,11 @@ impl Caller<'_> {
 impl Mailbox {
     pub fn new(id: JournalId) -> Self {
         Self { id, ..Self::default() }
+    }
+
+    /// Its id, and the generation of the store from which it was read.
+    pub fn as_read(&self) -> Result<(JournalId, u64)> {
+        Ok((self.id, self.checkout()?.generation))
     }
 
     pub fn has_listeners(&self) -> bool {
@@ -273,12 +278,6 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Service);
         }
         if journal.root.chain == 0 {
-            let born_s = match caller.session.old_key {
-                // That relay may have the genesis, and not be imported yet.
-                Some(_) => u64::MAX,
-                None => caller.relay.depot.born_s(self.id),
-            };
-            caller.session.send(self.id, &Message::Born(born_s));
             return Ok(());
         }
         let (gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
@@ -299,7 +298,7 @@ impl Mailbox {
         caller: &Caller,
         seen: Option<Stamp>,
     ) -> Result<(Gaps, bool)> {
-        let mut gaps = caller.gaps(self.id, rows)?;
+        let mut gaps = caller.gaps(self.as_read()?, rows)?;
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
         if is_member && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)? {
             self.tell_of(&gaps);
@@ -321,7 +320,7 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access == Access::Full
             && has_missed(journal, rows, heads)?
         {
-            let mut gaps = caller.gaps(self.id, rows)?;
+            let mut gaps = caller.gaps(self.as_read()?, rows)?;
             gaps.begin(rows, Gap::Missed, caller.now)?;
             self.tell_of(&gaps);
             if is_source(journal, caller.session.peer) {
@@ -348,7 +347,7 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access < Access::Full {
             return Ok(());
         }
-        let mut gaps = caller.gaps(self.id, rows)?;
+        let mut gaps = caller.gaps(self.as_read()?, rows)?;
         let before = gaps.to_tell();
         gaps.note_filled((journal, rows), caller.session.peer, witness)?;
         if gaps.to_tell() != before || before.worst.is_none() {
@@ -402,7 +401,7 @@ impl Mailbox {
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {
             self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
-            let mut gaps = Gaps::found(rows, relay, self.id, now)?;
+            let mut gaps = Gaps::found(rows, relay, self.as_read()?, now)?;
             if self.is_old {
                 gaps.begin_anew(rows, now)?;
                 self.tell_of(&gaps);

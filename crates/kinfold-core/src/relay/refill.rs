@@ -18,7 +18,7 @@ use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{Gap, OpenGaps, Stamp, Witness};
+use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
 use crate::{Head, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
@@ -32,9 +32,9 @@ pub(super) struct Gaps {
     listing: u64,
     has_moved: bool,
     open: BTreeMap<Gap, Refill>,
-    /// No device has asked since a phone filled it anew. This and the next have a row of their own.
+    /// This and the next have a row of their own.
     #[serde(skip)]
-    lacks_device: bool,
+    device: DeviceUse,
     #[serde(skip)]
     lineage: Lineage,
 }
@@ -59,19 +59,31 @@ impl Refill {
 
 impl Gaps {
     /// Those of a mailbox that has just got its genesis.
-    pub fn found(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
+    pub fn found(
+        rows: &mut Rows,
+        relay: &Mailboxes,
+        (id, generation): (JournalId, u64),
+        now: Time,
+    ) -> Result<Self> {
         let Listing { number: listing, has_moved, placing, .. } =
             relay.listing(id, 0, None).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
-        let mut gaps = Self { stint: relay.stint(id, now), listing, has_moved, ..Self::default() };
+        let mut gaps =
+            Self { stint: relay.stint(generation, now), listing, has_moved, ..Self::default() };
         gaps.renew(rows, None, now)?;
         gaps.save(rows).map(|()| gaps)
     }
 
-    pub fn load(rows: &mut Rows, relay: &Mailboxes, id: JournalId, now: Time) -> Result<Self> {
+    /// `generation` is the store's, as of the read that gave `rows`.
+    pub fn load(
+        rows: &mut Rows,
+        relay: &Mailboxes,
+        (id, generation): (JournalId, u64),
+        now: Time,
+    ) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
-        (gaps.lacks_device, gaps.lineage) = rows.get(&lineage_row())?.unwrap_or_default();
-        let stint = relay.stint(id, now);
+        (gaps.device, gaps.lineage) = load_lineage(rows)?;
+        let stint = relay.stint(generation, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let (mut has_changed, listing) = (before != stint, gaps.listing);
         if before.folder != stint.folder {
@@ -108,14 +120,14 @@ impl Gaps {
         OpenGaps {
             worst: moved.or(self.open.keys().next_back().copied()),
             recent: moved.or(recent.map(|(gap, _)| *gap)),
-            lacks_device: self.lacks_device,
+            device: self.device,
             is_alias: false,
         }
     }
 
     /// Notes that the mailbox has just got the genesis of a journal that is not new.
     pub fn begin_anew(&mut self, rows: &mut Rows, now: Time) -> Result<()> {
-        self.lacks_device = true;
+        self.device = DeviceUse::Absent;
         self.lose(rows, None, now)
     }
 
@@ -126,9 +138,11 @@ impl Gaps {
         (phone, seen): (PeerKey, Option<Stamp>),
         now: Time,
     ) -> Result<bool> {
-        let is_first =
-            self.lacks_device && journal.epoch.devices.iter().any(|it| it.seat.phone() == phone);
-        self.lacks_device &= !is_first;
+        let is_first = self.device != DeviceUse::Seen
+            && journal.epoch.devices.iter().any(|it| it.seat.phone() == phone);
+        if is_first {
+            self.device = DeviceUse::Seen;
+        }
         let has_gone_back = seen.is_some_and(|seen| !self.lineage.accounts_for(seen));
         if has_gone_back {
             self.lose(rows, seen, now)?;
@@ -144,7 +158,7 @@ impl Gaps {
 
     /// Notes that the mailbox has stored something.
     pub fn count_version(rows: &mut Rows) -> Result<()> {
-        let mut row: (bool, Lineage) = rows.get(&lineage_row())?.unwrap_or_default();
+        let mut row = load_lineage(rows)?;
         row.1.stamp.version += 1;
         rows.put(&lineage_row(), &row)
     }
@@ -160,7 +174,7 @@ impl Gaps {
     }
 
     fn save_lineage(&self, rows: &mut Rows) -> Result<()> {
-        rows.put(&lineage_row(), &(self.lacks_device, &self.lineage))
+        rows.put(&lineage_row(), &(self.device, &self.lineage))
     }
 
     /// The witnesses so far must speak again, since they have left something out.
@@ -185,17 +199,18 @@ impl Gaps {
     pub fn begin_copy(
         rows: &mut Rows,
         relay: &Mailboxes,
-        (id, imported): (JournalId, &Self),
+        read: (JournalId, u64),
+        imported: &Self,
         now: Time,
     ) -> Result<()> {
-        let mut gaps = Self { lacks_device: true, ..Self::found(rows, relay, id, now)? };
+        let mut gaps = Self { device: DeviceUse::Absent, ..Self::found(rows, relay, read, now)? };
         gaps.succeed(rows, imported, now)?;
         gaps.begin(rows, Gap::Missed, now)
     }
 
     /// Notes that the mailbox holds all that `imported` did, so only a later stamp from there shows a loss.
     pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
-        self.lacks_device &= imported.lacks_device;
+        self.device = self.device.min(imported.device);
         self.lineage.succeed(Some(imported.stamp()), (self.stint, now.wall_s, now.boot));
         self.save_lineage(rows)
     }
@@ -264,6 +279,10 @@ impl Gaps {
 pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> Result<bool> {
     Ok(forgetting::still_forgotten(journal, rows)?.is_empty()
         && !journal.not_held(rows, heads)?.is_empty())
+}
+
+fn load_lineage(rows: &mut Rows) -> Result<(DeviceUse, Lineage)> {
+    Ok(rows.get(&lineage_row())?.unwrap_or((DeviceUse::Unknown, Lineage::default())))
 }
 
 fn row() -> RowKey {

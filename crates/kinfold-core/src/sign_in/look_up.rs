@@ -53,10 +53,9 @@ impl LookUp {
         let has_heard_all = has_heard_mailboxes && unheard.is_none();
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
-            let counts_alone = !inquiry.is_service || all.len() == 1;
             let cause = match inquiry.answer {
                 Answer::Whole(gap)
-                    if is_level && ((gap.is_none() && counts_alone) || has_heard_all) =>
+                    if is_level && ((gap.is_none() && !inquiry.is_service) || has_heard_all) =>
                 {
                     return None;
                 }
@@ -120,12 +119,12 @@ fn unheard_spares(mailboxes: &[Inquiry], spares: Option<&[Inquiry]>) -> Option<S
         let why = "its phones may have used spares: name the relays that the app ships with";
         return mailboxes.iter().any(|it| it.has_signed_list).then(|| why.into());
     };
+    // One that has banned the journal may have carried a commit before that.
     let has_answered = |it: &&Inquiry| {
-        is_denial(it.answer)
-            || matches!(it.answer, Answer::Whole(_) | Answer::Short(Cause::Refilling))
+        matches!(it.answer, Answer::Whole(_) | Answer::Short(Cause::Denied | Cause::Refilling))
     };
     let silent = spares.iter().find(|it| !has_answered(it))?;
-    Some(format!("the spare {} did not answer", silent.relay))
+    Some(format!("the spare {} has not shown what it holds", silent.relay))
 }
 
 fn is_denial(answer: Answer) -> bool {

@@ -361,3 +361,26 @@ fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
         assert_eq!(look_up.finish(&inquiries, Some(&spares)).unwrap().key_set.current, !has_spare);
     }
 }
+
+#[test]
+fn a_service_that_hands_out_a_signed_list_is_current_only_once_the_spares_are_named() {
+    let (mut world, _) = crate::service::founded(1);
+    for spares in [None, Some(&[][..])] {
+        let look_up = begin(&mut world, None);
+        let mut inquiry = inquire(&mut world, &look_up, RELAYS[0], |_| {});
+        inquiry.note_signed_list();
+        assert_eq!(summary(&look_up.finish(&[inquiry], spares).unwrap()).2, spares.is_some());
+    }
+}
+
+#[test]
+fn a_spare_that_has_banned_the_journal_may_have_carried_a_commit() {
+    let (mut world, _) = crate::service::founded(1);
+    for (cause, is_current) in [(Cause::Denied, true), (Cause::Banned, false)] {
+        let look_up = begin(&mut world, None);
+        let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
+        let mut spare = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
+        spare.fail(cause);
+        assert_eq!(summary(&look_up.finish(&inquiries, Some(&[spare])).unwrap()).2, is_current);
+    }
+}

@@ -276,10 +276,6 @@ impl Cells for Postgres {
         self.shared.place(&id.0).generation
     }
 
-    fn born_s(&self, id: JournalId) -> u64 {
-        self.generation(id) >> 31
-    }
-
     fn clock_ms(&self, _: Time) -> Option<u64> {
         let (then_ms, then) = self.shared.cells.iter().find_map(|cell| cell.seen.lock().clock)?;
         Some(then_ms as u64 + then.elapsed().as_millis() as u64)

@@ -164,11 +164,7 @@ impl Cells for Client {
     }
 
     fn generation(&self, id: JournalId) -> u64 {
-        self.service.generation(&id.0)
-    }
-
-    fn born_s(&self, _: JournalId) -> u64 {
-        self.service.state().born_s
+        if self.service.state().hides_generations { 0 } else { self.service.generation(&id.0) }
     }
 
     fn next_mailbox(

@@ -62,9 +62,7 @@ pub struct Trips {
 #[derive(Default)]
 struct State {
     now_ms: u64,
-    /// The wall time now, and when it was last restored.
-    wall_s: u64,
-    born_s: u64,
+    hides_generations: bool,
     /// Each with the time at which that began.
     sites: [(Site, u64); SITES],
     cells: Vec<CellState>,
@@ -195,7 +193,6 @@ impl Service {
     pub fn restore(&self, backup: &Backup) {
         let state = &mut *self.state();
         let number = state.number();
-        state.born_s = state.wall_s;
         let before = std::mem::replace(&mut state.kept, backup.clone());
         state.held_bytes = backup.heads.values().map(|head| head.content.bytes()).sum();
         state.partitions.iter_mut().for_each(|(_, generation)| *generation = number);
@@ -204,6 +201,11 @@ impl Service {
             let content = [state.head(*id).content];
             state.history.iter_mut().for_each(|it| it.note(*id, number, &content));
         }
+    }
+
+    /// From now on its relays learn a generation only together with a head, as when other news is late.
+    pub fn hide_generations(&self) {
+        self.state().hides_generations = true;
     }
 
     /// The committed rows of a mailbox.
@@ -228,7 +230,7 @@ impl Service {
 
     pub(super) fn set_time(&self, now: crate::Time) {
         let mut state = self.state();
-        (state.now_ms, state.wall_s) = (now.monotonic_ms, now.wall_s);
+        state.now_ms = now.monotonic_ms;
         state.review();
     }
 

@@ -9,6 +9,7 @@ mod model;
 use serde::{Deserialize, Serialize};
 
 use crate::token::{Certainty, OperatorTag};
+use crate::wire::DeviceUse;
 use crate::{Config, Contact, JournalId, PeerKey, mailboxes};
 
 /// What one member knows of it.
@@ -41,14 +42,20 @@ impl JournalHome {
         self.mailboxes.iter().map(|relay| relay.key)
     }
 
-    /// Whether the word of one of the phone's mailboxes counts. `has_device` is that mailbox's own
-    /// word that a device of the journal uses it.
-    pub fn counts(&self, mailbox: PeerKey, has_device: bool) -> bool {
+    /// Whether the word of one of the phone's mailboxes counts, given what that says of a `device`.
+    pub fn counts(&self, mailbox: PeerKey, device: DeviceUse) -> bool {
+        let has_device = device == DeviceUse::Seen;
         match self.certainty {
+            _ if self.rests_on_guess(device) => self.has(mailbox),
             Certainty::Guessed => has_device,
             Certainty::Chosen => has_device || self.has(mailbox),
             Certainty::Sure => self.has(mailbox),
         }
+    }
+
+    /// Whether neither the phone nor such a mailbox knows if that is the home. A wake then says so.
+    pub fn rests_on_guess(&self, device: DeviceUse) -> bool {
+        (self.certainty, device) == (Certainty::Guessed, DeviceUse::Unknown)
     }
 
     /// Its certainty, given which mailboxes have shown that the members use them.

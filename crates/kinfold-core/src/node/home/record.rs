@@ -42,8 +42,6 @@ pub(in crate::node) struct Record {
     pub unseated: Option<SeatKey>,
     /// The invitation that it answered with that seat.
     pub invited: Option<(Role, u64)>,
-    /// Its date, by the inviter's wall clock.
-    pub invited_s: Option<u64>,
     /// The seats that it had when its vault was found stale. Their keys open, but never sign.
     pub lost: Vec<SeatKey>,
     pub recall: Recall,
@@ -317,7 +315,6 @@ impl Record {
             seats: Vec::new(),
             unseated: None,
             invited: None,
-            invited_s: None,
             lost: Vec::new(),
             recall: Recall::Whole,
             founding: None,

@@ -4,7 +4,7 @@ use super::pace::Contest;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section};
 use crate::sync::Reader;
-use crate::wire::{Chunks, Digest, Gap, Witness};
+use crate::wire::{Chunks, DeviceUse, Digest, Gap, Witness};
 use crate::{Cause, Hash, Head, Lane, LinkId};
 
 /// One journal on one link.
@@ -28,12 +28,9 @@ pub(in crate::node) struct Channel {
     pub gap: Option<Gap>,
     /// The worst of its gaps that are under 30 days old.
     pub recent_gap: Option<Gap>,
-    /// Only holders have asked that mailbox since it was filled anew.
-    pub lacks_device: bool,
+    pub device: DeviceUse,
     /// It may be the same mailbox as another, under a second key.
     pub is_alias: bool,
-    /// The wall time at which its store began, if it has lacked the journal.
-    pub born_s: u64,
     /// The mailbox is in a service, which cannot tell whether it has been down.
     pub is_service: bool,
     /// What this phone has answered to its gaps.
@@ -150,9 +147,8 @@ impl Channel {
             trouble: None,
             gap: None,
             recent_gap: None,
-            lacks_device: false,
+            device: DeviceUse::Seen,
             is_alias: false,
-            born_s: 0,
             is_service: false,
             witnessed: None,
             denied_chain: 0,
@@ -190,7 +186,7 @@ impl Channel {
 
     /// The same for a new wake, in which no answer to an earlier question counts.
     pub fn ask_afresh(&mut self) {
-        (self.gap, self.recent_gap, self.lacks_device) = (None, None, false);
+        (self.gap, self.recent_gap, self.device) = Default::default();
         (self.is_disk_full, self.effort) = (false, Effort::default());
         self.ask_again();
     }

@@ -4,8 +4,9 @@ use super::channel::Channel;
 use super::outcome::Standing;
 use super::{Net, Topic};
 use crate::node::Home;
+use crate::node::home::mailboxes::MAILBOXES_MAX;
 use crate::token::Certainty;
-use crate::wire::Gap;
+use crate::wire::{DeviceUse, Gap};
 use crate::{Cause, JournalId, PeerKey, Result};
 
 impl Net {
@@ -16,10 +17,27 @@ impl Net {
         let is_in_use = |it: &Channel| it.has_shown_all() && it.gap < Some(Gap::Lost);
         let confirms = |key| {
             self.channels_of(id)
-                .any(|it| it.reader.peer == key && is_in_use(it) && !it.lacks_device)
+                .any(|it| it.reader.peer == key && is_in_use(it) && it.device == DeviceUse::Seen)
         };
         if guess.confirmed_by(confirms) > guess.certainty {
             home.keeper.record_mut(id)?.home.certainty = Certainty::Sure;
+        }
+        self.keep_devices_mailboxes(home, id)
+    }
+
+    /// Goes on dialling a listed mailbox that a device uses, whatever the app lists later. The members
+    /// may have no other in common, and a holder may have taken it for the home.
+    fn keep_devices_mailboxes(&self, home: &mut Home, id: JournalId) -> Result<()> {
+        for channel in self.channels_of(id) {
+            let (record, key) = (home.keeper.record(id)?, channel.reader.peer);
+            if !record.home.has(key)
+                && (channel.device == DeviceUse::Seen && channel.has_shown_all())
+                && record.mailboxes.len() < MAILBOXES_MAX
+                && record.mailboxes.iter().all(|it| it.key != key)
+                && let Some(relay) = home.listed_mailboxes(id).into_iter().find(|it| it.key == key)
+            {
+                home.keeper.record_mut(id)?.mailboxes.push(relay);
+            }
         }
         Ok(())
     }
@@ -49,7 +67,7 @@ impl Net {
         let is_empty = channel.trouble == Some(Cause::Denied) && channel.denied_chain == 0;
         let may_stand_in = || !is_empty && home.mailboxes_of(id).iter().any(|it| it.key == peer);
         !channel.is_mailbox
-            || (record.home.counts(peer, !channel.lacks_device)
+            || (record.home.counts(peer, channel.device)
                 && (record.home.has(peer) || may_stand_in()))
     }
 }

@@ -69,7 +69,10 @@ impl Net {
     ) -> Standing {
         let is_device = home.own_journal() == Some(id) && !self.is_only_invited(home, id);
         if self.is_current(home, id, topic, channel) {
-            Standing::Level
+            match home.keeper.record(id).is_ok_and(|it| it.home.rests_on_guess(channel.device)) {
+                true => Standing::Waived(Cause::NotHome),
+                false => Standing::Level,
+            }
         } else if !is_device && self.is_current_by(home, (id, topic), channel, |it| it.recent_gap) {
             Standing::Waived(Cause::Refilling)
         } else {
@@ -106,7 +109,7 @@ impl Net {
         let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
         let is_news = channel.gap.is_none() && gaps.worst.is_some();
         (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
-        channel.lacks_device = gaps.lacks_device;
+        channel.device = gaps.device;
         channel.is_alias |= gaps.is_alias;
         if is_news {
             // Their last answers may be from before the gap, on links that have died since.
@@ -117,11 +120,10 @@ impl Net {
     }
 
     /// Whether the peer on `channel` has denied this phone, and holds each commit that this phone has
-    /// held or was invited after. An empty mailbox denies everyone. That will do for a draft, unless its
-    /// store is younger than the invitation.
+    /// held or was invited after. An empty one denies everyone, and may have lost the journal.
     pub(super) fn denies_with_reason(&self, home: &Home, id: JournalId, channel: &Channel) -> bool {
         channel.trouble == Some(Cause::Denied)
-            && (channel.denied_chain > 0 || !is_younger_than_invitation(home, id, channel))
+            && channel.denied_chain > 0
             && home.keeper.record(id).is_ok_and(|record| {
                 channel.denied_chain >= record.invited.map_or(0, |it| it.1).max(record.chain)
             })
@@ -146,9 +148,9 @@ impl Net {
         link: LinkId,
     ) -> Result<()> {
         let record = home.keeper.record(id)?;
-        let is_invited = record.invited.is_some_and(|(_, chain)| chain > 0)
-            || self.channels_of(id).any(|it| is_younger_than_invitation(home, id, it));
-        let Some(seat) = record.unseated.filter(|_| is_invited) else { return Ok(()) };
+        let Some(seat) = record.unseated.filter(|_| record.invited.is_some()) else {
+            return Ok(());
+        };
         let before = home.rows.get::<BTreeMap<SeatKey, u64>>(&empty_until())?.unwrap_or_default();
         let mut ends = before.clone();
         ends.retain(|key, _| home.keeper.records().values().any(|it| it.unseated == Some(*key)));
@@ -284,10 +286,6 @@ impl Net {
                 && record.guardian.next_closing <= epoch.number
         })
     }
-}
-
-fn is_younger_than_invitation(home: &Home, id: JournalId, channel: &Channel) -> bool {
-    home.keeper.record(id).is_ok_and(|it| it.invited_s.is_some_and(|at_s| at_s < channel.born_s))
 }
 
 fn ungiven() -> RowKey {

@@ -75,7 +75,7 @@ impl Import<'_> {
             own_rows.iter().try_for_each(|(key, row)| rows.put_bytes(key, row))?;
             let held = std::mem::replace(journal, Journal::load(rows, id)?);
             if held.root.chain == 0 {
-                Gaps::begin_copy(rows, service, (id, &self.gaps), now)?;
+                Gaps::begin_copy(rows, service, mailbox.as_read()?, &self.gaps, now)?;
                 Record { awaits_since: Some(Clock::start(now)), ..Record::default() }.save(rows)?;
             } else {
                 held.drop_forgotten_rows(rows)?;

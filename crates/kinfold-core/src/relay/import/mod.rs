@@ -70,10 +70,11 @@ struct Import<'a> {
 impl Mailboxes {
     /// Takes one mailbox into a shared store. After [`DiskError::Unavailable`] or a crash, call it again.
     pub fn import(&self, from: &Stopped, id: JournalId, now: Time) -> Result<Imported> {
-        let imported = from.mailboxes.opened(id)?.rows.map_err(Error::from).and_then(|store| {
+        let opened = from.mailboxes.opened(id)?;
+        let imported = opened.rows.map_err(Error::from).and_then(|store| {
             let mut rows = Rows::new(store);
             let journal = Journal::load(&mut rows, id)?;
-            let gaps = Gaps::load(&mut rows, from.mailboxes, id, now)?;
+            let gaps = Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
             Import { service: self, from, journal, rows, gaps, now }.run()
         });
         self.shrink(now)?;
@@ -132,13 +133,14 @@ impl Import<'_> {
         // A spare or a former mailbox never had all, and its gaps say nothing of the others.
         let is_picked = picked.iter().any(|relay| relay.key == from.key);
 
-        service.step(id, now, |_, Replica { journal, rows, .. }| {
+        service.step(id, now, |mailbox, Replica { journal, rows, .. }| {
             if journal.root.chain == 0 {
                 return Err(later("the service has forgotten it meanwhile"));
             }
             let is_whole = journal.root.chain >= self.journal.root.chain
                 && (journal.epoch.has_ended() || journal.not_held(rows, heads)?.is_empty());
-            let (mut record, mut gaps) = (Record::load(rows)?, Gaps::load(rows, service, id, now)?);
+            let mut record = Record::load(rows)?;
+            let mut gaps = Gaps::load(rows, service, mailbox.as_read()?, now)?;
             if is_picked && gaps.take_over(rows, &self.gaps)? {
                 record.awaits_since = None;
             }

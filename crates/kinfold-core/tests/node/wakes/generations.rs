@@ -69,6 +69,17 @@ fn a_service_that_was_restored_or_wiped_is_no_evidence() {
 }
 
 #[test]
+fn nor_is_it_on_a_relay_that_has_yet_to_hear_of_the_restore() {
+    let (mut world, service) = founded(1);
+    service.hide_generations();
+    world.wake(&ROSTER);
+    let backup = service.back_up();
+    save_without_the_second_device(&mut world);
+    service.restore(&backup);
+    assert_a_quorum_mends_it(&mut world);
+}
+
+#[test]
 fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
     let (mut world, _) = founded(1);
     world.set_online(RELAY + SECOND, false);
@@ -104,11 +115,11 @@ fn a_site_that_is_cut_off_sends_its_phones_to_one_that_has_the_save() {
 }
 
 #[test]
-fn a_first_guardian_tells_a_wiped_service_from_a_draft() {
+fn a_first_guardian_does_not_take_a_wiped_service_for_a_drafts() {
     let (mut world, service) = unfounded(1);
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
-    assert_eq!(sync(&mut world, 5), []);
+    assert_eq!(sync(&mut world, 5), [(Cause::Denied, Some(RELAY))]);
     world.wake(&[OWNER, 2, 3, 4]);
     world.only(&[]);
     world.pass(1);

@@ -63,17 +63,26 @@ fn a_phone_that_was_seated_in_its_sleep_does_not_take_wiped_relays_for_no_seat()
 
 #[test]
 fn a_guardian_that_slept_through_the_founding_does_not_take_wiped_relays_for_a_draft() {
-    sleeps_through_the_founding_and_a_wipe(0);
+    for founders_clock_s in [0, 3600] {
+        let mut world = World::unfounded(2, |_| {});
+        world.peers[OWNER].clock_s = founders_clock_s;
+        world.only(&[]);
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+        world.wake(&[OWNER, 2, 3, 4]);
+        wipe_both(&mut world);
+        assert_eq!(sync(&mut world, 6), DENIED, "caught up without its seat");
+    }
 }
 
-fn sleeps_through_the_founding_and_a_wipe(founders_clock_s: i64) {
+#[test]
+fn a_first_guardian_has_caught_up_only_after_the_founding_or_after_30_days() {
     let mut world = World::unfounded(2, |_| {});
-    world.peers[OWNER].clock_s = founders_clock_s;
     world.only(&[]);
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
-    world.wake(&[OWNER, 2, 3, 4]);
-    wipe_both(&mut world);
-    assert!(!sync(&mut world, 6).is_empty(), "caught up without its seat");
+    assert_eq!([5, 6].map(|it| sync(&mut world, it)), [DENIED; 2]);
+    world.pass(31 * 24 * 3600);
+    assert_eq!([4, 5].map(|it| sync(&mut world, it).len()), [2, 0]);
+    assert_eq!([OWNER, 4, 6].map(|it| sync(&mut world, it)), [[]; 3]);
 }
 
 /// Three relays. Each phone's list has the first two, but for what `change` does with all three.
@@ -419,10 +428,4 @@ fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_throug
     set_shared_online(&mut world, true);
     let is_short = !sync(&mut world, SECOND).is_empty();
     assert!(is_short || world.settled(SECOND, "note") == [b"new"], "caught up without the save");
-}
-
-#[test]
-#[should_panic(expected = "caught up without its seat")]
-fn known_issue_a_first_guardian_whose_invitation_is_dated_after_a_wipe_notices_it() {
-    sleeps_through_the_founding_and_a_wipe(3600);
 }

@@ -259,10 +259,8 @@ fn guardians_that_do_not_know_the_home_say_so_until_a_token_names_it() {
     assert_eq!(sync(&mut world, 2), []);
 }
 
-/// A mailbox of an earlier release passes for one that a device has used, as the third relay's has here.
 #[test]
-#[should_panic(expected = "caught up without the home")]
-fn known_issue_a_guardian_that_guesses_the_home_does_not_count_its_own_old_relay() {
+fn a_guardian_that_takes_its_own_relay_for_the_home_misses_nothing_if_a_device_has_used_that() {
     let mut world = with_a_guardians_own_relay();
     let [home, own] = [OWNER, 6].map(|phone| world.peers[phone].config.relays.clone());
     for relays in [&own, &home] {
@@ -275,5 +273,34 @@ fn known_issue_a_guardian_that_guesses_the_home_does_not_count_its_own_old_relay
     sync(&mut world, 6);
     set_apps(&mut world, &[6], &own);
     save_without_the_second_device(&mut world);
-    assert!(!sync(&mut world, 6).is_empty(), "caught up without the home");
+    assert_eq!(sync(&mut world, 6), []);
+    assert_eq!(world.status(6).facts, world.status(OWNER).facts, "caught up without the save");
+}
+
+#[test]
+fn guardians_keep_the_mailboxes_that_their_ward_has_moved_to() {
+    let mut world = with_all_moved();
+    set_shared_online(&mut world, false);
+    let gone = Contact { key: PeerKey([100; 32]), address: Some("gone:1".into()) };
+    set_apps(&mut world, &GUARDIANS, &[gone]);
+    let save = world.put(OWNER, "note", b"new");
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_guardian_that_cannot_dial_its_wards_new_relay_gets_each_save_or_fails_its_wake() {
+    let mut world = with_a_guardians_own_relay();
+    let relays = world.peers[6].config.relays.clone();
+    set_apps(&mut world, &[OWNER], &relays);
+    for days in [29, 2, 0] {
+        set_shared_online(&mut world, false);
+        world.put(OWNER, "note", b"new");
+        assert_eq!([OWNER, 2].map(|it| sync(&mut world, it)), [UNREACHABLE; 2]);
+        set_shared_online(&mut world, true);
+        assert_eq!([OWNER, 2].map(|it| sync(&mut world, it)), [[]; 2]);
+        assert_eq!(world.status(2).facts, world.status(OWNER).facts);
+        world.restart(2);
+        world.pass(days * DAY_S);
+    }
 }

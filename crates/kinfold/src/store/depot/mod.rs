@@ -56,7 +56,6 @@ pub struct FileDepot {
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
     stint: OnceLock<Stint>,
-    born_s: u64,
 }
 
 struct Shared {
@@ -79,7 +78,6 @@ impl FileDepot {
     }
 
     fn of(folder: Folder, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
-        let born_s = stint::born_s(folder.path());
         let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
@@ -110,12 +108,7 @@ impl FileDepot {
             (Purge::open(&log.folder)?.into(), Default::default());
         let shared = Shared { shards, log, salt, held_bytes, mailbox_count, purge };
         shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
-        Ok(Self {
-            shared: Arc::new(shared),
-            saved: Mutex::new(saved),
-            stint: OnceLock::new(),
-            born_s,
-        })
+        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
     }
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
@@ -139,10 +132,6 @@ impl Depot for FileDepot {
 
     fn stint(&self) -> Stint {
         self.stint.get().copied().unwrap_or_default()
-    }
-
-    fn born_s(&self) -> u64 {
-        self.born_s
     }
 
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {

@@ -39,14 +39,6 @@ pub(super) fn begin(
     Ok((Stint { folder: number, id: random()? }, is_kept))
 }
 
-/// When the folder's lock was made, which each wipe or copy does anew. It is 0 if the file system does not tell.
-pub(super) fn born_s(folder: &Path) -> u64 {
-    let made = folder.join("lock").metadata().and_then(|it| it.created());
-    made.ok()
-        .and_then(|at| at.duration_since(std::time::UNIX_EPOCH).ok())
-        .map_or(0, |it| it.as_secs())
-}
-
 /// The number that the folder has had so far, and whether it is a copy.
 pub(super) fn last(
     folder: &Folder,

@@ -1,5 +1,5 @@
 //! A guardian's app gets any relays, any operator's lists and any tokens, while its ward's device uses the
-//! home. Relays say truly whether the device has used them.
+//! home. Relays say truly whether the device has used them, or that they do not know.
 
 use stateright::{Checker, Model, Property};
 
@@ -20,6 +20,7 @@ enum Without {
     Operator,
     DevicesUse,
     DoubtOfTokens,
+    DoubtOfOldMailboxes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -114,7 +115,11 @@ impl Model for Without {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![Property::always("only a home counts", |rule: &Self, state: &State| {
-            !state.home().counts(relay(OTHER_RELAY).key, *rule == Self::DevicesUse)
+            let heard = |said, unless| if *rule == unless { DeviceUse::Seen } else { said };
+            let (home, other) = (state.home(), relay(OTHER_RELAY).key);
+            let old = heard(DeviceUse::Unknown, Self::DoubtOfOldMailboxes);
+            !home.counts(other, heard(DeviceUse::Absent, Self::DevicesUse))
+                && (!home.counts(other, old) || (home.has(other) && home.rests_on_guess(old)))
         })]
     }
 }
@@ -133,5 +138,8 @@ fn a_relay_that_the_ward_does_not_use_never_counts() {
 #[test]
 fn each_condition_is_needed() {
     use Without::*;
-    assert_eq!([Signature, Operator, DevicesUse, DoubtOfTokens].map(holds), [false; 4]);
+    assert_eq!(
+        [Signature, Operator, DevicesUse, DoubtOfTokens, DoubtOfOldMailboxes].map(holds),
+        [false; 5]
+    );
 }

@@ -78,9 +78,6 @@ impl Net {
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
             Message::Wanted(wanted) => self.on_wanted(home, journal, link, wanted)?,
             Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
-            Message::Born(wall_s) => {
-                self.channel(journal.id, link).into_iter().for_each(|it| it.born_s = wall_s)
-            }
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
