@@ -345,6 +345,64 @@ fn the_owners_own_compaction_needs_a_second_yes_only_while_a_device_sleeps() {
     }
 }
 
+/// The owner's `compact` of a note has served its wait, and she has its code. That of a photo is a week behind.
+fn with_a_code_for_the_first_of_two_waits() -> World {
+    let mut world = founded(&[SECOND]);
+    world.put(OWNER, "kept", b"old");
+    world.put(OWNER, "kept", b"new");
+    wake_unused(&mut world, 0, &ALONE);
+    agree(&mut world, OWNER, Operation::Compact);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.put(OWNER, "photo", b"overwritten");
+    pass_days(&mut world, 8, &ALONE);
+    agree(&mut world, OWNER, Operation::Compact);
+    [23, 7].into_iter().for_each(|days| pass_days(&mut world, days, &ALONE));
+    assert!(world.status(OWNER).release_code.is_some());
+    world
+}
+
+#[test]
+fn a_code_that_is_left_unused_gives_way_to_one_for_all_waits_that_are_due() {
+    let mut world = with_a_code_for_the_first_of_two_waits();
+    let code = world.status(OWNER).release_code;
+    [1, 12].into_iter().for_each(|days| pass_days(&mut world, days, &ALONE));
+    assert_eq!(world.status(OWNER).release_code, code);
+    pass_days(&mut world, 2, &ALONE);
+    let wider = world.status(OWNER).release_code;
+    pass_days(&mut world, 30, &ALONE);
+    assert_eq!(world.status(OWNER).release_code, wider);
+    say_second_yeses(&mut world);
+    assert!(!has_photo(&mut world) && world.status(OWNER).release_code.is_none());
+}
+
+#[test]
+fn a_code_with_a_yes_stays_though_it_leaves_a_wait_out() {
+    let mut world = with_a_code_for_the_first_of_two_waits();
+    let (code, asked) = (world.status(OWNER).release_code, second_questions(&mut world, 2));
+    world.call(2, |node| node.answer(asked[0].journal, asked[0].id, true)).unwrap();
+    [1, 12, 30].into_iter().for_each(|days| pass_days(&mut world, days, &ALONE));
+    assert_eq!(world.status(OWNER).release_code, code);
+}
+
+#[test]
+fn a_question_that_nobody_answers_holds_a_release_with_consent_back_only_for_two_weeks() {
+    let (mut world, phones) = (founded(&[SECOND]), [OWNER, SECOND, 2, 3, 4, 5, 6]);
+    add_device(&mut world, THIEFS);
+    // In a journal with more room, the removal would cancel the wait.
+    world.put(OWNER, "kept", b"old");
+    world.put(OWNER, "kept", &bytes(2, QUOTA_BYTES * 2 / 5));
+    world.run();
+    agree(&mut world, OWNER, Operation::Compact);
+    let removal = Operation::RemoveDevice(world.peers[THIEFS].key);
+    agree(&mut world, OWNER, removal);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.put(OWNER, "photo", b"overwritten");
+    [0, 8, 31, 60].into_iter().for_each(|days| pass_days(&mut world, days, &phones));
+    assert!(has_photo(&mut world) && world.status(OWNER).release_code.is_some());
+    pass_days(&mut world, 15, &phones);
+    assert!(!has_photo(&mut world) && world.status(OWNER).release_code.is_some());
+}
+
 /// Ten years of one device with a quota of 256 units, 50 of them live. It overwrites `units(year)`
 /// each week, and its owner asks the guardians a week after she is told to. Returns how often.
 fn ask_for_ten_years(units: impl Fn(u64) -> f64, compacts_until: u64) -> usize {

@@ -21,7 +21,7 @@ const GATHER_S: u64 = 21 * DAY_S;
 /// unless this many compactions wait. The other places then last beyond three fifths of the quota.
 const SMALL_COMPACTIONS_MAX: usize = COMPACTIONS_MAX / 8;
 /// A commit voids the yeses to an open change, so compactions and releases wait this long for one.
-const GIVE_WAY_S: u64 = 14 * DAY_S;
+pub(super) const GIVE_WAY_S: u64 = 14 * DAY_S;
 /// A device gives up on a compaction that it still cannot check this long after its wait.
 const CHECK_PATIENCE_S: u64 = 14 * DAY_S;
 
@@ -100,16 +100,16 @@ impl Owner<'_> {
         }
 
         let poll = journal.poll(&mut self.home.rows)?;
-        let is_open =
-            |is: fn(&Change) -> bool| poll.proposals.values().filter_map(Proposal::change).any(is);
+        let is_cancelling =
+            poll.proposals.values().any(|it| it.change() == Some(&Change::CancelCompactions));
         let left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
-        let change = if is_open(|change| matches!(change, Change::CancelCompactions)) || left == 0 {
+        let change = if is_cancelling || left == 0 {
             None
         } else if cancels {
             Some(Change::CancelCompactions)
-        } else if let Some(due) = due
+        } else if let Some(due) = &due
             && !self.gives_way(journal, &poll, device, due.since_s)?
-            && !is_open(|change| !change.released().is_empty())
+            && !due.is_proposed(&poll)
             // That commit would void the code.
             && !(due.needs_yeses && is_compacting(&poll))
         {
@@ -119,6 +119,8 @@ impl Owner<'_> {
             && !is_compacting(&poll)
         {
             self.unasked_compaction(journal, survey)?.map(Change::Compact)
+        } else if due.is_some_and(|due| self.asks_too_little(journal, &poll, proposer, &due)) {
+            Some(Change::Rotate)
         } else {
             None
         };
@@ -242,7 +244,7 @@ impl Owner<'_> {
         &mut self,
         journal: &mut Journal,
         survey: &mut Option<Survey>,
-        due: Due,
+        due: &Due,
     ) -> Result<Option<Change>> {
         for index in 0..journal.root.compactions.waiting.len() {
             let epoch = journal.root.compactions.waiting[index].epoch;
@@ -256,8 +258,8 @@ impl Owner<'_> {
                 return Ok(None);
             }
         }
-        self.note_asking(journal, &due)?;
-        Ok(Some(Change::ReleaseAll(due.epochs)))
+        self.note_asking(journal, due)?;
+        Ok(Some(Change::ReleaseAll(due.epochs.clone())))
     }
 
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {

@@ -1,9 +1,11 @@
 //! When a device proposes a release, and when it has its owner ask the guardians for one (R17).
 
-use crate::journal::{Journal, Waiting};
+use super::compact::GIVE_WAY_S;
+use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::COMPACTIONS_MAX;
 use crate::node::{DAY_S, Owner};
-use crate::{Event, Hash, Result, text};
+use crate::proposal::{Change, Proposal};
+use crate::{Event, Hash, Result, SeatKey, text};
 
 /// Other devices have this long after a wait to consent, before people are asked in their place.
 const CONSENT_PATIENCE_S: u64 = 7 * DAY_S;
@@ -16,6 +18,15 @@ pub(super) struct Due {
     /// The steady time at which the first of their waits was over.
     pub since_s: u64,
     pub needs_yeses: bool,
+}
+
+impl Due {
+    /// Whether an open release will do for now. One that lacks consent may never win, so it does not
+    /// stand in for one that has it.
+    pub fn is_proposed(&self, poll: &Poll) -> bool {
+        let mut open = poll.proposals.values().map(released).filter(|it| !it.is_empty());
+        open.any(|epochs| self.needs_yeses || epochs.iter().all(|it| self.epochs.contains(it)))
+    }
 }
 
 impl Owner<'_> {
@@ -51,6 +62,27 @@ impl Owner<'_> {
         let first = due.epochs.first().filter(|_| due.needs_yeses);
         let asked = first.map(|first| (*first, self.home.steady_s()));
         self.home.change_consenting(journal.id, |it| it.asked = asked.or(it.asked))
+    }
+
+    /// Whether this device's question leaves out a wait that has become `due`, and has had no yes for two
+    /// weeks. It then ends the epoch and asks anew, so that one round of calls frees everything.
+    pub(super) fn asks_too_little(
+        &self,
+        journal: &Journal,
+        poll: &Poll,
+        seat: SeatKey,
+        due: &Due,
+    ) -> bool {
+        let asked = self.home.consenting(journal.id).asked;
+        let is_in_vain = |it: &Proposal| {
+            !released(it).is_empty()
+                && poll.approvals(it.id()) == 0
+                && due.epochs.iter().any(|epoch| !released(it).contains(epoch))
+        };
+        due.needs_yeses
+            && asked.is_some_and(|(_, at_s)| self.home.steady_s().abs_diff(at_s) >= GIVE_WAY_S)
+            && poll.made_by(seat).next().is_some()
+            && poll.proposals.values().all(is_in_vain)
     }
 
     /// The open question that would end waits to which this device has consented.
@@ -98,4 +130,8 @@ impl Owner<'_> {
             || self.is_space_low(journal)
             || journal.root.compactions.waiting.len() >= COMPACTIONS_MAX / 2
     }
+}
+
+fn released(proposal: &Proposal) -> &[u64] {
+    proposal.change().map_or(&[], Change::released)
 }
