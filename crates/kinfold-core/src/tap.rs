@@ -176,6 +176,11 @@ pub fn has_base_for(node: &mut Node, journal: JournalId, log: LogId) -> Result<b
     node.has_base_for(journal, log.seat)
 }
 
+/// What the facts of `journal` weigh, with all orphans.
+pub fn fact_bytes(node: &mut Node, journal: JournalId) -> Result<u64> {
+    node.fact_bytes(journal)
+}
+
 /// A frame's messages on one line, without their contents.
 pub fn describe(frame: &[u8]) -> String {
     let describe = |message| match message {

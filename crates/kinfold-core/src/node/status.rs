@@ -151,6 +151,10 @@ impl Node {
         self.with(journal, |_, journal| Ok(journal.has_base_for(seat)))
     }
 
+    pub(crate) fn fact_bytes(&mut self, journal: JournalId) -> Result<u64> {
+        self.with(journal, |_, journal| Ok(journal.root.bytes))
+    }
+
     pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
         self.with(journal, |node, journal| {
             journal.statements(&mut node.home.rows, Section::of(epoch), Kind::Closing)

@@ -6,7 +6,8 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{FactId, Node, OperationState, Phase, Role, Scope, Subject, tap};
+use kinfold_core::OperationState::{Done, Proposed, Queued, Refused};
+use kinfold_core::{FactId, Node, OperationId, Phase, Question, Role, Scope, Subject, tap};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
@@ -100,47 +101,58 @@ impl Calm {
         trial: &mut Trial<'_>,
         unfinished: impl Fn(&mut Trial<'_>) -> Result<Option<String>>,
     ) -> Result<()> {
-        // A deal waits a week for a failed guardian's seal key, and another for its word (R10).
-        let is_deal =
-            |it: &&Entry| it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. });
-        let deals = trial.ledger.0.values().filter(is_deal).count().max(1);
-        let (mut weeks_left, mut last_round) = (2 * deals, ROUNDS_MAX);
+        let (mut waited, mut last_round) = (Vec::new(), ROUNDS_MAX);
         for round in 1.. {
             self.round(trial)?;
-            match unfinished(trial)? {
-                None => break,
-                Some(_)
-                    if round == last_round && weeks_left > 0 && keeps_a_failed_guardian(trial) =>
-                {
-                    (weeks_left, last_round) = (weeks_left - 1, round + ROUNDS_MAX);
-                    super::life::pass_days(trial, 8)?;
-                }
-                Some(what) if round == last_round => {
-                    for phone in live(trial) {
-                        let status = trial.status(phone);
-                        trial.record("stuck", phone, format_args!("{status:?}"));
-                    }
-                    bail!("stuck: {what}");
-                }
-                Some(_) => {}
+            let Some(what) = unfinished(trial)? else { break };
+            if round < last_round {
+                continue;
             }
+            let mut weeks = weeks_under_way(trial);
+            weeks.retain(|week| !waited.contains(week));
+            if weeks.is_empty() {
+                for phone in live(trial) {
+                    let status = trial.status(phone);
+                    trial.record("stuck", phone, format_args!("{status:?}"));
+                }
+                bail!("stuck: {what}");
+            }
+            waited.extend(weeks);
+            last_round += ROUNDS_MAX;
+            super::life::pass_days(trial, 8)?;
         }
         Ok(())
     }
 }
 
-/// Whether a guardian change is open while one of the present guardians has failed.
-fn keeps_a_failed_guardian(trial: &mut Trial<'_>) -> bool {
-    let deals = |node: &mut Node| {
-        let mut states = node.operations().into_iter().map(|(_, state)| state);
-        let first =
-            states.find(|it| !matches!(it, OperationState::Done(_) | OperationState::Refused(_)));
-        // Nothing else stays first in the queue without being proposed.
-        Ok(first == Some(OperationState::Queued)
-            || node.questions()?.iter().any(|it| matches!(it.subject, Subject::Holders { .. })))
+/// A deal waits one week for a failed guardian's seal key, and one for its word (R10).
+#[derive(PartialEq)]
+enum Week {
+    SealKey,
+    Word,
+}
+
+/// Each device whose next operation is a deal that waits for a failed guardian.
+fn weeks_under_way(trial: &mut Trial<'_>) -> Vec<(HostId, OperationId, Week)> {
+    let sound = sound_guardians(trial);
+    let failed = guardians(trial).into_iter().filter(|it| !sound.contains(it));
+    let failed = Vec::from_iter(failed.map(|it| trial.name(it)));
+    let keeps_one = |it: &Question| match &it.subject {
+        Subject::Holders { guardians, .. } => guardians.iter().any(|name| failed.contains(name)),
+        _ => false,
     };
-    let has_open = |device: &HostId| truth::read(trial.world.disk(*device), deals) == Some(true);
-    trial.devices.iter().any(has_open) && sound_guardians(trial) != guardians(trial)
+    let week_of = |&device: &HostId| {
+        let read = |node: &mut Node| Ok((node.operations(), node.questions()?));
+        let (operations, questions) = truth::read(trial.world.disk(device), read)?;
+        let mut operations = operations.into_iter();
+        match operations.find(|(_, it)| !matches!(it, Done(_) | Refused(_)))? {
+            // Nothing else stays first in the queue without being proposed.
+            (id, Queued) if !failed.is_empty() => Some((device, id, Week::SealKey)),
+            (id, Proposed(_)) if questions.iter().any(keeps_one) => Some((device, id, Week::Word)),
+            _ => None,
+        }
+    };
+    trial.devices.iter().filter(|it| !trial.world.is_lost(**it)).filter_map(week_of).collect()
 }
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {

@@ -31,6 +31,7 @@ pub(super) struct Entry {
     pub(super) fact: Option<FactId>,
     /// The facts that its phone held when it saved it. Unknown if the save had to be made again.
     pub(super) past: Option<BTreeSet<FactId>>,
+    pub(super) is_proposed: bool,
     pub(super) outcome: Option<Outcome>,
     /// Its phone's disk had hidden rot, or was harmed later, so the phone may have lost it.
     pub(super) harmed: bool,
@@ -60,7 +61,7 @@ impl Ledger {
             Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
             _ => None,
         };
-        let (fact, past, outcome, ended_us, saved_again) = Default::default();
+        let (fact, past, is_proposed, outcome, ended_us, saved_again) = Default::default();
         self.0.insert(
             line,
             Entry {
@@ -71,6 +72,7 @@ impl Ledger {
                 digest,
                 fact,
                 past,
+                is_proposed,
                 outcome,
                 harmed,
                 saved_again,

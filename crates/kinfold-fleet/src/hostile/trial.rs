@@ -5,7 +5,7 @@ use std::fmt;
 
 use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
-use kinfold_core::{JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
+use kinfold_core::{FactId, JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
     Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Pushes, Recovery, Shown,
@@ -51,8 +51,8 @@ pub(super) struct Trial<'a> {
     pub(super) put_back: BTreeSet<HostId>,
     /// Those in which a row has ever rotted.
     pub(super) rotted: BTreeSet<HostId>,
-    /// Those that a peer has told that it is full.
-    told_full: BTreeSet<HostId>,
+    /// The facts that each phone held when a peer last told it that it is full.
+    told_full: BTreeMap<HostId, BTreeSet<FactId>>,
     pub(super) has_asked_to_compact: bool,
     /// A delete for which even a full journal has room.
     pub(super) must_fit: Option<Line>,
@@ -134,7 +134,7 @@ impl<'a> Trial<'a> {
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
             rotted: BTreeSet::new(),
-            told_full: BTreeSet::new(),
+            told_full: BTreeMap::new(),
             has_asked_to_compact: false,
             must_fit: None,
             deletion: None,
@@ -450,8 +450,8 @@ impl<'a> Trial<'a> {
         // An orphan is no pending save. Once a base has left it out, a large one stays on its phone,
         // which saves it again or tells its user, and so does any in a full journal.
         let is_full = || {
-            let status = truth::status(self.world.disk(phone), self.journal);
-            self.plan.small_quota && status.is_some_and(|it| it.bytes > SMALL_QUOTA_BYTES)
+            self.plan.small_quota
+                && truth::fact_bytes(self.world.disk(phone), self.journal) > SMALL_QUOTA_BYTES
         };
         let is_kept_back = |entry: &&Entry| {
             let history = truth::versions(
@@ -483,20 +483,8 @@ impl<'a> Trial<'a> {
         }
         let before = self.durable.held(phone).disk.clone();
         let mut gone = self.durable.synced(phone, disk.clone(), self.journal);
-        // A new device takes back a base that fits nowhere, once it has signed another (R16). No quorum
-        // can have held the first.
         if let [fact] = gone[..]
-            && self.devices.contains(&phone)
-            && self.told_full.contains(&phone)
-            && let Some(first) = truth::run_of(&before, fact).filter(|run| run.is_base)
-            && self
-                .durable
-                .held(phone)
-                .now
-                .iter()
-                .filter_map(|it| truth::run_of(&disk, *it))
-                .any(|run| run.is_base && run.log.seat == first.log.seat)
-            && self.durable.shown(&self.world, fact).is_err()
+            && self.may_take_back(phone, fact, &before)
         {
             self.record("base_taken_back", phone, format_args!("{fact:?}"));
             gone.clear();
@@ -542,10 +530,33 @@ impl<'a> Trial<'a> {
         Ok(())
     }
 
+    /// A new device takes back a base after a peer had no room for it, once so many guardians hold its
+    /// second that the others are no quorum (R16).
+    fn may_take_back(&mut self, phone: HostId, fact: FactId, before: &MemoryDisk) -> bool {
+        let Some(first) = truth::run_of(before, fact).filter(|run| run.is_base) else {
+            return false;
+        };
+        let held = self.durable.held(phone);
+        let is_second = |it: &FactId| {
+            let run = truth::run_of(&held.disk, *it);
+            run.is_some_and(|run| run.is_base && run.log.seat == first.log.seat)
+        };
+        let seconds = BTreeSet::from_iter(held.now.iter().copied().filter(is_second));
+        let mut holders = self.plan.holders.clone();
+        holders.retain(|it| !self.durable.held(*it).facts.is_disjoint(&seconds));
+        let holders = self.plan.names_of(&holders);
+        let leaves_no_quorum = self.durable.rosters().any(|roster| {
+            roster.guardians.iter().filter(|it| !holders.contains(it)).count() < roster.threshold
+        });
+        self.told_full.get(&phone).is_some_and(|held| held.contains(&fact))
+            && leaves_no_quorum
+            && self.durable.shown(&self.world, fact).is_err()
+    }
+
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
-        if tap::says_full(frame, self.journal) {
-            self.told_full.insert(to);
+        if self.devices.contains(&to) && tap::says_full(frame, self.journal) {
+            self.told_full.insert(to, self.durable.held(to).now.clone());
         }
         self.presence.spoke(self.world.name(from), self.world.now_us());
         let is_loss = self.plan.relay_hosts().contains(&from)
@@ -622,7 +633,10 @@ impl<'a> Trial<'a> {
         ensure!(entry.outcome.is_none(), "its line had ended as {:?}", entry.outcome);
         match event {
             Event::Saved { fact, .. } => entry.fact = Some(*fact),
-            Event::Proposed { prior, .. } => self.one_commit.proposed(*line, *prior),
+            Event::Proposed { prior, .. } => {
+                entry.is_proposed = true;
+                self.one_commit.proposed(*line, *prior)
+            }
             Event::View { values, .. } => {
                 self.recovered.insert(*line, values.clone().unwrap_or_default());
             }

@@ -46,6 +46,11 @@ pub(super) fn holdings(disk: &MemoryDisk, journal: JournalId, epoch: u64) -> Hol
     held
 }
 
+/// What all facts on a phone's `disk` weigh. Its status leaves orphans out.
+pub(super) fn fact_bytes(disk: &MemoryDisk, journal: JournalId) -> u64 {
+    read(disk, |node| tap::fact_bytes(node, journal)).unwrap_or(0)
+}
+
 /// The values of `key` in `scope` that are durable on `disk`.
 pub(super) fn versions(disk: &MemoryDisk, key: &str, scope: Scope) -> Vec<Version> {
     read(disk, |node| node.get(&key.into(), scope)).unwrap_or_default()
