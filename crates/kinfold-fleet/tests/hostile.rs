@@ -12,9 +12,8 @@ fn the_promises_hold_while_buckets_fail() {
 }
 
 #[test]
-#[should_panic(expected = "bytes, and its limit is")]
-fn known_issue_uploads_that_await_their_commit_count_against_a_services_limit() {
-    for seed in [246, 169, 122] {
+fn a_small_service_keeps_its_limit_and_hints_only_at_committed_heads() {
+    for seed in [122, 169, 195, 200, 246] {
         hold(Trials { kind: Kind::Buckets, service: true }, seed..seed + 1, &[]);
     }
 }
@@ -112,8 +111,7 @@ fn a_deal_that_loses_to_one_from_the_storm_is_made_again() {
 }
 
 #[test]
-#[should_panic(expected = "a replaced value stays")]
-fn known_issue_a_replaced_value_goes_after_the_guardians_second_yeses() {
+fn a_replaced_value_goes_after_the_guardians_second_yeses() {
     hold(Trials { kind: Kind::Consent, service: true }, 69..70, &[]);
 }
 

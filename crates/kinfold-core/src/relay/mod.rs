@@ -33,6 +33,7 @@ mod seats;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod uncommitted;
 mod visit;
 mod waking;
 
@@ -81,6 +82,7 @@ pub struct Mailboxes {
     passes: passes::Passes,
     sweep: Mutex<sweep::Sweep>,
     commits: commits::Commits,
+    uncommitted: uncommitted::Uncommitted,
     hearsay: Mutex<news::Hearsay>,
     noted: Mutex<notes::Noted>,
     ticks: AtomicU64,
@@ -135,6 +137,7 @@ impl Mailboxes {
             passes: Default::default(),
             sweep: Default::default(),
             commits: Default::default(),
+            uncommitted: Default::default(),
             hearsay: Default::default(),
             noted: Default::default(),
             ticks: Default::default(),
@@ -245,7 +248,7 @@ impl Mailboxes {
 
     /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
     fn used_bytes(&self) -> u64 {
-        let held_bytes = self.depot.held_bytes();
+        let held_bytes = self.depot.held_bytes() + self.uncommitted.bytes();
         if self.is_disk_full() { held_bytes.max(self.limits.total_bytes_max) } else { held_bytes }
     }
 

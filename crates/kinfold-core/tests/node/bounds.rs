@@ -437,3 +437,18 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
     assert!(world.done(SPARE[1], second), "{:?}", world.operation(SPARE[1], second));
     assert_eq!(world.settled(SPARE[1], "diary"), [b"mine"]);
 }
+
+#[test]
+fn uploads_that_await_their_commit_count_against_a_services_limit() {
+    const TOTAL_BYTES: u64 = 400_000;
+    let (mut world, service) = crate::service::founded(1);
+    world.only(&[]);
+    for relay in PHONES..PHONES + crate::service::RELAYS {
+        world.peers[relay].config.limits.total_bytes_max = TOTAL_BYTES;
+        world.restart(relay);
+    }
+    world.put(OWNER, "film", &bytes(1, 2_000_000));
+    world.only(&[OWNER]);
+    let held_bytes = service.held_bytes();
+    assert!((TOTAL_BYTES / 2..=TOTAL_BYTES).contains(&held_bytes), "it holds {held_bytes} bytes");
+}

@@ -267,6 +267,8 @@ impl Mailbox {
             (self.pass, self.is_old) = (None, false);
         }
         let (bytes_before, bulk) = (replica.journal.total_bytes(), Bulk::of(&replica.journal));
+        let is_shared = relay.depot.is_shared();
+        let digest_before = is_shared.then(|| replica.journal.digest());
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
@@ -280,11 +282,18 @@ impl Mailbox {
             *saved_bytes = Some(bytes_before);
         }
         let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
-        if is_large || relay.depot.is_shared() {
+        let growth_bytes = journal.total_bytes().saturating_sub(bytes_before);
+        // Starting again stores no goods, but the digest shows it.
+        self.effects.is_change |= digest_before.is_some_and(|it| it != journal.digest());
+        if is_large || is_shared {
             self.save(relay)?;
         }
         self.weigh(&relay.cache);
-        self.put_at_stake(relay, is_newly_dirty, now).map(|()| result)
+        self.put_at_stake(relay, is_newly_dirty, now)?;
+        if let Some(stake) = self.changed.as_ref().filter(|_| is_shared && growth_bytes > 0) {
+            relay.uncommitted.count_until(stake, growth_bytes);
+        }
+        Ok(result)
     }
 
     fn put_at_stake(&mut self, relay: &Mailboxes, is_dirty: bool, now: Time) -> Result<()> {
