@@ -1,6 +1,6 @@
 //! A private folder that one store or vault has to itself.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File, Metadata, OpenOptions};
 use std::io::{self, ErrorKind};
 use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, fchown};
@@ -29,8 +29,7 @@ impl Folder {
     /// Locks the folder, first making it and its parents if they are missing.
     pub(crate) fn open(path: &Path) -> Result<Self, DiskError> {
         let path = std::path::absolute(path).at(path)?;
-        create_folders(&path).at(&path)?;
-        let lock = open_private(&path.join("lock")).at(&path)?;
+        let lock = in_folder(&path, || open_private(&path.join("lock"))).at(&path)?;
         Self::lock(path, lock, Duration::ZERO)
     }
 
@@ -46,7 +45,7 @@ impl Folder {
     /// for another holder to let go.
     pub(crate) fn open_bare(path: &Path, patience: Duration) -> Result<Self, DiskError> {
         let path = std::path::absolute(path).at(path)?;
-        let lock = create_folders(&path).and_then(|()| File::open(&path)).at(&path)?;
+        let lock = in_folder(&path, || File::open(&path)).at(&path)?;
         Self::lock(path, lock, patience)
     }
 
@@ -154,16 +153,22 @@ pub(crate) struct Inode(u64, u64);
 
 impl Inode {
     pub(crate) fn of(file: &File) -> io::Result<Self> {
-        file.metadata().map(|found| Self(found.dev(), found.ino()))
+        file.metadata().map(|found| Self::from(&found))
     }
 
     /// The file's length. Fails as [`check_name`] does.
     pub(crate) fn length_at(self, path: &Path) -> Result<u64, DiskError> {
         let named = fs::metadata(path).at(path)?;
-        if Self(named.dev(), named.ino()) != self {
+        if Self::from(&named) != self {
             return Err(DiskError::Failed(format!("{} was replaced while in use", path.display())));
         }
         Ok(named.len())
+    }
+}
+
+impl From<&Metadata> for Inode {
+    fn from(found: &Metadata) -> Self {
+        Self(found.dev(), found.ino())
     }
 }
 
@@ -239,6 +244,19 @@ pub(crate) fn without_read_ahead(file: File) -> io::Result<File> {
     #[cfg(any(target_os = "linux", target_os = "android"))]
     rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random)?;
     Ok(file)
+}
+
+/// Has reads leave the time of access alone, since each would otherwise change the file's inode.
+pub(crate) fn without_access_times(file: File) -> File {
+    // Only the file's owner may ask for that.
+    #[cfg(any(target_os = "linux", target_os = "android"))]
+    rustix::fs::fcntl_setfl(&file, OFlags::NOATIME).ok();
+    file
+}
+
+/// Opens something in the folder at `path`, which is made if it is missing.
+fn in_folder(path: &Path, open: impl Fn() -> io::Result<File>) -> io::Result<File> {
+    open().or_else(|_| create_folders(path).and_then(|()| open()))
 }
 
 fn create_folders(path: &Path) -> io::Result<()> {

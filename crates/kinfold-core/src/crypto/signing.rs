@@ -65,11 +65,11 @@ impl SigningSecret {
         Signature(Public(self.signing().sign(&digest.0).to_bytes()))
     }
 
-    /// Signs the header and claims of a JWS. They are longer than a digest, so no token's signature
-    /// is valid for anything in the protocol.
-    pub(crate) fn sign_token(&self, input: &str) -> [u8; 64] {
-        assert!(input.len() > size_of::<Hash>(), "a token could pass for a digest");
-        self.signing().sign(input.as_bytes()).to_bytes()
+    /// Signs a token or a TLS handshake. Those are longer than a digest, so no such signature is valid
+    /// for anything in the protocol.
+    pub fn sign_text(&self, text: &[u8]) -> [u8; 64] {
+        assert!(text.len() > size_of::<Hash>(), "the text could pass for a digest");
+        self.signing().sign(text).to_bytes()
     }
 
     /// The key to which others seal. It comes from the same seed, but is a separate key.

@@ -59,6 +59,6 @@ impl Claims {
         let header = json!({ "alg": ALGORITHM, "typ": TOKEN_TYPE, "kid": SeatKey(seat.public()) });
         let part = |json: Value| BASE64URL_NOPAD.encode(json.to_string().as_bytes());
         let input = format!("{}.{}", part(header), part(self.0.into()));
-        format!("{input}.{}", BASE64URL_NOPAD.encode(&seat.sign_token(&input)))
+        format!("{input}.{}", BASE64URL_NOPAD.encode(&seat.sign_text(input.as_bytes())))
     }
 }

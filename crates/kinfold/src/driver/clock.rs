@@ -1,5 +1,6 @@
 //! Reading the machine's clocks for a node.
 
+use std::sync::OnceLock;
 use std::time::{Duration, Instant, SystemTime};
 
 use kinfold_core::{Boot, Time};
@@ -22,9 +23,7 @@ pub struct Clock {
 impl Clock {
     /// A clock whose wall time is `offset_s` ahead of the machine's.
     pub fn new(offset_s: i64) -> Self {
-        let boot_id = std::fs::read("/proc/sys/kernel/random/boot_id");
-        let boot_id = boot_id.map_or(0, |id| xxhash_rust::xxh3::xxh3_64(&id));
-        Self { start: Instant::now(), offset_s, slept_s: 0, boot_id }
+        Self { start: Instant::now(), offset_s, slept_s: 0, boot_id: boot_id().unwrap_or(0) }
     }
 
     /// The same as if the machine had slept for `slept_s` more.
@@ -50,4 +49,13 @@ impl Clock {
     pub fn instant(&self, monotonic_ms: u64) -> Option<Instant> {
         self.start.checked_add(Duration::from_millis(monotonic_ms))
     }
+}
+
+/// Names this boot, which no process outlives.
+fn boot_id() -> Option<u64> {
+    static ID: OnceLock<u64> = OnceLock::new();
+    ID.get().copied().or_else(|| {
+        let text = std::fs::read("/proc/sys/kernel/random/boot_id").ok()?;
+        Some(*ID.get_or_init(|| xxhash_rust::xxh3::xxh3_64(&text)))
+    })
 }

@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::inbox::Inbox;
 use super::waiters::{Waiters, answer};
-use super::{Clock, Driver, Input, is_repairable, open};
+use super::{Clock, Driver, Input, is_repairable, open, threads};
 use crate::files::cannot;
 use crate::net::{Directory, Meter, Proxy, Settings};
 use crate::phone::Home;
@@ -81,16 +81,14 @@ impl Handle {
             };
             driver.run(&inputs, &killed)
         };
-        let running = thread::Builder::new()
-            .name("kinfold-node".into())
-            .spawn(move || end.send_replace(Some(run())))
+        let thread = threads::run(move || drop(end.send_replace(Some(run()))))
             .map_err(cannot("start a thread"))?;
         let handle = Self {
             key,
             directory,
             meter,
             proxy,
-            inbox: Inbox { sender, thread: running.thread().clone() },
+            inbox: Inbox { sender, thread },
             process: std::process::id(),
             room: Arc::new(Semaphore::new(CALLS_BYTES_MAX)),
             killed,

@@ -8,6 +8,7 @@ mod clock;
 mod handle;
 mod inbox;
 mod live;
+mod threads;
 mod waiters;
 
 use std::sync::Arc;

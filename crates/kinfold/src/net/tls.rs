@@ -12,21 +12,18 @@ use rustls::crypto::{CryptoProvider, ring};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, NoServerSessionStorage, ResolvesServerCert};
-use rustls::sign::CertifiedKey;
+use rustls::sign::{CertifiedKey, Signer, SigningKey};
 use rustls::{
     AlertDescription, CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName,
-    PeerIncompatible, ServerConfig, SignatureScheme,
+    PeerIncompatible, ServerConfig, SignatureAlgorithm, SignatureScheme,
 };
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
-use zeroize::Zeroizing;
 
 use super::traffic::Metered;
 
 /// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// What precedes an Ed25519 secret key in PKCS #8.
-const SECRET_DER: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
 // rustls deprecates this provider for having no post-quantum key exchange. One would add 2 KB to
 // each handshake, and would hide only who talks to whom: the data is encrypted end to end.
@@ -54,11 +51,33 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn new(secret: &SigningSecret) -> Self {
-        let der = Zeroizing::new([SECRET_DER, &secret.to_bytes()[..]].concat());
-        let signer = ring::sign::any_eddsa_type(&der[..].into()).expect("any seed is a key");
-        let public = signer.public_key().expect("an Ed25519 key has a public half").to_vec();
-        let key = parse_key(&public).expect("it is in the form of RFC 8410");
-        Self { key, signer: Arc::new(CertifiedKey::new(vec![public.into()], signer)) }
+        let (key, signer) = (secret.public(), Arc::new(OwnKey(Arc::new(secret.clone()))));
+        let shown = vec![[PUBLIC_DER, &key].concat().into()];
+        Self { key: PeerKey(key), signer: Arc::new(CertifiedKey::new(shown, signer)) }
+    }
+}
+
+/// Signs with the key that the node has expanded already.
+#[derive(Clone, Debug)]
+struct OwnKey(Arc<SigningSecret>);
+
+impl SigningKey for OwnKey {
+    fn choose_scheme(&self, offered: &[SignatureScheme]) -> Option<Box<dyn Signer>> {
+        offered.contains(&self.scheme()).then(|| Box::new(self.clone()) as _)
+    }
+
+    fn algorithm(&self) -> SignatureAlgorithm {
+        SignatureAlgorithm::ED25519
+    }
+}
+
+impl Signer for OwnKey {
+    fn sign(&self, message: &[u8]) -> Result<Vec<u8>, rustls::Error> {
+        Ok(self.0.sign_text(message).into())
+    }
+
+    fn scheme(&self) -> SignatureScheme {
+        SignatureScheme::ED25519
     }
 }
 

@@ -1,11 +1,17 @@
 //! Watching a phone.
 
+use std::sync::OnceLock;
+
 use kinfold_core::Event;
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::{self, error::RecvError};
 
 /// How far a reader may fall behind before it misses events.
-pub(super) const NOTICES_MAX: usize = 256;
+const NOTICES_MAX: usize = 256;
+
+/// The way to a phone's watchers. It takes no room until there is one.
+#[derive(Default)]
+pub struct Notices(OnceLock<broadcast::Sender<Notice>>);
 
 /// A phone's events, from the moment that [`Phone::events`](crate::Phone::events) was called.
 pub struct Events(pub(super) Option<broadcast::Receiver<Notice>>);
@@ -18,6 +24,16 @@ pub enum Notice {
     Event(Event),
     /// The reader fell 256 events behind, or the disk was reopened. Read again what you show.
     Missed,
+}
+
+impl Notices {
+    pub(super) fn subscribe(&self) -> broadcast::Receiver<Notice> {
+        self.0.get_or_init(|| broadcast::Sender::new(NOTICES_MAX)).subscribe()
+    }
+
+    pub(super) fn send(&self, notice: Notice) {
+        self.0.get().and_then(|watchers| watchers.send(notice).ok());
+    }
 }
 
 impl Events {

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use kinfold_core::{Config, DiskError, EntryKind, Event, Node, PeerKey, Vault, VaultContents};
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 
 use super::Notice;
+use super::events::Notices;
 use super::fence::Fenced;
 use crate::drive::Drive;
 use crate::driver::Start;
@@ -37,7 +37,7 @@ pub struct Home {
     pub cache_bytes: usize,
     pub vault: Option<AppVault>,
     pub on_event: Option<Hook<Event>>,
-    pub notices: broadcast::Sender<Notice>,
+    pub notices: Arc<Notices>,
     /// The last damage that an opening met and repaired, which fails no call.
     pub damage: Arc<Mutex<Option<String>>>,
 }
@@ -83,12 +83,12 @@ impl Home {
         if let Some(hook) = &self.on_event {
             hook.call(&event);
         }
-        self.notices.send(Notice::Event(event)).ok();
+        self.notices.send(Notice::Event(event));
     }
 
     /// The node was opened again after a disk error.
     pub fn reopened(&mut self) {
-        self.notices.send(Notice::Missed).ok();
+        self.notices.send(Notice::Missed);
     }
 
     /// A write found no room. The note outlives this process.

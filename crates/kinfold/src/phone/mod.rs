@@ -12,12 +12,11 @@ mod stale;
 mod succession;
 mod suspension;
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kinfold_core::{Contact, Counters, Node, PeerKey};
 use parking_lot::Mutex;
-use tokio::sync::broadcast;
 
 pub use self::events::{Events, Notice};
 use self::home::AppVault;
@@ -40,7 +39,7 @@ use crate::{Listener, Proxy, Result, SyncReport, Traffic};
 #[derive(Clone)]
 pub struct Phone {
     handle: Arc<Handle>,
-    notices: broadcast::WeakSender<Notice>,
+    notices: Weak<events::Notices>,
     put_room: Arc<PutRoom>,
     damage: Arc<Mutex<Option<String>>>,
 }
@@ -75,10 +74,10 @@ impl Phone {
             config,
             cache_bytes: options.cache_bytes,
             on_event: options.on_event,
-            notices: broadcast::Sender::new(events::NOTICES_MAX),
+            notices: Arc::default(),
             damage: Arc::default(),
         };
-        let (notices, damage) = (home.notices.downgrade(), home.damage.clone());
+        let (notices, damage) = (Arc::downgrade(&home.notices), home.damage.clone());
         let clock = crate::driver::Clock::new(options.clock_offset_s)
             .after_sleep(options.simulated_sleep_s);
         let handle = Handle::start(home, settings, clock, options.online).await?;

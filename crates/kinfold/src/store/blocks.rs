@@ -12,7 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::sectors::Sectors;
 use super::space::Extent;
 use crate::drive::Drive;
-use crate::folder::{At, Folder, Inode, lay_out, open_private};
+use crate::folder::{At, Folder, Inode, lay_out, open_private, without_access_times};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -53,7 +53,7 @@ impl Address {
 impl Blocks {
     pub fn open(folder: &Folder, name: &str, sectors: Arc<Sectors>) -> Result<Self, DiskError> {
         let path = folder.path().join(name);
-        let file = open_private(&path).at(&path)?;
+        let file = open_private(&path).map(without_access_times).at(&path)?;
         let inode = Inode::of(&file).at(&path)?;
         Ok(Self { file, inode, path, drive: folder.drive().clone(), sectors })
     }

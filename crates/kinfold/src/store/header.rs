@@ -16,6 +16,8 @@ const MAGIC: &[u8; 8] = b"KFSTORE\n";
 /// The version of the files' layout.
 const FORMAT: u32 = 3;
 const CHECKED_BYTES: usize = BLOCK_BYTES - 8;
+/// The edition ends within this many bytes.
+const START_BYTES_MAX: usize = 32;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Header {
@@ -51,6 +53,14 @@ impl Header {
         let newest = sound.into_iter().max_by_key(|(header, _)| header.serial);
         let (header, block) = newest.ok_or_else(|| blocks.damaged("has no sound header"))?;
         Ok((header, block, are_same))
+    }
+
+    /// Whether the copy in `block` starts as this one does, and so is of the same checkpoint.
+    pub fn is_in(&self, blocks: &Blocks, block: u32) -> Result<bool, DiskError> {
+        let mut bytes = [0; START_BYTES_MAX];
+        readable(blocks.read_block(block, &mut bytes))?;
+        let found = postcard::from_bytes(&bytes[MAGIC.len() + size_of_val(&FORMAT)..]);
+        Ok(found == Ok((self.serial, self.edition)))
     }
 
     /// Writes one copy.

@@ -11,35 +11,29 @@
 //! A record need not be synced if the vault keeps its redo: the checksum before it, and its changes.
 //! A redo fits only where the log ends with that checksum. So a power loss must never bring another
 //! record to light there. That is why an empty prefix follows the last record, and a record that
-//! replaces anything else is synced.
-
-use std::fs::File;
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
+//! replaces anything else is synced. The redo is a second copy too, so the second file gets such a
+//! record only with the next sync, or as the store closes.
 
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::blocks::readable;
 use super::changes::Recent;
+use super::log_file::LogFile;
 use super::page::malformed;
 use super::sectors::Sectors;
-use crate::folder::{At, Folder, Inode, lay_out, open_private};
+use crate::folder::Folder;
 
 /// A commit syncs only the first.
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
 const PREFIX_BYTES: usize = 12;
-/// A file grows by this many zeros, and is then only overwritten, so that most of its syncs have
-/// no metadata to write.
-const STEP_BYTES: u64 = 32 << 10;
+/// An opening reads this far past the records that it has found.
+const AHEAD_BYTES: usize = 16 << 10;
 
 pub(super) struct Log {
-    paths: [PathBuf; 2],
-    /// The first file, once a write has needed it.
-    file: Option<(File, Inode)>,
-    copy: Option<(File, Inode)>,
+    file: LogFile,
+    copy: LogFile,
     records: Vec<u8>,
-    /// The second file lacks the records from this byte on, because it had no room.
+    /// The second file lacks the records from this byte on, because they have redos or it had no room.
     uncopied: Option<usize>,
     /// The last record's checksum, or the edition.
     seed: u64,
@@ -50,43 +44,55 @@ pub(super) struct Log {
     pub is_unsynced: bool,
     /// Whether neither file has the start of a record that could follow the last.
     is_end_clear: bool,
-    /// The length of the first file.
-    laid_bytes: u64,
 }
 
 impl Log {
-    /// Opens the log, and reads the records that follow `edition`.
+    /// Opens the log, and reads the records that follow `edition`. If a write may have failed, it reads
+    /// the rest of the files too, so that a bad sector there is noticed.
     pub fn open(
         folder: &Folder,
         sectors: &Sectors,
         edition: u64,
+        may_have_failed: bool,
     ) -> Result<(Self, Recent), DiskError> {
-        let paths = FILES.map(|name| folder.path().join(name));
-        let found = [sectors.read_file(&paths[0])?, sectors.read_file(&paths[1])?];
-        let (mut recent, mut records, mut seed) = (Recent::default(), Vec::new(), edition);
-        while let Some((record, checksum)) =
-            found.iter().find_map(|bytes| sound_record(bytes.get(records.len()..)?, seed))
-        {
-            recent.replay(&record[PREFIX_BYTES..]).ok_or_else(malformed)?;
-            records.extend_from_slice(record);
-            seed = checksum;
+        let [file, copy] = FILES.map(|name| LogFile::open(folder.path().join(name)));
+        let files = [file?, copy?];
+        let mut found = files.each_ref().map(|it| Vec::with_capacity(it.length as usize));
+        let ahead = if may_have_failed { [usize::MAX; 2] } else { [AHEAD_BYTES, 0] };
+        let (mut recent, mut seed, mut end, mut is_first_whole) =
+            (Recent::default(), edition, 0, true);
+        let mut source = 0;
+        while let Some(bytes) = found.get_mut(source) {
+            let wanted = record_end(bytes, end);
+            if bytes.len() < wanted.min(files[source].length as usize) {
+                files[source].read_on(sectors, bytes, wanted.saturating_add(ahead[source]))?;
+            } else if let Some(checksum) = bytes.get(end..wanted).and_then(|it| checksum(it, seed))
+            {
+                recent.replay(&bytes[end + PREFIX_BYTES..wanted]).ok_or_else(malformed)?;
+                if let (1, [first, second]) = (source, &mut found) {
+                    first.resize(first.len().max(wanted), 0);
+                    first[end..wanted].copy_from_slice(&second[end..wanted]);
+                    is_first_whole = false;
+                }
+                (seed, end, source) = (checksum, wanted, 0);
+            } else {
+                source += 1;
+            }
         }
-        let is_settled = found.iter().all(|bytes| bytes.starts_with(&records));
-        let ends =
-            found.iter().flat_map(|bytes| bytes.iter().skip(records.len()).take(PREFIX_BYTES));
-        let (is_end_clear, is_unsynced) = (ends.copied().all(|byte| byte == 0), false);
-        let (file, copy, uncopied, laid_bytes) = (None, None, None, found[0].len() as u64);
+        let mut ends = found.iter().flat_map(|bytes| bytes.iter().skip(end).take(PREFIX_BYTES));
+        let (is_end_clear, is_unsynced) = (ends.all(|byte| *byte == 0), false);
+        let ([file, copy], [mut records, second]) = (files, found);
+        records.truncate(end);
+        let is_settled = is_first_whole && second.starts_with(&records);
         let log = Self {
-            paths,
             file,
             copy,
             records,
-            uncopied,
+            uncopied: None,
             seed,
             is_settled,
             is_unsynced,
             is_end_clear,
-            laid_bytes,
         };
         Ok((log, recent))
     }
@@ -94,7 +100,7 @@ impl Log {
     /// The redo of `record` as the next one, unless that must be synced.
     pub fn redo_of(&self, record: &[u8]) -> Option<Vec<u8>> {
         // A power loss would free the room by which the file has grown, and a redo must need none.
-        let fits = self.is_end_clear && self.end_with(record) <= self.laid_bytes;
+        let fits = self.is_end_clear && self.end_with(record) <= self.file.length;
         fits.then(|| [&self.seed.to_le_bytes(), record].concat())
     }
 
@@ -114,9 +120,8 @@ impl Log {
         self.is_settled &= self.ends_as_written(sectors)?;
         self.settle(folder)?;
         if self.is_unsynced && !self.records.is_empty() {
-            let ((file, inode), path) =
-                (open_once(&mut self.file, &self.paths[0])?, &self.paths[0]);
-            folder.drive().sync(file).at(path).and_then(|()| inode.length_at(path))?;
+            self.file.sync(folder).and_then(|()| self.file.check_name())?;
+            self.complete_copy(folder)?;
         }
         self.is_unsynced = false;
         Ok(())
@@ -125,9 +130,11 @@ impl Log {
     /// Writes the records afresh, if a file may lack some or not have them on disk.
     pub fn settle(&mut self, folder: &Folder) -> Result<(), DiskError> {
         if !self.is_settled && !self.records.is_empty() {
-            self.file = None;
-            self.write(folder, 0, FILES.len())?;
+            self.file.close();
+            self.write(folder, 0).and_then(|()| self.file.sync(folder))?;
+            self.write_copy(folder, true)?;
             folder.sync()?;
+            self.is_unsynced = false;
         }
         self.is_settled = true;
         Ok(())
@@ -135,9 +142,9 @@ impl Log {
 
     /// Reads the records again, and notes whether both files still have them.
     pub fn check(&mut self, sectors: &Sectors) -> Result<(), DiskError> {
-        for path in &self.paths {
-            self.is_settled &= sectors.read_file(path)?.starts_with(&self.records);
-        }
+        let copied = &self.records[..self.uncopied.unwrap_or(self.records.len())];
+        self.is_settled &= self.file.starts_with(sectors, &self.records)?;
+        self.is_settled &= self.copy.starts_with(sectors, copied)?;
         Ok(())
     }
 
@@ -158,7 +165,17 @@ impl Log {
         self.settle(folder)?;
         let start = self.records.len();
         self.push(record);
-        self.write(folder, start, is_synced.into())
+        self.write(folder, start)?;
+        self.is_unsynced = !is_synced;
+        if is_synced {
+            self.file.sync(folder).and_then(|()| self.complete_copy(folder))?;
+        }
+        Ok(())
+    }
+
+    /// Gives the second file the records that it lacks, if it has room.
+    pub fn complete_copy(&mut self, folder: &Folder) -> Result<(), DiskError> {
+        self.write_copy(folder, false)
     }
 
     fn push(&mut self, record: &[u8]) {
@@ -171,87 +188,67 @@ impl Log {
     /// Starts again, on top of a new checkpoint.
     pub fn restart(&mut self, edition: u64) {
         (self.records, self.seed, self.is_settled) = (Vec::new(), edition, true);
-        (self.file, self.uncopied) = (None, None);
+        self.file.close();
+        self.uncopied = None;
         (self.is_unsynced, self.is_end_clear) = (false, true);
     }
 
     /// Removes the bytes of earlier records. It must just have [restarted](Self::restart).
     pub fn erase(&mut self, folder: &Folder) -> Result<(), DiskError> {
-        self.laid_bytes = 0;
-        self.paths.iter().try_for_each(|path| {
-            let file = open_private(path).at(path)?;
-            file.set_len(0).and_then(|()| folder.drive().sync(&file)).at(path)
-        })
+        self.file.erase(folder).and_then(|()| self.copy.erase(folder))
     }
 
     /// Whether the first file still has the last bytes that it was given. It has not if it was cut,
     /// or an older copy was written over it.
     fn ends_as_written(&mut self, sectors: &Sectors) -> Result<bool, DiskError> {
         let start = self.records.len().saturating_sub(512);
-        let mut found = vec![0; self.records.len() - start];
-        let (file, _) = open_once(&mut self.file, &self.paths[0])?;
-        let read = readable(sectors.read(file, &self.paths[0], &mut found, start as u64))?;
-        Ok(read.is_some() && found == self.records[start..])
+        self.file.has(sectors, &self.records[start..], start)
     }
 
-    /// Writes the records from byte `start` on to the first file, and if it has room to the second.
-    /// It syncs the first `synced` of the two.
-    fn write(&mut self, folder: &Folder, start: usize, synced: usize) -> Result<(), DiskError> {
-        let [path, copy] = &self.paths;
-        let (file, inode) = open_once(&mut self.file, path)?;
-        let length = inode.length_at(path)?;
-        if length == 0 {
+    /// Writes the records from byte `start` on to the first file.
+    fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
+        self.file.check_name()?;
+        if self.file.length == 0 {
             // A commit syncs only the file, so its name must be on disk before its first byte.
             folder.sync()?;
         }
-        let write = |file: &File, length, index, start| {
-            write_from(file, length, &self.records, start)?;
-            if index < synced { folder.drive().sync(file) } else { Ok(()) }
+        self.uncopied = Some(self.uncopied.map_or(start, |uncopied| uncopied.min(start)));
+        self.file.write(&with_empty_prefix(&self.records[start..]), start)
+    }
+
+    fn write_copy(&mut self, folder: &Folder, is_synced: bool) -> Result<(), DiskError> {
+        let (Some(start), copy) = (self.uncopied, &mut self.copy) else { return Ok(()) };
+        let mut write = || {
+            if copy.check_name().is_err() {
+                // A copy that has been deleted or replaced is opened again.
+                copy.close();
+                copy.check_name()?;
+            }
+            copy.write(&with_empty_prefix(&self.records[start..]), start)?;
+            if is_synced { copy.sync(folder) } else { Ok(()) }
         };
-        write(file, length, 0, start).at(path)?;
-        self.laid_bytes = laid_bytes(length, &self.records);
-        let start = self.uncopied.take().map_or(start, |uncopied| uncopied.min(start));
-        // A copy that has been deleted or replaced is opened again.
-        let known = self.copy.as_ref().and_then(|(_, inode)| inode.length_at(copy).ok());
-        self.copy.take_if(|_| known.is_none());
-        let copied = open_once(&mut self.copy, copy).and_then(|(file, inode)| {
-            write(file, known.map_or_else(|| inode.length_at(copy), Ok)?, 1, start).at(copy)
-        });
-        match copied {
-            Err(DiskError::Full) => self.uncopied = Some(start),
-            written => written?,
+        match write() {
+            Err(DiskError::Full) => {}
+            written => self.uncopied = written.map(|()| None)?,
         }
-        (self.is_unsynced, self.is_end_clear) = (synced == 0, self.uncopied.is_none());
+        self.is_end_clear = self.uncopied.is_none();
         Ok(())
     }
 }
 
-fn open_once<'a>(
-    file: &'a mut Option<(File, Inode)>,
-    path: &Path,
-) -> Result<&'a (File, Inode), DiskError> {
-    let open = || open_private(path).and_then(|file| Inode::of(&file).map(|inode| (file, inode)));
-    let opened = file.take().map_or_else(open, Ok).at(path)?;
-    Ok(file.insert(opened))
+fn with_empty_prefix(records: &[u8]) -> Vec<u8> {
+    [records, &[0; PREFIX_BYTES]].concat()
 }
 
-fn write_from(file: &File, length: u64, records: &[u8], start: usize) -> std::io::Result<()> {
-    lay_out(file, length..laid_bytes(length, records))?;
-    file.write_all_at(&[&records[start..], &[0; PREFIX_BYTES]].concat(), start as u64)
+/// Where the record at `start` ends, or its prefix if `bytes` do not have its length.
+fn record_end(bytes: &[u8], start: usize) -> usize {
+    let length = bytes.get(start..).and_then(<[u8]>::first_chunk);
+    (start + PREFIX_BYTES).saturating_add(length.map_or(0, |it| u32::from_le_bytes(*it) as usize))
 }
 
-/// How long a file of `length` is once it has `records`.
-fn laid_bytes(length: u64, records: &[u8]) -> u64 {
-    let end = (records.len() + PREFIX_BYTES) as u64;
-    if length < end { end.next_multiple_of(STEP_BYTES) } else { length }
-}
-
-/// The record at the start of `bytes` and its checksum, if it is sound and follows `seed`.
-fn sound_record(bytes: &[u8], seed: u64) -> Option<(&[u8], u64)> {
-    let (length, rest) = bytes.split_first_chunk()?;
-    let (checksum, rest) = rest.split_first_chunk()?;
-    let (length, checksum) = (u32::from_le_bytes(*length) as usize, u64::from_le_bytes(*checksum));
-    let changes = rest.get(..length).filter(|changes| !changes.is_empty())?;
-    (xxh3_64_with_seed(changes, seed) == checksum)
-        .then(|| (&bytes[..PREFIX_BYTES + length], checksum))
+/// The checksum of `record`, if it is sound and follows `seed`.
+fn checksum(record: &[u8], seed: u64) -> Option<u64> {
+    let (prefix, changes) = record.split_at_checked(PREFIX_BYTES)?;
+    let checksum = u64::from_le_bytes(*prefix.last_chunk()?);
+    (!changes.is_empty() && xxh3_64_with_seed(changes, seed) == checksum).then_some(checksum)
 }

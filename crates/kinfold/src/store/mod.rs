@@ -24,6 +24,7 @@ mod depot;
 mod header;
 mod import;
 mod log;
+mod log_file;
 mod merge;
 mod page;
 mod salvage;
@@ -253,7 +254,7 @@ impl FileStore {
     }
 
     fn checkpoint(&mut self) -> Result<(), DiskError> {
-        self.check_file()?;
+        self.check_file().and_then(|()| self.tree.check_header())?;
         self.merge(None)?;
         self.tree.checkpoint()?;
         self.tree.blocks.check_name()?;
@@ -409,7 +410,7 @@ impl Store for FileStore {
     fn recheck(&mut self) -> Result<(), DiskError> {
         self.run(|store| {
             store.tree.forget_pages();
-            store.check_file()?;
+            store.check_file().and_then(|()| store.tree.check_header())?;
             store.log.check(&store.sectors)?;
             if !store.is_merged {
                 store.tree.copy_border(&store.folder)?;
@@ -445,7 +446,8 @@ impl Store for FileStore {
 
 impl Drop for FileStore {
     fn drop(&mut self) {
-        if self.is_marked && self.state.is_ok() && self.tree.is_settled && self.log.is_settled {
+        let is_settled = self.state.is_ok() && self.tree.is_settled && self.log.is_settled;
+        if self.is_marked && is_settled && self.log.complete_copy(&self.folder).is_ok() {
             // On failure the mark stays, which costs the next opening a few syncs.
             let _ = self.folder.lock_file().set_len(0);
         }
@@ -492,7 +494,7 @@ fn read(
     let mut tree = Tree::open(folder, TREE, sectors.clone(), cache_bytes)?;
     let state = tree.read_header();
     readable(state.clone())?;
-    let (mut log, recent) = Log::open(folder, sectors, tree.header.edition)?;
+    let (mut log, recent) = Log::open(folder, sectors, tree.header.edition, is_marked)?;
     tree.is_settled &= !is_marked;
     log.is_settled &= !is_marked;
     Ok((tree, log, recent, state))

@@ -104,6 +104,22 @@ impl Sectors {
     }
 
     /// The same, with zeros in place of each block that is damaged.
+    pub fn fill_around_damage(
+        &self,
+        file: &File,
+        path: &Path,
+        buffer: &mut [u8],
+        offset: u64,
+    ) -> Result<(), DiskError> {
+        if readable(self.read(file, path, buffer, offset))?.is_none() {
+            for (at, block) in (offset..).step_by(BLOCK_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES)) {
+                readable(self.read(file, path, block, at))?.unwrap_or_else(|| block.fill(0));
+            }
+        }
+        Ok(())
+    }
+
+    /// The same into a new buffer.
     pub fn read_around_damage(
         &self,
         file: &File,
@@ -112,12 +128,7 @@ impl Sectors {
         offset: u64,
     ) -> Result<Vec<u8>, DiskError> {
         let mut buffer = vec![0; bytes];
-        if readable(self.read(file, path, &mut buffer, offset))?.is_none() {
-            for (at, block) in (offset..).step_by(BLOCK_BYTES).zip(buffer.chunks_mut(BLOCK_BYTES)) {
-                readable(self.read(file, path, block, at))?.unwrap_or_else(|| block.fill(0));
-            }
-        }
-        Ok(buffer)
+        self.fill_around_damage(file, path, &mut buffer, offset).map(|()| buffer)
     }
 
     /// The same for a whole file. One that is missing is empty.

@@ -91,13 +91,21 @@ impl Tree {
     /// how many blocks it has.
     pub fn check_file(&mut self) -> Result<u64, DiskError> {
         let count = self.blocks.check_name()?;
-        let Some(saved) = &self.saved else { return Ok(count) };
+        match &self.saved {
+            Some(saved) if saved.is_in(&self.blocks, self.header_block)? => Ok(count),
+            _ => self.check_header().map(|()| count),
+        }
+    }
+
+    /// Reads both copies of the header again, and notes whether one needs mending.
+    pub fn check_header(&mut self) -> Result<(), DiskError> {
+        let Some(saved) = &self.saved else { return Ok(()) };
         let found = readable(Header::read(&self.blocks))?;
         if found.as_ref().is_some_and(|(header, ..)| header.edition != saved.edition) {
             return Err(DiskError::Failed("the store was overwritten while in use".into()));
         }
         self.is_settled &= found.is_some_and(|(.., are_same)| are_same);
-        Ok(count)
+        Ok(())
     }
 
     /// Gives back the room of pages that were written past the file's end and never committed.

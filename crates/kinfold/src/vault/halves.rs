@@ -15,6 +15,7 @@ use kinfold_core::crypto::Erased;
 
 use super::log::{self, LOG_BYTES, Log, Secret};
 use super::origin::Place;
+use super::reading::Reading;
 use super::slot::Slot;
 use crate::drive::Drive;
 use crate::folder::{At, Inode, lay_out, unless_full, without_read_ahead};
@@ -75,52 +76,64 @@ impl Halves {
         let file = File::options().read(true).write(true).open(path);
         let mut halves = Self::new(file.and_then(without_read_ahead).at(path)?, drive, path)?;
         halves.half_bytes = halves.file.metadata().at(path)?.len() as usize / 2;
-        let (bytes, failure) = halves.read_around_failures();
-        let (found, failure): ([&[u8]; 2], _) =
-            (bytes.0.split_at(halves.half_bytes).into(), failure.at(path));
-        let sound = [Slot::decode(found[0])?, Slot::decode(found[1])?];
+        let mut file =
+            Reading { file: &halves.file, half_bytes: halves.half_bytes, failure: Ok(()) };
+        let found = file.slots();
+        let sound = [Slot::decode(&found[0].0)?, Slot::decode(&found[1].0)?];
         let are_sound = sound.iter().all(Option::is_some);
-        let sound = (0..).zip(sound).filter_map(|(half, slot)| Some((half, slot?)));
+        let sound = (0_usize..).zip(sound).filter_map(|(half, slot)| Some((half, slot?)));
         let Some((half, slot)) = sound.min_by_key(|(_, slot)| Reverse(slot.serial)) else {
-            failure?;
+            file.failure.at(path)?;
             return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
         };
         halves.used_bytes = slot.bytes;
         halves.log = slot.secret.as_ref().map(|secret| Log::new(secret, slot.bytes));
         let (mut entries, mut cells, mut last_cells) = (Vec::new(), Vec::new(), 0..0);
-        while let Some(entry) = halves.log.as_mut().and_then(|log| log.read(found, &mut cells)) {
+        while let Some(entry) = halves.log.as_mut().and_then(|log| log.read(&mut file, &mut cells))
+        {
             entries.push(entry);
             last_cells = last_cells.end..cells.len();
         }
-        // An entry that was cut short must never be completed by a later one's cells.
-        cells[last_cells.end..].fill(&ZEROS);
         let newest = Newest { slot, entries };
         // The part that could not be read may have what the name says, and an error that passes must
         // cost no seat.
         if newest.serial() < named {
-            failure?;
+            file.failure.at(path)?;
         }
         // A write that is ahead of the name may be readable and yet not on disk, so a sound other half
         // must outlast its mending. In any other case it is the slot's own half that must not be torn.
         let is_slot_ahead = newest.slot.serial > named;
         let first = if is_slot_ahead && are_sound { half } else { 1 - half };
         halves.unmatched = [first, 1 - first].map(|to| {
-            let mut wanted = Vec::from_iter(
-                found[half][..newest.slot.bytes].chunks(BLOCK_BYTES).map(|it| (it, is_slot_ahead)),
-            );
-            wanted.resize(halves.half_bytes.div_ceil(BLOCK_BYTES), (&[], false));
-            for (log, (index, cell)) in halves.log.iter().cycle().zip(cells.iter().enumerate()) {
-                if let Some(block) = wanted.get_mut(log.offset(to, index) / BLOCK_BYTES) {
-                    *block = (cell, newest.serial() > named && last_cells.contains(&index));
-                }
-            }
-            differences(halves.offset(to), found[to], wanted)
+            let slot = found[half].0[..newest.slot.bytes].chunks(BLOCK_BYTES);
+            let blocks = (0..).step_by(BLOCK_BYTES).zip(found[to].0.chunks(BLOCK_BYTES)).zip(slot);
+            let blocks = blocks.filter_map(|((at, found), start)| {
+                let is_same = found.strip_prefix(start).is_some_and(|rest| ZEROS.starts_with(rest));
+                (is_slot_ahead || !is_same)
+                    .then(|| (at, [start, &ZEROS[start.len()..found.len()]].concat()))
+            });
+            let cells = cells.iter().enumerate().filter_map(|(index, cell)| {
+                let is_doubted = newest.serial() > named && last_cells.contains(&index);
+                let bytes = match index < last_cells.end {
+                    true => (is_doubted || cell.lacking == Some(to)).then(|| cell.bytes.clone())?,
+                    // An entry that was cut short must never be completed by a later one's cells.
+                    false => ZEROS.into(),
+                };
+                let at = halves.log.as_ref()?.offset(to, index);
+                (at + BLOCK_BYTES <= halves.half_bytes).then_some((at, bytes))
+            });
+            let all = blocks.chain(cells);
+            all.map(|(at, bytes)| (halves.offset(to) + at as u64, Erased(bytes))).collect()
         });
         Ok((halves, newest))
     }
 
-    /// Makes both halves hold the newest slot and its log on disk, and nothing else that can be read.
-    pub fn mend(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
+    pub fn needs_mending(&self) -> bool {
+        self.unmatched.iter().any(|blocks| !blocks.is_empty())
+    }
+
+    /// Makes both halves hold the newest slot and its log on disk.
+    fn mend(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
         for blocks in self.unmatched.iter().filter(|blocks| !blocks.is_empty()) {
             let written = blocks.iter().try_for_each(|(at, it)| self.file.write_all_at(&it.0, *at));
             written.and_then(|()| self.flush(drive)).at(path)?;
@@ -138,7 +151,7 @@ impl Halves {
         serial: u64,
         blob: &[u8],
     ) -> Result<(), DiskError> {
-        self.mend(drive, path)?;
+        self.sweep(drive, path)?;
         let (slot_bytes, mut secret) = (Slot::length(blob), Secret::default());
         getrandom::fill(&mut *secret).map_err(|why| DiskError::Failed(why.to_string()))?;
         self.log = Some(Log::new(&secret, slot_bytes));
@@ -182,18 +195,26 @@ impl Halves {
         self.file.sync_data().at(path)
     }
 
-    /// Both halves, with ones in place of each block that cannot be read, and the last such error.
-    fn read_around_failures(&self) -> (Erased, io::Result<()>) {
-        let (mut bytes, mut failure) = (Erased(vec![0; 2 * self.half_bytes]), Ok(()));
-        if self.file.read_exact_at(&mut bytes.0, 0).is_err() {
-            for (at, block) in (0..).step_by(BLOCK_BYTES).zip(bytes.0.chunks_mut(BLOCK_BYTES)) {
-                if let Err(error) = self.file.read_exact_at(block, at) {
-                    block.fill(u8::MAX);
-                    failure = Err(error);
-                }
-            }
-        }
-        (bytes, failure)
+    /// Mends the file, and zeroes each block that is neither the slot's nor a cell of some log. A write
+    /// that was cut short may have left keys there, which a later blob erases.
+    pub fn sweep(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
+        self.mend(drive, path)?;
+        let mut file = Reading { file: &self.file, half_bytes: self.half_bytes, failure: Ok(()) };
+        let start = self.used_bytes.next_multiple_of(BLOCK_BYTES);
+        self.unmatched = [0, 1].map(|half| {
+            let rest = file.bytes(half, start, self.half_bytes);
+            let blocks = (start..).step_by(BLOCK_BYTES).zip(rest.0.chunks(BLOCK_BYTES));
+            let remains = blocks.filter(|(at, block)| {
+                !self.log.as_ref().is_some_and(|log| log.has_cell_at(half, *at))
+                    && !ZEROS.starts_with(block)
+                    && log::checked(block).is_none()
+            });
+            let zeros = |(at, block): (_, &[u8])| {
+                (self.offset(half) + at as u64, Erased(vec![0; block.len()]))
+            };
+            remains.map(zeros).collect()
+        });
+        self.mend(drive, path)
     }
 
     /// The file grows in place. A new file would leave this one whole wherever a backup has a hard
@@ -218,17 +239,4 @@ impl Halves {
     fn offset(&self, half: usize) -> u64 {
         (half * self.half_bytes) as u64
     }
-}
-
-/// The blocks to write to the half at `offset`, which was `found` so. For each block, `wanted` has the
-/// bytes before its zeros, and whether it is in doubt. An unused block may keep a cell of an earlier log.
-fn differences(offset: u64, found: &[u8], wanted: Vec<(&[u8], bool)>) -> Vec<(u64, Erased)> {
-    let blocks = (offset..).step_by(BLOCK_BYTES).zip(found.chunks(BLOCK_BYTES)).zip(wanted);
-    let differing = blocks.filter(|((_, found), (start, is_doubted))| {
-        let is_same = found.strip_prefix(*start).is_some_and(|rest| ZEROS.starts_with(rest));
-        *is_doubted || !(is_same || (start.is_empty() && log::checked(found).is_some()))
-    });
-    Vec::from_iter(differing.map(|((at, found), (start, _))| {
-        (at, Erased(start.iter().chain(&ZEROS).take(found.len()).copied().collect()))
-    }))
 }

@@ -11,6 +11,7 @@ use kinfold_core::crypto::{DataKey, Erased};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::halves::{BLOCK_BYTES, BLOCK_BYTES_MAX};
+use super::reading::Reading;
 
 /// The room of a log, in each half.
 pub(super) const LOG_BYTES: usize = CELLS * BLOCK_BYTES;
@@ -36,6 +37,12 @@ pub(super) struct Log {
     last_checksum: [u8; CHECKSUM_BYTES],
 }
 
+/// A sound cell, and the half that does not have it.
+pub(super) struct Cell {
+    pub bytes: Vec<u8>,
+    pub lacking: Option<usize>,
+}
+
 impl Log {
     /// The empty log after a slot of `slot_bytes`.
     pub fn new(secret: &Secret, slot_bytes: usize) -> Self {
@@ -52,6 +59,10 @@ impl Log {
     pub fn offset(&self, half: usize, cell: usize) -> usize {
         let place = if half == 0 { cell } else { cell % BLOCKS * CELLS_TOGETHER + cell / BLOCKS };
         self.start + place * BLOCK_BYTES
+    }
+
+    pub fn has_cell_at(&self, half: usize, offset: usize) -> bool {
+        (0..self.cells).any(|cell| self.offset(half, cell) == offset)
     }
 
     /// The longest entry that fits, in halves of `half_bytes`.
@@ -81,20 +92,22 @@ impl Log {
         entry.chunks(PART_BYTES).map(write_cell).collect()
     }
 
-    /// Goes past the next entry, if each of its cells is in one of the `halves`. The cells that it
+    /// Goes past the next entry, if each of its cells is in one of the halves. The cells that it
     /// finds are added to `cells`, also those of an entry that was cut short.
-    pub fn read<'a>(&mut self, halves: [&'a [u8]; 2], cells: &mut Vec<&'a [u8]>) -> Option<Erased> {
+    pub fn read(&mut self, file: &mut Reading, cells: &mut Vec<Cell>) -> Option<Erased> {
         let (mut after, mut entry) = (self.clone(), Erased(Vec::new()));
         while after.cells < CELLS {
-            let (cell, plain) = [0, 1].into_iter().find_map(|half| {
-                let cell =
-                    halves[half].get(after.offset(half, after.cells)..)?.get(..BLOCK_BYTES)?;
-                let (length, rest) = checked(cell)?.split_first_chunk()?;
+            let mut found =
+                [0, 1].map(|half| file.bytes(half, after.offset(half, after.cells), BLOCK_BYTES));
+            let (half, plain) = (0..).zip(&found).find_map(|(half, cell)| {
+                let (length, rest) = checked(&cell.0)?.split_first_chunk()?;
                 let cipher = rest.get(..u16::from_le_bytes(*length).into())?;
-                Some((cell, Erased(after.key.decrypt(&after.last_checksum, cipher)?)))
+                Some((half, Erased(after.key.decrypt(&after.last_checksum, cipher)?)))
             })?;
-            cells.push(cell);
-            (after.cells, after.last_checksum) = (after.cells + 1, *cell.first_chunk()?);
+            let lacking = (found[0].0 != found[1].0).then_some(1 - half);
+            let bytes = std::mem::take(&mut found[half].0);
+            (after.cells, after.last_checksum) = (after.cells + 1, *bytes.first_chunk()?);
+            cells.push(Cell { bytes, lacking });
             let (is_last, part) = plain.0.split_first()?;
             entry.0.extend_from_slice(part);
             if *is_last == 1 {

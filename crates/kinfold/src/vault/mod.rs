@@ -14,6 +14,7 @@
 mod halves;
 mod log;
 mod origin;
+mod reading;
 mod sealed;
 mod slot;
 
@@ -106,7 +107,7 @@ impl FileVault {
             && let Some(mut halves) =
                 found.original.take_if(|_| found.is_current && found.serial > named)
         {
-            halves.mend(self.folder.drive(), &self.path(named))?;
+            halves.sweep(self.folder.drive(), &self.path(named))?;
             found = self.finish(halves, named, found.serial, true)?;
         }
         Ok((found, newest))
@@ -123,8 +124,9 @@ impl FileVault {
         self.folder.relock()?;
         let (mut found, newest) = self.read_and_finish()?;
         let (is_current, path) = (found.is_current, self.path(found.serial));
-        if let Some(halves) = found.original.as_mut().filter(|_| is_current) {
-            unless_full(halves.mend(self.folder.drive(), &path))?;
+        if let Some(halves) = found.original.as_mut().filter(|it| is_current && it.needs_mending())
+        {
+            unless_full(halves.sweep(self.folder.drive(), &path))?;
         }
         self.found = Some(found);
         let Some(Newest { mut slot, entries }) = newest else {

@@ -48,6 +48,11 @@ impl Slot {
         HEADER_BYTES + blob.len() + TRAILER_BYTES + CHECKSUM_BYTES
     }
 
+    /// The bytes that the slot at the start of `half` takes, if its header is sound.
+    pub(super) fn claimed_bytes(half: &[u8]) -> Option<usize> {
+        Header::parse(half)?.body_bytes.checked_add(HEADER_BYTES + CHECKSUM_BYTES)
+    }
+
     /// The slot, and then zeros up to `padded_bytes`.
     pub(super) fn encode(
         serial: u64,
