@@ -271,7 +271,7 @@ BUGS: dict[str, list[Edit]] = {
             "self.unbound.moving = Moving::Finished { gone, unlock }; self.is_spent = true; "
             "self.store_vault()",
         ),
-        Edit("node/mod.rs", "self.home.check_not_moving()?; let tick", "let tick"),
+        Edit("node/mod.rs", "self.home.check_not_moving()?; let mut journal", "let mut journal"),
     ],
     # R19: a copy of a frozen phone can still give the key, though its original may have cancelled.
     "copy-keeps-the-key": [Edit("node/home/binding.rs", "keeper = keeper.thawed()?;", "")],

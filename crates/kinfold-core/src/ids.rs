@@ -4,6 +4,8 @@ use std::cmp::Ordering;
 use std::fmt;
 use std::str::FromStr;
 
+use postcard::ser_flavors::io::WriteFlavor;
+use postcard::ser_flavors::{Flavor, Slice};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 /// Defines a 32-byte name: raw bytes in binary formats, hex in readable ones.
@@ -13,10 +15,11 @@ macro_rules! name {
         #[derive(Clone, Copy, Default, PartialEq, Eq, std::hash::Hash)]
         pub struct $name(pub [u8; 32]);
 
-        /// The order of the bytes. The first one nearly always decides, which spares a call.
+        /// The order of the bytes. Comparing them as numbers spares a call.
         impl Ord for $name {
+            #[inline]
             fn cmp(&self, other: &Self) -> Ordering {
-                self.0[0].cmp(&other.0[0]).then_with(|| self.0.cmp(&other.0))
+                halves(&self.0).cmp(&halves(&other.0))
             }
         }
 
@@ -94,14 +97,16 @@ name! {
     SeatKey
 }
 
+#[inline]
+fn halves(name: &[u8; 32]) -> (u128, u128) {
+    let (halves, _) = name.as_chunks();
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
+}
+
 impl Hash {
     /// Hashes the binary encoding of `value` under `domain`.
     pub fn of(domain: &str, value: &impl Serialize) -> Self {
-        // Most values are short, and so need no allocation.
-        Self(match postcard::to_slice(&(domain, value), &mut [0; 512]) {
-            Ok(bytes) => blake3::hash(bytes).into(),
-            Err(_) => blake3::hash(&encode(&(domain, value))).into(),
-        })
+        Self(with_encoding::<512, _>(&(domain, value), blake3::hash).into())
     }
 
     /// The first eight bytes, for places where a collision costs only time.
@@ -170,7 +175,49 @@ pub(crate) fn encode(value: &(impl Serialize + ?Sized)) -> Vec<u8> {
 
 /// Appends the encoding of `value` to `bytes`.
 pub(crate) fn encode_into(bytes: &mut Vec<u8>, value: &(impl Serialize + ?Sized)) {
-    postcard::to_io(value, bytes).expect("a vector takes any length");
+    let appender = Bytewise(WriteFlavor::new(bytes));
+    postcard::serialize_with_flavor(value, appender).expect("a vector takes any length");
+}
+
+/// Shows `look` the encoding of `value`. That needs no allocation if it has at most `BYTES`.
+pub(crate) fn with_encoding<const BYTES: usize, T>(
+    value: &impl Serialize,
+    look: impl FnOnce(&[u8]) -> T,
+) -> T {
+    match postcard::serialize_with_flavor(value, Bytewise(Slice::new(&mut [0; BYTES]))) {
+        Ok(bytes) => look(bytes),
+        Err(_) => {
+            // A run is large. A buffer that grew to fit it would leave as much again in holes.
+            let mut bytes = Vec::with_capacity(encoded_bytes(value));
+            encode_into(&mut bytes, value);
+            look(&bytes)
+        }
+    }
+}
+
+pub(crate) fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::experimental::serialized_size(value).unwrap_or(0)
+}
+
+/// Most numbers take one byte, which is not worth a call of `memcpy`.
+struct Bytewise<F>(F);
+
+impl<F: Flavor> Flavor for Bytewise<F> {
+    type Output = F::Output;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.try_push(byte)
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        if let [byte] = bytes { self.0.try_push(*byte) } else { self.0.try_extend(bytes) }
+    }
+
+    fn finalize(self) -> postcard::Result<F::Output> {
+        self.0.finalize()
+    }
 }
 
 /// Decodes `bytes`, all of which must be used.

@@ -7,14 +7,18 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use smallvec::SmallVec;
 
 use crate::crypto::DataKey;
-use crate::ids::{decode, encode_into};
+use crate::ids::{decode, encoded_bytes, with_encoding};
 use crate::packed::Seal;
 use crate::{DiskError, Error, KeyRange, Result, Store, Visitor};
 
 /// The version of this layout.
 pub(crate) const STORE_VERSION: u32 = 4;
+
+/// Most rows are shorter than this.
+const ROW_BYTES: usize = 2 << 10;
 
 /// The first key after the node's own rows. A device keeps each pending run on both sides of it.
 pub const BORDER_KEY: [u8; 5] = [0, 0, 0, 0, 1];
@@ -138,8 +142,9 @@ pub(crate) enum Table {
     SecondCopy = 93,
 }
 
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct RowKey(Vec<u8>);
+/// All keys but those of a device's index fit in place.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct RowKey(SmallVec<[u8; 64]>);
 
 /// The store, with values encoded and decoded.
 pub(crate) struct Rows {
@@ -202,23 +207,28 @@ impl Growth {
     }
 }
 
+/// A derived one would copy byte by byte.
+impl Clone for RowKey {
+    fn clone(&self) -> Self {
+        self.0[..].into()
+    }
+}
+
 impl From<&[u8]> for RowKey {
     fn from(key: &[u8]) -> Self {
-        Self(key.to_vec())
+        Self(SmallVec::from_slice(key))
     }
 }
 
 impl From<RowKey> for Vec<u8> {
     fn from(key: RowKey) -> Self {
-        key.0
+        key.0.into_vec()
     }
 }
 
 impl RowKey {
     pub fn journal(number: u64) -> Self {
-        let mut key = Vec::with_capacity(64);
-        key.extend_from_slice(&number.to_be_bytes()[3..]);
-        Self(key)
+        number.to_be_bytes()[3..].into()
     }
 
     pub fn new(number: u64, table: Table) -> Self {
@@ -240,7 +250,7 @@ impl RowKey {
 
     /// A copy with `part` added.
     pub fn join(&self, part: &[u8]) -> Self {
-        Self(Vec::with_capacity(self.0.len() + part.len() + 1)).bytes(&self.0).bytes(part)
+        self.clone().bytes(part)
     }
 
     /// The first key after this one.
@@ -250,7 +260,7 @@ impl RowKey {
 
     /// The first key after all that start with this one.
     pub fn end(mut self) -> Self {
-        while self.0.pop_if(|byte| *byte == u8::MAX).is_some() {}
+        self.0.truncate(self.0.iter().rposition(|byte| *byte < u8::MAX).map_or(0, |last| last + 1));
         if let Some(last) = self.0.last_mut() {
             *last += 1;
         }
@@ -259,7 +269,7 @@ impl RowKey {
 
     /// Whether any key in `range` starts with this one.
     pub fn starts_any_of(&self, range: &KeyRange) -> bool {
-        self.0 <= *range.end() && *range.start() < self.clone().end().0
+        *self.0 <= **range.end() && **range.start() < *self.clone().end().0
     }
 
     /// What follows `prefix` in this key.
@@ -306,7 +316,7 @@ impl Rows {
         let rows = self.store.scan(&from.0, &to.0, count)?.into_iter();
         rows.map(|(key, bytes)| {
             let (value, _) = postcard::take_from_bytes(&bytes).map_err(|_| unreadable())?;
-            Ok((RowKey(key), value))
+            Ok((RowKey(key.into()), value))
         })
         .collect()
     }
@@ -330,7 +340,11 @@ impl Rows {
 
     /// The first row in a range, as it is stored.
     pub fn first_bytes(&mut self, from: &RowKey, to: &RowKey) -> Result<Option<(RowKey, Vec<u8>)>> {
-        Ok(self.store.scan(&from.0, &to.0, 1)?.pop().map(|(key, bytes)| (RowKey(key), bytes)))
+        Ok(self
+            .store
+            .scan(&from.0, &to.0, 1)?
+            .pop()
+            .map(|(key, bytes)| (RowKey(key.into()), bytes)))
     }
 
     /// The first row in a range of sealed rows, opened. One that is `often` read stays in memory.
@@ -372,27 +386,38 @@ impl Rows {
         let (mut bytes, mut rest) = (0, None);
         self.store.visit(&from, &[u8::MAX], &mut |key, value| {
             bytes += (key.len() + value.len()) as u64;
-            rest = (bytes >= bytes_max).then(|| RowKey(key.to_vec()).next().0);
+            rest = (bytes >= bytes_max).then(|| RowKey::from(key).next().into());
             rest.is_none()
         })?;
         Ok(rest)
     }
 
     pub fn put(&mut self, key: &RowKey, value: &impl Serialize) -> Result<()> {
-        // A run is large. A buffer that grew to fit it would leave as much again in holes.
-        let mut bytes = Vec::with_capacity(encoded_bytes(value));
-        encode_into(&mut bytes, value);
-        self.put_bytes(key, &bytes)
+        with_encoding::<ROW_BYTES, _>(value, |bytes| self.put_bytes(key, bytes))
+    }
+
+    /// The same without a read, for a row that is known to take `before_bytes`, or 0 if there is none.
+    pub fn put_over(
+        &mut self,
+        key: &RowKey,
+        value: &impl Serialize,
+        before_bytes: u64,
+    ) -> Result<()> {
+        with_encoding::<ROW_BYTES, _>(value, |bytes| self.write(key, bytes, Some(before_bytes)))
     }
 
     pub fn put_bytes(&mut self, key: &RowKey, value: &[u8]) -> Result<()> {
-        self.count(key, key.0.len() + value.len())?;
+        self.write(key, value, None)
+    }
+
+    fn write(&mut self, key: &RowKey, value: &[u8], before_bytes: Option<u64>) -> Result<()> {
+        self.count(key, before_bytes, key.0.len() + value.len())?;
         self.dirty = Dirty::Yes;
         Ok(self.store.put(&key.0, value)?)
     }
 
     pub fn delete(&mut self, key: &RowKey) -> Result<()> {
-        self.count(key, 0)?;
+        self.count(key, None, 0)?;
         self.delete_range(key, &key.clone().next())
     }
 
@@ -464,21 +489,21 @@ impl Rows {
         self.growth.values().map(|growth| growth.fact_bytes + growth.chain_bytes).sum()
     }
 
+    fn row_bytes(&mut self, key: &RowKey) -> Result<u64> {
+        Ok(self.store.get(&key.0)?.map_or(0, |value| key.0.len() + value.len()) as u64)
+    }
+
     /// Notes that the row under `key` is about to take `bytes`.
-    fn count(&mut self, key: &RowKey, bytes: usize) -> Result<()> {
+    fn count(&mut self, key: &RowKey, before_bytes: Option<u64>, bytes: usize) -> Result<()> {
         let mut growth = self.growth(key.journal_number());
         if let Some(share) = growth.share(&key.0) {
-            let before = self.store.get(&key.0)?.map_or(0, |value| key.0.len() + value.len());
+            let before = before_bytes.map_or_else(|| self.row_bytes(key), Ok)?;
             *share += bytes as i64 - before as i64;
             self.has_dropped |= before > 0 && key.0.get(5) == Some(&(Table::Segment as u8));
             self.growth.insert(key.journal_number(), growth);
         }
         Ok(())
     }
-}
-
-fn encoded_bytes(value: &impl Serialize) -> usize {
-    postcard::experimental::serialized_size(value).unwrap_or(0)
 }
 
 pub(crate) fn missing() -> Error {

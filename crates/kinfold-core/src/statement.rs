@@ -236,34 +236,45 @@ impl Statement {
         )
     }
 
+    pub fn kind(&self) -> Kind {
+        match &self.body {
+            Body::Vote { .. } => Kind::Vote,
+            Body::Proposal(_) => Kind::Proposal,
+            Body::Ready(_) => Kind::Ready,
+            Body::Closing(_) | Body::ClosingWithHandover(_) => Kind::Closing,
+            Body::KeyShares { .. } => Kind::KeyShares,
+            Body::Receipt { .. } => Kind::Receipt,
+            Body::Stance(_) => Kind::Stance,
+            Body::Objections(_) => Kind::Objections,
+            Body::SeatLost => Kind::SeatLost,
+            Body::Challenge { .. } => Kind::Challenge,
+            Body::Proof { .. } | Body::BareProof { .. } | Body::OldProof { .. } => Kind::Proof,
+            Body::Behind(_) => Kind::Behind,
+            Body::Waits { .. } | Body::Dates { .. } => Kind::Waits,
+            Body::Unready(_) => Kind::Unready,
+            Body::Revoked => Kind::Revoked,
+            Body::Card(_) => Kind::Card,
+            Body::CardKey(_) => Kind::CardKey,
+            Body::Handover { .. } | Body::BareHandover(_) => Kind::Handover,
+            Body::Envelope(it) => Kind::Envelope(it.topic),
+        }
+    }
+
     pub fn slot(&self) -> Slot {
-        let (kind, detail) = match &self.body {
-            Body::Vote { .. } => (Kind::Vote, 0),
-            Body::Proposal(proposal) => (Kind::Proposal, proposal.id().hash.short()),
-            Body::Ready(proposal) => (Kind::Ready, proposal.hash.short()),
-            Body::Closing(closing) | Body::ClosingWithHandover(closing) => {
-                (Kind::Closing, closing.proposal.hash.short())
-            }
-            Body::KeyShares { page, .. } => (Kind::KeyShares, *page),
-            Body::Receipt { lane, .. } => (Kind::Receipt, *lane as u64),
-            Body::Stance(_) => (Kind::Stance, 0),
-            Body::Objections(_) => (Kind::Objections, 0),
-            Body::SeatLost => (Kind::SeatLost, 0),
-            Body::Challenge { .. } => (Kind::Challenge, 0),
+        let detail = match &self.body {
+            Body::Proposal(proposal) => proposal.id().hash.short(),
+            Body::Ready(proposal) | Body::Unready(proposal) => proposal.hash.short(),
+            Body::Closing(it) | Body::ClosingWithHandover(it) => it.proposal.hash.short(),
+            Body::KeyShares { page, .. } => *page,
+            Body::Receipt { lane, .. } => *lane as u64,
             Body::Proof { device, .. }
             | Body::BareProof { device, .. }
-            | Body::OldProof { device, .. } => (Kind::Proof, Hash(device.0).short()),
-            Body::Behind(_) => (Kind::Behind, 0),
-            Body::Waits { .. } => (Kind::Waits, 0),
-            Body::Dates { .. } => (Kind::Waits, 1),
-            Body::Unready(proposal) => (Kind::Unready, proposal.hash.short()),
-            Body::Revoked => (Kind::Revoked, 0),
-            Body::Card(_) => (Kind::Card, 0),
-            Body::CardKey(_) => (Kind::CardKey, 0),
-            Body::Handover { .. } | Body::BareHandover(_) => (Kind::Handover, 0),
+            | Body::OldProof { device, .. } => Hash(device.0).short(),
+            Body::Dates { .. } => 1,
             Body::Envelope(it) => return it.topic.slot(self.author, it.device),
+            _ => 0,
         };
-        Slot::new(self.epoch, kind, self.author, detail)
+        Slot::new(self.epoch, self.kind(), self.author, detail)
     }
 
     /// Whether it says that a seat is gone, which anyone may pass on.

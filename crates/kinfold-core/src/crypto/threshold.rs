@@ -7,10 +7,10 @@
 use std::fmt;
 use std::sync::LazyLock;
 
-use blstrs::{Bls12, Compress, G1Affine, G1Projective, G2Affine, G2Prepared, G2Projective, Scalar};
+use blst::blst_fp12;
+use blstrs::{Compress, G1Affine, G1Projective, G2Affine, G2Projective, Scalar};
 use ff::Field;
 use group::Group as _;
-use pairing::{MillerLoopResult, MultiMillerLoop};
 use serde::{Deserialize, Serialize};
 use zeroize::{Zeroize, Zeroizing};
 
@@ -225,12 +225,14 @@ impl Point {
 
     /// Whether this is `hashed` times the secret of `key`.
     fn verify(&self, key: G2Affine, hashed: &G1Affine) -> bool {
-        static MINUS_ONE: LazyLock<G2Prepared> =
-            LazyLock::new(|| G2Affine::from(-G2Projective::generator()).into());
+        static MINUS_ONE: LazyLock<G2Affine> =
+            LazyLock::new(|| (-G2Projective::generator()).into());
         self.checked().is_some_and(|signature| {
+            // One loop for both pairs shares its squarings. It takes no zero, and a zero key signs nothing.
+            let keys = [*MINUS_ONE.as_ref(), *key.as_ref()];
             let product =
-                Bls12::multi_miller_loop(&[(&signature, &MINUS_ONE), (hashed, &key.into())]);
-            product.final_exponentiation().is_identity().into()
+                || blst_fp12::miller_loop_n(&keys, &[*signature.as_ref(), *hashed.as_ref()]);
+            key != G2Affine::default() && product().final_exp() == blst_fp12::default()
         })
     }
 }
@@ -275,15 +277,18 @@ fn lock_key(left: &G1Affine, right: &G2Affine, ephemeral: &Public<96>) -> Option
 
 /// The public key of guardian `index`'s share.
 fn share_key(commitments: &[G2Affine], index: usize) -> G2Projective {
-    // The factor is public and has a few bits, where the library would take all 255 steps.
     let x = abscissa(index);
-    let times_x = |point: G2Projective| {
-        (0..=x.ilog2()).rfold(G2Projective::identity(), |sum, bit| match x >> bit & 1 {
+    commitments.iter().rfold(G2Projective::identity(), |sum, term| times(sum, x) + term)
+}
+
+/// For a factor that is public and has a few bits, where the library would take all 255 steps.
+fn times<P: group::Group>(point: P, factor: u64) -> P {
+    (0..u64::BITS - factor.leading_zeros()).rfold(P::identity(), |sum, bit| {
+        match factor >> bit & 1 {
             0 => sum.double(),
             _ => sum.double() + point,
-        })
-    };
-    commitments.iter().rfold(G2Projective::identity(), |sum, term| times_x(sum) + term)
+        }
+    })
 }
 
 fn is_good(commitments: &[G2Affine], hashed: &G1Affine, (index, part): &(usize, Partial)) -> bool {
@@ -312,16 +317,24 @@ fn weighted_sum(
 
 /// Lagrange interpolation at 0. The caller checks the result, so the parts skip the subgroup check.
 fn interpolate(quorum: Vec<(usize, &Point)>) -> Option<Point> {
-    let x = |index: &usize| Scalar::from(abscissa(*index));
+    let last = quorum.iter().map(|(index, _)| *index).max().filter(|last| *last < HOLDERS_MAX)?;
+    // This factorial makes each weight a small whole number, so only one division takes all steps.
+    let scale: i64 = (1..=last as i64).product();
+    let x = |index: &usize| abscissa(*index) as i64;
     let mut sum = G1Projective::identity();
     for (index, point) in &quorum {
         let others =
             || quorum.iter().filter(|(other, _)| other != index).map(|(other, _)| x(other));
-        let divisor = others().map(|other| other - x(index)).product::<Scalar>();
-        let weight = others().product::<Scalar>() * divisor.invert().into_option()?;
-        sum += G1Affine::from_compressed_unchecked(&point.0.0).into_option()? * weight;
+        let divisor: i64 = others().map(|other| other - x(index)).product();
+        let weight = scale / divisor * others().product::<i64>();
+        let point = G1Affine::from_compressed_unchecked(&point.0.0).into_option()?;
+        sum += times(
+            G1Projective::from(if weight < 0 { -point } else { point }),
+            weight.unsigned_abs(),
+        );
     }
-    Some(Point(Public(sum.to_compressed())))
+    let unscale = Scalar::from(scale.unsigned_abs()).invert().into_option()?;
+    Some(Point(Public((sum * unscale).to_compressed())))
 }
 
 #[cfg(test)]

@@ -1,6 +1,11 @@
 //! Sets of facts that include their ancestors, as one position for each local branch.
 
-use serde::{Deserialize, Serialize};
+use serde::de::{SeqAccess, Visitor};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::{SmallVec, smallvec};
+
+/// Most journals have no more logs than fit in place.
+type Seqs = SmallVec<[u64; 6]>;
 
 /// A fact by this replica's own numbering of branches. It never leaves the replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -10,8 +15,8 @@ pub(crate) struct Place {
 }
 
 /// The highest position in each branch, or 0. It never ends in 0.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Cut(Vec<u64>);
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Cut(Seqs);
 
 /// A cut as a row holds it. It is either the cut itself, or else a list that ends
 /// in 0: a number of steps by which logs were retired, and each branch and position at which
@@ -22,7 +27,7 @@ pub(crate) struct Folded(pub(super) Cut);
 impl Cut {
     /// The cut that has `places`, if each is in one of that many `branches`.
     pub(super) fn of(places: &[Place], branches: usize) -> Option<Self> {
-        let mut seqs = vec![0; branches];
+        let mut seqs: Seqs = smallvec![0; branches];
         for place in places {
             let seq = seqs.get_mut(place.branch)?;
             *seq = place.seq.max(*seq);
@@ -30,13 +35,16 @@ impl Cut {
         Some(Self::trimmed(seqs))
     }
 
-    fn trimmed(mut seqs: Vec<u64>) -> Self {
+    fn trimmed(mut seqs: Seqs) -> Self {
         seqs.truncate(seqs.iter().rposition(|seq| *seq > 0).map_or(0, |last| last + 1));
         Self(seqs)
     }
 
     /// The shortest form of this cut. `retired` is what that many `steps` give.
     pub(super) fn fold(&self, steps: usize, retired: &Self) -> Folded {
+        if steps == 0 && 2 * self.places().count() + 2 >= self.0.len() {
+            return Folded(self.clone());
+        }
         let mut list = self.difference(steps, retired);
         // The chunks that start a bulk log follow nothing that is retired.
         if list.len() > 2 * self.0.iter().filter(|seq| **seq > 0).count() + 2 {
@@ -45,9 +53,8 @@ impl Cut {
         Folded(if list.len() < self.0.len() { Self(list) } else { self.clone() })
     }
 
-    fn difference(&self, steps: usize, retired: &Self) -> Vec<u64> {
-        let mut list = Vec::with_capacity(32);
-        list.push(steps as u64);
+    fn difference(&self, steps: usize, retired: &Self) -> Seqs {
+        let mut list: Seqs = smallvec![steps as u64];
         for (branch, (seq, theirs)) in self.0.iter().zip(&retired.0).enumerate() {
             if seq != theirs {
                 list.extend([branch as u64, *seq]);
@@ -102,6 +109,34 @@ impl Cut {
     pub fn places(&self) -> impl Iterator<Item = Place> {
         let places = self.0.iter().enumerate().map(|(branch, &seq)| Place { branch, seq });
         places.filter(|place| place.seq > 0)
+    }
+}
+
+impl Serialize for Cut {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.0[..].serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Cut {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_seq(Self::default())
+    }
+}
+
+impl<'de> Visitor<'de> for Cut {
+    type Value = Self;
+
+    fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("a position for each branch")
+    }
+
+    fn visit_seq<A: SeqAccess<'de>>(mut self, mut seqs: A) -> Result<Self, A::Error> {
+        self.0.reserve_exact(seqs.size_hint().unwrap_or(0));
+        while let Some(seq) = seqs.next_element()? {
+            self.0.push(seq);
+        }
+        Ok(self)
     }
 }
 

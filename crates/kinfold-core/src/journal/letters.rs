@@ -2,7 +2,7 @@
 
 use super::Journal;
 use crate::rows::Rows;
-use crate::statement::Letter;
+use crate::statement::{Kind, Letter};
 use crate::{Result, SeatKey};
 
 impl Journal {
@@ -13,6 +13,9 @@ impl Journal {
         author: SeatKey,
         device: Option<SeatKey>,
     ) -> Result<Option<L>> {
+        if self.root.recent.iter().all(|item| item.slot.kind != Kind::Envelope(L::TOPIC)) {
+            return Ok(None);
+        }
         let said = self.statement(rows, L::TOPIC.slot(author, device))?;
         Ok(said.and_then(|said| L::read(&said, &self.epoch)))
     }

@@ -32,6 +32,8 @@ mod tests;
 mod tips;
 mod vouching;
 
+use std::cell::RefCell;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::annex::{Annex, Member};
@@ -53,7 +55,7 @@ use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Statement};
 use crate::wire::Digest;
-use crate::{DiskError, FactId, Hash, JournalId, Result};
+use crate::{DiskError, FactId, Hash, Head, JournalId, Result};
 
 pub(crate) struct Journal {
     pub id: JournalId,
@@ -65,11 +67,18 @@ pub(crate) struct Journal {
     orphaned: orphaned::Orphaned,
     /// Whether `root` differs from its row.
     pub dirty: bool,
+    /// The same for a change that has been weighed.
+    was_dirty: bool,
+    /// The last digest, with all that went into it.
+    digested: RefCell<Option<(Digested, Hash)>>,
     /// What that row and the roster's take.
     summary_bytes: u64,
     /// The roster's part of that, once it is known.
     roster_bytes: Option<u64>,
 }
+
+/// The roster's state, the tips, and the sums of the recent statements and of the older ones.
+type Digested = (Hash, Vec<Head>, u64, u64);
 
 /// The part of a journal that changes in place. Its row leaves out the retired branches.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -118,7 +127,7 @@ pub(crate) struct Local {
     /// On a device: the facts that its index has seen.
     pub indexed: Cut,
     /// On a device: heads of the bulk lane that it left unfetched on a metered link.
-    pub waiting: Vec<crate::Head>,
+    pub waiting: Vec<Head>,
     /// On a guardian: it has given key shares for all epochs below this one.
     pub shared: u64,
     /// On a guardian: the deal whose share it checked, and whether that was good.
@@ -164,12 +173,12 @@ impl News {
 
     /// Whether it is a step of an open agreement.
     pub fn is_step(&self) -> bool {
-        matches!(self, Self::Statement(statement) if statement.slot().kind.is_agreement())
+        matches!(self, Self::Statement(statement) if statement.kind().is_agreement())
     }
 
     /// Whether it may change who can read the journal.
     pub fn may_change_access(&self) -> bool {
-        let is_public = |statement: &Statement| statement.slot().kind.is_public();
+        let is_public = |statement: &Statement| statement.kind().is_public();
         !self.is_routine()
             && (self.is_step()
                 || matches!(self, Self::Epoch { .. })
@@ -218,13 +227,20 @@ impl Journal {
             retired,
             orphaned,
             dirty: false,
+            was_dirty: false,
+            digested: RefCell::default(),
             summary_bytes: 0,
             roster_bytes,
         }
     }
 
+    pub fn is_unsaved(&self) -> bool {
+        self.dirty || self.was_dirty
+    }
+
     pub fn save(&mut self, rows: &mut Rows) -> Result<()> {
-        if std::mem::take(&mut self.dirty) && self.root.number != 0 {
+        let is_unsaved = std::mem::take(&mut self.dirty) | std::mem::take(&mut self.was_dirty);
+        if is_unsaved && self.root.number != 0 {
             rows.put(&Self::root_key(self.id), self.folded_root().as_ref().unwrap_or(&self.root))?;
             self.save_orphaned(rows)?;
         }
@@ -245,7 +261,15 @@ impl Journal {
     /// A digest of all that this replica holds.
     pub fn holds(&self) -> Hash {
         let recent = self.root.recent.iter().fold(0u64, |sum, item| sum.wrapping_add(item.id));
-        Hash::of("kinfold 1 holds", &(self.epoch.state, self.tips(), recent, self.root.shelved))
+        let (state, shelved) = (self.epoch.state, self.root.shelved);
+        let tips = || self.named_branches().map(|(_, branch)| &branch.tip);
+        let mut last = self.digested.borrow_mut();
+        last.take_if(|(it, _)| (it.0, it.2, it.3) != (state, recent, shelved) || tips().ne(&it.1));
+        let digest = || {
+            let hash = Hash::of("kinfold 1 holds", &(state, self.tips(), recent, shelved));
+            ((state, tips().copied().collect(), recent, shelved), hash)
+        };
+        last.get_or_insert_with(digest).1
     }
 
     /// The start of [`holds`](Self::holds), by which peers compare.

@@ -144,7 +144,7 @@ impl Journal {
         let (ancestors, based) = (self.fold(&lineage.ancestors), lineage.based);
         let index = SegmentIndex { first: run.first, ids, ancestors, based };
         let segment = Segment { index, run };
-        rows.put(&self.segment_key(last), &segment)?;
+        rows.put_over(&self.segment_key(last), &segment, 0)?;
         let first = segment.run.first;
         self.news.push(News::Facts(segment.run, segment.index.ids));
         self.credit_arrived(rows, first, last)?;

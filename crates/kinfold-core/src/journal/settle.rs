@@ -1,9 +1,12 @@
 //! From receipts and closings to the settled facts (R4, R5) and to take-overs (R10).
 
+use smallvec::SmallVec;
+
 use super::retired::Gone;
 use super::{Cut, Folded, Journal, News, Place};
 use crate::chain::Beginning;
 use crate::ids::encode;
+use crate::limits::HOLDERS_MAX;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table, missing, unreadable};
 use crate::statement::{Extent, Kind, Section, Statement};
@@ -186,15 +189,17 @@ impl Journal {
         self.not_held(rows, &Vec::from_iter(heads.copied()))
     }
 
-    /// The last fact in each branch of `epoch`'s devices that a quorum of `covers` includes.
+    /// The last fact in each branch of `epoch`'s devices that a quorum of `covers` includes, unless
+    /// it is settled.
     fn acknowledged(&self, epoch: &Epoch, covers: &[Cut]) -> Vec<Place> {
         let authored = self.branches().filter(|(_, held)| epoch.has_device(held.tip.log.seat));
         let places = authored.filter_map(|(Place { branch, .. }, _)| {
-            let mut seqs: Vec<u64> = covers.iter().map(|cover| cover.get(branch)).collect();
+            let mut seqs: SmallVec<[u64; HOLDERS_MAX]> =
+                covers.iter().map(|cover| cover.get(branch)).collect();
             seqs.sort_unstable_by(|a, b| b.cmp(a));
             Some(Place { branch, seq: *seqs.get(epoch.quorum().checked_sub(1)?)? })
         });
-        places.collect()
+        places.filter(|place| !self.root.settled.has(*place)).collect()
     }
 
     fn settle(&mut self, rows: &mut Rows, acknowledged: Vec<Place>) -> Result<()> {

@@ -21,6 +21,13 @@ impl Journal {
         self.set_size(rows.take_growth(self.root.number).apply(self.counted()));
     }
 
+    /// The same, but it is not weighed again until it changes again. Only
+    /// [`is_unsaved`](Self::is_unsaved) then tells that it has to be saved.
+    pub fn tally_once(&mut self, rows: &mut Rows) {
+        self.tally(rows);
+        self.was_dirty |= std::mem::take(&mut self.dirty);
+    }
+
     /// Reads all its rows to count them afresh, and saves the result.
     pub fn recount(&mut self, rows: &mut Rows) -> Result<()> {
         self.set_size(rows.measure(self.root.number)?);

@@ -50,7 +50,9 @@ impl Journal {
         section: Section,
         kind: Kind,
     ) -> Result<Vec<Statement>> {
-        let items = self.items(rows, section)?.into_iter().filter(|item| item.slot.kind == kind);
+        let shelf = self.is_shelved(section).then(|| self.items(rows, section)).transpose()?;
+        let items = shelf.as_ref().unwrap_or(&self.root.recent).iter();
+        let items = items.filter(|item| (item.slot.section, item.slot.kind) == (section, kind));
         items.map(|item| rows.need(&self.slot_key(item.slot))).collect()
     }
 
@@ -165,7 +167,12 @@ impl Journal {
         if let Some(old) = held.as_ref().and_then(Statement::closing) {
             self.stop_awaiting(rows, statement.epoch, statement.author, &old.heads)?;
         }
-        rows.put(&self.slot_key(slot), statement)?;
+        let row = self.slot_key(slot);
+        match (replaced, &held) {
+            (None, _) => rows.put_over(&row, statement, 0)?,
+            (_, Some(held)) => rows.put_over(&row, statement, row.row_bytes(held))?,
+            _ => rows.put(&row, statement)?,
+        }
         if self.is_shelved(slot.section) {
             let mut shelf = self.items(rows, slot.section)?;
             place(&mut shelf, item);
@@ -200,7 +207,7 @@ impl Journal {
     /// A receipt replaces an older one, so it must count for at least as much from the start.
     fn lacks_receipted(&self, rows: &mut Rows, statement: &Statement) -> Result<bool> {
         let Body::Receipt { heads, .. } = &statement.body else { return Ok(false) };
-        Ok(self.find_all(rows, heads)?.is_none())
+        Ok(!self.not_held(rows, heads)?.is_empty())
     }
 
     /// Whether a genuine statement is well formed and within its author's quota.

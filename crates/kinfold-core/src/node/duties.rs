@@ -28,7 +28,7 @@ impl Node {
         self.net.nudged.remove(&id);
         if !self.home.due.remove(&id)
             && self.net.is_calm(id)
-            && self.cache.get(&id).is_some_and(|(_, it)| self.home.has_nothing_open(it))
+            && self.cache.get(id).is_some_and(|it| self.home.has_nothing_open(it))
         {
             return self.tend(id);
         }
@@ -41,7 +41,7 @@ impl Node {
 
     /// Whether a journal is calm, now that all its duties are done.
     fn has_calmed(&mut self, id: JournalId) -> Result<bool> {
-        let Some((_, journal)) = self.cache.get(&id) else { return Ok(false) };
+        let Some(journal) = self.cache.get(id) else { return Ok(false) };
         if !self.heard(id).has_fetched
             || self.home.due.contains(&id)
             || !self.home.has_nothing_open(journal)
@@ -321,12 +321,7 @@ impl Home {
         let version = if let Body::KeyShares { .. } = body {
             0
         } else {
-            let record = self.keeper.record_mut(journal.id)?;
-            record.chain = journal.root.chain;
-            // It will not act without the commits that it holds now, so their votes bind no more.
-            record.guardian.vote.take_if(|vote| vote.epoch < journal.epoch.number);
-            record.version = record.version.saturating_add(1);
-            record.version
+            self.keeper.note_statement(journal.id, journal.root.chain)?
         };
         let statement = Statement::new(author, epoch, version, body);
         let statement = statement.sign(journal.id, self.keeper.secret(author)?);

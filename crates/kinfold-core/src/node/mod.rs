@@ -1,5 +1,6 @@
 //! A phone: its journals, its vault and its links, driven by calls and frames.
 
+mod cache;
 mod cards;
 mod challenges;
 mod completeness;
@@ -45,8 +46,7 @@ mod upgrade;
 mod upkeep;
 mod wakes;
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use self::cache::Cache;
 use self::guardian::Guardian;
 use self::home::heard::Heard;
 use self::home::timers::Timer;
@@ -64,8 +64,6 @@ use crate::{Counters, Error, JournalId, Output, Result, Time};
 /// A phone syncs other phones' facts and statements with its next real change, when it shows them,
 /// at the end of its wake, or after this long.
 const HEARSAY_COMMIT_MS: u64 = 10_000;
-/// A journal with many logs takes one more place in the cache for each this much of its summary.
-const CACHE_PLACE_BYTES: usize = 6 << 10;
 const DAY_S: u64 = 24 * 3600;
 
 /// One phone.
@@ -77,13 +75,7 @@ pub struct Node {
     home: Home,
     state: OwnerState,
     totals_stored: Totals,
-    /// Decoded journals, each with the tick of its last use.
-    cache: BTreeMap<JournalId, (u64, Box<Journal>)>,
-    /// By that tick, each with the places that it takes.
-    cache_order: BTreeMap<u64, (JournalId, usize)>,
-    cache_places: usize,
-    /// Cached journals whose summary is not yet in the store.
-    unsaved: BTreeSet<JournalId>,
+    cache: Cache,
     net: Net,
     parcel: parcel::Parcel,
 }
@@ -141,7 +133,7 @@ impl Node {
             && !self.net.is_wake_over(&self.home);
         if commit || !waits {
             self.commit()?;
-        } else if self.home.rows.dirty > Dirty::No || !self.unsaved.is_empty() {
+        } else if self.home.rows.dirty > Dirty::No || self.cache.has_unsaved() {
             self.home.arm(Timer::Commit, HEARSAY_COMMIT_MS);
         }
         Ok(self
@@ -192,14 +184,7 @@ impl Node {
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
         self.home.check_not_moving()?;
-        let tick = self.cache_order.last_key_value().map_or(0, |(tick, _)| tick + 1);
-        let mut journal = match self.cache.remove(&id) {
-            Some((used, journal)) => {
-                self.cache_places -= self.cache_order.remove(&used).map_or(0, |(_, places)| places);
-                journal
-            }
-            None => Box::new(Journal::load(&mut self.home.rows, id)?),
-        };
+        let mut journal = self.cache.take(&mut self.home.rows, id)?;
         let bytes_before = journal.total_bytes();
         let result = work(self, &mut journal);
         if let Err(Error::Disk(_)) = result {
@@ -208,37 +193,19 @@ impl Node {
         self.net.meet_wants(&mut self.home, &journal)?;
         self.net.announce(&mut self.home, &mut journal, None)?;
         self.net.save_stamps(&mut self.home, &journal)?;
-        journal.tally(&mut self.home.rows);
+        journal.tally_once(&mut self.home.rows);
         self.home.totals.bytes = self
             .home
             .totals
             .bytes
             .saturating_add(journal.total_bytes())
             .saturating_sub(bytes_before);
-        if journal.dirty {
-            self.unsaved.insert(id);
-        }
-        let places = 1 + journal.branch_memory_bytes() / CACHE_PLACE_BYTES;
-        self.cache.insert(id, (tick, journal));
-        self.cache_order.insert(tick, (id, places));
-        self.cache_places += places;
-        while self.cache_places > self.home.config.limits.cached_journals_max
-            && let Some((_, (oldest, places))) = self.cache_order.pop_first()
-            && let Some((_, mut journal)) = self.cache.remove(&oldest)
-        {
-            self.cache_places -= places;
-            journal.save(&mut self.home.rows)?;
-        }
-        result
+        let places_max = self.home.config.limits.cached_journals_max;
+        self.cache.put(&mut self.home.rows, journal, places_max).and(result)
     }
 
     fn save_summaries(&mut self) -> Result<()> {
-        while let Some(id) = self.unsaved.pop_first() {
-            if let Some((_, journal)) = self.cache.get_mut(&id) {
-                journal.save(&mut self.home.rows)?;
-            }
-        }
-        Ok(())
+        self.cache.save(&mut self.home.rows)
     }
 
     fn commit(&mut self) -> Result<()> {

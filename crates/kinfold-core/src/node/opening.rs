@@ -1,6 +1,6 @@
 //! Opening a node on whatever its disk holds: current, old, empty or damaged (R14, R15).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use crate::crypto::Rng;
 use crate::journal::Journal;
@@ -120,10 +120,7 @@ impl Node {
             },
             state: crate::node::OwnerState::new(),
             totals_stored: Totals::default(),
-            cache: BTreeMap::new(),
-            cache_order: BTreeMap::new(),
-            cache_places: 0,
-            unsaved: BTreeSet::new(),
+            cache: Default::default(),
             net: net::Net::default(),
             parcel: Default::default(),
         }

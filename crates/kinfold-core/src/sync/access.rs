@@ -28,7 +28,7 @@ pub(crate) struct Reader {
 
 impl Access {
     pub(super) fn may_send(self, statement: &Statement) -> bool {
-        self == Self::Full || (self == Self::Commits && statement.slot().kind.is_public())
+        self == Self::Full || (self == Self::Commits && statement.kind().is_public())
     }
 }
 

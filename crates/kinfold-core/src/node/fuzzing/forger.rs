@@ -34,7 +34,8 @@ impl Forger {
                 self.seats.entry(*key).or_insert_with(stolen);
             }
         }
-        let devices = node.cache.values().flat_map(|(_, journal)| &journal.epoch.devices);
+        let cached = node.home.keeper.records().keys().filter_map(|id| node.cache.get(*id));
+        let devices = cached.flat_map(|journal| &journal.epoch.devices);
         self.devices.extend(devices.map(|device| (device.number, device.seat.key)));
     }
 

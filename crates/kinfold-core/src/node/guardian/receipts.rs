@@ -3,7 +3,6 @@
 use crate::journal::Journal;
 use crate::node::Guardian;
 use crate::node::home::heard::{Step, Want};
-use crate::node::home::record::advance;
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Slot};
 use crate::sync::BEAT_MS;
@@ -52,12 +51,12 @@ impl Guardian<'_> {
             }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
             let body = Body::Receipt { lane, heads: heads.clone() };
-            let slot = Slot::new(number, Kind::Receipt, seat, lane as u64);
+            let slot = || Slot::new(number, Kind::Receipt, seat, lane as u64);
             if decided.is_none()
-                || journal.statement(&mut self.home.rows, slot)?.is_none_or(|s| s.body != body)
+                || journal.statement(&mut self.home.rows, slot())?.is_none_or(|s| s.body != body)
             {
                 self.home.say(journal, seat, number, body)?;
-                advance(&mut self.home.keeper.record_mut(journal.id)?.guardian.held, &heads);
+                self.home.keeper.note_held(journal.id, &heads)?;
             }
         }
         Ok(())

@@ -9,6 +9,7 @@ pub(in crate::node) mod eras;
 pub(in crate::node) mod landmarks;
 mod log;
 pub(in crate::node) mod moving;
+mod routine;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,7 +27,7 @@ use super::record::{Grounds, Own, Record};
 use super::seal_keys::Given;
 use crate::clock::Clock;
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
-use crate::ids::{decode, encode, encode_into};
+use crate::ids::{decode, encode, encode_into, encoded_bytes};
 use crate::node::DAY_S;
 use crate::node::upgrade::{contents_2, contents_3, contents_4};
 use crate::rows::{Dirty, RowKey, Rows, Table};
@@ -53,6 +54,8 @@ pub(in crate::node) struct Keeper {
     next_entry: Option<EntryKind>,
     /// The records that have not changed since a device found its note of them up to date.
     pub well_noted: BTreeSet<JournalId>,
+    /// Only [`routine`] changes have been made since the keys and landmarks were in line with the records.
+    has_followed: bool,
     /// Each record that has changed, as the vault still holds it.
     unchanged: Encoded,
     /// The journals whose grounds the vault does not hold as they are.
@@ -355,6 +358,7 @@ impl Keeper {
         // A secret is never in the store, so it must be in the vault before the store names it.
         if std::mem::take(&mut self.unbound_changed) {
             counters.vault_writes += 1;
+            self.has_followed = false;
             self.store_unbound(rows)?;
         }
         let has_own = std::mem::take(&mut self.own_changed);
@@ -530,21 +534,21 @@ impl Keeper {
 
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
         self.note_binding();
-        self.record_for_save(id)
+        self.has_followed = false;
+        self.well_noted.remove(&id);
+        self.change_record(id)
     }
 
-    /// The same, only to note a new save in it.
-    pub fn record_for_save(&mut self, id: JournalId) -> Result<&mut Record> {
+    fn change_record(&mut self, id: JournalId) -> Result<&mut Record> {
         self.record(id)?;
         remember(&mut self.unchanged, &self.bound.records, id);
         let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
         self.changed.entry(id).or_insert(record.version);
-        self.well_noted.remove(&id);
         Ok(record)
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
-        self.next_entry = None;
+        (self.next_entry, self.has_followed) = (None, false);
         remember(&mut self.unchanged, &self.bound.records, id);
         let record = self.bound.records.entry(id).or_insert(new);
         self.changed.entry(id).or_insert(record.version);
@@ -560,6 +564,7 @@ impl Keeper {
         let version = self.bound.records.get(&id).map_or(0, |record| record.version);
         self.changed.entry(id).or_insert(version);
         self.note_binding();
+        self.has_followed = false;
         self.new_grounds.insert(id);
         self.bound.set_grounds(id, grounds);
     }
@@ -601,6 +606,7 @@ impl Keeper {
             redos: Vec::new(),
             next_entry: None,
             well_noted: BTreeSet::new(),
+            has_followed: false,
             unchanged: Encoded::new(),
             new_grounds: BTreeSet::new(),
             changed: BTreeMap::new(),
@@ -620,6 +626,7 @@ impl Keeper {
             let Unbound { seats, seal_keys, landmarks, .. } = unbound;
             [seats.len(), seal_keys.len(), landmarks.len(), bound.grounds.len()]
         };
+        self.has_followed = true;
         let (before, closings) = (counts(self), self.note_closings());
         let Bound { records, grounds, .. } = &mut self.bound;
         grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
@@ -661,7 +668,7 @@ impl Keeper {
     /// `start`, and then the bound part as it was last stored.
     fn blob(&self, start: &impl Serialize) -> Erased {
         // A vector that grew would leave copies of the secrets behind.
-        let start_bytes = postcard::experimental::serialized_size(start).unwrap_or(0);
+        let start_bytes = encoded_bytes(start);
         let mut blob = Erased(Vec::with_capacity(start_bytes + self.stored.len()));
         encode_into(&mut blob.0, start);
         blob.0.extend_from_slice(&self.stored);

@@ -117,8 +117,7 @@ impl Home {
         let own = |log| record.device.written.iter().any(|head| head.log == log);
         let shown = journal.heads_keeping(&mut self.rows, &journal.root.settled, own)?;
         if (&record.shown, record.chain) != (&shown, journal.root.chain) {
-            let record = self.keeper.record_mut(journal.id)?;
-            (record.shown, record.chain) = (shown, journal.root.chain);
+            self.keeper.note_shown(journal.id, shown, journal.root.chain)?;
         }
         Ok(())
     }

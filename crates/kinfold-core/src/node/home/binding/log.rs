@@ -18,7 +18,7 @@ use super::landmarks::Closings;
 use super::{Bound, Keeper, Stamp};
 use crate::clock::Clock;
 use crate::crypto::Erased;
-use crate::ids::{encode, encode_into};
+use crate::ids::{encode, encode_into, encoded_bytes};
 use crate::node::home::record::Grounds;
 use crate::rows::Rows;
 use crate::{DiskError, JournalId, Result};
@@ -91,18 +91,21 @@ impl Keeper {
     /// Commits `rows` and logs `change`, unless the whole blob must be stored for that. Says whether
     /// it did. With no rows, it logs only the clock.
     pub(super) fn log(&mut self, rows: Option<&mut Rows>, change: Change) -> Result<bool> {
-        let closings = if rows.is_some() { self.follow_records() } else { BTreeMap::new() };
+        let follows = rows.is_some() && !self.has_followed;
+        let closings = if follows { self.follow_records() } else { BTreeMap::new() };
         let Some(kind) = self.next_entry else { return Ok(false) };
         let Bound { stamp, grounds, .. } = &self.bound;
         let grounds = self.new_grounds.iter().map(|id| (*id, grounds.get(id))).collect();
         let clock = self.unbound.clock;
-        let mut entry = Erased(encode(&Entry { stamp: *stamp, change, grounds, closings, clock }));
-        let needed_bytes = entry.0.len() + LENGTH_BYTES_MAX;
+        let start = Entry { stamp: *stamp, change, grounds, closings, clock };
+        let needed_bytes = encoded_bytes(&start) + LENGTH_BYTES_MAX;
         let Some(room_bytes) = self.vault.room_bytes().checked_sub(needed_bytes) else {
             return Ok(false);
         };
         let redo = rows.map_or(Ok(None), |rows| rows.commit_unsynced(room_bytes))?;
-        encode_into(&mut entry.0, Bytes::new(&redo.unwrap_or_default()));
+        let redo = redo.unwrap_or_default();
+        let mut entry = Erased(Vec::with_capacity(needed_bytes + redo.len()));
+        encode_into(&mut entry.0, &(start, Bytes::new(&redo)));
         self.vault.append(&entry.0, kind)?;
         self.stored.extend_from_slice(&entry.0);
         self.note_bound_stored();

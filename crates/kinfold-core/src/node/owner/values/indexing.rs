@@ -60,6 +60,10 @@ impl Owner<'_> {
     /// Adds the new facts to the index.
     pub(in crate::node) fn index(&mut self, journal: &mut Journal) -> Result<()> {
         self.state.index_waits = false;
+        let is_indexed = |(tip, _)| journal.root.local.indexed.has(tip);
+        if self.state.indexing.is_none() && journal.branches().all(is_indexed) {
+            return Ok(());
+        }
         let mut indexing = self.open_facts(journal)?;
         self.merge_writes(journal, &mut indexing)
     }

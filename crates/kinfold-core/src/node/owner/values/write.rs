@@ -14,7 +14,6 @@ use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
-use crate::node::home::record::advance;
 use crate::node::home::stretches::{Imprint, Stretch};
 use crate::proposal::Span;
 use crate::roster::Device;
@@ -160,8 +159,7 @@ impl Owner<'_> {
         run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
         self.home.write_second_copy(journal.id, &run)?;
         journal.append(&mut self.home.rows, run, ids, after, lineage)?;
-        advance(&mut self.home.keeper.record_for_save(journal.id)?.device.written, &[head]);
-        Ok(())
+        self.home.keeper.note_written(journal.id, head)
     }
 
     /// Fails unless this phone can show all that it holds and a save would replace.
@@ -218,7 +216,7 @@ impl Owner<'_> {
         })?;
         if !chunk && let Some(it) = Mutation::decode(plain) {
             let write = Stretch::of(head, Imprint::of(it.sitting, it.saved_s));
-            self.home.keeper.record_for_save(id)?.note_write(write, it.context, it.name);
+            self.home.keeper.note_write(id, write, (it.context, it.name))?;
         }
         Ok(head)
     }

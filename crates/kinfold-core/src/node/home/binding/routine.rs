@@ -1,0 +1,43 @@
+//! The changes to a record that saves, receipts and views make.
+//!
+//! None of them touches a seat, a key or a closing. So their commit need not look at any other record.
+
+use super::Keeper;
+use crate::node::home::record::advance;
+use crate::node::home::stretches::Stretch;
+use crate::{Head, JournalId, Result};
+
+impl Keeper {
+    /// Notes a write that is still to be signed.
+    pub fn note_write(&mut self, id: JournalId, write: Stretch, key: (&str, &str)) -> Result<()> {
+        self.change_record(id).map(|record| record.note_write(write, key.0, key.1))
+    }
+
+    /// Notes the new tip of one of this device's logs.
+    pub fn note_written(&mut self, id: JournalId, tip: Head) -> Result<()> {
+        self.change_record(id).map(|record| advance(&mut record.device.written, &[tip]))
+    }
+
+    /// Returns the version for a statement that is made with this `chain` of commits.
+    pub fn note_statement(&mut self, id: JournalId, chain: u64) -> Result<u64> {
+        self.note_binding();
+        let record = self.change_record(id)?;
+        record.chain = chain;
+        // It will not act without the commits that it holds now, so their votes bind no more.
+        record.guardian.vote.take_if(|vote| vote.epoch < chain.saturating_sub(1));
+        record.version = record.version.saturating_add(1);
+        Ok(record.version)
+    }
+
+    /// Notes the heads that a receipt names.
+    pub fn note_held(&mut self, id: JournalId, heads: &[Head]) -> Result<()> {
+        self.note_binding();
+        self.change_record(id).map(|record| advance(&mut record.guardian.held, heads))
+    }
+
+    /// Notes a view: its settled heads, and its chain of commits.
+    pub fn note_shown(&mut self, id: JournalId, shown: Vec<Head>, chain: u64) -> Result<()> {
+        self.note_binding();
+        self.change_record(id).map(|record| (record.shown, record.chain) = (shown, chain))
+    }
+}
