@@ -87,6 +87,7 @@ impl Globals {
 }
 
 #[derive(Subcommand)]
+#[command(defer = true)]
 pub enum Command {
     /// Show the whole story on a throwaway cluster: save, lose every device, recover
     Demo(demo::Demo),

@@ -17,7 +17,8 @@ use crate::input;
 use crate::log::{Drain, Log};
 use crate::output::{Output, Report, counted, reasons};
 
-/// How a process that runs until it is stopped logs and stops.
+// How a process that runs until it is stopped logs and stops. As a doc comment, this would replace
+// the help of each command that has it.
 #[derive(clap::Args)]
 pub struct Daemon {
     /// Also stop when standard input ends, and so when a parent that holds it dies
