@@ -67,8 +67,23 @@ to drop one the device saved the others again. A mark named 512 facts below its 
 **A wrong guess.** A device seemed to have no need to end a replaced save that is in doubt, since nobody else would copy it. The model refuted that
 in 11 steps: the founder can get the forked save later, and copy it.
 
-A compaction must drop an ended copy before the write that has ended it, or a new device would show that copy. A copy that stays unsent for a whole
-compaction of its twin still shows, like any put that is concurrent with a delete.
+A compaction must drop an ended copy before the write that has ended it, or a new device would show that copy.
+
+## A copy that stays unsent
+
+A device can sleep through a compaction with its copy of a save unsent, since second yeses stand in for its consent. The other copy was then dropped, and with it all trace that the
+original was deleted. A test showed the value come back. Only the last of these was built.
+
+| Option | Verdict |
+| --- | --- |
+| Never drop a copy | Deleted values would stay for good. |
+| Each write hands on the originals that its key has ended | A read and 9 bytes for each later write, and the list has a bound. |
+| A lasting note for each copy | Twice the facts. Leaving out the founder's first pass fails for a device that copies with no mark. |
+| The late device ends its own copy | The value shows until it has, and for good if that device is then lost. |
+| No second yes for such a compaction | One silent device would hold up all other space too. |
+| Each device states which copies it has read | One statement for each device and pass. It rides on the weekly survey, so a wake costs no more. With several devices, no copy goes in its first week. |
+
+Only the device that plans a compaction looks at those statements. If the check did, a device that joins during the wait would cancel it. The model fails without any one of its four conditions.
 
 ## The checks
 

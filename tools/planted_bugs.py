@@ -444,6 +444,18 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "guardians_that_do_not_know_the_home_say_so_until_a_token_names_it",
         Edit(HOME, "Certainty::Guessed => has_device,", "Certainty::Guessed => true,"),
     ),
+    "a-device-leaves-its-mailbox": (
+        "guardians_keep_the_mailboxes_that_their_ward_has_moved_to",
+        Edit("node/net/homes.rs", "len() < MAILBOXES_MAX", "len() > MAILBOXES_MAX"),
+    ),
+    "an-empty-mailbox-counts": (
+        "a_guardian_that_slept_through_the_founding_does_not_take_wiped_relays_for_a_draft",
+        Edit("node/net/refill.rs", "&& channel.denied_chain > 0", ""),
+    ),
+    "a-copy-goes-before-its-twin": (
+        "a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value",
+        Edit("node/owner/copying/twins.rs", "!= own", "== own && false"),
+    ),
     "a-version-may-go-back": (
         "a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back",
         Edit("relay/refill/lineage.rs", "seen.version <= it.version", "true"),

@@ -23,6 +23,7 @@ mod stances;
 mod succession;
 mod swaps;
 mod traps;
+mod twins;
 mod upgrades;
 mod wakes;
 

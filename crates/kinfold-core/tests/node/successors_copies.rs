@@ -278,26 +278,65 @@ fn two_copies_of_one_save_show_as_one_and_end_together() {
     [OWNER, SECOND].into_iter().for_each(|phone| assert_copied_once(&mut world, phone));
 }
 
+/// Lets the `devices` look for space, and takes the owner's compaction through both its yeses.
+fn compact(world: &mut World, devices: &[usize]) {
+    let awake = [&NEXT[..], devices].concat();
+    crate::deletion::pass_days(world, 8, &awake);
+    world.propose(OWNER, Operation::Compact);
+    for days in [0, 31, 8, 1] {
+        crate::deletion::pass_days(world, days, &awake);
+        world.run_for(60_000);
+        world.approve_all(&NEXT);
+        world.run_for(60_000);
+    }
+}
+
+/// Has `device` make its index of what is left.
+fn fetch_again(world: &mut World, device: usize) {
+    world.peers[device].disk.wipe();
+    world.restart(device);
+    wake(world, &[device]);
+}
+
 #[test]
 fn a_compaction_drops_an_ended_copy_before_what_has_ended_it() {
     let mut world = copied_twice();
-    let everyone = [&NEXT[..], &[OWNER, SECOND]].concat();
     let mut copies = Vec::new();
     for _ in 0..2 {
-        world.only(&everyone);
-        world.propose(OWNER, Operation::Compact);
-        for days in [0, 31, 1] {
-            crate::deletion::pass_days(&mut world, days, &everyone);
-            world.run_for(60_000);
-            world.approve_all(&NEXT);
-            world.run_for(60_000);
-        }
-        // It makes its index of what is left.
-        world.peers[SECOND].disk.wipe();
-        world.restart(SECOND);
-        wake(&mut world, &[SECOND]);
+        compact(&mut world, &[OWNER, SECOND]);
+        fetch_again(&mut world, SECOND);
         assert_copied_once(&mut world, SECOND);
         copies.push(world.get(SECOND, "deleted after", Scope::History).unwrap().len());
     }
     assert_eq!(copies, [1, 0]);
+}
+
+#[test]
+fn a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value() {
+    for is_metered in [false, true] {
+        let mut world = World::new(0);
+        world.only(&[]);
+        succeed(&mut world);
+        world.put(SECOND, "photo", &bytes(1, 200_000));
+        world.only(&[SECOND, GUARDIANS[0]]);
+        world.only(&[OWNER, GUARDIANS[0]]);
+        found(&mut world);
+        wake(&mut world, &[OWNER]);
+        // The second device copies the photo where it cannot send it, and then sleeps or stays there.
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+        wake(&mut world, &[SECOND]);
+        for device in [SECOND, OWNER] {
+            assert_eq!(world.call(device, |node| node.succeed(true)).unwrap().copied, 1);
+        }
+        delete(&mut world, OWNER, "photo");
+        [b"old", b"new"].iter().for_each(|it| _ = world.put(OWNER, "note", *it));
+        wake(&mut world, &[OWNER]);
+        compact(&mut world, if is_metered { &[OWNER, SECOND] } else { &[OWNER] });
+        fetch_again(&mut world, OWNER);
+        assert_eq!(world.get(OWNER, "note", Scope::History).unwrap(), [b"new"]);
+
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(false);
+        wake(&mut world, &[SECOND, OWNER]);
+        assert!(world.settled(OWNER, "photo").is_empty(), "the deleted photo is back");
+    }
 }

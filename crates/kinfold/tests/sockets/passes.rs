@@ -267,7 +267,7 @@ async fn an_empty_mailbox_under_an_old_key_is_not_taken_for_a_drafts() {
     let mut cluster = Cluster::start(1).await;
     let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
     found(&ann, &guardians).await;
-    assert_eq!(causes(&guardians[0]).await, []);
+    assert_eq!(causes(&guardians[0]).await, [Cause::Denied]);
     let mut options = cluster.relay_options(0);
     options.old_key_files = vec![std::mem::replace(&mut options.key_file, cluster.home("new.key"))];
     cluster.relays[0].close().await.unwrap();

@@ -6,6 +6,7 @@
 
 mod doubts;
 pub(in crate::node) mod origin;
+mod twins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 

@@ -274,6 +274,7 @@ impl Owner<'_> {
                 return Ok(());
             }
             let Some(survey) = self.survey_once(journal, survey)? else { return Ok(()) };
+            self.rule_out_twins(journal, survey)?;
             let found = survey.finds.unnamed_bytes;
             plan.found_s = found.and(plan.found_s);
             if let Some(bytes) = found

@@ -41,6 +41,8 @@ pub(in crate::node) struct Finds {
     pub unnamed_bytes: Option<u64>,
     /// Whether those lengths are being summed a second time, now that all of `needed` is known.
     is_recount: bool,
+    /// By branch: the last copy from a former identity that is settled or pending (R20).
+    pub copies: Cut,
 }
 
 type ByLog = BTreeMap<LogId, Positions>;
@@ -72,14 +74,22 @@ impl Survey {
         Ok(true)
     }
 
-    /// The first `most` spans of `branch` that can go and are not in `named`.
-    fn spans(&self, journal: &Journal, branch: usize, named: &Named, most: usize) -> Vec<Span> {
+    /// The first `most` spans of `branch` that can go and are not in `named`. Of the copies, only
+    /// those that are `free` can.
+    fn spans(
+        &self,
+        journal: &Journal,
+        branch: usize,
+        (named, free): (&Named, &Cut),
+        most: usize,
+    ) -> Vec<Span> {
         let (log, mut spans) = (journal.root.branches[branch].tip.log, Vec::<Span>::new());
         // A thief's write may share its chunks with a value that is needed.
         let stays = |seq| {
             has(&self.finds.needed, log, seq)
                 || has(&self.released, log, seq)
                 || named.get(&log).is_some_and(|named| named.has(seq))
+                || (free.get(branch) < seq && seq <= self.finds.copies.get(branch))
         };
         let dead = self.finds.dead.get(&branch).into_iter().flat_map(Positions::iter);
         for seq in dead.filter(|seq| !stays(*seq)) {
@@ -162,8 +172,9 @@ impl Owner<'_> {
                 .into_iter()
                 .map(|head| (head, Vec::new())),
         );
+        let free = self.without_unsent_twins(journal, survey)?;
         for place in places {
-            let spans = survey.spans(journal, place.branch, named, room);
+            let spans = survey.spans(journal, place.branch, (named, &free), room);
             if !spans.is_empty() {
                 room -= spans.len();
                 logs.insert(journal.head_at(&mut self.home.rows, place)?, spans);

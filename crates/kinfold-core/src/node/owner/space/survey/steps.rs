@@ -75,7 +75,11 @@ impl Owner<'_> {
                 (1..=progress.rows).map(|row| self.home.rows.need(&table.clone().number(row)));
             let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
             let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
-            finds = decode(&bytes).filter(is_held).ok_or_else(unreadable)?;
+            match decode(&bytes).filter(is_held) {
+                Some(so_far) => finds = so_far,
+                // An earlier release has begun it.
+                None => progress.from.clear(),
+            }
             self.home.rows.delete_range(&table, &end)?;
         }
         let mut step = self.begin_step(journal, finds)?;
@@ -123,6 +127,7 @@ impl Owner<'_> {
         while work > 0
             && writes.visit_key(&mut self.home.rows, |write| {
                 work = work.saturating_sub(1);
+                step.note_copy(&write);
                 if !journal.root.settled.has(write.place) {
                     step.standing.extend(write.copy_of());
                     step.keep(write);
@@ -147,6 +152,17 @@ impl Owner<'_> {
 }
 
 impl Step<'_> {
+    fn note_copy(&mut self, write: &Write) {
+        let (journal, place) = (self.journal, write.place);
+        if write.origin.is_some()
+            && let log = write.head(journal).log
+            && (journal.root.settled.has(place) || journal.epoch.has_device(log.seat))
+            && !has(&self.released, log, place.seq)
+        {
+            self.finds.copies.raise(place);
+        }
+    }
+
     fn note_replaced(&mut self, write: Write) {
         if write.origin.is_some() { self.replaced_copies.push(write) } else { self.bury(write) }
     }
