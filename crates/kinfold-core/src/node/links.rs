@@ -158,7 +158,8 @@ impl Node {
     /// Writes pages of backlog for `link`, as far as its credit and the gate allow.
     pub(super) fn send_backlog(&mut self, link: LinkId) -> Result<()> {
         let now_ms = self.home.now.monotonic_ms;
-        while let Some(state) = self.net.links.get_mut(&link)
+        while !self.net.yields_path(&mut self.home, link)
+            && let Some(state) = self.net.links.get_mut(&link)
             && let Some(turn) = state.session.next_turn(now_ms, &mut self.home.counters)
         {
             state.used_ms = now_ms;

@@ -3,6 +3,9 @@
 //! A value is of use only once it is whole, and a wake may end at any moment. So a link finishes one
 //! thing before it starts the next, and starts with what somebody waits for.
 
+mod arrivals;
+
+pub(crate) use self::arrivals::Arrivals;
 use crate::journal::{Branch, Cut, Journal, Place};
 use crate::rows::Rows;
 use crate::{Lane, PeerKey, Result, Role};
@@ -11,7 +14,9 @@ use crate::{Lane, PeerKey, Result, Role};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
     pub class: Class,
-    /// How many must still cross before the peer has the end of a log.
+    /// Of pending values, the one that came first goes first. All guardians then work on the same, and it soon has its quorum.
+    since_s: u64,
+    /// How many must still cross for the goal.
     pub chunks: u64,
 }
 
@@ -32,6 +37,8 @@ pub(crate) enum Awaited {
     #[default]
     All,
     Pending,
+    /// Those that the main lane descends from.
+    Ancestors,
     None,
 }
 
@@ -46,7 +53,7 @@ impl Awaited {
     /// A phone that may read without a seat is about to get one, and needs everything for that.
     pub fn at(journal: &Journal, phone: PeerKey) -> Self {
         match journal.epoch.seats().find(|(_, seat)| seat.phone() == phone) {
-            Some((Role::Friend, _)) => Self::None,
+            Some((Role::Friend, _)) => Self::Ancestors,
             Some((Role::Guardian, _)) => Self::Pending,
             Some((Role::Device, _)) | None => Self::All,
         }
@@ -65,7 +72,10 @@ impl Goal {
             return Ok(None);
         }
         let lacking = || journal.branches().filter(|(tip, _)| !theirs.has(*tip));
-        let goals = lacking().filter_map(|it| Self::of(journal, it, (theirs, allowed), awaited));
+        let arrivals = Arrivals::get(rows)?;
+        let goals = lacking()
+            .map(|it| Self::of((journal, rows, &arrivals), it, (theirs, allowed), awaited));
+        let goals = goals.collect::<Result<Vec<_>>>()?.into_iter().flatten();
         let Some(mut goal) = goals.min_by_key(|goal| goal.rank) else { return Ok(None) };
         // Closings may name settled chunks too (R10).
         if goal.rank.class == Class::Further
@@ -82,25 +92,42 @@ impl Goal {
         Ok(Some(goal))
     }
 
-    /// Bringing the peer to the end of one branch, unless it may have nothing more of that.
+    /// Bringing the peer to the end of one branch or of its next pending value, unless it may have nothing more of that.
     fn of(
-        journal: &Journal,
+        (journal, rows, arrivals): (&Journal, &mut Rows, &Arrivals),
         (tip, branch): (Place, &Branch),
         (theirs, allowed): (&Cut, Option<&Cut>),
         awaited: Awaited,
-    ) -> Option<Self> {
-        let mut needed = branch.lineage.ancestors.clone();
-        needed.raise(tip);
+    ) -> Result<Option<Self>> {
+        let (log, settled) = (branch.tip.log, &journal.root.settled);
+        let value = arrivals.after(log, theirs.get(tip.branch).max(settled.get(tip.branch)));
+        let value = value.filter(|it| {
+            awaited == Awaited::Pending && (branch.start + 1..=tip.seq).contains(&it.seq)
+        });
+        let last = value.map_or(tip, |it| Place { seq: it.seq, ..tip });
+        let mut needed = match last == tip || journal.has_forgotten(last) {
+            true => branch.lineage.ancestors.clone(),
+            false => journal.closure(rows, last)?.ancestors,
+        };
+        needed.raise(last);
         allowed.inspect(|allowed| needed.meet(allowed));
         let chunks = count_lacking(journal, theirs, Lane::Bulk, Some(&needed));
         let class = match awaited {
-            _ if branch.tip.log.lane == Lane::Main => Class::Small,
-            _ if chunks == 0 => return None,
+            Awaited::None if chunks > 0 => Class::Further,
+            _ if log.lane == Lane::Main => Class::Small,
+            _ if chunks == 0 => return Ok(None),
             Awaited::All => Class::Awaited,
-            Awaited::Pending if !journal.root.settled.has(tip) => Class::Awaited,
-            Awaited::Pending | Awaited::None => Class::Further,
+            Awaited::Pending if !settled.has(tip) => Class::Awaited,
+            _ => Class::Further,
         };
-        Some(Self { rank: Rank { class, chunks }, chunks: Some(needed) })
+        let since_s = match value {
+            _ if class == Class::Small => 0,
+            Some(value) => value.wall_s,
+            // A guardian can vouch for the next value only after these.
+            None if awaited == Awaited::Pending => u64::MAX - 1,
+            None => u64::MAX,
+        };
+        Ok(Some(Self { rank: Rank { class, since_s, chunks }, chunks: Some(needed) }))
     }
 }
 

@@ -10,7 +10,7 @@ pub(crate) use self::aside::Aside;
 use self::aside::Asides;
 use super::gate::{Pace, Permit, TURN_MS};
 use super::versions::{Mismatches, Sifted};
-use super::{BUSY_MS, Gate, Transfer, on_beat};
+use super::{BUSY_MS, Class, Gate, Transfer, on_beat};
 use crate::journal::Supply;
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
@@ -26,6 +26,8 @@ const STALL_MS: u64 = 30_000;
 const CONFIRM_MS: u64 = 2_000;
 /// A sender asks for a confirmation each time that it has sent this much.
 const CONFIRM_BYTES: u64 = 256 << 10;
+/// The first credit, and the least of a node that keeps up. What is on its way cannot be overtaken.
+const CREDIT_BYTES_MIN: usize = 4 * FRAME_BYTES_FULL;
 /// A transfer goes behind the others of its rank after this many pages.
 const TURN_PAGES: u32 = 4;
 /// Credit is twice what arrived in a period of this length.
@@ -112,12 +114,12 @@ pub(crate) enum Turn {
 impl Session {
     pub fn new(peer: PeerKey, gate: &Arc<Gate>, limits: &Limits, now_ms: u64) -> Self {
         let sending = Sending {
-            credit_bytes: CREDIT_BYTES_FIRST,
+            credit_bytes: CREDIT_BYTES_MIN,
             credit_bytes_max: limits.link_window_bytes,
             ..Sending::default()
         };
         let receiving = Receiving {
-            credit_bytes: CREDIT_BYTES_FIRST,
+            credit_bytes: CREDIT_BYTES_MIN,
             credit_bytes_max: limits.link_window_bytes.max(limits.window_bytes),
             period: (now_ms, 0),
             ..Receiving::default()
@@ -321,9 +323,10 @@ impl Session {
             return None;
         };
         self.line.rotate_left(first);
-        let id = self.line.front()?.id;
+        let (id, rank) = self.line.front().map(|it| (it.id, it.transfer.rank))?;
         let charged_bytes = self.sending.charged_bytes;
-        let has_credit = charged_bytes < self.credit_bytes();
+        let has_credit =
+            charged_bytes < self.credit_bytes() || (rank.chunks == 0 && self.sending.has_advance());
         if has_credit && self.gate.admits(now_ms, charged_bytes, &self.pace, &mut self.permit) {
             return Some(Turn::Page(id));
         }
@@ -377,6 +380,17 @@ impl Session {
     /// The same for the one that is no answer.
     pub fn stop_giving(&mut self, id: JournalId) {
         self.line.retain(|waiting| waiting.id != id || waiting.transfer.is_answer());
+    }
+
+    /// The class of the most urgent backlog, if there is any.
+    pub fn backlog_class(&self) -> Option<Class> {
+        self.line.iter().map(|waiting| waiting.transfer.rank.class).min()
+    }
+
+    /// The class of what is being given of journal `id`, if anything is.
+    pub fn gift_class(&self, id: JournalId) -> Option<Class> {
+        let gift = self.line.iter().find(|it| it.id == id && !it.transfer.is_answer())?;
+        Some(gift.transfer.rank.class)
     }
 
     pub fn is_sending(&self, id: JournalId) -> bool {
@@ -541,7 +555,7 @@ impl Session {
         sending.sent += frame.len() as u64;
         sending.full.extend((frame.len() >= FRAME_BYTES_FULL).then_some(start..sending.sent));
         if awaits == Awaits::Soon
-            && sending.sent - sending.urged.max(sending.confirmed) > CONFIRM_BYTES
+            && sending.sent - sending.urged.max(sending.confirmed) > sending.confirm_bytes()
         {
             awaits = Awaits::Now;
             frame[..Header::BYTES].copy_from_slice(&header(awaits).encode());
@@ -566,6 +580,17 @@ impl Drop for Session {
 }
 
 impl Sending {
+    /// Whether notes may pass the credit. A link's first ones do, since nothing would overtake them anyway.
+    fn has_advance(&self) -> bool {
+        self.credit_bytes >= CREDIT_BYTES_MIN
+            && self.end() < CREDIT_BYTES_FIRST.min(self.credit_bytes_max) as u64
+    }
+
+    /// A confirmation must come back while the other half of the credit keeps the path busy.
+    fn confirm_bytes(&self) -> u64 {
+        CONFIRM_BYTES.min(self.credit_bytes as u64 / 2)
+    }
+
     fn end(&self) -> u64 {
         self.sent + self.open.len() as u64
     }
@@ -598,7 +623,7 @@ impl Receiving {
         }
         let most_bytes = if is_behind { FRAME_BYTES_FULL } else { self.credit_bytes_max };
         self.credit_bytes =
-            self.credit_bytes.max(wanted_bytes).max(4 * FRAME_BYTES_FULL).min(most_bytes);
+            self.credit_bytes.max(wanted_bytes).max(CREDIT_BYTES_MIN).min(most_bytes);
     }
 }
 

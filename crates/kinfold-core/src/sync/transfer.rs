@@ -9,7 +9,7 @@ use super::order::{Awaited, Goal, Rank, count_lacking};
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
-use crate::statement::{Body, Slot, Statement};
+use crate::statement::{Body, Kind, Slot, Statement};
 use crate::wire::{Chunks, Done, Message, Stretch};
 use crate::{Head, Lane, LogId, Result};
 
@@ -51,6 +51,14 @@ impl Transfer {
         let (has_begun, answer, again, supply, awaited, rank) = Default::default();
         let slots = slots.into();
         Self { chain, slots, facts, chunks, has_begun, answer, again, supply, awaited, rank }
+    }
+
+    /// Saves for a mailbox that has yet to say which statements it lacks. If it has lost the revocations, it
+    /// would pass the saves on to a stolen phone.
+    pub fn of_saves(journal: &Journal, theirs: Cut, chunks: Cut) -> Self {
+        let slots = journal.root.recent.iter().map(|item| item.slot);
+        let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
+        Self::new(journal.root.chain, revocations, Some(theirs), Some(chunks))
     }
 
     pub fn awaiting(self, awaited: Awaited) -> Self {

@@ -240,9 +240,16 @@ fn a_metered_device_signs_the_base_of_its_removal() {
 
 #[test]
 fn a_save_that_a_busy_relay_turns_away_does_not_put_the_answers_out_of_step() {
+    // The second question is asked while the first answer is on its way, and needs its own.
+    assert_eq!(steps_around_a_refused_save(250_000), ["ask", "Busy", "ask", "done", "done", "ask"]);
+    // If the first answer still waits for credit, the second takes its place.
+    assert_eq!(steps_around_a_refused_save(400_000), ["ask", "Busy", "ask", "done", "ask", "done"]);
+}
+
+fn steps_around_a_refused_save(photo_bytes: usize) -> Vec<String> {
     let mut world = World::new(1);
     world.only(&[SECOND]);
-    world.put(SECOND, "photo", &bytes(1, 400_000));
+    world.put(SECOND, "photo", &bytes(1, photo_bytes));
     world.run();
     world.only(&[]);
     world.peers[RELAY].config.limits.total_bytes_max = world.counters(RELAY).held_bytes;
@@ -252,11 +259,10 @@ fn a_save_that_a_busy_relay_turns_away_does_not_put_the_answers_out_of_step() {
     world.frames.clear();
     assert_eq!(sync(&mut world, OWNER), [(Cause::Full, Some(RELAY))]);
 
-    // The second question is asked while the first answer is on its way, and needs its own.
     let frames = Vec::from_iter(world.frames.iter().map(|(.., frame)| tap::describe(frame)));
     let words = frames.iter().flat_map(|frame| frame.split(' '));
     let steps = words.filter(|word| ["ask", "Busy", "done"].contains(word)).take(6);
-    assert_eq!(Vec::from_iter(steps), ["ask", "Busy", "ask", "done", "done", "ask"]);
+    steps.map(String::from).collect()
 }
 
 #[test]

@@ -64,7 +64,8 @@ fn links_that_share_a_slow_path_queue_no_more_than_their_first_windows() {
 
 #[test]
 fn a_pull_that_queues_behind_other_links_is_not_made_twice() {
-    assert!(fetch_films(7, 6_000_000, 250_000).weather.queued_ms_max > 15_000);
+    fetch_films(7, 6_000_000, 250_000);
+    assert!(fetch_films(7, 2_400_000, 60_000).weather.queued_ms_max > 15_000);
 }
 
 #[test]

@@ -88,6 +88,7 @@ impl Net {
     /// Sends every peer this phone's own news, or has them compare if that is too large.
     pub(super) fn push(&mut self, home: &Home, id: JournalId, push: &Push) {
         let access_max = self.access_max(home, id);
+        push.overflows.then(|| self.put_first_mailbox_ahead(id));
         for link in self.links_of(id) {
             let Some((channel, state)) = self.ends(id, link) else { continue };
             let access = channel.reader.access.min(access_max);

@@ -7,7 +7,7 @@ use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
-use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
+use crate::sync::{Access, BEAT_MS, BUSY_MS, Class, Quota, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Digest, Done, Message};
 use crate::{Cause, Hash, Head, Lane, LinkId, Result};
 
@@ -31,6 +31,7 @@ impl Net {
         home.timers.cancel(Timer::Ask(id));
         for link in self.links_of(id) {
             let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
+            let first_ms = self.first_ask_ms(home, journal, link);
             let Some((channel, state)) = self.ends(id, link) else { continue };
             if std::mem::take(&mut channel.owes_change) {
                 state.session.send(id, &Message::Changed(digest));
@@ -47,6 +48,7 @@ impl Net {
                 if due.is_lazy && hurry { 0 } else { due.at_ms },
                 channel.rests_until_ms,
                 path_ms,
+                first_ms,
                 if state.session.is_crowded() { now_ms + SOON_MS } else { 0 },
                 if is_new { 0 } else { turn_ms },
             ];
@@ -60,7 +62,7 @@ impl Net {
         {
             home.timers.arm(Timer::Ask(id), turn_ms);
         }
-        Ok(())
+        self.give_meanwhile(home, journal)
     }
 
     /// The peer holds `digest`, and has sent nothing else.
@@ -173,6 +175,7 @@ impl Net {
         });
         self.mark_fetched(home, id, link);
         notices.push(Notice::Pending(done.pending.clone()));
+        let has_given = self.given_meanwhile(id, question.salt).is_some();
         let Some(channel) = self.channel(id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (Some(done.holds), None);
         channel.effort.refusals = 0;
@@ -185,6 +188,11 @@ impl Net {
             channel.effort.wants_closed = question.chunks == Chunks::Closed;
             channel.effort.shelves = question.shelves;
             channel.expect(0, false);
+            return Ok(());
+        }
+        if has_given {
+            // What it has named is out of date.
+            channel.doubt();
             return Ok(());
         }
         if !self.give(home, journal, link, &question, done, notices)? || question.shelves.is_some()
@@ -247,6 +255,8 @@ impl Net {
     fn turn_free_ms(&self, id: crate::JournalId) -> u64 {
         let free_ms = |channel: &Channel| {
             let link = self.links.get(&channel.link).filter(|_| channel.has_turn())?;
+            // A further copy keeps nobody waiting.
+            (link.session.gift_class(id) != Some(Class::Further)).then_some(())?;
             let useful_ms = if channel.is_fetching() { link.useful_ms } else { link.given_ms };
             let flows_ms = self.fetched_ms.min(useful_ms + TURN_QUEUED_MS - TURN_STALL_MS);
             Some(channel.turn_ends_ms().min(useful_ms.max(flows_ms) + TURN_STALL_MS))
@@ -351,7 +361,8 @@ impl Net {
         state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
         let had_turn = channel.has_turn();
-        let asked = std::mem::replace(&mut channel.state, State::Idle);
+        let next = state.session.gift_class(id).map_or(State::Idle, |_| State::Giving);
+        let asked = std::mem::replace(&mut channel.state, next);
         if gives_way {
             self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
         } else {

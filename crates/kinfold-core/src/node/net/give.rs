@@ -6,7 +6,9 @@ use super::link::Notice;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::statement::{Body, Kind, Slot};
-use crate::sync::{Access, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering};
+use crate::sync::{
+    Access, Awaited, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering,
+};
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
@@ -26,12 +28,8 @@ impl Net {
             let is_own = self.has_written(home, journal.id, branch.tip.log);
             theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
         }
-        let pending = (!theirs.covers(&journal.whole_cut())).then(|| {
-            // A mailbox that has lost these would pass the saves on to a stolen phone.
-            let slots = journal.root.recent.iter().map(|item| item.slot);
-            let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
-            Transfer::new(journal.root.chain, revocations, Some(theirs), Some(Cut::default()))
-        });
+        let pending = (!theirs.covers(&journal.whole_cut()))
+            .then(|| Transfer::of_saves(journal, theirs, Cut::default()));
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
             && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {
@@ -108,6 +106,7 @@ impl Net {
         let stands_in = has_facts
             && (self.awaits_any_holder(id, link)
                 || home.own_journal() != Some(id) && is_recovering(journal, &mut home.rows)?);
+        let is_awaited = stands_in || (is_own && !self.is_given_elsewhere(id, link));
 
         let Some((channel, state)) = self.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
@@ -126,7 +125,12 @@ impl Net {
             }
             return Ok(false);
         }
-        let transfer = Transfer::new(done.chain, slots, theirs, chunks);
+        let awaited = match channel.is_mailbox {
+            true if is_awaited => Awaited::All,
+            true => Awaited::None,
+            false => Awaited::at(journal, state.session.peer),
+        };
+        let transfer = Transfer::new(done.chain, slots, theirs, chunks).awaiting(awaited);
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
         let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
@@ -231,10 +235,9 @@ impl Net {
 
     /// Ends the giving on `link`. The next answer shows what came of it.
     pub(super) fn stop_giving(&mut self, id: JournalId, link: LinkId) {
-        if let Some((channel, state)) = self.ends(id, link)
-            && matches!(channel.state, State::Giving)
-        {
-            state.session.stop_giving(id);
+        let Some((channel, state)) = self.ends(id, link) else { return };
+        state.session.stop_giving(id);
+        if matches!(channel.state, State::Giving) {
             channel.state = State::Idle;
             channel.doubt();
             self.stirred.insert(id);
@@ -248,17 +251,29 @@ impl Net {
         link: LinkId,
         transfer: Transfer,
     ) -> Result<()> {
-        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
-        let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
-        (channel.state, state.given_ms) = (State::Giving, now_ms);
-        let write =
-            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut home.rows, out);
-        let is_done = state.session.start_transfer(id, transfer, write)?;
-        state.session.await_confirmation(Awaits::Soon, now_ms);
-        if is_done {
-            self.stop_giving(id, link);
+        let Some((channel, _)) = self.ends(journal.id, link) else { return Ok(()) };
+        channel.state = State::Giving;
+        if self.start_gift(home, journal, link, transfer)? {
+            self.stop_giving(journal.id, link);
         }
         Ok(())
+    }
+
+    /// Returns whether the first page was all.
+    pub(super) fn start_gift(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        transfer: Transfer,
+    ) -> Result<bool> {
+        let Some(state) = self.links.get_mut(&link) else { return Ok(true) };
+        state.given_ms = home.now.monotonic_ms;
+        let write =
+            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut home.rows, out);
+        let is_done = state.session.start_transfer(journal.id, transfer, write)?;
+        state.session.await_confirmation(Awaits::Soon, state.given_ms);
+        Ok(is_done)
     }
 
     pub(in crate::node) fn has_written(

@@ -17,6 +17,8 @@ pub(in crate::node) struct Link {
     pub journals: Vec<JournalId>,
     /// How many of them wait for an answer.
     pub asked: usize,
+    /// When it began.
+    pub up_ms: u64,
     /// When a frame last arrived.
     pub frame_ms: Option<u64>,
     /// When a channel of it last took a message or sent facts. Asking in vain for another is no use.
@@ -49,6 +51,7 @@ impl Net {
             session: Session::new(peer, &self.gate, &home.config.limits, now_ms),
             journals: Vec::new(),
             asked: 0,
+            up_ms: now_ms,
             frame_ms: None,
             used_ms: now_ms,
             useful_ms: now_ms,

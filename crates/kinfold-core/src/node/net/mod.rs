@@ -24,6 +24,7 @@ pub(super) mod relays;
 mod search;
 mod serve;
 mod stamps;
+mod uploads;
 mod versions;
 mod waits;
 mod wanted;
@@ -79,6 +80,7 @@ pub(super) struct Topic {
     /// The former relays that each mailbox has named, which are only asked for a pass.
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
+    meanwhile: Option<uploads::Meanwhile>,
     pub evidence: evidence::TopicEvidence,
 }
 

@@ -64,3 +64,62 @@ fn a_pending_photo_passes_a_smaller_one_that_is_acknowledged() {
     return_for(&mut world, 5_000);
     assert!(held_bytes(&mut world, journals[1]) > 1_000_000);
 }
+
+#[test]
+fn the_pending_photo_that_came_first_goes_first() {
+    let (mut world, journals) = wards(1, 2);
+    for (ward, photo_bytes) in [(0, 1_000_000), (1, 500_000), (0, 2_000_000)] {
+        world.put(SPARE[ward], &photo_bytes.to_string(), &bytes(1, photo_bytes));
+        world.run_for(60_000);
+    }
+    return_for(&mut world, 4_500);
+    assert!(held_bytes(&mut world, journals[0]) > 1_000_000);
+    world.run_for(2_200);
+    assert!(held_bytes(&mut world, journals[1]) > 500_000);
+}
+
+#[test]
+fn a_device_uploads_its_photo_while_it_fetches_a_film() {
+    let mut world = World::new(1);
+    world.only(&[SECOND]);
+    world.put(SECOND, "film", &bytes(1, 10_000_000));
+    world.run();
+    world.only(&[]);
+    world.weather.downlinks.insert(OWNER, (BYTES_PER_S, 0));
+    // One is saved before the wake, and one during it.
+    for photo in 1..=2 {
+        world.put(OWNER, &photo.to_string(), &bytes(2, 500_000));
+        world.set_online(OWNER, true);
+        world.run_for(5_000);
+        assert!(world.counters(PHONES).held_bytes > 10_000_000 + photo * 500_000);
+    }
+}
+
+#[test]
+fn a_note_waits_behind_two_frames_of_an_upload_at_most() {
+    let mut world = World::new(1);
+    world.only(&GUARDIANS);
+    world.put(OWNER, "photo", &bytes(1, 3_000_000));
+    world.weather.downlinks.insert(PHONES, (BYTES_PER_S, 0));
+    world.set_online(OWNER, true);
+    world.run_for(100);
+    world.frames.clear();
+    world.put(OWNER, "note", b"hi");
+    world.run_for(1_100);
+    let mut sent = world.frames.iter().filter(|(from, ..)| *from == OWNER);
+    assert!(sent.any(|(.., frame)| tap::describe(frame).contains("Main")));
+}
+
+#[test]
+fn a_new_photo_passes_the_second_copy_of_an_earlier_one() {
+    let (mut world, relays) = (World::new(2), [PHONES, PHONES + 1]);
+    world.only(&[OWNER]);
+    world.weather.downlinks.extend(relays.map(|relay| (relay, (2_000_000, 0))));
+    world.put(OWNER, "film", &bytes(1, 10_000_000));
+    world.run_for(5_500);
+    world.put(OWNER, "photo", &bytes(2, 6_000_000));
+    world.run_for(3_200);
+    let mut held = relays.map(|relay| world.counters(relay).held_bytes);
+    held.sort_unstable();
+    assert!(held[0] < 8_000_000 && held[1] > 16_000_000, "{held:?}");
+}

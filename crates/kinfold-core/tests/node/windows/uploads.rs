@@ -47,7 +47,14 @@ fn crawl(world: &mut World, relay: usize, whole: usize) -> bool {
     header[2..6].copy_from_slice(&confirmed.to_le_bytes());
     let node = world.peers[OWNER].node.as_mut().unwrap();
     node.handle_frame(link.unwrap(), &header).unwrap();
-    node.flush().unwrap().iter().any(|it| matches!(it, Output::Cut(_)))
+    let outputs = node.flush().unwrap();
+    // The cluster never sees these, so a dial among them must be made again.
+    for output in &outputs {
+        if let Output::Dial(peer) = output {
+            node.dial_failed(peer.key);
+        }
+    }
+    outputs.iter().any(|it| matches!(it, Output::Cut(_)))
 }
 
 #[test]

@@ -1,0 +1,121 @@
+//! How chunks leave a phone: its own at once and to one mailbox, and further copies when its path is free.
+
+use super::Net;
+use super::channel::{Channel, State};
+use crate::journal::{Cut, Journal, Place};
+use crate::node::Home;
+use crate::node::home::timers::Timer;
+use crate::sync::{Class, TURN_MS, Transfer, UNHURRIED_MS};
+use crate::{JournalId, Lane, LinkId, Result};
+
+/// What a mailbox is being given while it still answers a question.
+pub(in crate::node) struct Meanwhile {
+    /// That question's.
+    salt: [u8; 4],
+    /// What the mailbox will hold.
+    facts: Cut,
+}
+
+impl Net {
+    /// When `link` may first be asked, or 0 if it may be now. A device with large values pending lets the
+    /// journal's first mailbox go ahead, so that each wake goes on where the last has stopped.
+    pub(super) fn first_ask_ms(&self, home: &Home, journal: &Journal, link: LinkId) -> u64 {
+        let (Some(topic), Some(state)) = (self.topics.get(&journal.id), self.links.get(&link))
+        else {
+            return 0;
+        };
+        let Some(&first) = topic.mailboxes.first() else { return 0 };
+        let is_asked = |it: &Channel| it.reader.peer == first && !matches!(it.state, State::New);
+        let until_ms = state.up_ms + UNHURRIED_MS;
+        let waits = state.session.peer != first
+            && home.now.monotonic_ms < until_ms
+            && !topic.channels.iter().any(is_asked)
+            && self.pending_chunks(home, journal).next().is_some()
+            && !self.has_failed(first);
+        if waits { until_ms } else { 0 }
+    }
+
+    /// The same for a value that is saved during a wake.
+    pub(super) fn put_first_mailbox_ahead(&mut self, id: JournalId) {
+        if let Some(topic) = self.topics.get_mut(&id) {
+            topic.channels.sort_by_key(|it| topic.mailboxes.first() != Some(&it.reader.peer));
+        }
+    }
+
+    /// Gives this device's large values to the mailbox that it is fetching a backlog from. The path has room
+    /// for both, and the end of the answer may be many wakes away.
+    pub(super) fn give_meanwhile(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let id = journal.id;
+        let fetch = self.channels_of(id).find_map(|it| match &it.state {
+            State::Fetching(question)
+                if it.is_mailbox && !it.is_unfit && it.turn_ends_ms() == u64::MAX =>
+            {
+                Some((it.link, question.salt, question.has.as_ref()?))
+            }
+            _ => None,
+        });
+        let Some((link, salt, has)) = fetch else { return Ok(()) };
+        let tips = Vec::from_iter(self.pending_chunks(home, journal));
+        let mut gifts = self.links.values().filter_map(|it| it.session.gift_class(id));
+        if tips.is_empty() || gifts.any(|class| class < Class::Further) {
+            return Ok(());
+        }
+        let theirs = match self.given_meanwhile(id, salt) {
+            Some(facts) => facts.clone(),
+            None => journal.held_by(&mut home.rows, has, false)?,
+        };
+        // One that is out of date must be told so first.
+        if tips.iter().all(|tip| theirs.has(*tip)) || !theirs.covers(&journal.root.settled) {
+            return Ok(());
+        }
+        let mut facts = theirs.clone();
+        for tip in tips {
+            facts.join(&journal.closure(&mut home.rows, tip)?.ancestors);
+        }
+        let transfer = Transfer::of_saves(journal, theirs, facts.clone());
+        self.topics.entry(id).or_default().meanwhile = Some(Meanwhile { salt, facts });
+        self.start_gift(home, journal, link, transfer).map(drop)
+    }
+
+    /// What the mailbox will hold, if it was given anything while it answered the question with `salt`.
+    pub(super) fn given_meanwhile(&self, id: JournalId, salt: [u8; 4]) -> Option<&Cut> {
+        let meanwhile = self.topics.get(&id)?.meanwhile.as_ref();
+        meanwhile.filter(|it| it.salt == salt).map(|it| &it.facts)
+    }
+
+    /// Whether a mailbox on another link than `link` has been given all that this phone has.
+    pub(super) fn is_given_elsewhere(&self, id: JournalId, link: LinkId) -> bool {
+        let mut others = self.channels_of(id).filter(|it| it.link != link && it.is_mailbox);
+        others.any(|it| {
+            it.is_level() || (it.trouble.is_none() && it.effort.gave.is_some() && !it.has_turn())
+        })
+    }
+
+    /// Whether `link` has only further copies for a mailbox, while the phone is fetching or is giving what
+    /// somebody waits for. Those would share the path, and receipts would queue behind the copies.
+    pub(in crate::node) fn yields_path(&self, home: &mut Home, link: LinkId) -> bool {
+        let state = self.links.get(&link).filter(|it| {
+            it.session.backlog_class() == Some(Class::Further)
+                && self.is_mailbox(home, it.session.peer)
+        });
+        let Some(id) = state.and_then(|it| it.journals.first()) else { return false };
+        let moved_ms = self.links.values().flat_map(|it| {
+            let gives = it.session.backlog_class().is_some_and(|class| class < Class::Further);
+            [gives.then_some(it.given_ms), (it.asked > 0).then_some(self.fetched_ms)]
+        });
+        let until_ms = moved_ms.flatten().max().map(|at_ms| at_ms + TURN_MS);
+        let until_ms = until_ms.filter(|at_ms| home.now.monotonic_ms < *at_ms);
+        until_ms.inspect(|at_ms| home.timers.arm(Timer::Ask(*id), *at_ms)).is_some()
+    }
+
+    /// The tips of this device's bulk logs that are not settled, unless its link keeps them back.
+    fn pending_chunks(&self, home: &Home, journal: &Journal) -> impl Iterator<Item = Place> {
+        let pending = journal.live_branches().filter(|(tip, branch)| {
+            branch.tip.log.lane == Lane::Bulk
+                && !self.metered
+                && !journal.root.settled.has(*tip)
+                && self.has_written(home, journal.id, branch.tip.log)
+        });
+        pending.map(|(tip, _)| tip)
+    }
+}
