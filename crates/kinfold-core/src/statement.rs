@@ -214,6 +214,10 @@ impl Slot {
         Self { section, kind, tag }
     }
 
+    pub fn of_lost_seat(seat: SeatKey) -> Self {
+        Self::new(0, Kind::SeatLost, seat, 0)
+    }
+
     pub fn of_proof(guardian: SeatKey, device: SeatKey) -> Self {
         Self::new(0, Kind::Proof, guardian, Hash(device.0).short())
     }

@@ -129,7 +129,7 @@ impl Home {
             let proof = journal.item(&mut self.rows, proof_slot(seat, device.seat.key))?;
             version = version.max(proof.map_or(0, |proof| proof.version));
         }
-        let report = journal.item(&mut self.rows, report_slot(seat))?;
+        let report = journal.item(&mut self.rows, Slot::of_lost_seat(seat))?;
         Ok(report.is_none_or(|report| report.version < version).then_some(version))
     }
 
@@ -158,7 +158,7 @@ impl Home {
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<bool> {
-        Ok(journal.item(&mut self.rows, report_slot(seat))?.is_some())
+        Ok(journal.item(&mut self.rows, Slot::of_lost_seat(seat))?.is_some())
     }
 }
 
@@ -188,10 +188,6 @@ impl Node {
             && (self.home.answered(journal, seat)?.is_some_and(is_old)
                 || self.home.has_ignored_challenges(journal, seat)?))
     }
-}
-
-fn report_slot(seat: SeatKey) -> Slot {
-    Slot::new(0, Kind::SeatLost, seat, 0)
 }
 
 fn time_of(times: &[(SeatKey, u64)], seat: SeatKey) -> Option<u64> {

@@ -4,6 +4,7 @@ use super::members;
 use crate::journal::{Annex, Cut, Journal, Kept, Member, Place, STEP_BYTES, Work};
 use crate::limits::HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table};
+use crate::statement::Slot;
 use crate::sync::Positions;
 use crate::{Head, Result};
 
@@ -112,8 +113,15 @@ pub(super) fn held_by_a_quorum(journal: &Journal, rows: &mut Rows) -> Result<Cut
     let forgotten = rows.get::<Vec<Head>>(&RowKey::new(0, Table::Forgotten))?;
     held.join(&journal.up_to(forgotten.iter().flatten().map(|head| (head.log, head.seq))));
     held.join(&journal.up_to(SETTLED.get(rows)?));
-    let holds =
-        Vec::from_iter(guardians.iter().filter_map(|it| members::holds_of(journal, it.phone())));
+    let mut holds = Vec::new();
+    for seat in guardians {
+        // Without its seat, a phone can neither give a receipt nor help a recovery.
+        if !journal.is_revoked(seat.key)
+            && journal.item(rows, Slot::of_lost_seat(seat.key))?.is_none()
+        {
+            holds.extend(members::holds_of(journal, seat.phone()));
+        }
+    }
     for (Place { branch, .. }, _) in journal.branches() {
         let mut seqs = Vec::from_iter(holds.iter().map(|holds| holds.get(branch)));
         seqs.sort_unstable();

@@ -10,7 +10,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Service;
 use super::rows::Content;
+use crate::fact::Run;
+use crate::ids::decode;
+use crate::journal::{Journal, Segment};
 use crate::limits::Limits;
+use crate::rows::{RowKey, Rows, Table};
 use crate::sync::{Access, Intake, Quota};
 use crate::wire::{Done, Header, Message, short_name};
 use crate::{JournalId, LinkId, PeerKey};
@@ -124,7 +128,12 @@ impl Service {
     fn lacks(&self, id: JournalId, goods: &[u8]) -> bool {
         let offer = |state: &Content| {
             let (mut journal, mut rows) = state.journal(id)?;
-            let limits = Limits::relay();
+            let (limits, message) = (Limits::relay(), Message::read(goods)?.0);
+            if let Some(Message::Run(run)) = &message
+                && is_set_aside(&journal, &mut rows, run)
+            {
+                return None;
+            }
             let intake = Intake {
                 journal: &mut journal,
                 rows: &mut rows,
@@ -135,7 +144,7 @@ impl Service {
                 allocate: &mut || 1,
                 phone: None,
             };
-            intake.take(Message::read(goods)?.0).ok()
+            intake.take(message).ok()
         };
         let states = self.state().history.as_ref().map(|it| it.latest(id)).unwrap_or_default();
         states
@@ -143,4 +152,15 @@ impl Service {
             .rev()
             .all(|it| offer(it).is_some_and(|taken| taken.has_stored || taken.has_missed))
     }
+}
+
+/// Whether `run` is among the rows that wait for a refill. One frame can bring it and start that refill.
+fn is_set_aside(journal: &Journal, rows: &mut Rows, run: &Run) -> bool {
+    let Some(tail) = journal.root.annex.tail else { return false };
+    let (from, mut is_found) = (RowKey::new(tail, Table::Segment), false);
+    let visited = rows.visit(&from, &from.clone().end(), &mut |_, row| {
+        is_found = decode(row).is_some_and(|it: Segment| it.run.signature == run.signature);
+        !is_found
+    });
+    visited.is_ok() && is_found
 }

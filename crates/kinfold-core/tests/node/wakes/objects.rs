@@ -225,6 +225,37 @@ fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
     assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
 }
 
+#[test]
+fn nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_one() {
+    let (mut world, bucket, [slow, other]) = rivals();
+    let (id, now, shared) = (world.journal, world.time(RELAY), bucket.clone());
+    let overtake = move || {
+        shared.state().hides_writes = true;
+        other.run_haul_for(id, &|| now.after_sleep(60)).unwrap();
+        // Neither object has a note by now.
+        shared.delete(id, &shared.list(id).unwrap()).unwrap();
+    };
+    bucket.state().after_write = Some(Box::new(overtake));
+    slow.run_haul_for(id, &|| now).unwrap();
+    world.restart(RELAY + SECOND);
+    assert_fetches_photos(&mut world, 1);
+}
+
+#[test]
+fn nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write() {
+    let (mut world, bucket, [behind, other]) = rivals();
+    let (id, now) = (world.journal, world.time(RELAY));
+    behind.run_haul_for(id, &|| now).unwrap();
+    upload(&mut world, 1);
+    (0..2).for_each(|_| other.run_haul_for(id, &|| now).unwrap());
+    behind.note_listed(id, &bucket.list(id).unwrap(), now).unwrap();
+    assert_eq!(behind.haul_count(), 1, "it takes the object for a stray");
+    for _ in 0..10 {
+        behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
+    }
+    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 2);
+}
+
 /// A service whose relays share a bucket, with every phone offline.
 fn service_with_bucket() -> (World, Service, MemoryBucket) {
     let ((mut world, service), bucket) = (crate::service::founded(1), MemoryBucket::default());
@@ -387,4 +418,19 @@ fn an_operator_may_drop_what_is_held_and_friends_then_upload_a_recovery() {
     assert!(
         (0..2).all(|it| world.settled(NEW, &format!("photo-{it}")) == [bytes(it, PHOTO_BYTES)])
     );
+}
+
+#[test]
+fn a_guardian_that_has_lost_its_seat_makes_no_quorum_for_dropping_a_pending_save() {
+    let (mut world, _) = with_bucket(Keep::UntilHeld);
+    let copy = world.peers[4].disk.snapshot();
+    world.kill(4);
+    world.peers[4].disk.restore_everything(&copy);
+    world.restart(4);
+    world.wake(&ROSTER);
+    let (save, awake) = (world.put(OWNER, "note", b"pending"), [OWNER, 2, 3, 4]);
+    [0, 31, 1].into_iter().for_each(|days| pass_days(&mut world, days, &awake));
+    rest(&mut world);
+    assert!(!world.acked(OWNER, save) && world.fact_ids(4).contains(&save.fact));
+    assert!(world.fact_ids(RELAY).contains(&save.fact));
 }

@@ -375,6 +375,7 @@ fn a_ward_with_no_quorum_left_fails_its_guardians_wakes_only_for_30_days() {
         world.pass(16 * 24 * 3600);
     }
     assert_eq!(sync(&mut world, 2), []);
+    assert_eq!(sync(&mut world, SECOND), BOTH, "time alone makes no mailbox current");
 }
 
 /// A save may have gone through the other relay while this one was restarting.
