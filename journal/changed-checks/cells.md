@@ -21,3 +21,8 @@ The story has its upload after the outage again, and demands that no object but 
 | It was | It is | Why |
 | --- | --- | --- |
 | Each photo adds exactly one object, and a refill sends less than two photos. | The objects have the photos' bytes, and under 10 KB more in all. A refill sends less than twice the lost object. | A service writes an upload's first megabyte while the rest arrives, so a photo may be two objects. A stray or a second copy of any chunk still fails. |
+
+## A standby that is behind
+
+`a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it` failed once after leaves began to come from any copy. A reader got a leaf that had just been replaced, which a standby that is behind still has.
+Those are the right rows for its head. The test now waits until both standbys have replayed each change, and then demands the same errors.

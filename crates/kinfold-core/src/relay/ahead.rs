@@ -90,13 +90,25 @@ impl Mailboxes {
     }
 }
 
-/// Whether these messages are one small save on top of its log's tip. Storing that needs no leaf.
-pub(super) fn only_appends(journal: &Journal, messages: &[Message]) -> bool {
-    let [Message::Run(run)] = messages else { return false };
-    let mut tips = journal.live_branches().map(|(_, branch)| branch.tip.fact);
-    run.log.lane == Lane::Main
-        && (run.parents.is_empty() && run.base.is_none())
-        && tips.any(|tip| tip == run.previous)
+/// Whether a mailbox is loaded, and can take these messages and tell its listeners with the leaves that are at hand.
+pub(super) fn needs_no_fetch(mailbox: &mut Mailbox, messages: &[Message]) -> bool {
+    let mut starts = mailbox.untold_facts();
+    let Some(Replica { journal, rows, .. }) = mailbox.peek() else { return false };
+    let is_tip = |fact| journal.live_branches().any(|(_, branch)| branch.tip.fact == fact);
+    let is_plain = |message: &Message| match message {
+        Message::Run(run) => {
+            (run.log.lane == Lane::Main && run.base.is_none())
+                && (is_tip(run.previous) && run.parents.iter().all(|head| is_tip(head.fact)))
+        }
+        Message::Statement(Statement { body: Body::Receipt { lane, .. }, .. }) => {
+            *lane == Lane::Main
+        }
+        Message::Ask(ask) => ask.detail.is_none() || ask.holds == journal.digest(),
+        _ => false,
+    };
+    starts.extend(messages.iter().flat_map(|message| reads_of(journal, message).0));
+    messages.iter().all(is_plain)
+        && starts.into_iter().all(|it| journal.wish_from(rows, it).is_none())
 }
 
 /// A question reads on from the asker's tips, and a receipt reads the runs at its heads. Returns those places, and

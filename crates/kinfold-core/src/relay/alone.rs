@@ -4,7 +4,7 @@ use std::sync::{Arc, Mutex};
 
 use super::{
     Bin, Cell, Cells, Committed, Depot, Draft, Edit, HeadVersion, Opened, RecordSwap, Stint, Swap,
-    Term, lock,
+    Swapped, Term, lock,
 };
 use crate::{DiskError, JournalId, PeerKey, Store};
 
@@ -73,8 +73,8 @@ impl Cells for Alone {
     }
 
     fn commit(&self, _: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
-        let versions = vec![Some(HeadVersion::default()); swaps.len()];
-        self.sync().map(|()| Committed { term: Term::default(), versions })
+        let swapped = swaps.iter().map(|_| Swapped::Won(HeadVersion::default())).collect();
+        self.sync().map(|()| Committed { term: Term::default(), swapped })
     }
 
     fn seats(

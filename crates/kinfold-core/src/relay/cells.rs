@@ -16,7 +16,8 @@ use std::any::Any;
 use super::Stint;
 use crate::{DiskError, JournalId, PeerKey, Store, Time, Wish};
 
-/// No call waits for a cell of a shared store for longer. It then fails with [`DiskError::Unavailable`].
+/// No phone waits for a cell of a shared store for longer. A call then fails with [`DiskError::Unavailable`], but
+/// for a write to a cell that is only slow, which may take a few times as long.
 pub const CELL_WAIT_MS: u64 = 2_000;
 
 /// A cell's number.
@@ -87,8 +88,27 @@ pub struct Swap {
 pub struct Committed {
     /// Of the server that took it.
     pub term: Term,
-    /// For each swap, in order: the head's version now, or `None` if it lost and changed nothing.
-    pub versions: Vec<Option<HeadVersion>>,
+    /// One for each swap, in order.
+    pub swapped: Vec<Swapped>,
+}
+
+/// What has become of a [`Swap`].
+pub enum Swapped {
+    /// The head now has this version.
+    Won(HeadVersion),
+    /// It has changed nothing. If the cell has the journal's partition, this is the head that it found, which it
+    /// has read ahead of the barrier.
+    Lost(Option<Opened>),
+}
+
+impl Swapped {
+    /// The head that a lost swap has found.
+    pub fn found(self) -> Option<Opened> {
+        match self {
+            Self::Won(_) => None,
+            Self::Lost(found) => found,
+        }
+    }
 }
 
 /// A compare-and-swap of what is kept about one phone. No bytes stand for no record.

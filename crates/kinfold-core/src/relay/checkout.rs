@@ -5,7 +5,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use super::{Cell, Draft, HeadVersion, Inbox, Swap, Term, lock};
+use super::{Cell, Draft, HeadVersion, Inbox, Opened, Swap, Swapped, Term, lock};
 use crate::{DiskError, JournalId};
 
 /// A relay that has swapped one head this often, with no pause in which another relay could have read it
@@ -53,8 +53,18 @@ struct State {
     /// The highest count that news has named.
     heard: u64,
     is_void: bool,
+    /// The head that the commit which made it void has found, and when that began.
+    successor: Option<(Opened, Tick)>,
     /// How many swaps it has sent with no such pause, and when it sent the last.
     streak: (u32, u64),
+}
+
+/// A head that a commit has read ahead of its barrier.
+pub(super) struct Successor {
+    pub opened: Opened,
+    pub read_at: Tick,
+    /// The count of a still later head, if news has named one.
+    pub heard: Option<u64>,
 }
 
 struct Step {
@@ -124,7 +134,15 @@ impl Checkout {
 
     /// Lets go of the store's memory. The head can still be checked.
     pub fn close(&self) {
-        lock(&self.state).draft = None;
+        let mut state = lock(&self.state);
+        (state.draft, state.successor) = (None, None);
+    }
+
+    pub fn take_successor(&self) -> Option<Successor> {
+        let mut state = lock(&self.state);
+        let (opened, read_at) = state.successor.take()?;
+        let heard = Some(state.heard).filter(|it| *it > opened.version.count);
+        Some(Successor { opened, read_at, heard })
     }
 
     /// The stake of the next commit, and whether it is new.
@@ -161,7 +179,8 @@ impl Checkout {
         let mut state = lock(&self.state);
         let step = state.next.take()?;
         lock(&step.stake.state).is_sent = true;
-        state.sent = Some(step);
+        // The cell's answer is later than any news so far.
+        (state.sent, state.heard) = (Some(step), 0);
         let edit = state.draft.as_mut().and_then(|draft| draft.take());
         if edit.is_some() {
             state.streak = (state.streak.0 + 1, now_ms);
@@ -169,22 +188,33 @@ impl Checkout {
         Some(Swap { id: self.id, from: state.version, edit })
     }
 
-    /// Takes the cell's answer to what was sent, if there is one.
-    pub fn settle(&self, answer: Option<(Term, Option<HeadVersion>)>) {
+    /// Takes the cell's answer to what was sent, if there is one. Its commit `began_at` that tick.
+    pub fn settle(&self, answer: Option<(Term, Swapped)>, began_at: Tick) {
         let mut state = lock(&self.state);
         let Some(sent) = state.sent.take() else { return };
-        if let Some((_, Some(version))) = answer {
+        if let Some((_, Swapped::Won(version))) = answer {
             state.version = version;
             sent.stake.settle(Outcome::Kept);
             return state.void_if_outdated();
         }
         state.is_void = true;
+        let answer = answer.map(|(term, swapped)| {
+            state.successor = swapped.found().map(|opened| (opened, began_at));
+            term
+        });
         let mut is_change = false;
         for step in [Some(sent), state.next.take()].into_iter().flatten() {
             is_change |= step.is_change;
-            let refused = |(term, _)| Outcome::of_refusal(is_change, self.read, term);
+            let refused = |term| Outcome::of_refusal(is_change, self.read, term);
             step.stake.settle(answer.map_or(Outcome::Unknown, refused));
         }
+    }
+
+    /// Whether the news of a head with this count would make it void.
+    pub fn is_outdated_by(&self, count: u64) -> bool {
+        let state = lock(&self.state);
+        let is_later = count > state.version.count || (count == 0 && state.version.count > 0);
+        is_later && !state.is_void && !state.is_at_stake()
     }
 
     /// Takes the news that some relay has made a head with this count.

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, OnceLock};
 
 use super::cache::Shared;
-use super::checkout::{Checkout, Stake};
+use super::checkout::{Checkout, Stake, Tick};
 use super::{Cell, Committed, Mailboxes, Swap, lock};
 use crate::{DiskError, Error, JournalId, Result, Time};
 
@@ -61,6 +61,7 @@ pub(super) struct Round {
     cell: Cell,
     joined: Vec<Joined>,
     swaps: Vec<Swap>,
+    began_at: Tick,
     answer: Option<Committed>,
 }
 
@@ -165,11 +166,13 @@ impl Mailboxes {
         stake
     }
 
-    /// Says that somebody waits for `stake`.
-    pub(super) fn urge(&self, stake: &Stake) {
-        if stake.is_unsent() {
-            self.commits.with(stake.cell, |queue| queue.is_urged = true);
-        }
+    /// Says that somebody waits for `stake`. Returns whether a link has yet to [take](Self::take_due_cells) its cell.
+    pub(super) fn urge(&self, stake: &Stake) -> bool {
+        stake.is_unsent()
+            && self.commits.with(stake.cell, |queue| {
+                queue.is_urged = true;
+                !queue.is_taken
+            })
     }
 
     pub(super) fn is_down(&self, cell: Cell) -> bool {
@@ -227,7 +230,13 @@ impl Mailboxes {
             queue.joined.extend(resting);
         });
         joined.sort_by_key(|(checkout, _)| checkout.id);
-        let mut round = Round { cell, joined: Vec::new(), swaps: Vec::new(), answer: None };
+        let mut round = Round {
+            cell,
+            joined: Vec::new(),
+            swaps: Vec::new(),
+            began_at: self.tick(),
+            answer: None,
+        };
         for (checkout, shared) in joined {
             // In a shared store each visit has saved its own work, and may now be waiting for a leaf.
             let mut mailbox = (!self.depot.is_shared()).then(|| lock(&shared));
@@ -254,7 +263,7 @@ impl Mailboxes {
         self.commits.check().map(|()| round.answer.is_some())
     }
 
-    pub(super) fn end_round(&self, Round { cell, joined, answer, .. }: Round, now: Time) {
+    pub(super) fn end_round(&self, Round { cell, joined, began_at, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
         let before = self.commits.with(cell, |queue| {
             queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
@@ -263,9 +272,10 @@ impl Mailboxes {
         if before.is_some() && failed_ms.is_none() {
             self.doubt_news();
         }
-        for (index, (checkout, shared)) in joined.into_iter().enumerate() {
-            checkout
-                .settle(answer.as_ref().and_then(|it| Some((it.term, *it.versions.get(index)?))));
+        let mut answers =
+            answer.into_iter().flat_map(|it| std::iter::repeat(it.term).zip(it.swapped));
+        for (checkout, shared) in joined {
+            checkout.settle(answers.next(), began_at);
             if checkout.version().is_none() {
                 self.note_void(checkout.id);
             }

@@ -189,7 +189,7 @@ impl Held {
         for (id, parts) in &self.parts {
             let says_any = |part: &Part| !part.said.is_empty() || !part.news.is_empty();
             if all || parts.iter().any(says_any) || session.is_sending(*id) {
-                parts.iter().flat_map(|part| &part.stake).for_each(|stake| relay.urge(stake));
+                parts.iter().flat_map(|part| &part.stake).for_each(|stake| _ = relay.urge(stake));
             }
         }
     }

@@ -1,10 +1,12 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
 mod keeping;
+mod telling;
 
 use std::sync::Arc;
 
-use self::keeping::{Effects, Outline};
+use self::keeping::Effects;
+use self::telling::Outline;
 use super::checkout::{Checkout, Stake};
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
@@ -16,11 +18,11 @@ use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sync::{
-    Access, Intake, Push, Reader, Session, UNHURRIED_MS, answer, is_source, named_phones, on_beat,
-    proposed_phones, seatings_of, unnamed_phones,
+    Access, Intake, Push, Reader, Session, answer, is_source, named_phones, proposed_phones,
+    seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Witness};
-use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Role, Time};
+use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
 
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
 const QUESTIONS_MAX: u8 = 2;
@@ -43,8 +45,11 @@ pub(super) struct Mailbox {
     checked: Option<Arc<Stake>>,
     /// Its head is not the one from which its listeners were answered, and no commit has checked it.
     is_unchecked: bool,
-    /// As it was last unloaded.
-    outline: Outline,
+    /// Its listeners have yet to be told of a head that another relay has made.
+    is_behind: bool,
+    /// A committed state of which they have been told, and whether they may know of an open gap.
+    told: Outline,
+    has_told_gaps: bool,
     effects: Effects,
     refill: Refill,
 }
@@ -70,8 +75,8 @@ struct Listener {
     questions: u8,
     /// How much of the disk was in use when it was last told `full`.
     refused_at_bytes: Option<u64>,
-    /// It has yet to be told of a head that another relay has made.
-    is_behind: bool,
+    /// The next push would not bring it all that it lacks.
+    must_ask: bool,
 }
 
 /// The link that a mailbox is serving.
@@ -207,7 +212,7 @@ impl Mailbox {
         let (Replica { journal, rows, offers, .. }, relay, now) =
             (replica, caller.relay, caller.now);
         let listener = self.listener(journal, rows, caller)?;
-        (listener.is_live, listener.is_asked, listener.is_behind) = (ask.is_live, false, false);
+        (listener.is_live, listener.is_asked) = (ask.is_live, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
@@ -234,7 +239,7 @@ impl Mailbox {
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, &ask, now)?
         {
-            self.tell_all(journal, now);
+            self.tell_all(now);
         }
         if relay.is_cramped() {
             self.ask_listeners(journal);
@@ -286,6 +291,7 @@ impl Mailbox {
         }
         let gaps = caller.relay.under_key(caller.session.old_key, gaps.to_tell());
         if gaps != Default::default() {
+            self.has_told_gaps = true;
             caller.session.send(self.id, &Message::Refilling(gaps));
         }
         Ok(())
@@ -333,8 +339,9 @@ impl Mailbox {
 
     fn tell_of(&mut self, gaps: &Gaps) {
         let (id, gaps) = (self.id, gaps.to_tell());
+        self.has_told_gaps = true;
         for Listener { inbox, .. } in &self.listeners {
-            self.effects.post(inbox, true, move |it| it.note_refill(id, gaps));
+            self.effects.post(inbox, true, move |it, _| it.note_refill(id, gaps));
         }
     }
 
@@ -453,7 +460,7 @@ impl Mailbox {
             relay.depot.purge()?;
         }
         if taken.has_stored_facts && forgetting::take_back_tail(journal, rows)? {
-            self.tell_all(journal, now);
+            self.tell_all(now);
         }
         Ok(())
     }
@@ -484,57 +491,23 @@ impl Mailbox {
                 self.seat(rows, [phone], false)?;
             }
         }
-        let (digest, now_ms) = (journal.digest(), caller.now.monotonic_ms);
         let may_change_access = news.iter().any(News::may_change_access);
         if self.listeners.len() == 1 && !may_change_access {
             return Ok(());
         }
         // A closing may have made a commit, which its sender does not have.
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
-        let push = Arc::new(Push::new(journal, rows, news)?);
-        for Listener { inbox, reader, is_live, .. } in &mut self.listeners {
+        for Listener { inbox, reader, must_ask, .. } in &mut self.listeners {
             let has_risen = may_change_access && reader.review(journal, rows)?;
-            let is_caller = Arc::ptr_eq(inbox, caller.inbox);
-            let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
-            let waits =
-                (!*is_live && !push.overflows) || seat.is_some_and(|(role, _)| push.can_wait(role));
-            let at_ms = if waits { on_beat(now_ms + UNHURRIED_MS) } else { now_ms };
-            let (id, push, effects) = (self.id, push.clone(), &mut self.effects);
-            match reader.access {
-                Access::None => {}
-                _ if has_risen || (is_caller && has_committed) => {
-                    effects.post(inbox, true, move |it| it.change(id, digest, now_ms));
-                }
-                _ if is_caller => {}
-                Access::Full
-                    if *is_live
-                        && let Some(slot) = push.receipt
-                        && seat.is_some_and(|(role, _)| role != Role::Device) =>
-                {
-                    effects.post(inbox, !waits, move |it| {
-                        it.note_receipt(id, slot, (&push, digest), at_ms)
-                    });
-                }
-                access if *is_live => effects
-                    .post(inbox, !waits, move |it| it.push(id, (&push, digest), access, at_ms)),
-                Access::Commits if push.bytes(Access::Commits).is_empty() => {}
-                _ => effects.post(inbox, !waits, move |it| it.change(id, digest, at_ms)),
-            }
+            *must_ask = has_risen || (has_committed && Arc::ptr_eq(inbox, caller.inbox));
         }
+        self.pass_on(journal, Push::new(journal, rows, news)?, Some(caller.inbox), caller.now);
         Ok(())
     }
 
     /// Whether it has yet to be founded, and may not be.
     fn lacks_pass(&self, journal: &Journal, relay: &Mailboxes) -> bool {
         journal.root.chain == 0 && self.pass.is_none() && relay.passes.is_needed_by(self.id)
-    }
-
-    /// Has every listener compare again.
-    fn tell_all(&mut self, journal: &Journal, now: Time) {
-        let (id, digest) = (self.id, journal.digest());
-        for Listener { inbox, .. } in &self.listeners {
-            self.effects.post(inbox, true, move |it| it.change(id, digest, now.monotonic_ms));
-        }
     }
 
     fn listener(
@@ -554,7 +527,7 @@ impl Mailbox {
                 asked_at: (0, 0),
                 questions: 0,
                 refused_at_bytes: None,
-                is_behind: false,
+                must_ask: false,
             });
         }
         let last = self.listeners.len() - 1;

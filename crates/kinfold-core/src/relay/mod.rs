@@ -43,7 +43,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 
 pub use self::cells::{
-    CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap, Term,
+    CELL_WAIT_MS, Cell, Cells, Committed, Draft, Edit, HeadVersion, Opened, RecordSwap, Swap,
+    Swapped, Term,
 };
 pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;

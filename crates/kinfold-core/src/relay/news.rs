@@ -26,7 +26,7 @@ impl Mailboxes {
         for (id, count) in unheard.into_iter().chain(heads) {
             let Some(shared) = self.cache.find(id) else { continue };
             match shared.try_lock() {
-                Ok(mailbox) => mailbox.hear(count),
+                Ok(mailbox) => mailbox.hear(self, count),
                 Err(_) => {
                     let mut hearsay = lock(&self.hearsay);
                     let known = hearsay.unheard.entry(id).or_default();

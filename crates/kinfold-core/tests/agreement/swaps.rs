@@ -36,6 +36,10 @@ enum Flaw {
     AnyRead,
     /// A commit with no answer counts as made.
     UnknownIsKept,
+    /// Listeners are told of a head that was read outside a commit.
+    TellsOfAnyRead,
+    /// The same for one that a commit has found, though its barrier has not ended.
+    TellsBeforeBarrier,
 }
 
 struct Swaps(Option<Flaw>);
@@ -68,8 +72,8 @@ struct Relay {
     /// The head, its server, and whether it was read after the frame came.
     cache: Option<(Head, usize, bool)>,
     frame: Option<Frame>,
-    /// The server that has the commit, and the head if the swap has won there.
-    sent: Option<(usize, Option<Head>)>,
+    /// The server that has the commit, and the head that the swap has made there, or else has found.
+    sent: Option<(usize, Result<Head, Head>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,21 +111,24 @@ impl Swaps {
             head = Head { count: there.count + 1, tag: state.tags, facts: head.facts | goods };
             state.servers[server] = head;
         }
-        state.relays[relay].sent = Some((server, wins.then_some(head)));
+        state.relays[relay].sent = Some((server, wins.then_some(head).ok_or(there)));
         Some(())
     }
 
     fn end(&self, state: &mut State, index: usize, is_answered: bool) -> Option<()> {
         let relay = &mut state.relays[index];
-        let ((server, won), (head, read_on, is_fresh), frame) =
+        let ((server, swapped), (head, read_on, is_fresh), frame) =
             (relay.sent.take()?, relay.cache.take()?, relay.frame.take()?);
-        let is_change = frame.goods & !head.facts != 0;
+        let (won, is_change) = (swapped.ok(), frame.goods & !head.facts != 0);
         let skipped =
             if is_change { Flaw::NoBarrierAfterChange } else { Flaw::NoBarrierAfterCheck };
         if is_answered && !self.has(skipped) {
             (server + 1 == state.servers.len()).then_some(())?;
             state.second_site = state.servers[server];
         }
+        let found = swapped.err().filter(|_| is_answered || self.has(Flaw::TellsBeforeBarrier));
+        state.shown |= found.map_or(0, |head| head.facts);
+        relay.cache = found.map(|head| (head, server, true));
         let read_on = if self.has(Flaw::AnyTerm) { server } else { read_on };
         let (came_at, read_at) = (1, if is_fresh || self.has(Flaw::AnyRead) { 2 } else { 0 });
         let outcome = match won {
@@ -137,7 +144,8 @@ impl Swaps {
             relay.frame = is_answered.then_some(Frame { is_repeat: true, ..frame });
             return Some(());
         }
-        relay.cache = won.map(|head| (head, read_on, false));
+        relay.cache =
+            won.map(|head| (head, read_on, false)).or(found.map(|head| (head, server, false)));
         state.confirmed |= frame.goods;
         state.has_raced |= frame.is_repeat && is_change;
         if frame.goods == 0 {
@@ -182,6 +190,9 @@ impl Model for Swaps {
                 (state.relays[relay].frame, state.frames) = (Some(frame), state.frames + 1);
             }
             Action::Read { relay, server } => {
+                if self.has(Flaw::TellsOfAnyRead) {
+                    state.shown |= state.servers[server].facts;
+                }
                 let relay = &mut state.relays[relay];
                 relay.cache = Some((state.servers[server], server, relay.frame.is_some()));
             }
@@ -214,9 +225,15 @@ fn every_state_of_two_relays_on_a_cell_that_fails_over() {
 #[test]
 fn each_rule_of_the_swap_and_the_barrier_is_needed() {
     use Flaw::*;
-    for flaw in
-        [NoCompare, NoBarrierAfterChange, NoBarrierAfterCheck, ChangeIsOvertaken, UnknownIsKept]
-    {
+    for flaw in [
+        NoCompare,
+        NoBarrierAfterChange,
+        NoBarrierAfterCheck,
+        ChangeIsOvertaken,
+        UnknownIsKept,
+        TellsOfAnyRead,
+        TellsBeforeBarrier,
+    ] {
         refute(Swaps(Some(flaw)), KEPT);
     }
     for flaw in [NoCheck, NoBarrierAfterCheck, NoTag, AnyTerm, AnyRead] {

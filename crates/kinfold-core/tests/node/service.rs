@@ -75,6 +75,23 @@ fn five_guardians_race_on_five_relays_and_none_is_told_busy() {
 }
 
 #[test]
+fn a_save_and_its_receipts_reach_other_relays_phones_with_no_question_and_no_read() {
+    let (mut world, service) = founded(1);
+    service.take_trips();
+    world.frames.clear();
+    for round in 0..5 {
+        let saves = [OWNER, SECOND].map(|phone| (phone, world.put(phone, "note", &[round])));
+        world.run();
+        assert!(saves.into_iter().all(|(phone, save)| world.acked(phone, save)));
+    }
+    world.assert_equal(&ROSTER);
+    assert_eq!(service.take_trips().opens, 0);
+    assert!(
+        world.frames.iter().all(|(.., frame)| !tap::describe(frame).to_lowercase().contains("ask"))
+    );
+}
+
+#[test]
 fn a_stream_of_saves_on_one_relay_keeps_out_no_save_on_another() {
     for offset_ms in 200..210 {
         let (mut world, service) = founded(1);

@@ -1,11 +1,14 @@
 //! The swaps of one group commit, as one call of the function `commit_1`.
 
-use kinfold_core::{Committed, DiskError, HeadVersion, JournalId, Swap};
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use super::cell::CellLine;
-use super::draft::{Edit, Taken};
+use kinfold_core::{Cell, Committed, DiskError, HeadVersion, JournalId, Swap, Swapped};
+
+use super::draft::{Edit, Pieces, Taken};
 use super::postgres::{Shared, random, unavailable};
-use super::session::{Values, column};
+use super::session::Values;
 
 /// One array for each of the function's parameters.
 #[derive(Default)]
@@ -14,18 +17,24 @@ struct Batch<'a> {
     generations: Vec<i64>,
     befores: Vec<i64>,
     afters: Vec<i64>,
-    sizes: Vec<Option<i64>>,
+    growths: Vec<i64>,
     wipes: Vec<bool>,
-    bases: Vec<Option<&'a [u8]>>,
+    slab_lists: Vec<Option<&'a [u8]>>,
     tails: Vec<&'a [u8]>,
-    leaf_names: Vec<Vec<u8>>,
-    pages: Vec<&'a [u8]>,
-    dropped_leaves: Vec<Vec<u8>>,
+    slabs: Columns<'a>,
+    leaves: Columns<'a>,
     new_seats: Vec<Vec<u8>>,
     dropped_seats: Vec<Vec<u8>>,
     checked_ids: Vec<&'a [u8]>,
     checked_generations: Vec<i64>,
     checked_tags: Vec<i64>,
+}
+
+#[derive(Default)]
+struct Columns<'a> {
+    names: Vec<Vec<u8>>,
+    pages: Vec<&'a [u8]>,
+    dropped: Vec<Vec<u8>>,
 }
 
 struct Planned {
@@ -36,45 +45,65 @@ struct Planned {
 }
 
 impl Shared {
-    pub fn commit(&self, cell: &CellLine, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
+    pub fn commit(
+        self: &Arc<Self>,
+        number: Cell,
+        swaps: Vec<Swap>,
+    ) -> Result<Committed, DiskError> {
+        let cell = self.cell(number);
         let link = cell.link().map_err(unavailable)?;
         let planned = swaps.into_iter().map(plan).collect::<Result<Vec<_>, _>>()?;
         let mut batch = Batch::default();
         planned.iter().for_each(|swap| batch.add(swap));
-        let pieces = batch.bases.iter().flatten().chain(&batch.tails).chain(&batch.pages);
+        let pieces = batch.tails.iter().chain(&batch.slabs.pages).chain(&batch.leaves.pages);
+        let known = self.known_slabs(planned.iter().map(|swap| swap.id));
         let bytes = pieces.map(|piece| piece.len()).sum();
-        let sql = "select commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12, $13, $14, $15, $16, $17, $18)";
+        let sql = "select * from commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12,
+            $13, $14, $15, $16, $17, $18, $19, $20, $21, $22)";
         let values: Values = &[
             &batch.ids,
             &batch.generations,
             &batch.befores,
             &batch.afters,
-            &batch.sizes,
+            &batch.growths,
             &batch.wipes,
-            &batch.bases,
+            &batch.slab_lists,
             &batch.tails,
-            &batch.leaf_names,
-            &batch.pages,
-            &batch.dropped_leaves,
+            &batch.slabs.names,
+            &batch.slabs.pages,
+            &batch.slabs.dropped,
+            &batch.leaves.names,
+            &batch.leaves.pages,
+            &batch.leaves.dropped,
             &batch.new_seats,
             &batch.dropped_seats,
             &batch.checked_ids,
             &batch.checked_generations,
             &batch.checked_tags,
+            &known,
         ];
-        let (row, term) = self.wait(cell.write(&link, sql, values, bytes)).map_err(unavailable)?;
-        let mut lost: Vec<&[u8]> = column(&row, 0).map_err(unavailable)?;
-        lost.sort_unstable();
-        let has_won = |swap: &Planned| lost.binary_search(&&swap.id.0[..]).is_err();
-        let changed = planned.iter().filter(|swap| swap.from != swap.to && has_won(swap));
+        let (rows, term) = self.wait(cell.write(&link, sql, values, bytes)).map_err(unavailable)?;
+        let lost = rows.iter().map(|row| self.found(row).map(|head| (head.id, head)));
+        let mut lost = lost.collect::<Result<BTreeMap<_, _>, _>>().map_err(unavailable)?;
+        let changed =
+            planned.iter().filter(|swap| swap.from != swap.to && !lost.contains_key(&swap.id));
         cell.outbox.add(changed.map(|swap| (swap.id, swap.to.count)));
-        let versions = planned.into_iter().map(|swap| {
-            has_won(&swap).then(|| {
-                swap.taken.into_iter().for_each(|taken| taken.note_won(self));
-                swap.to
-            })
-        });
-        Ok(Committed { term, versions: versions.collect() })
+        let won =
+            planned.iter().filter(|swap| !lost.contains_key(&swap.id)).flat_map(|swap| &swap.taken);
+        let growth_bytes: i64 = won.map(|taken| taken.edit.growth_bytes).sum();
+        // Until the next look at the cell's sums, which has them.
+        cell.seen.lock().held_bytes += growth_bytes;
+        self.held_bytes.fetch_add(growth_bytes, Relaxed);
+        let swapped =
+            planned.into_iter().map(|Planned { id, to, taken, .. }| match lost.remove(&id) {
+                Some(head) if head.is_whole() => Swapped::Lost(self.opened(head, (number, term))),
+                Some(_) => Swapped::Lost(None),
+                None => {
+                    taken.into_iter().for_each(|taken| taken.note_won(self, id));
+                    Swapped::Won(to)
+                }
+            });
+        Ok(Committed { term, swapped: swapped.collect() })
     }
 }
 
@@ -83,12 +112,20 @@ fn plan(Swap { id, from, edit }: Swap) -> Result<Planned, DiskError> {
     let taken = edit.map(|edit| edit.downcast::<Taken>().map_err(foreign)).transpose()?;
     let to = match taken.as_ref().map(|taken| &taken.edit) {
         None => from,
-        Some(Edit { base: None, wipes, .. }) if *wipes || from.tag == 0 => {
+        Some(Edit { slab_list: None, wipes, .. }) if *wipes || from.tag == 0 => {
             HeadVersion { count: 0, tag: 0, ..from }
         }
         Some(_) => HeadVersion { count: from.count + 1, tag: random()?, ..from },
     };
     Ok(Planned { id, from, to, taken })
+}
+
+impl<'a> Columns<'a> {
+    fn add(&mut self, Pieces { new, dropped }: &'a Pieces) {
+        self.names.extend(new.iter().map(|(name, _)| name.to_bytes()));
+        self.pages.extend(new.iter().map(|(_, page)| &page[..]));
+        self.dropped.extend(dropped.iter().map(|name| name.to_bytes()));
+    }
 }
 
 impl<'a> Batch<'a> {
@@ -103,13 +140,12 @@ impl<'a> Batch<'a> {
         self.generations.push(from.generation as i64);
         self.befores.push(from.tag as i64);
         self.afters.push(to.tag as i64);
-        self.sizes.push(edit.held_bytes.map(|bytes| bytes as i64));
+        self.growths.push(edit.growth_bytes);
         self.wipes.push(edit.wipes);
-        self.bases.push(edit.base.as_deref().or(edit.replaces_tail.then_some(&[])));
+        self.slab_lists.push(edit.slab_list.as_ref().map(|list| list.as_flattened()));
         self.tails.push(&edit.tail);
-        self.leaf_names.extend(edit.new_leaves.iter().map(|(name, _)| name.to_bytes()));
-        self.pages.extend(edit.new_leaves.iter().map(|(_, page)| &page[..]));
-        self.dropped_leaves.extend(edit.dropped_leaves.iter().map(|name| name.to_bytes()));
+        self.slabs.add(&edit.slabs);
+        self.leaves.add(&edit.leaves);
         for (phone, is_seated) in &edit.seats {
             let seats = if *is_seated { &mut self.new_seats } else { &mut self.dropped_seats };
             seats.push([id.0, phone.0].concat());

@@ -96,17 +96,22 @@ impl CellLine {
         sql: &'static str,
         values: Values<'_>,
         bytes: usize,
-    ) -> Result<(Row, Term)> {
+    ) -> Result<(Vec<Row>, Term)> {
         self.with_writer(link, async |primary| {
             let number = self.confirmed.load(SeqCst) + 1;
             let first: Values = &[&self.writer, &number];
             primary.session.socket.deadline +=
                 self.copies.deadline * (bytes / BYTES_PER_DEADLINE) as u32;
-            let row = primary.write(sql, &[first, values].concat()).await?;
+            let rows = primary.write(sql, &[first, values].concat()).await?;
             self.confirmed.store(number, SeqCst);
-            Ok((row, primary.term))
+            Ok((rows, primary.term))
         })
         .await
+    }
+
+    /// The same for a small call that returns one row.
+    pub async fn call(&self, sql: &'static str, values: Values<'_>) -> Result<Row> {
+        self.write(&*self.link()?, sql, values, 0).await?.0.pop().ok_or(Error::Closed)
     }
 
     /// An error of `work` ends the link, and so the wait of all who come after it.

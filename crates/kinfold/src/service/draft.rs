@@ -1,8 +1,8 @@
 //! An open mailbox whose pieces are in a cell, and its commits until they are part of a swap.
 //!
-//! A head's *base* is the numbers of its leaves, a random number, and its first layer. Its *tail* is the other layers, each after
-//! its length. The newest is first, because PostgreSQL does not log the end of a row again if that is unchanged.
-//! The base, each layer of the tail and each leaf end in a checksum.
+//! A head's older layers are *slabs*, which are stored as leaves are. The first slab is the *base*, and begins with the numbers
+//! of the head's leaves. The *tail* is the other layers, each after its length. The newest is first, because PostgreSQL does
+//! not log the end of a row again if that is unchanged. Each slab, layer of the tail and leaf ends in a checksum.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,28 +17,39 @@ use super::leaves::LeafName;
 use super::postgres::{Shared, random};
 use crate::store::{BinName, Change, OpenBin, Shelf, encode, put_bytes, take_bytes};
 
-/// Each layer costs a cold mailbox a little time to apply.
-const LAYERS_MAX: usize = 12;
+/// Each slab costs a cold mailbox a look-up, and each layer a little time to apply.
+const SLABS_MAX: usize = 4;
+const LAYERS_MAX: usize = SLABS_MAX + 11;
+/// Two versions of a head's row then fit in one page, so an append touches no index.
+const TAIL_BYTES_MAX: usize = 3_750;
+/// A commit by which the mailbox grows more than by a receipt leaves room for the receipts that will follow.
+const RECEIPT_BYTES: u64 = 256;
+const TAIL_BYTES_FULL: usize = 2_500;
 /// How much of one range of rows is fetched ahead.
 const AHEAD_BYTES_MAX: u64 = 512 << 10;
 
-pub const CHECKSUM_BYTES: usize = size_of::<u64>();
+const CHECKSUM_BYTES: usize = size_of::<u64>();
 
-type Numbers = Vec<[u8; 8]>;
+pub type Numbers = Vec<[u8; 8]>;
 
 /// Some commits of one mailbox, as one change of its rows in the cell.
 #[derive(Default)]
 pub struct Edit {
-    /// Whether all leaves from before it go. With no new base, the head goes too.
+    /// Whether all slabs and leaves from before it go. With no new list of slabs, the head goes too.
     pub wipes: bool,
-    pub held_bytes: Option<u64>,
-    pub base: Option<Vec<u8>>,
-    /// Whether `tail` takes the place of the old one, as it does with a new base. Otherwise it goes in front.
-    pub replaces_tail: bool,
+    pub growth_bytes: i64,
+    /// With a new list, `tail` takes the place of the old one. Otherwise it goes in front.
+    pub slab_list: Option<Numbers>,
     pub tail: Vec<u8>,
-    pub new_leaves: Vec<(LeafName, Bytes)>,
-    pub dropped_leaves: Vec<LeafName>,
+    pub slabs: Pieces,
+    pub leaves: Pieces,
     pub seats: BTreeMap<PeerKey, bool>,
+}
+
+#[derive(Default)]
+pub struct Pieces {
+    pub new: Vec<(LeafName, Bytes)>,
+    pub dropped: Vec<LeafName>,
 }
 
 /// What [`Draft::take`] returns.
@@ -54,6 +65,9 @@ struct Pending {
     edit: Option<Edit>,
     /// The leaves that the cell may not have.
     leaves: Vec<(LeafName, Bytes)>,
+    /// The mailbox's size with that edit, and without.
+    held_bytes: u64,
+    taken_bytes: u64,
 }
 
 #[derive(Clone)]
@@ -65,6 +79,7 @@ pub struct CellDraft {
 
 struct CellShelf {
     draft: CellDraft,
+    slabs: Numbers,
     numbers: Numbers,
     /// Whether its first commit has yet to drop the rows that it replaces.
     wipes: bool,
@@ -72,37 +87,42 @@ struct CellShelf {
 }
 
 impl CellDraft {
-    pub fn new(store: Arc<Shared>, id: JournalId) -> Self {
-        Self { store, id, pending: Arc::default() }
+    pub fn new(store: Arc<Shared>, id: JournalId, held_bytes: u64) -> Self {
+        let pending = Pending { held_bytes, taken_bytes: held_bytes, ..Pending::default() };
+        Self { store, id, pending: Arc::new(pending.into()) }
     }
 
-    /// The rows of the head that the cell has.
+    /// The rows of the head that the cell has. The checksums of `pages` have been checked.
     pub fn rows(
         &self,
-        held_bytes: u64,
-        base: &[u8],
+        slabs: Numbers,
+        pages: &[Bytes],
         mut tail: &[u8],
     ) -> Result<Box<dyn Store>, DiskError> {
-        let (numbers, first) = split_base(self.id, base)?;
-        let mut layers = vec![first];
+        let (base, middle) = pages.split_first().ok_or_else(damaged)?;
+        let (numbers, first) = split_base(base)?;
+        let mut layers =
+            Vec::from_iter([first].into_iter().chain(middle.iter().map(|it| content(it))));
         while !tail.is_empty() {
-            layers.insert(1, unseal(self.id, take_bytes(&mut tail).unwrap_or_default())?);
+            layers.insert(pages.len(), unseal(self.id, take_bytes(&mut tail).unwrap_or_default())?);
         }
-        self.open(numbers, false, held_bytes, &layers)
+        let held_bytes = self.pending.lock().held_bytes;
+        self.open((slabs, numbers), false, held_bytes, &layers)
     }
 
     pub fn empty_rows(&self) -> Result<Box<dyn Store>, DiskError> {
-        self.open(Vec::new(), false, 0, &[])
+        self.open(Default::default(), false, 0, &[])
     }
 
     fn open(
         &self,
-        numbers: Numbers,
+        (slabs, numbers): (Numbers, Numbers),
         wipes: bool,
         held_bytes: u64,
         layers: &[&[u8]],
     ) -> Result<Box<dyn Store>, DiskError> {
-        let shelf = CellShelf { draft: self.clone(), numbers, wipes, committed_bytes: held_bytes };
+        let shelf =
+            CellShelf { draft: self.clone(), slabs, numbers, wipes, committed_bytes: held_bytes };
         Ok(Box::new(OpenBin::open(shelf, Bin::Mailbox(self.id), held_bytes, layers)?))
     }
 }
@@ -114,20 +134,25 @@ impl Draft for CellDraft {
     }
 
     fn forget(&mut self) -> Result<Box<dyn Store>, DiskError> {
-        self.open(Vec::new(), true, 0, &[])
+        self.open(Default::default(), true, 0, &[])
     }
 
     fn take(&mut self) -> Option<kinfold_core::Edit> {
-        let edit = self.pending.lock().edit.take()?;
+        let Pending { edit, held_bytes, taken_bytes, .. } = &mut *self.pending.lock();
+        let mut edit = edit.take()?;
+        edit.growth_bytes = *held_bytes as i64 - std::mem::replace(taken_bytes, *held_bytes) as i64;
         Some(Box::new(Taken { edit, pending: self.pending.clone() }))
     }
 }
 
 impl Taken {
-    /// The cell has its leaves now, so they need only be cached.
-    pub fn note_won(self, store: &Shared) {
-        let new = self.edit.new_leaves;
-        new.iter().for_each(|(name, page)| store.leaves.keep(*name, page.clone()));
+    /// The cell has its slabs and leaves now, so they need only be cached.
+    pub fn note_won(self, store: &Shared, id: JournalId) {
+        let Edit { slab_list, slabs, leaves: Pieces { new, .. }, .. } = self.edit;
+        new.iter()
+            .chain(&slabs.new)
+            .for_each(|(name, page)| store.leaves.keep(*name, page.clone()));
+        slab_list.inspect(|list| store.note_slabs(id, list));
         self.pending.lock().leaves.retain(|(name, _)| new.iter().all(|(won, _)| won != name));
     }
 }
@@ -172,26 +197,48 @@ impl CellShelf {
                     unused.get_mut(*place as usize).and_then(Option::take).ok_or_else(damaged)?
                 }
                 None => {
-                    let name = LeafName(id, random()?.to_be_bytes());
-                    let page = Bytes::from(seal(id, pages.next().ok_or_else(damaged)?));
-                    edit.new_leaves.push((name, page.clone()));
-                    leaves.push((name, page));
-                    name.1
+                    let new = edit.leaves.add(id, pages.next().ok_or_else(damaged)?)?;
+                    leaves.push(new.clone());
+                    new.0.1
                 }
             };
             self.numbers.push(number);
         }
-        edit.dropped_leaves.extend(unused.into_iter().flatten().map(|number| LeafName(id, number)));
+        edit.leaves.dropped.extend(unused.into_iter().flatten().map(|number| LeafName(id, number)));
         Ok(())
+    }
+
+    /// The most that the tail may take after a commit that leaves the mailbox with `held_bytes`.
+    fn tail_bytes_max(&self, held_bytes: u64) -> usize {
+        if held_bytes > self.committed_bytes + RECEIPT_BYTES {
+            TAIL_BYTES_FULL
+        } else {
+            TAIL_BYTES_MAX
+        }
+    }
+}
+
+impl Pieces {
+    fn add(&mut self, id: JournalId, bytes: &[u8]) -> Result<(LeafName, Bytes), DiskError> {
+        let new = (LeafName(id, random()?.to_be_bytes()), Bytes::from(seal(id, bytes)));
+        self.new.push(new.clone());
+        Ok(new)
     }
 }
 
 impl Shelf for CellShelf {
-    /// Two versions of a head's row then fit in one page, so an append touches no index.
-    const TAIL_BYTES_MAX: usize = 3_500;
+    fn layers_to_keep(&self, layer_bytes: &[usize]) -> usize {
+        if layer_bytes.len() < LAYERS_MAX { layer_bytes.len() } else { self.slabs.len() }
+    }
 
-    fn layers_to_keep(layer_bytes: &[usize]) -> usize {
-        if layer_bytes.len() < LAYERS_MAX { layer_bytes.len() } else { 1 }
+    /// Receipts and summaries replace each other, so a tail may shrink enough once it is joined. If not, it becomes a slab.
+    fn fewer_layers(&self, layer_bytes: &[usize], held_bytes: u64) -> Option<usize> {
+        let tail = layer_bytes.get(self.slabs.len()..)?;
+        match tail.len() {
+            _ if tail.iter().sum::<usize>() <= self.tail_bytes_max(held_bytes) => None,
+            1 => (self.slabs.len() == SLABS_MAX).then_some(1),
+            _ => Some(self.slabs.len()),
+        }
     }
 
     fn read_leaf(
@@ -207,8 +254,7 @@ impl Shelf for CellShelf {
                 without_other_tasks(|| self.draft.store.read_leaf(name, later))?
             }
         };
-        // Its checksum was checked when it arrived.
-        Ok(page[..page.len() - CHECKSUM_BYTES].into())
+        Ok(content(&page).into())
     }
 
     fn wish(&self, leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
@@ -225,30 +271,29 @@ impl Shelf for CellShelf {
         if std::mem::take(&mut self.wipes) || change.as_ref().is_some_and(|it| it.pieces.is_empty())
         {
             let seats = pending.edit.take().unwrap_or_default().seats;
-            pending.edit =
-                Some(Edit { wipes: true, held_bytes: Some(0), seats, ..Edit::default() });
-            pending.leaves.clear();
-            self.numbers.clear();
+            pending.edit = Some(Edit { wipes: true, seats, ..Edit::default() });
+            (pending.leaves, pending.held_bytes, self.slabs, self.numbers) = Default::default();
         }
         let Some(Change { held_bytes, leaves, kept, pieces }) = change else { return Ok(()) };
+        let (kept, tail_bytes_max) = (usize::from(kept), self.tail_bytes_max(held_bytes));
         // From here on it is for the cell to count them.
         self.count(held_bytes, self.committed_bytes);
-        self.committed_bytes = held_bytes;
+        (self.committed_bytes, pending.held_bytes) = (held_bytes, held_bytes);
         let Some((layer, pages)) = pieces.split_last() else { return Ok(()) };
         leaves.map_or(Ok(()), |places| self.change_leaves(pending, &places, pages))?;
         let edit = pending.edit.get_or_insert_default();
-        edit.held_bytes = Some(held_bytes);
-        if kept <= 1 {
-            (edit.replaces_tail, edit.tail) = (true, Vec::new());
-        }
-        if kept == 0 {
-            // Relays tell bases apart by their checksums, so no phone may be able to choose one.
-            let start = encode(&(&self.numbers, random()?));
-            edit.base = Some(seal(id, &[&start[..], layer].concat()));
+        let older = std::mem::take(&mut edit.tail);
+        let is_append = kept > self.slabs.len();
+        if kept < self.slabs.len().max(1) || layer.len() > tail_bytes_max {
+            let start = if kept == 0 { encode(&self.numbers) } else { Vec::new() };
+            edit.slabs.dropped.extend(self.slabs.drain(kept..).map(|number| LeafName(id, number)));
+            self.slabs.push(edit.slabs.add(id, &[&start[..], layer].concat())?.0.1);
         } else {
-            let older = std::mem::take(&mut edit.tail);
             put_bytes(&mut edit.tail, &seal(id, layer));
-            edit.tail.extend(older);
+        }
+        match is_append {
+            true => edit.tail.extend(older),
+            false => edit.slab_list = Some(self.slabs.clone()),
         }
         Ok(())
     }
@@ -259,9 +304,13 @@ impl Shelf for CellShelf {
 }
 
 /// The numbers of a head's leaves, and its first layer.
-pub fn split_base(id: JournalId, base: &[u8]) -> Result<(Numbers, &[u8]), DiskError> {
-    let split = postcard::take_from_bytes::<(Numbers, u64)>(unseal(id, base)?);
-    split.map(|((numbers, _), layer)| (numbers, layer)).map_err(|_| damaged())
+pub fn split_base(base: &[u8]) -> Result<(Numbers, &[u8]), DiskError> {
+    postcard::take_from_bytes(content(base)).map_err(|_| damaged())
+}
+
+/// A piece's checksum is checked when it arrives.
+fn content(piece: &[u8]) -> &[u8] {
+    &piece[..piece.len() - CHECKSUM_BYTES]
 }
 
 pub fn is_sound(id: JournalId, piece: &[u8]) -> bool {

@@ -1,6 +1,6 @@
 //! The leaves that a relay has lately read or written. A leaf never changes, so none is ever out of date.
 //!
-//! It also keeps the last base of each head. That counts only once the cell has said that it still has the same.
+//! The same goes for slabs. It also keeps the list of slabs that each head last had, so that those are not sent again.
 
 use std::collections::{HashMap, VecDeque};
 
@@ -28,7 +28,7 @@ struct Shard {
 
 impl LeafName {
     /// No leaf has the number 0.
-    pub fn of_base(id: JournalId) -> Self {
+    pub fn of_slab_list(id: JournalId) -> Self {
         Self(id, [0; 8])
     }
 
@@ -61,7 +61,7 @@ impl Leaves {
     }
 
     fn shard(&self, name: LeafName) -> &Mutex<Shard> {
-        &self.shards[usize::from(name.1[0]) % SHARDS]
+        &self.shards[usize::from(name.0.0[31] ^ name.1[0]) % SHARDS]
     }
 }
 
@@ -71,7 +71,8 @@ mod tests {
 
     #[test]
     fn the_oldest_leaf_makes_room() {
-        let (leaves, name) = (Leaves::new(SHARDS * 20), |id| LeafName(JournalId([id; 32]), [0; 8]));
+        let (leaves, name) =
+            (Leaves::new(SHARDS * 20), |id| LeafName(JournalId([id; 32]), [id; 8]));
         [1, 2, 2, 3].into_iter().for_each(|id| leaves.keep(name(id), vec![id; 10].into()));
         assert_eq!(
             [1, 2, 3].map(|id| leaves.get(name(id)).map(|it| it[0])),

@@ -51,9 +51,7 @@ impl Postgres {
                 let ids = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));
                 let (cell, sql) =
                     (self.shared.cell(cell), "select set_listed_1($1, $2, $3, $4, $5)");
-                let (row, _) = cell
-                    .write(&*cell.link()?, sql, &[&(list == List::Banned), &ids, &is_listed], 0)
-                    .await?;
+                let row = cell.call(sql, &[&(list == List::Banned), &ids, &is_listed]).await?;
                 Ok(column::<Option<bool>>(&row, 0)?.map_or(Vec::new(), |it| vec![it; ids.len()]))
             });
             for answer in self.shared.wait(write) {

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
-use kinfold_core::{Committed, DiskError, Swap};
+use kinfold_core::{Committed, DiskError, Swap, Swapped};
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::histogram::Histogram;
@@ -67,7 +67,8 @@ impl CellMeter {
         let committed =
             commit(swaps).inspect_err(|_| _ = self.unknown.inc_by(changes.len() as u64))?;
         self.commits.observe(start.elapsed().as_secs_f64());
-        let won = changes.iter().filter(|it| committed.versions[**it].is_some()).count();
+        let won =
+            changes.iter().filter(|it| matches!(committed.swapped[**it], Swapped::Won(_))).count();
         self.won.inc_by(won as u64);
         self.lost.inc_by((changes.len() - won) as u64);
         Ok(committed)

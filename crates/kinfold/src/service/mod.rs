@@ -8,6 +8,7 @@ mod buffered;
 mod cell;
 mod copies;
 mod draft;
+mod heads;
 mod leaves;
 mod lists;
 mod meter;

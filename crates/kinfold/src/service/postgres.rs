@@ -189,8 +189,7 @@ impl Cells for Postgres {
     }
 
     fn commit(&self, cell: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
-        let cell = self.shared.cell(cell);
-        cell.meter.count(swaps, |swaps| self.shared.commit(cell, swaps))
+        self.shared.cell(cell).meter.count(swaps, |swaps| self.shared.commit(cell, swaps))
     }
 
     fn seats(
@@ -200,9 +199,8 @@ impl Cells for Postgres {
         count: usize,
     ) -> Result<Vec<(JournalId, u64)>, DiskError> {
         let ask = async |cell: &CellLine| {
-            let (sql, link) = ("select * from seats_1($1, $2, $3, $4, $5)", cell.link()?);
-            let (row, _) =
-                cell.write(&link, sql, &[&&phone.0[..], &&from.0[..], &page(count)], 0).await?;
+            let sql = "select * from seats_1($1, $2, $3, $4, $5)";
+            let row = cell.call(sql, &[&&phone.0[..], &&from.0[..], &page(count)]).await?;
             let found =
                 column::<Vec<&[u8]>>(&row, 0)?.into_iter().zip(column::<Vec<i64>>(&row, 1)?);
             let found = found
@@ -239,7 +237,7 @@ impl Cells for Postgres {
             let (phones, befores, afters): (Vec<_>, Vec<_>, Vec<_>) =
                 swaps.map(|swap| (&swap.phone.0[..], &swap.from, &swap.to)).multiunzip();
             let (cell, sql) = (self.shared.cell(cell), "select swap_records_1($1, $2, $3, $4, $5)");
-            column(&cell.write(&*cell.link()?, sql, &[&phones, &befores, &afters], 0).await?.0, 0)
+            column(&cell.call(sql, &[&phones, &befores, &afters]).await?, 0)
         });
         let answers =
             sorted.iter().zip(self.shared.wait(write)).sorted_by_key(|((index, _), _)| *index);

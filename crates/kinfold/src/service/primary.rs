@@ -76,14 +76,14 @@ impl Primary {
         self.senders.len() as i64
     }
 
-    /// Runs a statement that returns one row, and [confirms](Self::confirm) it, mostly in one round trip.
-    pub async fn write(&mut self, sql: &'static str, values: Values<'_>) -> Result<Row> {
+    /// Runs a statement and [confirms](Self::confirm) it, mostly in one round trip.
+    pub async fn write(&mut self, sql: &'static str, values: Values<'_>) -> Result<Vec<Row>> {
         let due = Instant::now() + self.session.socket.deadline;
         let (write, ask) = (self.session.prepare(sql).await?, self.session.prepare(FLUSHED).await?);
         let (Session { client, socket, .. }, senders): (_, Values) =
             (&mut self.session, &[&self.senders]);
         // Requests leave in the order in which they are first polled.
-        let both = try_join(client.query_one(&write, values), client.query_one(&ask, senders));
+        let both = try_join(client.query(&write, values), client.query_one(&ask, senders));
         let (written, flushed) = socket.run(both).await?;
         self.await_standby(flushed, due).await.map(|()| written)
     }

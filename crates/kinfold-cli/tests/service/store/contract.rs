@@ -3,7 +3,7 @@
 use std::sync::mpsc;
 
 use kinfold::service::{Followed, List, Postgres};
-use kinfold::{Cells, DiskError, PeerKey, RecordSwap};
+use kinfold::{Cells, DiskError, PeerKey, RecordSwap, Swap};
 
 use super::{Mailbox, Rows, connect, connect_caching, journal, start_cells};
 use crate::support::{Rig, until};
@@ -74,14 +74,15 @@ fn a_mailbox_is_an_ordered_map(rig: &Rig, stores: &[Postgres; 2]) {
     mailbox.forget();
     assert!(mailbox.swap().unwrap());
     assert_eq!(
-        rig.sql(1, "select name from kinfold.heads union select name from kinfold.leaves").unwrap(),
+        rig.sql(1, "select name from kinfold.heads union select name from kinfold.slabs union select name from kinfold.leaves").unwrap(),
         ""
     );
     until("empty sums", || (sums(&stores[1]) == (0, 0)).then_some(()));
 }
 
 fn rows_that_replace_each_other_leave_the_base_alone(rig: &Rig, stores: &[Postgres; 2]) {
-    let bases = || rig.sql(0, "select md5(base) from kinfold.heads order by name").unwrap();
+    let bases =
+        || rig.sql(0, "select substr(slabs, 1, 8) from kinfold.heads order by name").unwrap();
     let (mut model, mut first) = (Rows::new(), None);
     for turn in 0..60 {
         let mut mailbox = Mailbox::open(&stores[usize::from(turn % 2)], journal(77)).unwrap();
@@ -95,7 +96,7 @@ fn rows_that_replace_each_other_leave_the_base_alone(rig: &Rig, stores: &[Postgr
     assert_eq!(first, Some(bases()));
 
     // Only a relay that is sent the base can see this.
-    rig.sql(0, "update kinfold.heads set base = set_byte(base, 0, 99)").unwrap();
+    rig.sql(0, "update kinfold.slabs set page = set_byte(page, 0, 99)").unwrap();
     assert!(Mailbox::open(&stores[0], journal(77)).unwrap().all().unwrap() == model);
     let newcomer = connect(rig, 0);
     let opened = Mailbox::open(&newcomer, journal(77)).unwrap().opened;
@@ -113,6 +114,10 @@ fn of_two_swaps_one_wins_and_the_other_leaves_nothing(rig: &Rig, stores: &[Postg
         loser.opened.draft.seat(PeerKey([1; 32]), true).unwrap();
         assert!(!loser.put(b"large value", &[0; 200_000]).unwrap() && !reader.swap().unwrap());
         assert_eq!(leaves(), "3");
+        let check = Swap { id: journal(1), from: reader.opened.version, edit: None };
+        reader.opened =
+            stores[1].commit(0, vec![check]).unwrap().swapped.remove(0).found().unwrap();
+        assert!(reader.opened.version == winner.opened.version && reader.all() == winner.all());
         assert_eq!(stores[0].seats(PeerKey([1; 32]), journal(0), 9), Ok(Vec::new()));
         assert!(Mailbox::open(&stores[1], journal(1)).unwrap().all() == winner.all());
     }
@@ -125,6 +130,7 @@ fn a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(
     let open = |relay: usize| Mailbox::open(&stores[relay], journal(1)).unwrap();
     let mut reader = open(1);
     open(0).fill(3);
+    await_replay(rig);
     assert_eq!(reader.all().err(), Some(DiskError::Replaced));
     assert!(open(1).all().unwrap().values().all(|value| value[0] == 3));
 
@@ -132,6 +138,7 @@ fn a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(
         ["update kinfold.leaves set page = set_byte(page, 99, 9)", "delete from kinfold.leaves"]
     {
         rig.sql(0, damage).unwrap();
+        await_replay(rig);
         assert!(matches!(open(1).all(), Err(DiskError::Damaged(_))), "{damage}");
     }
     rig.sql(0, "update kinfold.heads set tail = 'rot'").unwrap();
@@ -139,6 +146,13 @@ fn a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(
     assert!(matches!(damaged.opened.rows, Err(DiskError::Damaged(_))));
     damaged.forget();
     assert!(damaged.swap().unwrap() && open(0).all().unwrap().is_empty());
+}
+
+/// Until then, a standby may give a leaf as it was.
+fn await_replay(rig: &Rig) {
+    let end = rig.sql(0, "select pg_current_wal_flush_lsn()").unwrap();
+    let sql = format!("select count(*) from pg_stat_replication where replay_lsn >= '{end}'");
+    until("both standbys", || (rig.sql(0, &sql).unwrap() == "2").then_some(()));
 }
 
 fn seats_are_found_in_all_cells(stores: &[Postgres; 2]) {

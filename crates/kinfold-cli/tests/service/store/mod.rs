@@ -9,9 +9,7 @@ mod refusals;
 use std::collections::BTreeMap;
 
 use kinfold::service::Postgres;
-use kinfold::{
-    Cells, DiskError, HeadVersion, JournalId, Opened, PeerKey, RelayOptions, Store, Swap,
-};
+use kinfold::{Cells, DiskError, JournalId, Opened, PeerKey, RelayOptions, Store, Swap, Swapped};
 use kinfold_fleet::sites::Plan;
 
 use crate::support::{Rig, until};
@@ -78,8 +76,11 @@ impl Mailbox {
         self.rows().commit()?;
         let Opened { cell, version, draft, .. } = &mut self.opened;
         let swap = Swap { id: self.id, from: *version, edit: draft.take() };
-        let after: Option<HeadVersion> = self.store.commit(*cell, vec![swap])?.versions[0];
-        Ok(after.map(|after| *version = after).is_some())
+        let Swapped::Won(after) = self.store.commit(*cell, vec![swap])?.swapped[0] else {
+            return Ok(false);
+        };
+        *version = after;
+        Ok(true)
     }
 
     /// Gives it enough rows for several leaves.

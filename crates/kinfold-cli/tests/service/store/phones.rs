@@ -53,6 +53,7 @@ fn phones_go_on_through_a_new_cell_and_a_restore_until_they_are_banned() {
     until("the ban", || {
         phones.run(OWNER, &["sync"]).err().filter(|it| it.message.contains("banned"))
     });
-    let rows = "select name from kinfold.heads union select name from kinfold.leaves union select name from kinfold.seats";
+    let rows = "select name from kinfold.heads union select name from kinfold.slabs
+        union select name from kinfold.leaves union select name from kinfold.seats";
     until("its rows to go", || rig.sql(1, rows).unwrap().is_empty().then_some(()));
 }

@@ -8,7 +8,7 @@ use super::{Head, Service, State, partition};
 use crate::cluster::HostId;
 use crate::{
     Cell, Cells, Committed, DiskError, HeadVersion, JournalId, Opened, PeerKey, RecordSwap, Swap,
-    Term,
+    Swapped, Term,
 };
 
 struct Client {
@@ -64,6 +64,17 @@ impl State {
     }
 }
 
+impl Client {
+    fn opened(&self, state: &State, id: JournalId) -> Result<Opened, DiskError> {
+        let cell = state.cell_at(&id.0);
+        let (term, heads) = state.reader(self.site, cell)?;
+        let head = heads.get(&id).cloned().unwrap_or_default();
+        let version = state.version(id, &head);
+        let (rows, draft) = head.content.open((self.service.clone(), self.site), id);
+        Ok(Opened { cell, term, version, rows: Ok(rows), draft })
+    }
+}
+
 impl Cells for Client {
     fn cells(&self) -> Vec<Cell> {
         (0..self.service.state().cells.len() as Cell).collect()
@@ -76,15 +87,7 @@ impl Cells for Client {
     fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>> {
         let mut state = self.service.state();
         state.trips.opens += 1;
-        let open = |id: &JournalId| {
-            let cell = state.cell_at(&id.0);
-            let (term, heads) = state.reader(self.site, cell)?;
-            let head = heads.get(id).cloned().unwrap_or_default();
-            let version = state.version(*id, &head);
-            let (rows, draft) = head.content.open((self.service.clone(), self.site), *id);
-            Ok(Opened { cell, term, version, rows: Ok(rows), draft })
-        };
-        ids.iter().map(open).collect()
+        ids.iter().map(|id| self.opened(&state, *id)).collect()
     }
 
     fn read_ahead(&self, _: Vec<crate::Wish>) {
@@ -98,8 +101,12 @@ impl Cells for Client {
         let is_change = swaps.iter().any(|swap| swap.edit.is_some());
         let lands = state.cell(cell).unanswered.pop_front_if(|_| is_change);
         let made = swaps.into_iter().filter(|_| lands != Some(false));
-        let versions = made.map(|swap| state.swap(cell, swap)).collect();
-        lands.is_none().then_some(Committed { term, versions }).ok_or_else(silence)
+        let swapped = made.map(|swap| match (swap.id, state.swap(cell, swap)) {
+            (_, Some(version)) => Swapped::Won(version),
+            (id, None) => Swapped::Lost(self.opened(&state, id).ok().filter(|it| it.cell == cell)),
+        });
+        let swapped = swapped.collect();
+        lands.is_none().then_some(Committed { term, swapped }).ok_or_else(silence)
     }
 
     fn seats(

@@ -5,14 +5,14 @@ use std::sync::Arc;
 use super::{Listener, Mailbox, Replica};
 use crate::journal::Journal;
 use crate::relay::cache::Cache;
-use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Tick};
+use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Successor, Tick};
 use crate::relay::commits::{is_passing, unless_passing};
 use crate::relay::objects::Bulk;
 use crate::relay::{Inbox, Mailboxes, Opened};
 use crate::rows::{Dirty, Rows};
-use crate::statement::Kind;
-use crate::sync::{Access, UNHURRIED_MS, on_beat, proposed_phones};
-use crate::{DiskError, Error, PeerKey, Result, Role, Store, Time};
+use crate::sync::{Access, proposed_phones};
+use crate::wire::Digest;
+use crate::{DiskError, Error, PeerKey, Result, Store, Time};
 
 /// A mailbox is saved at once when its rows in memory have grown by this much.
 const UNSAVED_BYTES_MAX: u64 = 1 << 20;
@@ -27,15 +27,11 @@ pub(super) struct Effects {
     /// One of the posts should leave at once.
     pub is_urgent: bool,
     pub posts: Vec<Post>,
+    words: Vec<Word>,
 }
 
-/// Enough of a journal to tell who waits for a change that another relay has made.
-#[derive(Clone, Copy, Default)]
-pub(super) struct Outline {
-    /// Its commits, its facts, and the sum of its statements but for receipts.
-    goods: (u64, u64, u64),
-    settled: u64,
-}
+/// News for one link, which is given the mailbox's digest as the piece of work leaves it.
+type Word = Box<dyn FnOnce(Digest) + Send>;
 
 impl Effects {
     /// Has `post` put news in a link's inbox, once all that the mailbox holds by now is committed.
@@ -43,22 +39,17 @@ impl Effects {
         &mut self,
         inbox: &Arc<Inbox>,
         is_urgent: bool,
-        post: impl FnOnce(&Inbox) + Send + 'static,
+        post: impl FnOnce(&Inbox, Digest) + Send + 'static,
     ) {
         let inbox = inbox.clone();
         self.is_urgent |= is_urgent;
-        self.posts.push(Box::new(move || post(&inbox)));
+        self.words.push(Box::new(move |digest| post(&inbox, digest)));
     }
-}
 
-impl Outline {
-    fn of(journal: &Journal) -> Self {
-        let root = &journal.root;
-        let others = root.recent.iter().filter(|item| item.slot.kind != Kind::Receipt);
-        let sum = others.fold(0u64, |sum, item| sum.wrapping_add(item.id));
-        Self {
-            goods: (root.chain, journal.fact_count(), sum),
-            settled: journal.count(&root.settled),
+    fn seal_words(&mut self, journal: &Journal) {
+        if !self.words.is_empty() {
+            let (words, digest) = (std::mem::take(&mut self.words), journal.digest());
+            self.posts.push(Box::new(move || words.into_iter().for_each(|word| word(digest))));
         }
     }
 }
@@ -73,10 +64,18 @@ impl Mailbox {
         self.replica.as_ref().is_some_and(|replica| replica.rows.is_resident())
     }
 
-    /// Unloads it if its head is known to be out of date. Call it after taking the lock.
+    /// Unloads it if its head is known to be out of date, and loads the head that a commit has found in its place,
+    /// if any. Call it after taking the lock.
     pub fn drop_if_void(&mut self, relay: &Mailboxes) {
-        if self.is_loaded() && self.head_count().is_none() {
-            self.unload(&relay.cache);
+        let Some(void) = self.checkout.as_ref().filter(|it| it.version().is_none()) else { return };
+        let successor = void.take_successor();
+        self.unload(relay);
+        if let Some(Successor { opened, read_at, heard }) = successor
+            && self.adopt(relay, Ok(opened), read_at).is_ok()
+        {
+            // That commit's barrier has shown that two sites have it.
+            self.is_unchecked = false;
+            heard.inspect(|_| self.hear(relay, heard));
         }
     }
 
@@ -102,7 +101,8 @@ impl Mailbox {
         now: Time,
         work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
     ) -> Result<T> {
-        let result = self.load(relay).and_then(|()| self.work_on(relay, now, work));
+        let result = self.load(relay).and_then(|()| self.catch_listeners_up(relay, now));
+        let result = result.and_then(|()| self.work_on(relay, work));
         self.effects = Effects::default();
         self.watch(relay, result)
     }
@@ -157,13 +157,19 @@ impl Mailbox {
 
     /// Whether its listeners have yet to be told of what another relay has done.
     pub fn owes_news(&self) -> bool {
-        let is_void = self.head_count().is_none();
-        self.listeners.iter().any(|listener| is_void || listener.is_behind)
+        self.has_listeners() && (self.is_behind || self.head_count().is_none())
     }
 
-    /// Takes the news of a head with this count, if any. If that is a later one, a listener loads it.
-    pub fn hear(&self, count: Option<u64>) {
-        self.checkout.iter().zip(count).for_each(|(checkout, count)| checkout.hear(count));
+    /// Takes the news of a head with this count, if any. If that is a later one and a link listens, the next
+    /// commit fetches it, and then a listener loads it.
+    pub fn hear(&self, relay: &Mailboxes, count: Option<u64>) {
+        if let Some((checkout, count)) = self.checkout.as_ref().zip(count) {
+            let is_wanted = self.has_listeners() && checkout.is_outdated_by(count);
+            if is_wanted && relay.urge(&relay.join(checkout, false)) {
+                self.listeners.iter().for_each(|listener| listener.inbox.wake());
+            }
+            checkout.hear(count);
+        }
         if self.owes_news() {
             self.listeners.iter().for_each(|listener| listener.inbox.note_stale(self.id));
         }
@@ -173,7 +179,7 @@ impl Mailbox {
     pub fn recheck(&self, relay: &Mailboxes) {
         if let Some(checkout) = self.checkout.as_ref().filter(|_| self.has_listeners()) {
             relay.join(checkout, false);
-            self.hear(None);
+            self.hear(relay, None);
         }
     }
 
@@ -218,7 +224,7 @@ impl Mailbox {
             return Ok(false);
         }
         self.save_or_forget(relay, now)?;
-        self.unload(&relay.cache);
+        self.unload(relay);
         self.is_in_line = false;
         Ok(true)
     }
@@ -232,14 +238,14 @@ impl Mailbox {
             // If they cannot be read, each goes when its phone next asks for its list.
             seated.extend(proposed_phones(journal, rows).unwrap_or_default());
         }
-        self.drop_replica(&relay.cache);
+        self.drop_replica(relay);
         let emptied = self.checkout().and_then(|it| Ok(it.with_draft(|draft| draft.forget())?));
         let emptied = emptied.and_then(|rows| self.set_rows(relay, rows));
         let forgotten = self.watch(relay, emptied).and_then(|()| {
-            self.with(relay, now, |mailbox, Replica { journal, rows, .. }| {
+            self.with(relay, now, |mailbox, Replica { rows, .. }| {
                 rows.dirty = Dirty::Yes;
                 mailbox.listeners.iter_mut().for_each(|it| it.reader.access = Access::None);
-                mailbox.tell_all(journal, now);
+                mailbox.tell_all(now);
                 mailbox.seat(rows, seated, false)
             })
         });
@@ -258,9 +264,9 @@ impl Mailbox {
     fn work_on<T>(
         &mut self,
         relay: &Mailboxes,
-        now: Time,
         work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
     ) -> Result<T> {
+        self.note_told(relay);
         let mut replica = self.replica.take().ok_or(DiskError::Replaced)?;
         // Until then a lost swap may have the genesis taken again.
         if replica.journal.root.chain > 0 && self.stake().is_none() {
@@ -272,6 +278,7 @@ impl Mailbox {
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
+        self.effects.seal_words(journal);
         // The summary may have notes, which go with any other change.
         journal.dirty |= rows.dirty == Dirty::Yes;
         journal.tally(rows);
@@ -289,21 +296,18 @@ impl Mailbox {
             self.save(relay)?;
         }
         self.weigh(&relay.cache);
-        self.put_at_stake(relay, is_newly_dirty, now)?;
+        self.put_at_stake(relay, is_newly_dirty)?;
         if let Some(stake) = self.changed.as_ref().filter(|_| is_shared && growth_bytes > 0) {
             relay.uncommitted.count_until(stake, growth_bytes);
         }
         Ok(result)
     }
 
-    fn put_at_stake(&mut self, relay: &Mailboxes, is_dirty: bool, now: Time) -> Result<()> {
+    fn put_at_stake(&mut self, relay: &Mailboxes, is_dirty: bool) -> Result<()> {
         let is_shared = relay.depot.is_shared();
         self.effects.is_change |= is_shared && !self.effects.posts.is_empty();
         let is_unchecked = std::mem::take(&mut self.is_unchecked);
-        if is_unchecked {
-            self.tell_those_behind(now);
-        }
-        let Effects { is_change, needs_check, is_urgent, posts } =
+        let Effects { is_change, needs_check, is_urgent, posts, .. } =
             std::mem::take(&mut self.effects);
         let needs_check = is_shared && (needs_check || is_unchecked);
         self.checked = None;
@@ -326,8 +330,7 @@ impl Mailbox {
 
     /// Takes account of a head that this relay has not made.
     fn review_listeners(&mut self) -> Result<()> {
-        self.is_unchecked = self.has_listeners();
-        self.listeners.iter_mut().for_each(|listener| listener.is_behind = true);
+        (self.is_unchecked, self.is_behind) = (self.has_listeners(), self.has_listeners());
         let Some(Replica { journal, rows, .. }) = self.replica.as_deref_mut() else {
             return Ok(());
         };
@@ -335,24 +338,27 @@ impl Mailbox {
             if journal.root.chain == 0 {
                 reader.access = Access::None;
             }
-            reader.review(journal, rows)?;
+            if reader.review(journal, rows)? {
+                self.told = Default::default();
+            }
         }
         Ok(())
     }
 
-    /// A receipt is in a hurry only for a device whose save it settles.
-    fn tell_those_behind(&mut self, now: Time) {
-        let Some(Replica { journal, .. }) = self.replica.as_deref() else { return };
-        let (id, digest, outline) = (self.id, journal.digest(), Outline::of(journal));
-        for Listener { inbox, reader, is_behind, .. } in &mut self.listeners {
-            if std::mem::take(is_behind) && reader.access > Access::None {
-                let mut seats = journal.epoch.seats();
-                let is_device = seats.any(|it| (it.0, it.1.phone()) == (Role::Device, reader.peer));
-                let is_urgent = outline.goods != self.outline.goods
-                    || (is_device && outline.settled != self.outline.settled);
-                let at_ms = if is_urgent { 0 } else { on_beat(now.monotonic_ms + UNHURRIED_MS) };
-                self.effects.post(inbox, is_urgent, move |it| it.change(id, digest, at_ms));
-            }
+    /// That is a piece of work of its own, which changes nothing. So a later head does not undo it.
+    fn catch_listeners_up(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        let Some(mut replica) = self.replica.take_if(|_| self.is_behind) else { return Ok(()) };
+        let told = self.tell_of_head(relay, &mut replica, now);
+        self.effects.seal_words(&self.replica.insert(replica).journal);
+        told?;
+        self.is_behind = false;
+        self.put_at_stake(relay, false)
+    }
+
+    /// Notes how far its listeners have been told, if that is of all that it holds.
+    fn note_told(&mut self, relay: &Mailboxes) {
+        if relay.depot.is_shared() && !self.is_behind && self.stake().is_none() {
+            self.replica.iter().for_each(|replica| self.told.trace(&replica.journal));
         }
     }
 
@@ -360,8 +366,9 @@ impl Mailbox {
     fn watch<T>(&mut self, relay: &Mailboxes, result: Result<T>) -> Result<T> {
         if let Some(error) = result.as_ref().err().filter(|error| is_passing(error)) {
             self.checkout.iter().for_each(|checkout| checkout.abandon());
-            self.unload(&relay.cache);
-            (*error == DiskError::Replaced.into()).then(|| self.hear(None));
+            self.is_behind = self.has_listeners();
+            self.unload(relay);
+            (*error == DiskError::Replaced.into()).then(|| self.hear(relay, None));
         }
         relay.commits.watch(result)
     }
@@ -402,15 +409,15 @@ impl Mailbox {
         }
     }
 
-    fn unload(&mut self, cache: &Cache) {
-        self.drop_replica(cache);
+    fn unload(&mut self, relay: &Mailboxes) {
+        self.note_told(relay);
+        self.drop_replica(relay);
         self.checkout.iter().for_each(|checkout| checkout.close());
     }
 
-    fn drop_replica(&mut self, cache: &Cache) {
+    fn drop_replica(&mut self, relay: &Mailboxes) {
         if let Some(replica) = self.replica.take() {
-            self.outline = Outline::of(&replica.journal);
-            cache.charge(replica.memory_bytes, 0);
+            relay.cache.charge(replica.memory_bytes, 0);
         }
     }
 }

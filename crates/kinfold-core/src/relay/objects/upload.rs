@@ -118,7 +118,7 @@ impl Upload {
         });
         if unless_passing(noted)?.flatten() == Some(true) {
             let stake = mailbox.stake().inspect(|stake| stake.tell(inbox));
-            self.stage = Stage::Noting(name, stake.inspect(|stake| relay.urge(stake)));
+            self.stage = Stage::Noting(name, stake.inspect(|stake| _ = relay.urge(stake)));
         }
         Ok(())
     }

@@ -6,7 +6,7 @@ use std::sync::MutexGuard;
 use super::uploading::Next;
 use super::{Arrived, Blocking, PUT_OFF_BYTES_MAX, Visit};
 use crate::limits::LINK_CHANNELS_MAX;
-use crate::relay::ahead::{AHEAD_JOURNALS_MAX, only_appends};
+use crate::relay::ahead::{AHEAD_JOURNALS_MAX, needs_no_fetch};
 use crate::relay::cache::Shared;
 use crate::relay::commits::unless_passing;
 use crate::relay::held::{Cause, Part};
@@ -179,7 +179,7 @@ impl Visit {
         let mailbox = match batch.is_hurried {
             true => self.acquire(&shared, blocking, false).or_else(|| {
                 let mut mailbox = shared.try_lock().ok()?;
-                only_appends(&mailbox.peek()?.journal, &batch.messages).then_some(mailbox)
+                needs_no_fetch(&mut mailbox, &batch.messages).then_some(mailbox)
             }),
             false if self.backlogs.contains(&id) || self.awaits_reader() => None,
             false => self.acquire(&shared, Blocking::Avoided, false),

@@ -33,11 +33,12 @@ pub struct Table {
     pub batch_rows: usize,
 }
 
-pub const TABLES: [Table; 6] = [
+pub const TABLES: [Table; 7] = [
     Table { name: "leaves", columns: "name, page", state: "0", batch_rows: 64 },
+    Table { name: "slabs", columns: "name, page", state: "0", batch_rows: 64 },
     Table {
         name: "heads",
-        columns: "count, tag, held_bytes, name, base_sum, base, tail",
+        columns: "count, tag, held_bytes, name, slabs, tail",
         state: "tag",
         batch_rows: 128,
     },

@@ -50,19 +50,24 @@ create table heads (
     tag bigint not null,
     held_bytes bigint not null,
     name bytea primary key,
-    -- The end of the base, which is its checksum.
-    base_sum bytea not null,
-    base bytea not null,
+    -- The numbers of its slabs, of eight bytes each.
+    slabs bytea not null,
     tail bytea not null
 ) with (
-    fillfactor = 50,
+    fillfactor = 50, toast_tuple_target = 8160,
+    autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_limit = 2000, vacuum_truncate = off
+);
+alter table heads alter name set storage plain, alter slabs set storage plain, alter tail set storage plain,
+    alter tail set statistics 0;
+
+-- The older layers of heads. A slab is like a leaf, but is soon replaced, so vacuum has far more to do here.
+create table slabs (name bytea primary key, page bytea not null) with (
+    toast_tuple_target = 8160,
     autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum_cost_limit = 2000, vacuum_truncate = off,
     toast.autovacuum_vacuum_scale_factor = 0.05, toast.autovacuum_vacuum_cost_limit = 2000,
     toast.vacuum_truncate = off
 );
-alter table heads
-    alter name set storage plain, alter base_sum set storage plain, alter base set storage external,
-    alter tail set storage plain, alter base set statistics 0, alter tail set statistics 0;
+alter table slabs alter name set storage plain, alter page set storage external, alter page set statistics 0;
 
 -- A leaf never changes. Its name is its journal's id and eight random bytes.
 create table leaves (name bytea primary key, page bytea not null) with (
@@ -116,64 +121,85 @@ begin
     end if;
 end $$;
 
+-- A head as a relay reads it. With no generation, this cell does not serve it. `pages` has each of its slabs, or
+-- null for one that is not sent.
+create type found_head as (
+    id bytea, generation bigint, count bigint, tag bigint, held_bytes bigint, slabs bytea, tail bytea, pages bytea[]
+);
+
+-- It sends no slab whose number is in `known`, and none at all if that is null.
+create function heads_1(ids bytea[], known bytea) returns setof found_head language sql stable as $$
+    select id, (select generation from served where number = partition_of(id)), count, tag, held_bytes, slabs, tail,
+        array(
+            select case when position(substr(heads.slabs, at, 8) in known) = 0
+                then (select page from slabs where name = id || substr(heads.slabs, at, 8)) end
+            from (select generate_series(1, length(heads.slabs), 8) as at) it
+        )
+    from (select unnest(ids) as id) it left join lateral (select * from heads where name = id offset 0) heads on true
+$$;
+
 -- A group commit. It swaps each head that still has its tag in `befores`, and only compares the checked ones. It
--- returns the journals that have another tag or generation, or that this cell does not serve. Journals come in
--- order, so two commits cannot deadlock. A tag of 0 stands for no head. With no base, the tail goes in front of the old one.
--- With an empty base, it replaces the old tail, and the base stays.
+-- returns the heads that have another tag or generation, or that this cell does not serve. Journals come in
+-- order, so two commits cannot deadlock. A tag of 0 stands for no head. With a list of slabs, the tail replaces the
+-- old one. With none, it goes in front.
 create function commit_1(
     writer bigint, commit_number bigint,
-    ids bytea[], generations bigint[], befores bigint[], afters bigint[], sizes bigint[], wipes boolean[],
-    bases bytea[], tails bytea[],
-    leaf_names bytea[], pages bytea[], dropped_leaves bytea[], new_seats bytea[], dropped_seats bytea[],
-    checked_ids bytea[], checked_generations bigint[], checked_tags bigint[]
-) returns bytea[] language plpgsql as $$
+    ids bytea[], generations bigint[], befores bigint[], afters bigint[], growths bigint[], wipes boolean[],
+    slab_lists bytea[], tails bytea[],
+    slab_names bytea[], slab_pages bytea[], dropped_slabs bytea[],
+    leaf_names bytea[], leaf_pages bytea[], dropped_leaves bytea[], new_seats bytea[], dropped_seats bytea[],
+    checked_ids bytea[], checked_generations bigint[], checked_tags bigint[], known bytea
+) returns setof found_head language plpgsql as $$
 declare
     swap record;
     lost bytea[] := '{}';
-    growth bigint;
     new_bytes bigint := 0;
     new_mailboxes bigint := 0;
 begin
     perform pg_advisory_xact_lock_shared(fence());
     for swap in
-        select it.*, substr(it.base, length(it.base) - 7) as base_sum,
-            it.generation = (select generation from served where number = partition_of(it.id)) as is_served
+        select it.*, it.generation = (select generation from served where number = partition_of(it.id)) as is_served
         from (
             select unnest(ids) as id, unnest(generations) as generation, unnest(befores) as before,
-                unnest(afters) as after, unnest(sizes) as size, unnest(wipes) as wipes, unnest(bases) as base,
-                unnest(tails) as tail
+                unnest(afters) as after, unnest(growths) as growth, unnest(wipes) as wipes,
+                unnest(slab_lists) as slabs, unnest(tails) as tail
         ) it
     loop
         if swap.is_served is not true then
-            growth := null;
+            found := false;
         elsif swap.before = 0 then
-            insert into heads values (
-                1, swap.after, coalesce(swap.size, 0), swap.id, coalesce(swap.base_sum, ''), coalesce(swap.base, ''), swap.tail
-            )
-            on conflict do nothing returning held_bytes into growth;
+            insert into heads values (1, swap.after, swap.growth, swap.id, coalesce(swap.slabs, ''), swap.tail)
+            on conflict do nothing;
+            new_mailboxes := new_mailboxes + found::integer;
         else
-            update heads set count = count + 1, tag = swap.after, held_bytes = coalesce(swap.size, held_bytes),
-                base_sum = coalesce(nullif(swap.base_sum, ''), base_sum), base = coalesce(nullif(swap.base, ''), base),
-                tail = case when swap.base is null then swap.tail || tail else swap.tail end
-            where name = swap.id and tag = swap.before
-            returning held_bytes - (select earlier.held_bytes from heads earlier where earlier.name = swap.id)
-            into growth;
+            update heads set count = count + 1, tag = swap.after, held_bytes = held_bytes + swap.growth,
+                slabs = coalesce(swap.slabs, slabs),
+                tail = case when swap.slabs is null then swap.tail || tail else swap.tail end
+            where name = swap.id and tag = swap.before;
         end if;
-        if growth is null then
+        if not found then
             lost := array_append(lost, swap.id);
             continue;
         end if;
-        new_bytes := new_bytes + growth;
-        new_mailboxes := new_mailboxes + (swap.before = 0)::integer - (swap.after = 0)::integer;
+        new_bytes := new_bytes + swap.growth;
         if swap.after = 0 then
             delete from heads where name = swap.id;
+            new_mailboxes := new_mailboxes - 1;
         end if;
         if swap.wipes then
+            delete from slabs where name between swap.id and swap.id || '\xffffffffffffffff'::bytea;
             delete from leaves where name between swap.id and swap.id || '\xffffffffffffffff'::bytea;
         end if;
     end loop;
+    if cardinality(slab_names) > 0 then
+        insert into slabs select * from (select unnest(slab_names) as name, unnest(slab_pages)) it
+        where substr(it.name, 1, 32) <> all(lost);
+    end if;
+    if cardinality(dropped_slabs) > 0 then
+        delete from slabs where name = any(dropped_slabs) and substr(name, 1, 32) <> all(lost);
+    end if;
     if cardinality(leaf_names) > 0 then
-        insert into leaves select * from (select unnest(leaf_names) as name, unnest(pages)) it
+        insert into leaves select * from (select unnest(leaf_names) as name, unnest(leaf_pages)) it
         where substr(it.name, 1, 32) <> all(lost);
     end if;
     if cardinality(dropped_leaves) > 0 then
@@ -186,13 +212,16 @@ begin
     end if;
     if cardinality(checked_ids) > 0 then
         lost := lost || array(
-            select it.id from unnest(checked_ids, checked_generations, checked_tags) it(id, generation, tag)
+            select it.id
+            from (select unnest(checked_ids) as id, unnest(checked_generations) as generation, unnest(checked_tags) as tag) it
             where it.tag <> coalesce((select tag from heads where name = it.id), 0)
                 or it.generation is distinct from (select generation from served where number = partition_of(it.id))
         );
     end if;
+    if cardinality(lost) > 0 then
+        return query select * from heads_1(lost, known);
+    end if;
     perform barrier_1(writer, commit_number, new_bytes, new_mailboxes);
-    return lost;
 end $$;
 
 -- Swaps each phone's record if it is still as in `befores`, and says whether it was. Phones come in order.

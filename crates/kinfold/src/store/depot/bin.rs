@@ -190,7 +190,7 @@ impl<S: Shelf> OpenBin<S> {
         let head_bytes = (self.held_bytes - sealed.sum::<u64>()) as usize;
         let is_mostly_gone =
             layers.iter().sum::<usize>() > 2 * head_bytes + 64 * self.leaves.len() + 4096;
-        if self.has_new_leaves || is_mostly_gone { 0 } else { S::layers_to_keep(layers) }
+        if self.has_new_leaves || is_mostly_gone { 0 } else { self.shelf.layers_to_keep(layers) }
     }
 
     /// The layer that goes on top of the first `kept`.
@@ -297,12 +297,8 @@ impl<S: Shelf> Store for OpenBin<S> {
         }
         let mut pieces = self.seal();
         let mut layer = self.write_layer(self.layers_to_keep());
-        if self.layer_bytes[1..].iter().sum::<usize>() > S::TAIL_BYTES_MAX {
-            // Receipts and summaries replace each other, so the tail may shrink enough by itself.
-            layer = self.write_layer(1);
-            if layer.len() > S::TAIL_BYTES_MAX {
-                layer = self.write_layer(0);
-            }
+        while let Some(kept) = self.shelf.fewer_layers(&self.layer_bytes, self.held_bytes) {
+            layer = self.write_layer(kept);
         }
         let kept = (self.layer_bytes.len() - 1) as u8;
         pieces.push(layer);

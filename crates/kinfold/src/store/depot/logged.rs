@@ -26,11 +26,9 @@ impl Logged {
 }
 
 impl Shelf for Logged {
-    const TAIL_BYTES_MAX: usize = usize::MAX;
-
     /// When there are too many, the newest ones join, back to one that is larger than all of those
     /// together. So a row is seldom rewritten.
-    fn layers_to_keep(layers: &[usize]) -> usize {
+    fn layers_to_keep(&self, layers: &[usize]) -> usize {
         if layers.len() < LAYERS_MAX {
             return layers.len();
         }

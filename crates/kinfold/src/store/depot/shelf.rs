@@ -6,11 +6,13 @@
 use kinfold_core::{DiskError, Wish};
 
 pub(crate) trait Shelf: Send {
-    /// The layers above the first take no more than this. A commit that would pass it joins them, with the first if need be.
-    const TAIL_BYTES_MAX: usize;
-
     /// How many of the layers with these lengths the next commit leaves as they are.
-    fn layers_to_keep(layer_bytes: &[usize]) -> usize;
+    fn layers_to_keep(&self, layer_bytes: &[usize]) -> usize;
+
+    /// The same once that commit has made the last of them, and left the bin with `held_bytes`, if it is fewer.
+    fn fewer_layers(&self, _layer_bytes: &[usize], _held_bytes: u64) -> Option<usize> {
+        None
+    }
 
     /// One of the last commit's leaves. `later` has the place and size of those that are likely to be
     /// wanted next, in order.
