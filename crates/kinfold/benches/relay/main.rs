@@ -1,6 +1,7 @@
 //! One relay with its default settings, in a process of its own, under returning guardians.
 //!
 //!     cargo bench -p kinfold --bench relay [-- PERCENT]
+//!     cargo bench -p kinfold --bench relay -- cores [CORES]
 //!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
 //!     cargo bench -p kinfold --bench relay -- slow [PHONES]
 //!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM]]
@@ -53,6 +54,8 @@ const COLD_BANDS: usize = size(600, 2);
 const UPLOADS: u64 = 12;
 const RELAY_CORES_MAX: usize = 8;
 const EVICT_EVERY: Duration = Duration::from_millis(100);
+const COLUMNS: &str =
+    "trial        guardians/s  relay ms  load ms  read KB  busy  p99 ms  peak MiB";
 
 struct Bench {
     home: PathBuf,
@@ -89,6 +92,7 @@ fn main() {
     let count_or = |usual| arguments.get(1).map_or(usual, number);
     match arguments.first().map(String::as_str) {
         Some("overload") => bench.overload(arguments[1..].iter().map(number)),
+        Some("cores") => bench.one_storm(count_or(1)),
         Some("slow") => bench.slow_readers(count_or(slow::PHONES)),
         Some("guardians") => bench.cost_of_guardians(count_or(costs::RETURNERS), program),
         Some("saves") => bench.cost_of_saves(count_or(costs::PEAK_SAVES_PER_S), program),
@@ -105,7 +109,7 @@ impl Bench {
         let (eight, rest) = rest.split_at_mut(eight);
         let (cold, idle) = rest.split_at_mut(cold);
 
-        println!("trial        guardians/s  relay ms  load ms  read KB  busy  p99 ms  peak MiB");
+        println!("{COLUMNS}");
         let (one_core, bytes) = self.storm("one core", &mut self.start(true, 1), one, 8);
         let eight_cores = self.storm("eight cores", &mut self.start(true, 8), eight, 32).0;
         let bare_tls = bare::measure(&self.load, &mut self.start(false, 1), bytes);
@@ -114,6 +118,14 @@ impl Bench {
         println!(
             "one_core={one_core:.0} eight_cores={eight_cores:.0} cold={cold:.0} bare_tls={bare_tls:.0}"
         );
+    }
+
+    /// The first trial alone, on `cores`, with no idle journals beside it. It is quick enough to profile.
+    fn one_storm(&self, cores: usize) {
+        let mut bands = self.fill(ONE_CORE_BANDS, ONE_CORE_BANDS);
+        println!("{COLUMNS}");
+        let bytes = self.storm("storm", &mut self.start(true, cores), &mut bands, 4 + 4 * cores).1;
+        bare::measure(&self.load, &mut self.start(false, 1), bytes);
     }
 
     /// Founds `count` bands, and gives the first `behind` a backlog.
