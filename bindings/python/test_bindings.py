@@ -399,7 +399,7 @@ class WithGuardians(OnePhone):
         for epoch in range(2):
             found = await kinfold.look_up(self.journal, claims["iss"], relays, earlier, WAKE)
             [key] = json.loads(found.key_set)["keys"]
-            self.assertEqual((found.epoch, found.current), (epoch, True))
+            self.assertEqual((found.epoch, found.from_current_mailbox), (epoch, True))
             self.assertEqual(key["kid"] == header["kid"], epoch == 0)
             earlier = found.state
             await self.finish(await self.owner.propose(Operation.REPLACE_KEY()))

@@ -18,8 +18,8 @@ pub struct LookedUp {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether a current mailbox answered. If not, a device of this set may have been removed since.
-    pub current: bool,
+    /// Whether a mailbox answered that knows of no gap. Even that can lack a removal which no member has brought it yet.
+    pub from_current_mailbox: bool,
     /// For each mailbox that did not count as current, why.
     pub doubts: Vec<String>,
     /// What to pass as `earlier` next time. It shows the guardians' phone keys, so do not serve it.
@@ -56,7 +56,7 @@ pub async fn look_up(
     let earlier = earlier.as_deref().map(parse).transpose()?;
     let kinfold::LookedUp { key_set, state, doubts } =
         kinfold::look_up(journal, identity, earlier.as_ref(), &options).await?;
-    let kinfold::KeySet { epoch, generation, current, .. } = key_set;
+    let kinfold::KeySet { epoch, generation, from_current_mailbox, .. } = key_set;
     let (key_set, state) = (key_set.to_json(), state.to_string());
-    Ok(LookedUp { key_set, epoch, generation, current, doubts, state })
+    Ok(LookedUp { key_set, epoch, generation, from_current_mailbox, doubts, state })
 }

@@ -27,7 +27,7 @@ pub struct LookUpOptions {
     /// The whole list of relays that the app's phones use.
     pub relays: Vec<Contact>,
     /// If that is an operator's signed list: the relays that the app ships with, which phones keep
-    /// as spares. Without them, no mailbox that has been down counts as current.
+    /// as spares. Without them, no service and no mailbox that has been down counts as current.
     pub spares: Vec<Contact>,
     /// How many relays keep a mailbox for each journal, as in the phones' [`Config`]: 2.
     pub mailboxes: usize,
@@ -49,7 +49,7 @@ impl LookUpOptions {
 ///
 /// It asks each of the journal's mailboxes for the commits since `earlier`, verifies them, and takes
 /// the longer chain. It never goes behind `earlier`, and returns those keys again if no mailbox
-/// answers, so check [`current`](crate::KeySet::current). Chains that differ are [`Error::Refused`].
+/// answers, so check [`crate::KeySet::from_current_mailbox`]. Chains that differ are [`Error::Refused`].
 pub async fn look_up(
     journal: JournalId,
     identity: IdentityId,

@@ -69,7 +69,7 @@ impl Keys {
             write_state(path, &state).at(path)?;
         }
         globals.output.show(Report::new(&key_set).line(key_set.to_json()))?;
-        if !key_set.current {
+        if !key_set.from_current_mailbox {
             let doubts = doubts.join("; ");
             return Err(Kind::Busy.because(format!(
                 "no current mailbox answered, so these keys may be out of date: {doubts}"

@@ -30,7 +30,7 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     world.fails(Kind::NotFound, "server", &["keys", &journal, &journal, "--relay", &relay]);
     let mut set = world.ok("server", &keys);
     assert_eq!(set["keys"][0]["kid"], part(0)["kid"]);
-    assert!(set["current"] == true && !world.home("server").exists());
+    assert!(set["from_current_mailbox"] == true && !world.home("server").exists());
 
     let other_run = std::fs::File::create(world.home("state.lock")).unwrap();
     other_run.lock().unwrap();
@@ -41,7 +41,7 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     let relay = world.relays().remove(0);
     world.kill(&relay).unwrap();
     let output = world.plain("server", &keys, b"");
-    set["current"] = false.into();
+    set["from_current_mailbox"] = false.into();
     assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), set);
     assert_eq!(output.status.code(), Some(Kind::Busy as i32));
     std::fs::write(&state, "damaged").unwrap();

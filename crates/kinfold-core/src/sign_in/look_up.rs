@@ -89,7 +89,7 @@ impl LookUp {
             epoch: epoch.number,
             generation: epoch.generation,
             // Nothing can follow a deletion.
-            current: doubts.len() < inquiries.len() || epoch.has_ended(),
+            from_current_mailbox: doubts.len() < inquiries.len() || epoch.has_ended(),
         };
         Ok(LookedUp { key_set, state: KeyState(Box::new(last.clone())), doubts })
     }

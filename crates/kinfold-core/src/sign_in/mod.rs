@@ -26,9 +26,9 @@ pub struct KeySet {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether a current mailbox has shown that its chain ends here. If not, a device of this set
-    /// may have been removed since.
-    pub current: bool,
+    /// Whether a mailbox that knows of no gap has shown that its chain ends here. Even such a one
+    /// lacks a removal that was committed while it was out of reach, until a member brings that.
+    pub from_current_mailbox: bool,
 }
 
 impl KeySet {

@@ -69,7 +69,7 @@ fn look_up(world: &mut World, earlier: Option<&LookedUp>) -> LookedUp {
 /// The epoch, the number of keys, whether they are current, and the number of doubts.
 fn summary(found: &LookedUp) -> (u64, usize, bool, usize) {
     let set = &found.key_set;
-    (set.epoch, set.keys.len(), set.current, found.doubts.len())
+    (set.epoch, set.keys.len(), set.from_current_mailbox, found.doubts.len())
 }
 
 fn commit(world: &mut World, operation: Operation) {
@@ -102,7 +102,7 @@ fn a_token_has_the_claims_and_the_identity_and_signing_stores_nothing() {
     let keys = [jwk(&set.keys[0]), jwk(&set.keys[1])];
     assert_eq!(
         serde_json::from_str::<Value>(&set.to_json()).unwrap(),
-        json!({ "keys": keys, "identity": identity, "epoch": 0, "generation": 0, "current": true })
+        json!({ "keys": keys, "identity": identity, "epoch": 0, "generation": 0, "from_current_mailbox": true })
     );
 }
 
@@ -225,7 +225,7 @@ fn known_issue_a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_dire
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
     let set = look_up(&mut world, None).key_set;
-    assert!(set.keys.len() == 1 || !set.current, "the removed key is current");
+    assert!(set.keys.len() == 1 || !set.from_current_mailbox, "the removed key is current");
 }
 
 #[test]
@@ -299,7 +299,7 @@ fn a_halted_identity_has_no_keys_to_trust_and_both_winners_hear_of_it() {
     // A mailbox whose proof does not verify has shown nothing.
     let look_up = begin(&mut world, None);
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |it| it[100] ^= 1)];
-    assert!(!look_up.finish(&inquiries, None).is_ok_and(|it| it.key_set.current));
+    assert!(!look_up.finish(&inquiries, None).is_ok_and(|it| it.key_set.from_current_mailbox));
     assert!(!matches!(begin(&mut world, None).finish(&inquiries, None), Err(Error::Refused(_))));
 }
 
@@ -332,7 +332,7 @@ fn a_deleted_identity_has_no_keys() {
     assert!(matches!(sign(&mut world, OWNER), Err(Error::Refused(_))));
     for earlier in [None, Some(&first)] {
         let set = look_up(&mut world, earlier).key_set;
-        assert!(set.keys.is_empty() && set.current);
+        assert!(set.keys.is_empty() && set.from_current_mailbox);
     }
 }
 
@@ -358,7 +358,10 @@ fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
         let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
         let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
         let spares = Vec::from_iter(has_spare.then_some(silent));
-        assert_eq!(look_up.finish(&inquiries, Some(&spares)).unwrap().key_set.current, !has_spare);
+        assert_eq!(
+            look_up.finish(&inquiries, Some(&spares)).unwrap().key_set.from_current_mailbox,
+            !has_spare
+        );
     }
 }
 

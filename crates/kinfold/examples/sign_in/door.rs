@@ -68,7 +68,7 @@ impl Door {
         if found.key_set.epoch > latest.key_set.epoch {
             *latest = found.clone();
         }
-        match found.key_set.current {
+        match found.key_set.from_current_mailbox {
             true => Ok(latest.key_set.to_json()),
             false => Err(format!("try again later: {}", found.doubts.join("; ")).into()),
         }

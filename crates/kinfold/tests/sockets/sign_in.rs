@@ -33,7 +33,7 @@ fn options(cluster: &Cluster) -> LookUpOptions {
 async fn keys(cluster: &Cluster, ids: (JournalId, IdentityId), epoch: u64) -> LookedUp {
     eventually("a commit", async || {
         let found = look_up(ids.0, ids.1, None, &options(cluster)).await.unwrap();
-        (found.key_set.current && found.key_set.epoch == epoch).then_some(found)
+        (found.key_set.from_current_mailbox && found.key_set.epoch == epoch).then_some(found)
     })
     .await
 }
@@ -108,7 +108,10 @@ async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
         relay.kill().await;
     }
     let again = look_up(journal, identity, Some(&first.state), &options).await.unwrap();
-    assert_eq!((again.key_set.keys, again.key_set.current), (first.key_set.keys, false));
+    assert_eq!(
+        (again.key_set.keys, again.key_set.from_current_mailbox),
+        (first.key_set.keys, false)
+    );
     assert_eq!(again.doubts.len(), 2);
     assert!(matches!(look_up(journal, identity, None, &options).await, Err(Error::Io(_))));
 }
@@ -145,7 +148,7 @@ async fn a_removal_that_went_through_a_spare_is_not_missed() {
     let find = async |cluster: &Cluster, spares: &[Contact]| {
         let options = LookUpOptions { spares: spares.to_vec(), ..options(cluster) };
         let LookedUp { key_set, doubts, .. } = look_up(journal, identity, None, &options).await?;
-        Ok::<_, Error>((key_set.keys.len(), key_set.current, doubts.len()))
+        Ok::<_, Error>((key_set.keys.len(), key_set.from_current_mailbox, doubts.len()))
     };
     let is_on_both = async || (find(&cluster, &[]).await.ok()? == (2, true, 0)).then_some(());
     eventually("both mailboxes to have the tablet", is_on_both).await;
