@@ -331,7 +331,10 @@ impl Call {
 
     fn handle(&mut self, id: JournalId, message: Message) -> Result<(), String> {
         match (message, self.fetches.get_mut(&id)) {
-            (Message::Statement(_) | Message::Has(_) | Message::Changed(_), _) => {}
+            (
+                Message::Statement(_) | Message::Has(_) | Message::Changed(_) | Message::Awaited,
+                _,
+            ) => {}
             // A relay that has been restarted says so. Each fetch is checked against the upload anyway.
             (Message::Refilling { .. } | Message::Stamp(_) | Message::Service, _) => {}
             (Message::Run(run), Some(fetch)) => {

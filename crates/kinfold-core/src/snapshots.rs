@@ -104,6 +104,7 @@ fn messages() {
         }),
         Message::Stamp(STAMP),
         Message::Service,
+        Message::Awaited,
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,
         Message::Wanted(vec![crate::wire::Stretch { first: 2, last: HEAD }]),

@@ -137,6 +137,8 @@ pub(crate) enum Message {
     Stamp(Stamp),
     /// From a service, before an answer: it does not know whether it has been down.
     Service,
+    /// From a mailbox, before an answer: the asker's receipt would acknowledge a save of a device that is online.
+    Awaited,
 }
 
 /// A phone's push token, or its removal.
@@ -367,6 +369,7 @@ impl Message {
         matches!(
             self,
             Self::Missed
+                | Self::Awaited
                 | Self::Wanted(_)
                 | Self::TakesTokens { .. }
                 | Self::Register(_)

@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::net::link::Notice;
-use crate::sync::{PAGE_JOURNALS, Turn, seatings_of};
+use crate::sync::{Batch, PAGE_JOURNALS, Turn, seatings_of};
 use crate::wire::Message;
 use crate::{Cause, JournalId, LinkId, Outcome, PeerKey, Result};
 
@@ -29,14 +29,34 @@ impl Node {
             return Ok(());
         };
         state.frame_ms = Some(now_ms);
-        for (id, messages) in batches {
+        let batches = self.net.put_off.sort(link, batches, frame.len());
+        self.handle_batches(batches, Some(link))?;
+        self.net.note_leaving(&mut self.home, link);
+        Ok(())
+    }
+
+    /// Takes what has waited for the last flush.
+    pub(super) fn handle_put_off(&mut self) -> Result<()> {
+        let batches = self.net.put_off.take_due();
+        self.handle_batches(batches, None)
+    }
+
+    /// `source` has sent a frame, which may have had none.
+    fn handle_batches(
+        &mut self,
+        batches: Vec<(LinkId, Batch)>,
+        source: Option<LinkId>,
+    ) -> Result<()> {
+        let others = Vec::from_iter(batches.iter().map(|it| it.0).filter(|it| Some(*it) != source));
+        for (link, (id, messages)) in batches {
             match id {
                 Some(id) => self.handle(link, id, messages)?,
                 None => messages.into_iter().try_for_each(|it| self.handle_general(link, it))?,
             }
         }
-        self.net.links.get_mut(&link).into_iter().for_each(|state| state.session.note_handled());
-        self.net.note_leaving(&mut self.home, link);
+        for link in others.into_iter().chain(source).filter(|it| !self.net.put_off.has(*it)) {
+            self.net.links.get_mut(&link).into_iter().for_each(|it| it.session.note_handled());
+        }
         Ok(())
     }
 

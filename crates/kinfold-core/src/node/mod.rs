@@ -113,6 +113,7 @@ impl Node {
         if !self.home.keeper.moving().is_frozen() {
             self.owner().sweep_spools()?;
         }
+        self.handle_put_off()?;
         self.do_upkeep()?;
         let mut commit = false;
         loop {

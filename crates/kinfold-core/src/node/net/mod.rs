@@ -7,6 +7,7 @@
 pub(super) mod addresses;
 mod announce;
 mod ask;
+mod awaited;
 pub(super) mod channel;
 mod chunks;
 mod dial;
@@ -66,6 +67,7 @@ pub(super) struct Net {
     pub search_wait_ms: u64,
     pub errands: errands::Errands,
     pub channels: usize,
+    pub put_off: awaited::PutOff,
     pub stamps: stamps::Unsaved,
 }
 
@@ -91,7 +93,9 @@ impl Net {
 
     /// Whether a flush would dial, ask or send anything.
     pub fn has_work(&self) -> bool {
-        !self.stirred.is_empty() || self.links.values().any(|link| link.session.has_unsent())
+        !self.stirred.is_empty()
+            || !self.put_off.is_empty()
+            || self.links.values().any(|link| link.session.has_unsent())
     }
 
     pub(super) fn channel(&mut self, id: JournalId, link: LinkId) -> Option<&mut Channel> {
@@ -134,6 +138,7 @@ impl Net {
         home.due.is_empty()
             && !home.awaits_upkeep()
             && self.stirred.is_empty()
+            && self.put_off.is_empty()
             && self.errands.is_idle()
             && self.peers.values().all(Peer::is_idle)
             && self.links.values().all(Link::is_idle)

@@ -81,6 +81,7 @@ impl Net {
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
+            Message::Awaited => {}
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
             Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
             Message::DiskFull => {
