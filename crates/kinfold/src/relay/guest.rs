@@ -47,9 +47,10 @@ pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader
 
 async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) -> io::Result<()> {
     let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
-    let waker = Some(Waker::from(bell.clone()));
+    let (waker, outlet) = (Some(Waker::from(bell.clone())), connection.clone());
     let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now())
-        .under_old_key(reader.old_key);
+        .under_old_key(reader.old_key)
+        .sending_early(move |frame| outlet.send_now(frame));
     let mut guest = Box::new(Guest {
         _watched: Watched(service.clone()),
         visit,

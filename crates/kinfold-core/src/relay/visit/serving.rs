@@ -128,6 +128,12 @@ impl Visit {
                 let cause = Cause::of_page(now.monotonic_ms);
                 self.serve((id, &mut mailbox), cause, (now, blocking), Mailbox::send_page)?;
             }
+            if let Some(send) = &self.outlet
+                && !self.session.take_full_frames(&mut self.counters).into_iter().all(send)
+            {
+                self.is_over = true;
+                break;
+            }
         }
         Ok(true)
     }
