@@ -16,6 +16,7 @@
 
 mod bin;
 mod cleaning;
+mod gathered;
 mod head;
 mod index;
 mod logged;
@@ -119,8 +120,7 @@ impl FileDepot {
         let (stint, is_kept) = stint::begin(&log.folder, &log.sectors, noted)?;
         self.stint.get_or_init(|| stint);
         self.shared.lay_reserve(*self.saved.lock())?;
-        // A replay steps over it.
-        unless_full(log.append(&mut [0], |_, _| {}).map(drop))?;
+        unless_full(log.try_writing())?;
         log.sync().map(|()| is_kept.then_some(stint.folder))
     }
 }
@@ -225,7 +225,7 @@ impl Shared {
         segment: Option<&Arc<Segment>>,
         piece: Piece,
     ) -> Result<Vec<u8>, DiskError> {
-        let mut bytes = segment.ok_or_else(lost)?.read(piece.at, piece.bytes as usize)?;
+        let mut bytes = self.log.read(segment.ok_or_else(lost)?, piece)?;
         bytes.truncate(name.open(&bytes).ok_or_else(lost)?.len());
         Ok(bytes)
     }
@@ -259,7 +259,11 @@ impl Shared {
         if !header.fits(&shard) {
             return Ok(None);
         }
-        let at = self.log.append(&mut record, |record, at| Header::sign(record, self.salt ^ at))?;
+        // Cleaning and forgetting go on after a write that finds no room, so they must hear of that at once.
+        let may_wait = matches!(header.action, Action::Commit(_)) && self.log.reserve.is_laid();
+        let at = self
+            .log
+            .append(&mut record, may_wait, |record, at| Header::sign(record, self.salt ^ at))?;
         // An open bin counts its own changes as it makes them.
         if pieces.is_empty() && !matches!(header.action, Action::Commit(_)) {
             self.count(shard.get(&name).map_or(0, |entry| entry.held_bytes), 0);

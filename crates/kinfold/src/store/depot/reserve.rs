@@ -24,6 +24,10 @@ impl Reserve {
         self.bytes.load(SeqCst) > 0
     }
 
+    pub fn is_laid(&self) -> bool {
+        self.is_in_use() && !self.is_spent()
+    }
+
     /// Whether the disk has been full, and has yet to have room for the file again.
     pub fn is_spent(&self) -> bool {
         self.bytes.load(SeqCst) == SPENT

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
 
+use super::gathered::Gathered;
 use super::index::Piece;
 use super::reserve::Reserve;
 use crate::folder::{At, Folder, check_name, open_private, without_read_ahead};
@@ -30,8 +31,7 @@ pub(super) struct Segments {
     pub sectors: Arc<Sectors>,
     /// By first position.
     all: RwLock<BTreeMap<u64, Arc<Segment>>>,
-    /// The position of the next record.
-    end: Mutex<u64>,
+    gathered: Gathered,
     /// The pieces that some bin names.
     live_bytes: AtomicU64,
     has_new_name: AtomicBool,
@@ -69,7 +69,7 @@ impl Segments {
             folder,
             sectors,
             all: RwLock::new(all),
-            end: Mutex::new(end),
+            gathered: Gathered::new(end),
             live_bytes,
             has_new_name,
             failure: Mutex::default(),
@@ -78,7 +78,7 @@ impl Segments {
     }
 
     pub fn end(&self) -> u64 {
-        *self.end.lock()
+        self.gathered.end().at
     }
 
     pub fn live_bytes(&self) -> u64 {
@@ -104,19 +104,44 @@ impl Segments {
         }
     }
 
-    /// Writes `record` at the end, once `sign` has been told where that is. It does not wait for the
-    /// disk. A failure leaves a gap, which a replay steps over.
+    /// Puts `record` at the end, once `sign` has been told where that is. It does not wait for the disk.
+    /// A failure, which may show only at the next sync, leaves a gap that a replay steps over.
     pub fn append(
         &self,
         record: &mut [u8],
+        may_wait: bool,
         sign: impl FnOnce(&mut [u8], u64),
     ) -> Result<u64, DiskError> {
-        let (segment, at) = self.reserve.back(&self.folder, || self.place(record.len() as u64))?;
+        let mut end = self.gathered.end();
+        let place = || self.place(&mut end.at, record.len() as u64);
+        let (segment, at) = self.reserve.back(&self.folder, place)?;
         sign(record, at);
-        let write = || segment.file.write_all_at(record, at - segment.start).at(&segment.path);
-        let written = self.reserve.back(&self.folder, write);
-        segment.is_unsynced.store(true, SeqCst);
-        written.map(|()| at)
+        if !(may_wait && Gathered::take(&mut end, (&segment, at), record)) {
+            drop(end);
+            self.write(&segment, at, record)?;
+        }
+        Ok(at)
+    }
+
+    /// A piece of `segment`, unchecked.
+    pub fn read(&self, segment: &Segment, piece: Piece) -> Result<Vec<u8>, DiskError> {
+        if self.gathered.may_have(piece.at) {
+            self.write_gathered()?;
+        }
+        segment.read(piece.at, piece.bytes as usize)
+    }
+
+    /// The same, if that neither waits nor fails.
+    pub fn read_at_hand(&self, piece: Piece) -> Option<Vec<u8>> {
+        let segment = self.find(piece.at).filter(|_| !self.gathered.may_have(piece.at))?;
+        read_cached(&segment.file, piece.at - segment.start, piece.bytes as usize)
+    }
+
+    /// Writes a byte that a replay steps over.
+    pub fn try_writing(&self) -> Result<(), DiskError> {
+        let place = || self.place(&mut self.gathered.end().at, 1);
+        let (segment, at) = self.reserve.back(&self.folder, place)?;
+        self.write(&segment, at, &[0])
     }
 
     /// Makes all records so far survive a power loss. That takes one fsync, unless a segment is new.
@@ -133,7 +158,19 @@ impl Segments {
         (self.live_bytes() / 64).clamp(SEGMENT_BYTES_MIN, SEGMENT_BYTES_MAX)
     }
 
+    fn write(&self, segment: &Segment, at: u64, bytes: &[u8]) -> Result<(), DiskError> {
+        let write = || segment.file.write_all_at(bytes, at - segment.start).at(&segment.path);
+        let written = self.reserve.back(&self.folder, write);
+        segment.is_unsynced.store(true, SeqCst);
+        written
+    }
+
+    fn write_gathered(&self) -> Result<(), DiskError> {
+        self.gathered.write_all(|segment, at, bytes| self.write(segment, at, bytes))
+    }
+
     fn sync_files(&self) -> Result<(), DiskError> {
+        self.write_gathered()?;
         for segment in self.all().iter().filter(|it| it.is_unsynced.swap(false, SeqCst)) {
             segment.file.sync_data().at(&segment.path)?;
             check_name(&segment.path, &segment.file)?;
@@ -149,12 +186,11 @@ impl Segments {
 
     /// Has the next record start a new segment, so that the last one can be cleaned.
     pub fn close_last(&self) {
-        *self.end.lock() += 1;
+        self.gathered.end().at += 1;
     }
 
-    fn place(&self, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {
+    fn place(&self, end: &mut u64, bytes: u64) -> Result<(Arc<Segment>, u64), DiskError> {
         let full_bytes = self.full_bytes();
-        let mut end = self.end.lock();
         let last = self.all.read().values().next_back().cloned();
         let segment = match last.filter(|last| last.end() == *end && last.bytes() < full_bytes) {
             Some(last) => last,
@@ -204,7 +240,7 @@ impl Segment {
     }
 
     /// The `bytes` from position `at`, unchecked.
-    pub fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
+    fn read(&self, at: u64, bytes: usize) -> Result<Vec<u8>, DiskError> {
         let mut buffer = vec![0; bytes];
         self.sectors.read(&self.file, &self.path, &mut buffer, at - self.start).map(|()| buffer)
     }
@@ -214,6 +250,21 @@ impl Segment {
         let bytes = (self.end() - at) as usize;
         self.sectors.read_around_damage(&self.file, &self.path, bytes, at - self.start)
     }
+}
+
+/// Bytes that the kernel has in its cache.
+#[cfg(target_os = "linux")]
+fn read_cached(file: &File, offset: u64, bytes: usize) -> Option<Vec<u8>> {
+    use rustix::io::{ReadWriteFlags, preadv2};
+
+    let mut buffer = vec![0; bytes];
+    let parts = &mut [std::io::IoSliceMut::new(&mut buffer)];
+    (preadv2(file, parts, offset, ReadWriteFlags::NOWAIT) == Ok(bytes)).then_some(buffer)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn read_cached(_: &File, _: u64, _: usize) -> Option<Vec<u8>> {
+    None
 }
 
 fn name_of(start: u64) -> String {

@@ -1,0 +1,84 @@
+//! Small records wait in memory for the next sync, and then go to their files together.
+//!
+//! So a commit makes no system call, and threads do not queue for one file's lock.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use kinfold_core::DiskError;
+use parking_lot::Mutex;
+
+use super::segments::Segment;
+
+/// A larger record is worth a write of its own.
+const RECORD_BYTES_MAX: usize = 48 << 10;
+/// While this much of the log may be unwritten, each record is written at once.
+const BEHIND_BYTES_MAX: u64 = 4 << 20;
+
+/// The end of the log.
+pub(super) struct Gathered {
+    end: Mutex<End>,
+    /// No record that begins before this position still waits.
+    written_to: AtomicU64,
+    /// Held while writing. The records of a write that has failed are gone, so every later one fails too.
+    failure: Mutex<Option<DiskError>>,
+}
+
+pub(super) struct End {
+    /// The position of the next record.
+    pub at: u64,
+    stretches: Vec<Stretch>,
+}
+
+/// Neighbouring records.
+struct Stretch {
+    segment: Arc<Segment>,
+    at: u64,
+    bytes: Vec<u8>,
+}
+
+impl Gathered {
+    pub fn new(at: u64) -> Self {
+        let end = End { at, stretches: Vec::new() }.into();
+        Self { end, written_to: at.into(), failure: Mutex::default() }
+    }
+
+    pub fn end(&self) -> parking_lot::MutexGuard<'_, End> {
+        self.end.lock()
+    }
+
+    /// Takes a record that has just been given its place. If not, the caller writes it.
+    pub fn take(end: &mut End, (segment, at): (&Arc<Segment>, u64), record: &[u8]) -> bool {
+        let first_at = end.stretches.first().map_or(at, |first| first.at);
+        let fits = record.len() <= RECORD_BYTES_MAX && at - first_at < BEHIND_BYTES_MAX;
+        match end.stretches.last_mut() {
+            _ if !fits => {}
+            Some(last) if last.at + last.bytes.len() as u64 == at && at > segment.start => {
+                last.bytes.extend_from_slice(record)
+            }
+            _ => end.stretches.push(Stretch { segment: segment.clone(), at, bytes: record.into() }),
+        }
+        fits
+    }
+
+    /// Whether the record at position `at` may still wait.
+    pub fn may_have(&self, at: u64) -> bool {
+        at >= self.written_to.load(SeqCst)
+    }
+
+    /// Gives all that waits to `write`.
+    pub fn write_all(
+        &self,
+        write: impl Fn(&Segment, u64, &[u8]) -> Result<(), DiskError>,
+    ) -> Result<(), DiskError> {
+        let mut failure = self.failure.lock();
+        let (stretches, end) = {
+            let mut end = self.end();
+            (std::mem::take(&mut end.stretches), end.at)
+        };
+        *failure = failure
+            .take()
+            .or_else(|| stretches.iter().find_map(|it| write(&it.segment, it.at, &it.bytes).err()));
+        failure.clone().map_or(Ok(()), Err).inspect(|()| self.written_to.store(end, SeqCst))
+    }
+}
