@@ -37,6 +37,16 @@ pub trait Store: Send {
         Ok(())
     }
 
+    /// The same, but it stops before rows that it would have to wait for, and then returns false.
+    fn visit_at_hand(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visitor,
+    ) -> Result<bool, DiskError> {
+        Ok(self.is_resident() && self.visit(from, to, visit).map(|()| true)?)
+    }
+
     /// Whether every row can be read without waiting for the disk.
     fn is_resident(&self) -> bool {
         false

@@ -326,6 +326,15 @@ impl Rows {
         Ok(self.store.visit(&from.0, &to.0, visit)?)
     }
 
+    pub fn visit_at_hand(
+        &mut self,
+        from: &RowKey,
+        to: &RowKey,
+        visit: &mut Visitor,
+    ) -> Result<bool> {
+        Ok(self.store.visit_at_hand(&from.0, &to.0, visit)?)
+    }
+
     pub fn is_resident(&self) -> bool {
         self.store.is_resident()
     }

@@ -64,7 +64,7 @@ impl Journal {
                     lacking.push((is_orphan, !branch.tip.log.is_spare(), lane, next));
                 }
             }
-            if !lacking.is_empty() && out.len() >= end {
+            if !lacking.is_empty() && (out.len() >= end || supply.has_stalled) {
                 return Ok(false);
             }
             // A spare log goes first, since it fits where the rest does not.
@@ -77,7 +77,7 @@ impl Journal {
                     theirs.raise(last);
                     continue 'runs;
                 }
-                if supply.wanted.is_some() {
+                if supply.wanted.is_some() || supply.has_stalled {
                     return Ok(false);
                 }
             }
@@ -96,7 +96,7 @@ impl Journal {
     ) -> Result<Option<Place>> {
         let tip = self.root.branches[next.branch].tip;
         let (mut count_at, mut count, mut signature) = (None, 0, [0; SIGNATURE_BYTES]);
-        let (mut message, start) = (None, out.len());
+        let (mut message, start, is_hasty) = (None, out.len(), supply.is_hasty);
         let mut add = |stored: Stored| -> Result<bool> {
             let (seq, mut bodies) = (next.seq + count as u64, stored.bodies);
             let skipped = seq.checked_sub(stored.first).map(|skipped| skipped as usize);
@@ -146,13 +146,17 @@ impl Journal {
             Ok(next.seq + (count as u64) <= tip.seq)
         };
         let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
-        let visited = rows.visit(&self.segment_key(next), &to, &mut |_, row| {
+        let visit = &mut |_: &[u8], row: &[u8]| {
             goes_on = Stored::split(row).and_then(&mut add);
             goes_on == Ok(true)
-        });
+        };
+        let visited = match is_hasty {
+            true => rows.visit_at_hand(&self.segment_key(next), &to, visit),
+            false => rows.visit(&self.segment_key(next), &to, visit).map(|()| true),
+        };
         // A relay keeps the link when a later leaf cannot be read, so no half message may stay.
-        visited.inspect_err(|_| out.truncate(start))?;
-        if goes_on? || next.seq + count as u64 > tip.seq + 1 {
+        supply.has_stalled = !visited.inspect_err(|_| out.truncate(start))?;
+        if (goes_on? && !supply.has_stalled) || next.seq + count as u64 > tip.seq + 1 {
             return Err(missing());
         }
         let Some((at, message)) = count_at.zip(message) else { return Ok(None) };

@@ -27,6 +27,9 @@ pub(crate) struct Supply {
     pub wanted: Option<(ObjectName, Range<usize>)>,
     /// The objects without which the transfer goes on.
     pub missed: Vec<(ObjectName, Miss)>,
+    /// Whether a page takes only the rows that the store has at hand, and whether it has ended for that.
+    pub is_hasty: bool,
+    pub has_stalled: bool,
     reads: VecDeque<Arc<Read>>,
 }
 

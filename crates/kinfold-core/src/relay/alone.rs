@@ -28,6 +28,11 @@ impl Alone {
         Self { depot: depot.into(), phones: Arc::default(), failure: Arc::default() }
     }
 
+    fn opened(&self, id: JournalId, rows: Result<Box<dyn Store>, DiskError>) -> Opened {
+        let (cell, term, version) = Default::default();
+        Opened { cell, term, version, rows, draft: Box::new(Direct(self.clone(), id)) }
+    }
+
     fn sync(&self) -> Result<(), DiskError> {
         let mut failure = lock(&self.failure);
         *failure = failure.take().or_else(|| self.depot.sync().err());
@@ -64,12 +69,11 @@ impl Cells for Alone {
     }
 
     fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>> {
-        let open = |id: &JournalId| {
-            let (cell, term, version) = Default::default();
-            let draft = Box::new(Direct(self.clone(), *id));
-            Ok(Opened { cell, term, version, rows: self.depot.open(Bin::Mailbox(*id)), draft })
-        };
-        ids.iter().map(open).collect()
+        ids.iter().map(|id| Ok(self.opened(*id, self.depot.open(Bin::Mailbox(*id))))).collect()
+    }
+
+    fn open_at_hand(&self, id: JournalId) -> Option<Opened> {
+        Some(self.opened(id, Ok(self.depot.open_at_hand(Bin::Mailbox(id))?)))
     }
 
     fn commit(&self, _: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {

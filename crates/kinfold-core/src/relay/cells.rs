@@ -140,6 +140,11 @@ pub trait Cells: Send + Sync {
     /// a mailbox may be open several times.
     fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>>;
 
+    /// Reads one head, if that neither waits nor fails.
+    fn open_at_hand(&self, _id: JournalId) -> Option<Opened> {
+        None
+    }
+
     /// Fetches what [`Store::wish`] named, with one query for each cell, from any copy. What it
     /// misses is read when it is needed.
     fn read_ahead(&self, _wishes: Vec<Wish>) {}

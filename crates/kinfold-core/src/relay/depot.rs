@@ -45,6 +45,11 @@ pub trait Depot: Send + Sync {
     /// The rows of `bin`. One that has none takes no room. This may wait for the disk.
     fn open(&self, bin: Bin) -> Result<Box<dyn Store>, DiskError>;
 
+    /// The same, if that neither waits nor fails.
+    fn open_at_hand(&self, _bin: Bin) -> Option<Box<dyn Store>> {
+        None
+    }
+
     /// The stint that it is in.
     fn stint(&self) -> Stint {
         Stint::default()

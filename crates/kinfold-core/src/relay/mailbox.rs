@@ -12,7 +12,7 @@ use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::{Gaps, has_missed};
-use super::{Inbox, Mailboxes, Waking};
+use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
@@ -157,13 +157,13 @@ impl Mailbox {
     }
 
     /// Writes the next page of the backlog of `caller`, unless it has since lost its access.
-    pub fn send_page(&mut self, caller: &mut Caller) -> Result<()> {
+    pub fn send_page(&mut self, caller: &mut Caller, blocking: Blocking) -> Result<bool> {
         self.with(caller.relay, caller.now, |mailbox, Replica { journal, rows, .. }| {
             if mailbox.is_unchecked || mailbox.stake().is_some() {
                 caller.session.set_aside();
             }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;
-            caller.write_page(journal, rows, access)
+            caller.write_page((journal, rows), access, blocking)
         })
     }
 

@@ -21,6 +21,8 @@ use crate::{Counters, JournalId, Lane, PeerKey, Result, Time};
 
 /// A frame that only asks about more journals than this is in no hurry.
 const HURRIED_JOURNALS_MAX: usize = 2;
+/// Work on more mailboxes than this would keep a thread from its other links for several milliseconds.
+const LENGTHY_JOURNALS_MAX: usize = 64;
 /// A link waits in line with no more than this of questions, each of which takes this much besides its bytes.
 const PUT_OFF_BYTES_MAX: usize = 256 << 10;
 const MESSAGE_BYTES: usize = 512;
@@ -85,6 +87,8 @@ pub enum Blocking {
     Allowed,
     /// It serves other links too.
     Avoided,
+    /// The same, but those have just had their turn. So it may work at length on what the store has at hand.
+    Lengthy,
 }
 
 impl Visit {
@@ -177,7 +181,7 @@ impl Visit {
     }
 
     /// Handles what has arrived, and sends what may leave. Returns false if it has to be called
-    /// again with [`Blocking::Allowed`]. The link has its place until its frames are taken.
+    /// again with more leave to block. The link has its place until its frames are taken.
     pub fn work(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
         self.ticket.begin_work();
         self.settle(now);
@@ -185,12 +189,17 @@ impl Visit {
             let (messages, offset, since_ms) = Default::default();
             Arrived { id: Some(id), messages, is_hurried: true, offset, since_ms }
         }));
+        if blocking == Blocking::Lengthy
+            && self.batches.len() + self.put_off.len() > LENGTHY_JOURNALS_MAX
+        {
+            return Ok(false);
+        }
         let is_done = self.is_over
             || (self.handle(now, blocking)?
                 && self.answer_put_off(now, blocking)?
                 && self.send_backlog(now, blocking)?);
         match blocking {
-            Blocking::Allowed => self.relay.shrink(now).map(|()| is_done),
+            Blocking::Allowed | Blocking::Lengthy => self.relay.shrink(now).map(|()| is_done),
             Blocking::Avoided => Ok(is_done && !self.relay.cache.is_over()),
         }
     }

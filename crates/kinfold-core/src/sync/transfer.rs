@@ -82,6 +82,11 @@ impl Transfer {
         }
     }
 
+    /// Whether nothing is left to send but new facts.
+    pub fn has_only_facts(&self, journal: &Journal) -> bool {
+        self.facts.is_some() && self.slots.is_empty() && self.chain >= journal.root.chain
+    }
+
     pub fn is_answer(&self) -> bool {
         self.answer.is_some()
     }

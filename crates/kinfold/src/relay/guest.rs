@@ -111,7 +111,13 @@ impl Guest {
             self.visit.receive(frame, now);
         }
         let is_hurried = self.visit.is_hurried();
-        if !self.report(|visit| visit.work(now, Blocking::Avoided))? {
+        let mut is_done = self.report(|visit| visit.work(now, Blocking::Avoided))?;
+        if !is_done {
+            // It keeps its place meanwhile, which is how the line sees a crowd.
+            tokio::task::yield_now().await;
+            is_done = self.report(|visit| visit.work(service.clock.now(), Blocking::Lengthy))?;
+        }
+        if !is_done {
             let is_hurried = self.visit.is_hurried();
             let work = move || {
                 let now = self.service.clock.now();

@@ -257,6 +257,10 @@ impl Shelf for CellShelf {
         Ok(content(&page).into())
     }
 
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>> {
+        self.at_hand(self.name(place)?).map(|page| page[..page.len() - CHECKSUM_BYTES].into())
+    }
+
     fn wish(&self, leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
         let wanted = Vec::from_iter(self.to_fetch(leaves));
         (!wanted.is_empty()).then(|| Box::new(wanted) as Wish)

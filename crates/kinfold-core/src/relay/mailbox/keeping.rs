@@ -150,6 +150,16 @@ impl Mailbox {
         self.watch(relay, result)
     }
 
+    /// Loads it, unless that would wait. A failure shows again when it is served.
+    pub fn load_at_hand(&mut self, relay: &Mailboxes) {
+        if !self.is_loaded()
+            && let read_at = relay.tick()
+            && let Some(opened) = relay.depot.open_at_hand(self.id)
+        {
+            self.adopt(relay, Ok(opened), read_at).ok();
+        }
+    }
+
     /// The replica, for a look that neither reads nor changes a row.
     pub fn peek(&mut self) -> Option<&mut Replica> {
         self.replica.as_deref_mut()

@@ -8,7 +8,7 @@ use crate::Result;
 use crate::journal::{Journal, Read, Supply};
 use crate::limits::{OBJECT_BYTES_MAX, RUN_BYTES_FULL};
 use crate::relay::mailbox::Caller;
-use crate::relay::{Inbox, Mailboxes};
+use crate::relay::{Blocking, Inbox, Mailboxes};
 use crate::rows::Rows;
 use crate::sync::{Access, Transfer};
 
@@ -16,11 +16,17 @@ use crate::sync::{Access, Transfer};
 const READ_BYTES_MIN: usize = 4 * RUN_BYTES_FULL;
 
 impl Caller<'_> {
-    /// Writes the next page of the link's backlog, or asks the bucket for what that needs.
-    pub fn write_page(&mut self, journal: &Journal, rows: &mut Rows, access: Access) -> Result<()> {
+    /// Writes the next page of the link's backlog, or asks the bucket for what that needs. Returns false if the
+    /// rest needs a thread that may wait.
+    pub fn write_page(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        access: Access,
+        blocking: Blocking,
+    ) -> Result<bool> {
         let (relay, inbox, id) = (self.relay, self.inbox, journal.id);
         let bytes = self.session.credit_bytes().clamp(READ_BYTES_MIN, OBJECT_BYTES_MAX);
-        let (mut missed, mut has_room) = (Vec::new(), true);
+        let (mut missed, mut has_room, mut has_stalled) = (Vec::new(), true, false);
         let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
             if transfer.supply.wanted.is_some() {
                 has_room = relay.read_ahead_for(journal, &mut transfer.supply, bytes, inbox);
@@ -28,7 +34,13 @@ impl Caller<'_> {
             }
             let known = transfer.supply.missed.len();
             transfer.limit_to(access);
+            transfer.supply.is_hasty = blocking != Blocking::Allowed && !rows.is_resident();
+            if transfer.supply.is_hasty && !transfer.has_only_facts(journal) {
+                has_stalled = true;
+                return Ok(false);
+            }
             let is_done = transfer.write_page(journal, rows, out);
+            has_stalled = std::mem::take(&mut transfer.supply.has_stalled);
             missed.extend_from_slice(&transfer.supply.missed[known..]);
             is_done
         };
@@ -44,7 +56,7 @@ impl Caller<'_> {
                 Miss::OutOfReach => relay.note_short(id),
             }
         }
-        Ok(())
+        Ok(!has_stalled)
     }
 }
 

@@ -18,7 +18,7 @@ use crate::sync::{BUSY_MS, CROWD_MS, Turn};
 use crate::wire::Message;
 use crate::{DiskError, Error, JournalId, Lane, Result, Time};
 
-/// Goods for more mailboxes than this are taken on a thread that may wait, which then saves them too.
+/// Goods for more mailboxes than this are lengthy work, whose thread then saves them too.
 const UNSAVED_JOURNALS_MAX: usize = 4;
 
 impl Visit {
@@ -126,7 +126,13 @@ impl Visit {
                     return Ok(false);
                 };
                 let cause = Cause::of_page(now.monotonic_ms);
-                self.serve((id, &mut mailbox), cause, (now, blocking), Mailbox::send_page)?;
+                let mut goes_on = true;
+                self.serve((id, &mut mailbox), cause, (now, blocking), |mailbox, caller| {
+                    mailbox.send_page(caller, blocking).map(|it| goes_on = it)
+                })?;
+                if !goes_on {
+                    return Ok(false);
+                }
             }
             if let Some(send) = &self.outlet
                 && !self.session.take_full_frames(&mut self.counters).into_iter().all(send)
@@ -153,7 +159,7 @@ impl Visit {
         now: Time,
         blocking: Blocking,
     ) -> Result<Option<Arrived>> {
-        if blocking == Blocking::Avoided && batch.messages.iter().any(is_slow) {
+        if blocking != Blocking::Allowed && batch.messages.iter().any(is_slow) {
             return Ok(Some(batch));
         }
         let Some(id) = batch.id else {
@@ -290,7 +296,7 @@ impl Visit {
             }
             // Or the one thread that commits would have to save every mailbox.
             return match blocking {
-                Blocking::Allowed => mailbox.save_or_forget(relay, now),
+                Blocking::Allowed | Blocking::Lengthy => mailbox.save_or_forget(relay, now),
                 Blocking::Avoided => Ok(()),
             };
         };
@@ -335,12 +341,15 @@ impl Visit {
     ) -> Option<MutexGuard<'a, Mailbox>> {
         let mut mailbox = match blocking {
             Blocking::Allowed => lock(shared),
-            Blocking::Avoided => shared.try_lock().ok()?,
+            Blocking::Avoided | Blocking::Lengthy => shared.try_lock().ok()?,
         };
         mailbox.drop_if_void(&self.relay);
+        if blocking == Blocking::Lengthy {
+            mailbox.load_at_hand(&self.relay);
+        }
         let is_ready = match is_page || self.relay.depot.is_shared() {
-            true => mailbox.is_resident(),
-            false => mailbox.is_loaded(),
+            true if !(is_page && blocking == Blocking::Lengthy) => mailbox.is_resident(),
+            _ => mailbox.is_loaded(),
         };
         (is_ready || blocking == Blocking::Allowed).then_some(mailbox)
     }

@@ -96,24 +96,63 @@ impl<S: Shelf> OpenBin<S> {
         self.leaves.partition_point(|leaf| &leaf.last[..] < key)
     }
 
-    fn read_leaf(&mut self, index: usize) -> Result<Arc<Page>, DiskError> {
+    fn read_leaf(&mut self, index: usize, may_wait: bool) -> Result<Option<Arc<Page>>, DiskError> {
         let place = self.leaves[index].place.ok_or_else(malformed)?;
         if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
-            return Ok(page.clone());
+            return Ok(Some(page.clone()));
         }
         let log = self.bin.log_of(&self.leaves[index].first);
         let later = self.leaves[index + 1..]
             .iter()
             .take_while(|leaf| log.is_some_and(|log| leaf.first.starts_with(log)))
             .filter_map(Leaf::placed);
-        let page = Arc::new(Page::parse(self.shelf.read_leaf(place, later)?)?);
-        self.leaf_read = Some((place, page.clone()));
+        let bytes = match may_wait {
+            true => Some(self.shelf.read_leaf(place, later)?),
+            false => self.shelf.leaf_at_hand(place),
+        };
+        let page = bytes.map(Page::parse).transpose()?.map(Arc::new);
+        self.leaf_read = page.clone().map(|page| (place, page));
         Ok(page)
+    }
+
+    /// Returns false if it has stopped at a leaf that is not at hand.
+    fn walk(
+        &mut self,
+        (from, to): (&[u8], &[u8]),
+        may_wait: bool,
+        visit: &mut Visitor,
+    ) -> Result<bool, DiskError> {
+        let first = self.leaf_from(from);
+        for index in first.. {
+            let leaf = self.leaves.get(index).filter(|leaf| &leaf.first[..] < to && from < to);
+            let start = if index == first { from } else { &self.leaves[index - 1].last };
+            let end = leaf.map_or(to, |leaf| &leaf.first);
+            let mut rows = self.head.rows(start).take_while(|(key, _)| *key < end);
+            if !rows.all(|(key, value)| visit(key, value)) || leaf.is_none() {
+                break;
+            }
+            drop(rows);
+            let Some(page) = self.read_leaf(index, may_wait)? else { return Ok(false) };
+            let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
+            let (mut shown, mut last_shown) = (0, &[][..]);
+            let goes_on = rows.take_while(|(key, _)| *key < to).all(|(key, value)| {
+                (shown, last_shown) = (shown + 1, key);
+                visit(key, value)
+            });
+            // A leaf that was read through has been sent, and would only push heads out of the cache.
+            if shown > 1 && last_shown == self.leaves[index].last {
+                self.leaf_read = None;
+            }
+            if !goes_on {
+                break;
+            }
+        }
+        Ok(true)
     }
 
     /// Moves a leaf's rows into the head.
     fn take_leaf(&mut self, index: usize) -> Result<(), DiskError> {
-        for (key, value) in self.read_leaf(index)?.entries_near(&[]) {
+        for (key, value) in self.read_leaf(index, true)?.ok_or_else(malformed)?.entries_near(&[]) {
             self.head.set(key, Some(value));
         }
         self.leaves.remove(index);
@@ -215,32 +254,16 @@ impl<S: Shelf> Store for OpenBin<S> {
     }
 
     fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
-        let first = self.leaf_from(from);
-        for index in first.. {
-            let leaf = self.leaves.get(index).filter(|leaf| &leaf.first[..] < to && from < to);
-            let start = if index == first { from } else { &self.leaves[index - 1].last };
-            let end = leaf.map_or(to, |leaf| &leaf.first);
-            let mut rows = self.head.rows(start).take_while(|(key, _)| *key < end);
-            if !rows.all(|(key, value)| visit(key, value)) || leaf.is_none() {
-                break;
-            }
-            drop(rows);
-            let page = self.read_leaf(index)?;
-            let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
-            let (mut shown, mut last_shown) = (0, &[][..]);
-            let goes_on = rows.take_while(|(key, _)| *key < to).all(|(key, value)| {
-                (shown, last_shown) = (shown + 1, key);
-                visit(key, value)
-            });
-            // A leaf that was read through has been sent, and would only push heads out of the cache.
-            if shown > 1 && last_shown == self.leaves[index].last {
-                self.leaf_read = None;
-            }
-            if !goes_on {
-                break;
-            }
-        }
-        Ok(())
+        self.walk((from, to), true, visit).map(drop)
+    }
+
+    fn visit_at_hand(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut Visitor,
+    ) -> Result<bool, DiskError> {
+        self.walk((from, to), false, visit)
     }
 
     fn is_resident(&self) -> bool {

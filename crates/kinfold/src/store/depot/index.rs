@@ -92,6 +92,11 @@ impl Name {
         (*checksum == self.checksum(bytes)).then_some(bytes)
     }
 
+    pub fn opened(self, mut piece: Vec<u8>) -> Option<Vec<u8>> {
+        piece.truncate(self.open(&piece)?.len());
+        Some(piece)
+    }
+
     fn checksum(self, bytes: &[u8]) -> [u8; CHECKSUM_BYTES] {
         xxh3_64_with_seed(bytes, xxh3_64_with_seed(&self.1, self.0.into())).to_le_bytes()
     }
@@ -110,6 +115,11 @@ impl Entry {
     /// Its leaves and its layers.
     pub fn split(&self) -> (&[Piece], &[Piece]) {
         self.pieces.split_at(self.pieces.len() - usize::from(self.layers))
+    }
+
+    /// One of its leaves, if it is still in that `state`.
+    pub fn leaf(&self, state: u32, place: u32) -> Option<Piece> {
+        self.split().0.get(place as usize).copied().filter(|_| self.state == state)
     }
 }
 

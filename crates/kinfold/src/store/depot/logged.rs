@@ -23,6 +23,14 @@ impl Logged {
         let (state, held_bytes, layers) = depot.read_head(bin)?;
         OpenBin::open(Self { depot, bin, state }, bin, held_bytes, &layers)
     }
+
+    pub fn open_at_hand(depot: Arc<Shared>, bin: Bin) -> Option<OpenBin<Self>> {
+        let (state, held_bytes, layers) =
+            depot.peek(bin, |it| Some((it.state, it.held_bytes, it.split().1.to_vec())))?;
+        let layers = layers.into_iter().map(|piece| depot.read_at_hand(bin, piece));
+        let layers = layers.collect::<Option<Vec<_>>>()?;
+        OpenBin::open(Self { depot, bin, state }, bin, held_bytes, &layers).ok()
+    }
 }
 
 impl Shelf for Logged {
@@ -42,6 +50,11 @@ impl Shelf for Logged {
         _: impl Iterator<Item = (u32, u64)>,
     ) -> Result<Vec<u8>, DiskError> {
         self.depot.read_leaf(self.bin, self.state, place)
+    }
+
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>> {
+        let piece = self.depot.peek(self.bin, |entry| entry.leaf(self.state, place))?;
+        self.depot.read_at_hand(self.bin, piece)
     }
 
     fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError> {

@@ -39,7 +39,7 @@ use parking_lot::Mutex;
 
 pub(crate) use self::bin::OpenBin;
 pub(crate) use self::index::Name as BinName;
-use self::index::{Action, CHECKSUM_BYTES, Commit, Header, Name, Piece, SHARDS, Shard};
+use self::index::{Action, CHECKSUM_BYTES, Commit, Entry, Header, Name, Piece, SHARDS, Shard};
 use self::logged::Logged;
 pub use self::migrate::open_mailboxes;
 pub(crate) use self::migrate::open_noted_mailboxes;
@@ -130,6 +130,10 @@ impl Depot for FileDepot {
         Ok(Box::new(Logged::open(self.shared.clone(), bin)?))
     }
 
+    fn open_at_hand(&self, bin: Bin) -> Option<Box<dyn Store>> {
+        Some(Box::new(Logged::open_at_hand(self.shared.clone(), bin)?))
+    }
+
     fn stint(&self) -> Stint {
         self.stint.get().copied().unwrap_or_default()
     }
@@ -211,9 +215,7 @@ impl Shared {
     fn read_leaf(&self, bin: Bin, state: u32, place: u32) -> Result<Vec<u8>, DiskError> {
         let name = Name::from(bin);
         let shard = self.shards[name.shard()].lock();
-        let entry = shard.get(&name).filter(|entry| entry.state == state);
-        let piece =
-            *entry.and_then(|entry| entry.split().0.get(place as usize)).ok_or_else(lost)?;
+        let piece = shard.get(&name).and_then(|it| it.leaf(state, place)).ok_or_else(lost)?;
         let segment = self.log.find(piece.at);
         drop(shard);
         self.read(name, segment.as_ref(), piece)
@@ -225,9 +227,18 @@ impl Shared {
         segment: Option<&Arc<Segment>>,
         piece: Piece,
     ) -> Result<Vec<u8>, DiskError> {
-        let mut bytes = self.log.read(segment.ok_or_else(lost)?, piece)?;
-        bytes.truncate(name.open(&bytes).ok_or_else(lost)?.len());
-        Ok(bytes)
+        name.opened(self.log.read(segment.ok_or_else(lost)?, piece)?).ok_or_else(lost)
+    }
+
+    /// Looks at a bin's entry, unless a thread has its lock, which may be waiting for the disk.
+    fn peek<T>(&self, bin: Bin, look: impl FnOnce(&Entry) -> Option<T>) -> Option<T> {
+        let name = Name::from(bin);
+        look(self.shards[name.shard()].try_lock()?.get(&name)?)
+    }
+
+    /// No position is ever used again, so a piece that has moved since is sound or gone.
+    fn read_at_hand(&self, bin: Bin, piece: Piece) -> Option<Vec<u8>> {
+        Name::from(bin).opened(self.log.read_at_hand(piece)?)
     }
 
     /// Returns the bin's new state.

@@ -22,6 +22,9 @@ pub(crate) trait Shelf: Send {
         later: impl Iterator<Item = (u32, u64)>,
     ) -> Result<Vec<u8>, DiskError>;
 
+    /// The same, if that neither waits nor fails.
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>>;
+
     /// What to fetch ahead of reading the first of these leaves, each with its place and size.
     fn wish(&self, _leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
         None
