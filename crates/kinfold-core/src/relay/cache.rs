@@ -70,6 +70,11 @@ impl Cache {
         self.is_too_many(lock(&self.loaded).len())
     }
 
+    pub fn is_nearly_full(&self) -> bool {
+        self.bytes.load(Relaxed) > self.bytes_max / 4 * 3
+            || lock(&self.loaded).len() > self.count_max / 4 * 3
+    }
+
     fn oldest_if_over(&self) -> Option<JournalId> {
         let mut loaded = lock(&self.loaded);
         let is_over = self.is_too_many(loaded.len());

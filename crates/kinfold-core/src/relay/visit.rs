@@ -59,6 +59,7 @@ pub struct Visit {
     backlogs: BTreeSet<JournalId>,
     unread: Unread,
     has_saved: bool,
+    has_fetched_backlog: bool,
     used_ms: u64,
     is_over: bool,
     /// When its frames were last taken.
@@ -132,6 +133,7 @@ impl Visit {
             backlogs: BTreeSet::new(),
             unread: Unread::new(),
             has_saved: false,
+            has_fetched_backlog: false,
             used_ms: now_ms,
             is_over: false,
             answered_ms: now_ms,
@@ -297,9 +299,16 @@ impl Drop for Visit {
         self.number.inspect(|number| relay.leave(self.session.peer, *number));
         relay.channels.fetch_sub(self.channels.len(), Relaxed);
         self.inbox.end();
+        // A storm would push all others out of the cache, and come back to none of its own in time.
+        let is_passing_through = self.has_fetched_backlog && relay.cache.is_nearly_full();
         for (id, mailbox) in std::mem::take(&mut self.channels) {
             match mailbox.try_lock() {
-                Ok(mut mailbox) => mailbox.drop_ended_links(),
+                Ok(mut mailbox) => {
+                    mailbox.drop_ended_links();
+                    if is_passing_through {
+                        mailbox.unload_if_idle(relay);
+                    }
+                }
                 Err(_) => _ = lock(&relay.deserted).insert(id),
             }
             relay.cache.release(id, mailbox);

@@ -239,6 +239,17 @@ impl Mailbox {
         Ok(true)
     }
 
+    /// Unloads it, unless a link listens or anything has yet to be committed. It never waits for the store.
+    pub fn unload_if_idle(&mut self, relay: &Mailboxes) {
+        let is_saved = |it: &Replica| it.saved_bytes.is_none() && it.rows.dirty == Dirty::No;
+        if self.replica.as_deref().is_some_and(is_saved)
+            && !self.has_listeners()
+            && !self.checkout.as_ref().is_some_and(|it| it.is_at_stake())
+        {
+            self.unload(relay);
+        }
+    }
+
     /// Drops all rows of the head that it last read, and has its listeners compare again. If another
     /// relay has swapped that head since, nothing is dropped.
     pub fn forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {

@@ -125,6 +125,7 @@ impl Visit {
                 let Some(mut mailbox) = self.acquire(&shared, blocking, true) else {
                     return Ok(false);
                 };
+                self.has_fetched_backlog = true;
                 let cause = Cause::of_page(now.monotonic_ms);
                 let mut goes_on = true;
                 self.serve((id, &mut mailbox), cause, (now, blocking), |mailbox, caller| {
