@@ -1,5 +1,6 @@
 //! Visits against a disk that fails, and a relay that is killed.
 
+mod backlogs;
 mod slow_readers;
 
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
@@ -26,6 +27,8 @@ struct Probe {
     uncommitted: AtomicU64,
     uncommitted_max: AtomicU64,
     commits: AtomicU64,
+    /// How many more rows can be read without waiting.
+    rows_at_hand: AtomicU64,
     /// If set, a sync waits here twice: once to say that it has begun, and once to go on.
     hang: OnceLock<Barrier>,
 }
@@ -70,6 +73,21 @@ impl Store for Faulty<Box<dyn Store>> {
 
     fn scan(&mut self, from: &[u8], to: &[u8], count: usize) -> Result<Vec<Row>, DiskError> {
         self.0.scan(from, to, count)
+    }
+
+    fn visit_at_hand(
+        &mut self,
+        from: &[u8],
+        to: &[u8],
+        visit: &mut crate::Visitor,
+    ) -> Result<bool, DiskError> {
+        let mut is_at_hand = true;
+        self.0.visit(from, to, &mut |key, value| {
+            is_at_hand =
+                self.1.rows_at_hand.fetch_update(SeqCst, SeqCst, |it| it.checked_sub(1)).is_ok();
+            is_at_hand && visit(key, value)
+        })?;
+        Ok(is_at_hand)
     }
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {

@@ -116,8 +116,40 @@ fn bins_behave_like_ordered_maps() {
 
 #[test]
 fn threads_commit_while_another_cleans() {
+    commit_while_cleaning(|_| {}, |_| {});
+}
+
+#[test]
+fn commits_that_are_gathered_can_be_read_at_once_and_are_in_the_files_after_a_sync() {
+    commit_while_cleaning(|depot| _ = depot.prepare(None).unwrap(), |depot| depot.sync().unwrap());
+}
+
+#[test]
+fn rows_at_hand_are_the_first_of_a_bins_rows() {
+    let (dir, rng, mut rows) = (tempdir().unwrap(), &mut Rng::new([4; 32]), Rows::new());
+    let depot = FileDepot::open(dir.path()).unwrap();
+    depot.prepare(None).unwrap();
+    for round in 0..400 {
+        commit_changes(&depot, 0, &mut rows, rng);
+        (round % 2 == 0).then(|| depot.sync().unwrap());
+        let mut store = depot.open_at_hand(bin(0)).unwrap_or_else(|| depot.open(bin(0)).unwrap());
+        if round % 3 == 0 {
+            change(&mut *store, &mut rows, rng);
+            store.commit().unwrap();
+        }
+        let mut left = rows.iter();
+        let is_all = store.visit_at_hand(&[], END, &mut |key, value| {
+            assert!(left.next().is_some_and(|row| (&row.0[..], &row.1[..]) == (key, value)));
+            true
+        });
+        assert_eq!(is_all, Ok(left.next().is_none()));
+    }
+}
+
+fn commit_while_cleaning(begin: fn(&FileDepot), end: fn(&FileDepot)) {
     let dir = tempdir().unwrap();
     let depot = FileDepot::open(dir.path()).unwrap();
+    begin(&depot);
     let write = |number: u64| {
         let (mut rows, rng) = (Rows::new(), &mut Rng::new([number as u8; 32]));
         (0..1500).for_each(|_| commit_changes(&depot, number, &mut rows, rng));
@@ -130,6 +162,7 @@ fn threads_commit_while_another_cleans() {
         }
         Vec::from_iter(writers.into_iter().map(|writer| writer.join().unwrap()))
     });
+    end(&depot);
     drop(depot);
     let depot = FileDepot::open(dir.path()).unwrap();
     assert!((0..).zip(&bins).all(|(number, rows)| read(&depot, number).unwrap() == *rows));

@@ -1,0 +1,102 @@
+//! The short cuts by which a relay serves a returning guardian.
+
+use std::sync::mpsc;
+
+use super::*;
+use crate::statement::Statement;
+use crate::wire::{Header, Message};
+
+/// A band whose journals each have 10 rows of 40 facts.
+fn behind(mailboxes: &Arc<Mailboxes>, journals: usize) -> Band {
+    let mut band = found(mailboxes, journals);
+    (0..10).for_each(|_| drop(make(mailboxes, band.save(|_| 40)).unwrap()));
+    band
+}
+
+/// Makes a call as a real relay does. Returns how often that took a thread that may wait, and how many
+/// frames left early.
+fn serve(mailboxes: &Arc<Mailboxes>, call: &mut Call) -> [usize; 2] {
+    let ((outlet, early), now, mut counts) = (mpsc::channel(), Time::at(NOW_S), [0; 2]);
+    let mut visit = Visit::new(mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now)
+        .sending_early(move |frame| outlet.send(frame).is_ok());
+    while !call.is_over() {
+        let frames = call.take_frames(0);
+        assert!(!frames.is_empty(), "the call is stuck");
+        frames.iter().for_each(|frame| visit.receive(frame, now));
+        let mut ways = [Blocking::Avoided, Blocking::Lengthy, Blocking::Allowed].into_iter();
+        let way = ways.find(|way| visit.work(now, *way).unwrap()).unwrap();
+        let mut frames = Vec::from_iter(early.try_iter());
+        counts = [counts[0] + usize::from(way == Blocking::Allowed), counts[1] + frames.len()];
+        mailboxes.sync(now).unwrap();
+        frames.extend(visit.take_frames(now));
+        frames.iter().for_each(|frame| call.receive(frame, 0).unwrap());
+    }
+    counts
+}
+
+#[test]
+fn a_backlog_is_whole_wherever_the_rows_at_hand_end() {
+    let (mailboxes, probe) = open(&MemoryDisk::default());
+    let band = behind(&mailboxes, 3);
+    for rows in (0..30).chain([100]) {
+        probe.rows_at_hand.store(rows, SeqCst);
+        let mut call = band.rehearse(0, 0);
+        let [waits, early] = serve(&mailboxes, &mut call);
+        assert_eq!((call.counters.facts_stored, waits), (3 * 400, usize::from(rows < 30)));
+        assert!(early > 0);
+    }
+}
+
+#[test]
+fn a_frame_that_cannot_leave_early_is_the_visits_last() {
+    let (mailboxes, now) = (open(&MemoryDisk::default()).0, Time::at(NOW_S));
+    let (mut call, (outlet, early)) = (behind(&mailboxes, 5).fetch(0), mpsc::channel());
+    let mut visit = Visit::new(&mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now)
+        .sending_early(move |frame| outlet.send(frame).is_err());
+    call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
+    visit.work(now, Blocking::Allowed).unwrap();
+    assert!(visit.is_over() && early.try_iter().count() == 1);
+}
+
+#[test]
+fn forged_receipts_among_genuine_ones_are_refused() {
+    let mailboxes = open(&MemoryDisk::default()).0;
+    let mut band = found(&mailboxes, 20);
+    make(&mailboxes, band.save(|_| 1)).unwrap();
+    // Every other receipt has a twin with a later version under the same signature.
+    let with_twins = |frame: Vec<u8>| {
+        let mut altered = frame[..Header::BYTES].to_vec();
+        for (index, message) in Header::split(&frame).unwrap().1.into_iter().enumerate() {
+            message.write(&mut altered);
+            if let Message::Statement(it) = message
+                && index % 4 == 1
+            {
+                Message::Statement(Statement { version: it.version + 1, ..it }).write(&mut altered);
+            }
+        }
+        altered
+    };
+    let mut call = band.fetch(0);
+    let (mut visit, now) = (visit(&mailboxes, &mut call), Time::at(NOW_S));
+    visit.take_frames(now).iter().for_each(|frame| call.receive(frame, 0).unwrap());
+    call.take_frames(0).into_iter().for_each(|frame| visit.receive(&with_twins(frame), now));
+    visit.work(now, Blocking::Allowed).unwrap();
+    drop(visit);
+    assert_eq!((mailboxes.counters().statements_stored, mailboxes.counters().refused), (20, 10));
+}
+
+#[test]
+fn a_backlogs_mailboxes_stay_in_memory_only_while_there_is_room_to_spare() {
+    for (cached_journals_max, left) in [(12, 0), (100, 10)] {
+        let disk = MemoryDisk::default();
+        let mailboxes = open_with(&disk, Limits { cached_journals_max, ..Limits::relay() }).0;
+        let mut band = behind(&mailboxes, 10);
+        assert_eq!(mailboxes.cache.ids().count(), 10);
+        let mut again = band.rehearse(0, 0);
+        serve(&mailboxes, &mut band.fetch(0));
+        assert_eq!(mailboxes.cache.ids().count(), left);
+        // It still has the receipts.
+        serve(&mailboxes, &mut again);
+        assert_eq!(mailboxes.counters().statements_stored, 10);
+    }
+}
