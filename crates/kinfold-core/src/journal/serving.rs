@@ -9,6 +9,7 @@ use super::{Away, Cut, Folded, Journal, Place, Supply};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES};
 use crate::ids::encode_into;
 use crate::limits::{RUN_BYTES_FULL, RUN_FACTS_FULL};
+use crate::patch::take_bytes;
 use crate::rows::{Rows, Table, missing};
 use crate::wire::{Message, Unfinished};
 use crate::{FactId, Head, Lane, LogId, Result};
@@ -106,7 +107,7 @@ impl Journal {
                 bodies = decode::<Body>(bodies)?.1;
             }
             let mut away = Vec::new();
-            each_body(bodies, |body| {
+            each_body(after_held(bodies), |body| {
                 if let Body::Away(it) = body {
                     away.push(it)
                 }
@@ -197,6 +198,17 @@ fn fill(bodies: &[u8], mut read: &[&[u8]], out: &mut Vec<u8>) -> Result<()> {
         }
         body => encode_into(out, &body),
     })
+}
+
+/// What follows the first of `bodies` that are held. Mostly that is nothing, so it is worth a loop of its own.
+fn after_held(mut bodies: &[u8]) -> &[u8] {
+    while let [0, rest @ ..] = bodies
+        && let mut rest = rest
+        && take_bytes(&mut rest).is_some()
+    {
+        bodies = rest;
+    }
+    bodies
 }
 
 fn each_body(mut bodies: &[u8], mut visit: impl FnMut(Body)) -> Result<()> {
