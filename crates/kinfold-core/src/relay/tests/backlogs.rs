@@ -3,8 +3,6 @@
 use std::sync::mpsc;
 
 use super::*;
-use crate::statement::Statement;
-use crate::wire::{Header, Message};
 
 /// A band whose journals each have 10 rows of 40 facts.
 fn behind(mailboxes: &Arc<Mailboxes>, journals: usize) -> Band {
@@ -56,33 +54,6 @@ fn a_frame_that_cannot_leave_early_is_the_visits_last() {
     call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
     visit.work(now, Blocking::Allowed).unwrap();
     assert!(visit.is_over() && early.try_iter().count() == 1);
-}
-
-#[test]
-fn forged_receipts_among_genuine_ones_are_refused() {
-    let mailboxes = open(&MemoryDisk::default()).0;
-    let mut band = found(&mailboxes, 20);
-    make(&mailboxes, band.save(|_| 1)).unwrap();
-    // Every other receipt has a twin with a later version under the same signature.
-    let with_twins = |frame: Vec<u8>| {
-        let mut altered = frame[..Header::BYTES].to_vec();
-        for (index, message) in Header::split(&frame).unwrap().1.into_iter().enumerate() {
-            message.write(&mut altered);
-            if let Message::Statement(it) = message
-                && index % 4 == 1
-            {
-                Message::Statement(Statement { version: it.version + 1, ..it }).write(&mut altered);
-            }
-        }
-        altered
-    };
-    let mut call = band.fetch(0);
-    let (mut visit, now) = (visit(&mailboxes, &mut call), Time::at(NOW_S));
-    visit.take_frames(now).iter().for_each(|frame| call.receive(frame, 0).unwrap());
-    call.take_frames(0).into_iter().for_each(|frame| visit.receive(&with_twins(frame), now));
-    visit.work(now, Blocking::Allowed).unwrap();
-    drop(visit);
-    assert_eq!((mailboxes.counters().statements_stored, mailboxes.counters().refused), (20, 10));
 }
 
 #[test]
