@@ -52,7 +52,10 @@ fn they_hold_on_the_other_kinds_of_seed() {
         "copy_online",
     ];
     for (kind, moves) in [
-        (Kind::Liars, &["lie_forks", "lie_take_back"][..]),
+        (
+            Kind::Liars,
+            &["lie_forks", "lie_take_back", "lie_receipt", "lie_closing", "lie_vote"][..],
+        ),
         (Kind::Narrow, &["recovered"]),
         (Kind::Disks, &["relapse"]),
         (Kind::Moves, &moves),

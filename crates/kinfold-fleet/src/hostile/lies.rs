@@ -40,11 +40,8 @@ pub(super) fn tell(trial: &mut Trial<'_>) -> Result<()> {
         // A thief may read all that a holder has. A guardian must hold what it vouches for.
         let (host, role) = (trial.turned[index].host, trial.turned[index].role);
         let source = if role == Role::Device { trial.dice.pick(&trial.plan.holders) } else { host };
-        if trial.status(source).is_none_or(|status| status.members.is_empty()) {
-            continue;
-        }
         let liar = &mut trial.turned[index].liar;
-        let Some(lie) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
+        let Some(Some(lie)) = truth::read(trial.world.disk(source), |node| liar.lie(node)) else {
             continue;
         };
         let everyone = hosts(trial);

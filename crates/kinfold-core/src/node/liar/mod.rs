@@ -66,15 +66,19 @@ impl Liar {
     }
 
     /// Makes up something about what `replica` holds, which for a guardian must be its own phone.
-    pub fn lie(&mut self, replica: &mut Node) -> Result<Lie> {
+    /// That takes the genesis at least.
+    pub fn lie(&mut self, replica: &mut Node) -> Result<Option<Lie>> {
         replica.with(self.pen.journal, |node, journal| {
+            if journal.root.chain == 0 {
+                return Ok(None);
+            }
             let told = match &mut self.part {
                 Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.home.rows, journal)?,
                 Part::Guardian(guardian) => {
                     guardian.lie(&mut self.pen, &mut node.home.rows, journal)?
                 }
             };
-            Ok(Lie::new(journal, told))
+            Ok(Some(Lie::new(journal, told)))
         })
     }
 
