@@ -13,11 +13,19 @@ const VALUE_BYTES_MAX: usize = 16 << 10;
 /// A patch from `old` to `new`, if one is found that is shorter than `new`. It looks only for
 /// bytes that stayed in place, or moved as they do when a number grows or an item comes or goes.
 pub fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
+    let mut patch = Vec::new();
+    make_into(&mut patch, old, new).then_some(patch)
+}
+
+/// The same in place of what `patch` holds. Says whether it found one.
+pub fn make_into(patch: &mut Vec<u8>, old: &[u8], new: &[u8]) -> bool {
     if new.len() > VALUE_BYTES_MAX {
-        return None;
+        return false;
     }
+    patch.clear();
+    patch.reserve(new.len().min(SEARCH_BYTES_MAX));
     let last_shift = old.len().cast_signed() - new.len().cast_signed();
-    let (mut patch, mut done, mut shift) = (Vec::new(), 0, 0);
+    let (mut done, mut shift) = (0, 0);
     while done < new.len() {
         let shifts = [shift, shift - 1, shift + 1, shift - 2, last_shift];
         let stretch_at = |at: usize| {
@@ -32,17 +40,25 @@ pub fn make(old: &[u8], new: &[u8]) -> Option<Vec<u8>> {
             .take(SEARCH_BYTES_MAX)
             .find_map(stretch_at)
             .unwrap_or((new.len(), 0, shift));
-        put_bytes(&mut patch, &new[done..at]);
-        put_number(&mut patch, bytes);
-        put_number(&mut patch, (next - shift).unsigned_abs() * 2 + usize::from(next < shift));
+        put_bytes(patch, &new[done..at]);
+        put_number(patch, bytes);
+        put_number(patch, (next - shift).unsigned_abs() * 2 + usize::from(next < shift));
         (done, shift) = (at + bytes, next);
     }
-    (patch.len() < new.len()).then_some(patch)
+    patch.len() < new.len()
 }
 
 /// `None` if the patch was not made for `old`.
-pub fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
-    let (mut new, mut shift) = (Vec::with_capacity(old.len() + patch.len()), 0_isize);
+pub fn apply(old: &[u8], patch: &[u8]) -> Option<Vec<u8>> {
+    let mut new = Vec::new();
+    apply_into(&mut new, old, patch).map(|()| new)
+}
+
+/// The same in place of what `new` holds.
+pub fn apply_into(new: &mut Vec<u8>, old: &[u8], mut patch: &[u8]) -> Option<()> {
+    new.clear();
+    new.reserve(old.len() + patch.len());
+    let mut shift = 0_isize;
     while !patch.is_empty() {
         new.extend_from_slice(take_bytes(&mut patch)?);
         let (bytes, moved) = (take_number(&mut patch)?, take_number(&mut patch)?);
@@ -52,7 +68,7 @@ pub fn apply(old: &[u8], mut patch: &[u8]) -> Option<Vec<u8>> {
             new.extend_from_slice(old.get(new.len().checked_add_signed(shift)?..)?.get(..bytes)?);
         }
     }
-    Some(new)
+    Some(())
 }
 
 /// How many bytes both start with.
@@ -82,6 +98,10 @@ pub fn put_bytes(buffer: &mut Vec<u8>, bytes: &[u8]) {
 /// Takes what [`put_number`] wrote.
 #[inline]
 pub fn take_number(rest: &mut &[u8]) -> Option<usize> {
+    if let [number @ ..0x80, after @ ..] = *rest {
+        *rest = after;
+        return Some((*number).into());
+    }
     let number;
     (number, *rest) = postcard::take_from_bytes(rest).ok()?;
     Some(number)

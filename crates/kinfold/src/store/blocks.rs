@@ -40,6 +40,13 @@ impl Address {
         self.extents.first().map_or(0, |extent| extent.start)
     }
 
+    /// The same of one that is still encoded.
+    pub fn first_block_in(encoded: &[u8]) -> Option<u32> {
+        let (_checksum, _bytes, _extents, start): ([u8; 8], u32, usize, _) =
+            postcard::from_bytes(encoded).ok()?;
+        Some(start)
+    }
+
     pub fn has_block(&self, block: u32) -> bool {
         self.extents.iter().any(|extent| extent.contains(&block))
     }

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
+use smallvec::SmallVec;
+
 use super::page::{put_bytes, put_number, take_bytes, take_number};
 use super::patch;
 
+/// Nearly all keys fit in place, so a search follows no pointer to compare one.
+pub(super) type Key = SmallVec<[u8; 64]>;
 /// Rows by key. `None` is a row that was deleted.
-pub(super) type Changes = BTreeMap<Vec<u8>, Option<Vec<u8>>>;
+pub(super) type Changes = BTreeMap<Key, Option<Vec<u8>>>;
 
 /// About what a change takes in memory besides its key and value.
 const OVERHEAD_BYTES: usize = 96;
@@ -24,6 +28,8 @@ pub(super) struct Recent {
     uncommitted: Changes,
     /// About what those take in memory.
     pub uncommitted_bytes: usize,
+    /// Room for the result of a patch.
+    spare: Vec<u8>,
 }
 
 impl Recent {
@@ -33,18 +39,20 @@ impl Recent {
     }
 
     /// The rows with `from <= key < to` that were put.
-    pub fn rows(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = (&Vec<u8>, &Vec<u8>)> {
+    pub fn rows(&self, from: &[u8], to: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
         let range = (Bound::Included(from), Bound::Excluded(to.max(from)));
-        self.changes.range::<[u8], _>(range).filter_map(|(key, value)| Some((key, value.as_ref()?)))
+        self.changes
+            .range::<[u8], _>(range)
+            .filter_map(|(key, value)| Some((&key[..], value.as_deref()?)))
     }
 
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let before = self.changes.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+        let before = self.changes.insert(Key::from(key), value.map(<[u8]>::to_vec));
         self.uncommitted_bytes += value.map_or(0, <[u8]>::len);
         if self.uncommitted.contains_key(key) {
             self.uncommitted_bytes -= before.flatten().map_or(0, |value| value.len());
         } else {
-            self.uncommitted.insert(key.to_vec(), before.flatten());
+            self.uncommitted.insert(Key::from(key), before.flatten());
             self.uncommitted_bytes += key.len() + OVERHEAD_BYTES;
         }
     }
@@ -62,18 +70,21 @@ impl Recent {
     /// Each key is given as the length that it shares with the one before, and the rest.
     pub fn commit(&mut self) -> Vec<u8> {
         let mut record = Vec::with_capacity(std::mem::take(&mut self.uncommitted_bytes));
-        let mut last_key = Vec::new();
+        let (mut last_key, mut patch) = (Key::new(), Vec::new());
         for (key, old) in std::mem::take(&mut self.uncommitted) {
             let shared = patch::common_bytes(&last_key, &key);
             put_number(&mut record, shared);
             put_bytes(&mut record, &key[shared..]);
             let value = self.changes.get(&key).and_then(Option::as_ref);
-            let patch = old.zip(value).and_then(|(old, value)| patch::make(&old, value));
-            put_number(
-                &mut record,
-                if patch.is_some() { PATCHED } else { value.map_or(DELETED, |_| WHOLE) },
-            );
-            patch.as_ref().or(value).into_iter().for_each(|bytes| put_bytes(&mut record, bytes));
+            let (kind, bytes) = match (old, value) {
+                (_, None) => (DELETED, None),
+                (Some(old), Some(new)) if patch::make_into(&mut patch, &old, new) => {
+                    (PATCHED, Some(&patch))
+                }
+                (_, whole) => (WHOLE, whole),
+            };
+            put_number(&mut record, kind);
+            bytes.into_iter().for_each(|bytes| put_bytes(&mut record, bytes));
             last_key = key;
         }
         record
@@ -81,18 +92,18 @@ impl Recent {
 
     /// Applies a record of the log. `None` if it is malformed.
     pub fn replay(&mut self, mut record: &[u8]) -> Option<()> {
-        let mut key = Vec::new();
+        let mut key = Key::new();
         while !record.is_empty() {
             key.truncate(take_number(&mut record)?);
             key.extend_from_slice(take_bytes(&mut record)?);
+            let value = self.changes.entry(Key::from(&key[..])).or_default();
             match take_number(&mut record)? {
-                DELETED => drop(self.changes.insert(key.clone(), None)),
-                WHOLE => {
-                    drop(self.changes.insert(key.clone(), Some(take_bytes(&mut record)?.to_vec())))
-                }
+                DELETED => *value = None,
+                WHOLE => take_bytes(&mut record)?.clone_into(value.get_or_insert_default()),
                 _ => {
-                    let value = self.changes.get_mut(&key)?.as_mut()?;
-                    *value = patch::apply(value, take_bytes(&mut record)?)?;
+                    let value = value.as_mut()?;
+                    patch::apply_into(&mut self.spare, value, take_bytes(&mut record)?)?;
+                    value.clone_from(&self.spare);
                 }
             }
         }

@@ -7,7 +7,7 @@ use std::iter::Peekable;
 use kinfold_core::DiskError;
 
 use super::blocks::{Address, BLOCK_BYTES};
-use super::changes::Changes;
+use super::changes::{Changes, Key};
 use super::page::{Child, malformed, put_bytes, take_bytes, take_entry};
 use super::tree::{LARGE_BYTES, Tree};
 
@@ -26,7 +26,7 @@ pub(super) struct Edit<'a> {
 struct Merge<'a> {
     tree: &'a mut Tree,
     edit: Edit<'a>,
-    changes: Peekable<btree_map::IntoIter<Vec<u8>, Option<Vec<u8>>>>,
+    changes: Peekable<btree_map::IntoIter<Key, Option<Vec<u8>>>>,
     /// By height, the page that is being filled.
     drafts: Vec<Draft>,
 }
@@ -102,7 +102,7 @@ impl Merge<'_> {
         }
         for (key, value) in page.entries_near(&[]) {
             self.add_rows_before(Some(key))?;
-            let is_changed = self.changes.peek().is_some_and(|(changed, _)| changed == key);
+            let is_changed = self.changes.peek().is_some_and(|(changed, _)| changed[..] == *key);
             if !is_changed && !self.edit.cut.is_some_and(|(from, to)| (from..to).contains(&key)) {
                 self.add(0, key, key, value)?;
             }
@@ -120,7 +120,7 @@ impl Merge<'_> {
     }
 
     fn add_rows_before(&mut self, end: Option<&[u8]>) -> Result<(), DiskError> {
-        let is_before = |(key, _): &(Vec<u8>, _)| end.is_none_or(|end| &key[..] < end);
+        let is_before = |(key, _): &(Key, _)| end.is_none_or(|end| &key[..] < end);
         while let Some((key, value)) = self.changes.next_if(is_before) {
             value.map_or(Ok(()), |value| self.add(0, &key, &key, &value))?;
         }

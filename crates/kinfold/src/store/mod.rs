@@ -40,7 +40,7 @@ use std::sync::Arc;
 use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor, patch};
 
 use self::blocks::{BLOCK_BYTES, readable};
-use self::changes::Recent;
+use self::changes::{Key, Recent};
 #[cfg(feature = "relay")]
 pub(crate) use self::depot::{
     BinName, Change, OpenBin, Shelf, StoppedFolder, open_noted_mailboxes,
@@ -314,8 +314,9 @@ impl Store for FileStore {
             if let Some(value) = store.recent.get(key) {
                 return Ok(value.clone());
             }
-            let mut found = None;
-            store.tree.scan(key, &[key, &[0]].concat(), &mut |_, value| {
+            let (mut found, mut next) = (None, Key::from(key));
+            next.push(0);
+            store.tree.scan(key, &next, &mut |_, value| {
                 found = Some(value.to_vec());
                 false
             })?;

@@ -9,6 +9,8 @@ use serde::Serialize;
 
 use super::blocks::Address;
 
+const ENTRIES_USUAL: usize = 48;
+
 pub(super) struct Page {
     bytes: Vec<u8>,
     /// Where each entry starts.
@@ -26,7 +28,7 @@ pub(super) struct Child<'a> {
 
 impl Page {
     pub fn parse(bytes: Vec<u8>) -> Result<Self, DiskError> {
-        let (mut starts, mut rest) = (Vec::new(), &bytes[..]);
+        let (mut starts, mut rest) = (Vec::with_capacity(ENTRIES_USUAL), &bytes[..]);
         while !rest.is_empty() {
             starts.push((bytes.len() - rest.len()) as u32);
             take_entry(&mut rest).ok_or_else(malformed)?;

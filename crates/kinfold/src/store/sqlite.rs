@@ -134,7 +134,7 @@ impl OldStore {
             {
                 // A deleted row's value has the highest length, which no record can hold.
                 let value = body.split_off(..value_bytes as usize);
-                changes.insert(key.to_vec(), value.map(<[u8]>::to_vec));
+                changes.insert(key.into(), value.map(<[u8]>::to_vec));
             }
         }
         Ok(changes)

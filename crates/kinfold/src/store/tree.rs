@@ -1,13 +1,13 @@
 //! The rows as of the last checkpoint: a B+ tree whose pages are never changed in place.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use kinfold_core::{DiskError, Visitor};
 
 use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, readable};
 use super::header::Header;
-use super::page::{Child, Page, encode, malformed};
+use super::page::{Child, Page, encode, malformed, take_bytes};
 use super::sectors::Sectors;
 use super::space::{Extent, Space};
 use crate::folder::Folder;
@@ -43,8 +43,8 @@ pub(super) struct Tree {
 /// the old one goes when the young one is full.
 #[derive(Default)]
 struct Cache {
-    young: HashMap<u32, Arc<Page>>,
-    old: HashMap<u32, Arc<Page>>,
+    young: BTreeMap<u32, Arc<Page>>,
+    old: BTreeMap<u32, Arc<Page>>,
     young_bytes: usize,
     bytes_max: usize,
 }
@@ -125,10 +125,14 @@ impl Tree {
 
     /// Visits the rows with `from <= key < to`, in order, and says whether `visit` wanted them all.
     pub fn scan(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<bool, DiskError> {
-        match self.root().filter(|_| from < to) {
-            Some(root) => self.scan_below(&root, from, to, visit),
-            None => Ok(true),
-        }
+        let Some((address, height)) = self.header.root.as_ref().filter(|_| from < to) else {
+            return Ok(true);
+        };
+        let (height, root) = match self.cache.get(address.first_block()) {
+            Some(page) => (*height, page),
+            None => (*height, self.page(&address.clone())?),
+        };
+        self.scan_below((&root, height), from, to, visit)
     }
 
     pub fn root(&self) -> Option<Child<'static>> {
@@ -213,22 +217,25 @@ impl Tree {
 
     fn scan_below(
         &mut self,
-        top: &Child<'_>,
+        (page, height): (&Page, u8),
         from: &[u8],
         to: &[u8],
         visit: &mut Visitor,
     ) -> Result<bool, DiskError> {
-        let page = self.page(&top.address)?;
-        if top.height == 0 {
+        if height == 0 {
             let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
             return Ok(rows.take_while(|(key, _)| *key < to).all(|(key, value)| visit(key, value)));
         }
-        for child in page.children_near(from, top.height) {
-            let child = child?;
-            if child.first >= to {
-                break;
+        for (_, mut child) in page.entries_near(from).take_while(|(first, _)| *first < to) {
+            let (last, address) = (take_bytes(&mut child).ok_or_else(malformed)?, child);
+            if last < from {
+                continue;
             }
-            if child.last >= from && !self.scan_below(&child, from, to, visit)? {
+            let below = match Address::first_block_in(address).and_then(|it| self.cache.get(it)) {
+                Some(page) => page,
+                None => self.page(&postcard::from_bytes(address).map_err(|_| malformed())?)?,
+            };
+            if !self.scan_below((&below, height - 1), from, to, visit)? {
                 return Ok(false);
             }
         }
