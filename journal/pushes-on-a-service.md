@@ -30,8 +30,9 @@ A push may wait a minute for a provider. If it counted from when it was planned,
 Counting it from the last moment would cost 70 s of every hour. So it counts from the last moment until its fate is known.
 
 A relay with a wrong clock would free turns early, so a service dates records by the store's clock. The hostile simulator sets relays' clocks by decades.
-Its first five failures were all a wipe or restore of the whole store, which forgets the pushes too. Holding all pushes for an hour in a new generation would mend that.
-But that is the hour in which guardians must refill the store, and a new service would seem broken. So the promise, and the checker, hold within one generation.
+Its first five failures were all a wipe or restore of the whole store, which forgets the pushes too. For a while the checker excused that, by counting in each generation.
+Now a generation that replaces another sends no silent push for an hour, and the checker counts across them. The price is that guardians refill the store up to an hour later.
+A new service would seem broken in that hour, so a first generation is marked. An empty store looks like a wiped one, so the mark is given only with a key that is made in the same step.
 
 ## Telling a phone that its token is lost
 

@@ -92,8 +92,8 @@ impl Cells for Alone {
         Ok(ids.map(|id| (JournalId(id), 0)).collect())
     }
 
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<Vec<u8>, DiskError>> {
-        phones.iter().map(|phone| self.with_phone(*phone, record)).collect()
+    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
+        phones.iter().map(|phone| Ok((self.with_phone(*phone, record)?, 0))).collect()
     }
 
     fn swap_records(&self, swaps: &[RecordSwap]) -> Vec<Result<bool, DiskError>> {

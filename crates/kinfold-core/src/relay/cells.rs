@@ -168,8 +168,9 @@ pub trait Cells: Send + Sync {
         count: usize,
     ) -> Result<Vec<(JournalId, u64)>, DiskError>;
 
-    /// What is kept about each of these phones, such as where and how often it was pushed.
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<Vec<u8>, DiskError>>;
+    /// What is kept about each of these phones, such as where and how often it was pushed. With each comes
+    /// the time by [`clock_ms`](Self::clock_ms) at which its part of a shared store was last wiped or restored, or 0.
+    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>>;
 
     /// Says for each swap whether it has won and is durable.
     fn swap_records(&self, swaps: &[RecordSwap]) -> Vec<Result<bool, DiskError>>;

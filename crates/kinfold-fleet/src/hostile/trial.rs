@@ -616,9 +616,7 @@ impl<'a> Trial<'a> {
                 return Ok(());
             }
             Event::Pushed { .. } => {
-                let key = self.world.peers[phone].key;
-                let generation = self.world.service().map(|it| it.generation(&key.0));
-                let is_spent = self.pushes.pushed(phone, generation, self.world.now_us())?;
+                let is_spent = self.pushes.pushed(phone, self.world.now_us())?;
                 self.record(
                     if is_spent { "pushed_again" } else { "pushed" },
                     phone,

@@ -22,6 +22,18 @@ pub fn bounds(number: usize) -> [Vec<u8>; 2] {
     })
 }
 
+/// A generation is the second in which it began, followed by this many random bits. Those of a service's first are 0.
+pub const RANDOM_BITS: u32 = 31;
+
+/// The time by which `generation` had taken the place of another, or 0 if it is the first.
+pub fn lost_ms(generation: u64) -> u64 {
+    if generation.trailing_zeros() >= RANDOM_BITS {
+        0
+    } else {
+        ((generation >> RANDOM_BITS) + 1) * 1000
+    }
+}
+
 /// A cell's word that it serves a partition.
 #[derive(Clone, Copy)]
 pub struct Claim {

@@ -217,14 +217,16 @@ impl Cells for Postgres {
         or_unserved(is_whole.then(|| Ok(found.take(count).collect())))
     }
 
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<Vec<u8>, DiskError>> {
+    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
         let names = Vec::from_iter(phones.iter().map(|phone| phone.0));
         let read = self.shared.by_cell(&names, async |cell, indexes| {
-            let sql = "select coalesce((select record from records where name = it), '')
+            let sql = "select coalesce((select record from records where name = it), ''),
+                    (select generation from served where number = partition_of(it))
                 from unnest($1::bytea[]) it where (select true from served where number = partition_of(it))";
             let wanted = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));
             let (rows, _) = self.shared.cell(cell).read(sql, &[&wanted]).await?;
-            rows.iter().filter(|_| rows.len() == wanted.len()).map(|row| column(row, 0)).collect()
+            let read = |row| Ok((column(row, 0)?, super::partitions::lost_ms(column::<i64>(row, 1)? as u64)));
+            rows.iter().filter(|_| rows.len() == wanted.len()).map(read).collect()
         });
         self.shared.wait(read).into_iter().map(or_unserved).collect()
     }

@@ -179,7 +179,7 @@ fn records_and_lists_are_shared(stores: &[Postgres; 2]) {
     };
     assert_eq!(swap(&stores[0], [("", "a"), ("", "b"), ("x", "c")]), [true, true, false].map(Ok));
     assert_eq!(swap(&stores[1], [("", "d"), ("b", ""), ("", "e")]), [false, true, true].map(Ok));
-    assert_eq!(stores[0].records(&phones), ["a", "", "e"].map(|it| Ok(it.into())));
+    assert_eq!(stores[0].records(&phones), ["a", "", "e"].map(|it| Ok((it.into(), 0))));
     assert_eq!(stores[0].recorded_phones(0, None, 9).unwrap(), phones[2..]);
 
     let ids = [journal(5), journal(800)];

@@ -139,6 +139,8 @@ fn a_backup_comes_back_whole_under_a_new_generation() {
     rig.operate(&["renew", "--cell", "cell1"]).unwrap();
     let second = generations();
     assert!(second[0] == first[0] && second[1] != first[1]);
+    let was_lost = |byte| store.records(&[kinfold::PeerKey([byte; 32])]).remove(0).unwrap().1 > 0;
+    assert_eq!([0, 255].map(was_lost), [false, true]);
 
     until("a wipe", || rig.sql(1, "drop schema kinfold cascade").ok());
     assert_eq!(status(&rig)["unserved_partitions"], 512);

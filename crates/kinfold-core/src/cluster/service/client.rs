@@ -121,11 +121,11 @@ impl Cells for Client {
         Ok(heads.map(|(id, head)| (*id, head.count)).take(count).collect())
     }
 
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<Vec<u8>, DiskError>> {
+    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
         let state = self.service.state();
         let read = |phone: &PeerKey| {
             state.reader(self.site, state.cell_at(&phone.0))?;
-            Ok(state.kept.records.get(phone).cloned().unwrap_or_default())
+            Ok((state.kept.records.get(phone).cloned().unwrap_or_default(), state.restored_ms))
         };
         phones.iter().map(read).collect()
     }
@@ -163,7 +163,7 @@ impl Cells for Client {
     }
 
     fn clock_ms(&self, _: crate::Time) -> Option<u64> {
-        Some(crate::cluster::START.wall_s * 1000 + self.service.state().now_ms)
+        Some(self.service.state().clock_ms())
     }
 
     fn is_cut_off(&self) -> bool {

@@ -62,6 +62,8 @@ pub struct Trips {
 #[derive(Default)]
 struct State {
     now_ms: u64,
+    /// By its own clock.
+    restored_ms: u64,
     hides_generations: bool,
     /// Each with the time at which that began.
     sites: [(Site, u64); SITES],
@@ -193,6 +195,7 @@ impl Service {
     pub fn restore(&self, backup: &Backup) {
         let state = &mut *self.state();
         let number = state.number();
+        state.restored_ms = state.clock_ms();
         let before = std::mem::replace(&mut state.kept, backup.clone());
         state.held_bytes = backup.heads.values().map(|head| head.content.bytes()).sum();
         state.partitions.iter_mut().for_each(|(_, generation)| *generation = number);
@@ -264,6 +267,10 @@ impl Service {
 }
 
 impl State {
+    fn clock_ms(&self) -> u64 {
+        crate::cluster::START.wall_s * 1000 + self.now_ms
+    }
+
     fn cell(&mut self, cell: Cell) -> &mut CellState {
         &mut self.cells[usize::from(cell)]
     }

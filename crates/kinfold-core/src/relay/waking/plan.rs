@@ -151,7 +151,7 @@ impl Plan {
         let (mut done, mut failed) = (Vec::new(), Vec::new());
         let (mut swaps, mut swapping) = (Vec::new(), Vec::new());
         for ((phone, occasion), record) in phones.into_iter().zip(records) {
-            match record.map(|from| (self.look(phone, &from, occasion, turns, now_ms), from)) {
+            match record.map(|it| (self.look(phone, &it, occasion, turns, now_ms), it.0)) {
                 Ok(((look, to), from)) if to == from => done.push(look),
                 Ok(((look, to), from)) => {
                     swaps.push(RecordSwap { phone, from, to });
@@ -182,7 +182,7 @@ impl Plan {
     fn look(
         &mut self,
         phone: PeerKey,
-        from: &[u8],
+        &(ref from, lost_ms): &(Vec<u8>, u64),
         occasion: Occasion,
         turns: Turns,
         now_ms: u64,
@@ -197,7 +197,9 @@ impl Plan {
             record.wants.clear();
         }
         let (pace, can_show) = (&self.pace, has_token || self.ways.shows_by_key);
-        let next = |record: &Record| Timing { phone, record, pace, turns, can_show, now_ms }.next();
+        let next = |record: &Record| {
+            Timing { phone, record, lost_ms, pace, turns, can_show, now_ms }.next()
+        };
         if let Some(due) =
             next(&record).filter(|it| it.at_ms <= now_ms && occasion == Occasion::Due)
         {
@@ -206,7 +208,7 @@ impl Plan {
         }
 
         // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.
-        if record.bytes() != from {
+        if record.bytes() != *from {
             record.planner = self.id;
         }
         look.next = match next(&record) {

@@ -294,13 +294,14 @@ fn a_guardian_that_sleeps_for_days_is_reminded_weekly_while_saves_wait() {
 }
 
 #[test]
-#[should_panic(expected = "pushes in an hour")]
-fn known_issue_a_phones_budget_outlasts_a_wipe_of_the_store() {
+fn a_phones_budget_outlasts_a_wipe_of_the_store() {
     let mut times = Vec::new();
-    for start in [0, HOUR_S / 4, HOUR_S / 2] {
+    for seconds in [0..HOUR_S / 4, HOUR_S / 4..HOUR_S / 2, HOUR_S / 2..3 * HOUR_S] {
         let empty = service(1);
-        empty.note(0, 0, start, wanted(Need::Agreement));
-        times.extend(empty.times(start..start + HOUR_S / 4, Agreement));
+        lock(&empty.store).lost_ms =
+            if times.is_empty() { 0 } else { time(seconds.start).wall_s * 1000 };
+        empty.note(0, 0, seconds.start, wanted(Need::Agreement));
+        times.extend(empty.times(seconds, Agreement));
     }
-    assert!(times.len() <= 2, "{} pushes in an hour", times.len());
+    assert!(times.len() >= 4 && times.windows(3).all(|it| it[2] - it[0] >= HOUR_S), "{times:?}");
 }

@@ -2,7 +2,7 @@
 
 use super::budget::Pace;
 use super::record::{Kind, Need, Question, Record, Sent, Want};
-use super::{PushReason, Turns};
+use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PushReason, Turns};
 use crate::PeerKey;
 use crate::limits::{PUSH_JOURNAL_QUESTIONS_MAX, PUSH_QUESTIONS_MAX};
 
@@ -10,6 +10,8 @@ use crate::limits::{PUSH_JOURNAL_QUESTIONS_MAX, PUSH_QUESTIONS_MAX};
 pub(super) struct Timing<'a> {
     pub phone: PeerKey,
     pub record: &'a Record,
+    /// When the store was last wiped or restored, or 0. The record may lack the pushes before that.
+    pub lost_ms: u64,
     pub pace: &'a Pace,
     /// This relay's turns, unless the phone has named others.
     pub turns: Turns,
@@ -53,6 +55,10 @@ impl Timing<'_> {
             0 => period.end_ms,
             turns => self.free_ms(turns, pace.window_ms, is_silent),
         };
+        let turn_ms = turn_ms.max(match self.lost_ms {
+            0 => 0,
+            lost_ms => lost_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS + pace.window_ms,
+        });
         let start_ms = period.end_ms.saturating_sub(pace.pushes * pace.beat_ms);
         let wanted_ms = want.due_ms.max(start_ms) + period.earlier_turns * pace.turn_ms;
         let mut at_ms = wanted_ms.max(turn_ms).max(last.map_or(0, |it| it.at_ms + pace.gap_ms));

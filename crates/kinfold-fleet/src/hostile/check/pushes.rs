@@ -1,5 +1,4 @@
 //! The relays of one service together send a phone at most two silent pushes in any 60 minutes.
-//! The store is their only memory, so the count starts again when all of it is wiped or put back.
 
 use std::collections::BTreeMap;
 
@@ -9,19 +8,14 @@ use crate::sim::{HostId, SECOND_US};
 
 const HOUR_US: u64 = 3600 * SECOND_US;
 
-/// When each phone was pushed, in each generation of the store.
+/// When each phone was pushed.
 #[derive(Default)]
-pub(in crate::hostile) struct Pushes(BTreeMap<(HostId, Option<u64>), Vec<u64>>);
+pub(in crate::hostile) struct Pushes(BTreeMap<HostId, Vec<u64>>);
 
 impl Pushes {
     /// Says whether the phone has now had its two.
-    pub(in crate::hostile) fn pushed(
-        &mut self,
-        phone: HostId,
-        generation: Option<u64>,
-        now_us: u64,
-    ) -> Result<bool> {
-        let recent = self.0.entry((phone, generation)).or_default();
+    pub(in crate::hostile) fn pushed(&mut self, phone: HostId, now_us: u64) -> Result<bool> {
+        let recent = self.0.entry(phone).or_default();
         recent.retain(|at_us| now_us < at_us + HOUR_US);
         recent.push(now_us);
         ensure!(recent.len() <= 2, "it was pushed three times in an hour, at {recent:?} µs");

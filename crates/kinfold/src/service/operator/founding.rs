@@ -5,6 +5,7 @@ use kinfold_core::PeerKey;
 
 use super::held::{ANNOUNCE, Held, State, survey};
 use super::{ServiceOperator, hold};
+use crate::service::partitions::RANDOM_BITS;
 use crate::service::schema;
 use crate::{Error, Result, open_key_file};
 
@@ -21,6 +22,7 @@ impl ServiceOperator {
             is_new &= cell.session().rows("select from cell", &[]).await?.is_empty();
             cells.push(cell);
         }
+        let is_first = is_new && !self.key_file.exists();
         let key =
             if is_new { PeerKey(open_key_file(&self.key_file)?.public()) } else { self.key()? };
         for (cell, copies) in cells.iter_mut().zip(&self.cells) {
@@ -32,7 +34,7 @@ impl ServiceOperator {
                 on conflict (is_only) do update set all_cells = array(select distinct unnest(cell.all_cells || $3))";
             cell.session().rows(sql, &[&&key.0[..], name, &names]).await?;
         }
-        let given = self.give_partitions(&mut cells).await?;
+        let given = self.give_partitions(&mut cells, is_first).await?;
         for cell in &mut cells {
             cell.session().rows("update cell set all_cells = $1", &[&names]).await?;
             if self.needs_passes {
@@ -46,7 +48,7 @@ impl ServiceOperator {
         Ok(given)
     }
 
-    async fn give_partitions(&self, cells: &mut [Held]) -> Result<usize> {
+    async fn give_partitions(&self, cells: &mut [Held], is_first: bool) -> Result<usize> {
         let mut all = survey(cells).await?;
         let strays =
             all.iter_mut().flat_map(|rows| rows.extract_if(.., |it| it.1.state == State::Arriving));
@@ -79,9 +81,10 @@ impl ServiceOperator {
         for (index, numbers) in
             takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
         {
-            let sql = "insert into partitions select unnest($1::integer[]), 'open', null, 0, (select new_generation())";
+            let sql = "insert into partitions select unnest($1::integer[]), 'open', null, 0, (select new_generation() & $2)";
+            let mask = if is_first { -1i64 << RANDOM_BITS } else { -1 };
             let numbers = Vec::from_iter(numbers.iter().map(|number| *number as i32));
-            cells[*index].session().rows(sql, &[&numbers]).await?;
+            cells[*index].session().rows(sql, &[&numbers, &mask]).await?;
         }
         Ok(orphans.len())
     }

@@ -21,6 +21,7 @@ pub struct Service {
 #[derive(Default)]
 pub struct Records {
     pub rows: BTreeMap<PeerKey, Vec<u8>>,
+    pub lost_ms: u64,
     pub writes: usize,
     /// With one, a third of all swaps fail.
     pub faults: Option<Rng>,
@@ -81,15 +82,13 @@ fn unavailable() -> DiskError {
 }
 
 impl Cells for Access {
-    fn records(&self, phones: &[PeerKey]) -> Vec<Result<Vec<u8>, DiskError>> {
-        phones
-            .iter()
-            .map(|it| Ok(lock(&self.0).rows.get(it).cloned().unwrap_or_default()))
-            .collect()
+    fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
+        let Records { rows, lost_ms, .. } = &*lock(&self.0);
+        phones.iter().map(|it| Ok((rows.get(it).cloned().unwrap_or_default(), *lost_ms))).collect()
     }
 
     fn swap_records(&self, swaps: &[RecordSwap]) -> Vec<Result<bool, DiskError>> {
-        let Records { rows, writes, faults } = &mut *lock(&self.0);
+        let Records { rows, writes, faults, .. } = &mut *lock(&self.0);
         let swap = |RecordSwap { phone, from, to }: &RecordSwap| {
             let luck = faults.as_mut().map_or(8, |rng| rng.below(9));
             let wins = luck > 1 && rows.get(phone).map_or(&[][..], |it| it) == from;
