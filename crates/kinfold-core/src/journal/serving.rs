@@ -44,11 +44,13 @@ impl Journal {
     /// `theirs`. Stops once `out` has `end` bytes, and says whether nothing is left to send.
     /// Of the bulk lane it gives only the runs that begin in `chunks`, if that is set. If
     /// `is_small`, it stops before the first of those. It also stops at bodies that `supply` has yet to read.
+    /// Unless it `joins` them, the runs are as they were stored.
     pub fn write_runs(
         &self,
         (rows, supply): (&mut Rows, &mut Supply),
         theirs: &mut Cut,
         (chunks, is_small): (Option<&Cut>, bool),
+        joins: bool,
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
@@ -74,7 +76,7 @@ impl Journal {
                 if is_small && *lane == Lane::Bulk {
                     return Ok(false);
                 }
-                if let Some(last) = self.write_run((rows, supply), theirs, *next, out)? {
+                if let Some(last) = self.write_run((rows, supply), theirs, *next, joins, out)? {
                     theirs.raise(last);
                     continue 'runs;
                 }
@@ -93,6 +95,7 @@ impl Journal {
         (rows, supply): (&mut Rows, &mut Supply),
         theirs: &Cut,
         next: Place,
+        joins: bool,
         out: &mut Vec<u8>,
     ) -> Result<Option<Place>> {
         let tip = self.root.branches[next.branch].tip;
@@ -117,7 +120,7 @@ impl Journal {
                 let weight =
                     out.len() - start + bodies.len() + facts * FACT_OVERHEAD_BYTES as usize;
                 let is_full = facts > RUN_FACTS_FULL || weight >= RUN_BYTES_FULL;
-                if stored.names_others || is_full || !away.is_empty() {
+                if !joins || stored.names_others || is_full || !away.is_empty() {
                     return Ok(false);
                 }
             } else {

@@ -28,6 +28,8 @@ pub(crate) struct Transfer {
     /// Facts whose bodies the peer has lost.
     again: Vec<Stretch>,
     pub supply: Supply,
+    /// Whether neighbouring runs travel as one, which the peer takes whole or not at all.
+    pub joins: bool,
     awaited: Awaited,
     /// Its place in its link's line, as of its last page.
     pub(super) rank: Rank,
@@ -50,7 +52,19 @@ impl Transfer {
     pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
         let (has_begun, answer, again, supply, awaited, rank) = Default::default();
         let slots = slots.into();
-        Self { chain, slots, facts, chunks, has_begun, answer, again, supply, awaited, rank }
+        Self {
+            chain,
+            slots,
+            facts,
+            chunks,
+            has_begun,
+            answer,
+            again,
+            supply,
+            joins: true,
+            awaited,
+            rank,
+        }
     }
 
     /// Saves for a mailbox that has yet to say which statements it lacks. If it has lost the revocations, it
@@ -175,7 +189,7 @@ impl Transfer {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
-        let Self { facts: Some(theirs), chunks, supply, awaited, .. } = self else {
+        let Self { facts: Some(theirs), chunks, supply, joins, awaited, .. } = self else {
             return Ok(true);
         };
         let (allowed, start) = (chunks.as_ref(), out.len());
@@ -184,13 +198,19 @@ impl Transfer {
         };
         let (mut is_done, mut end) = (true, end);
         if !is_first && let Some(Goal { chunks: Some(first), .. }) = goal(rows, theirs)? {
-            is_done =
-                journal.write_runs((rows, supply), theirs, (Some(&first), false), out, end)?;
+            is_done = journal.write_runs(
+                (rows, supply),
+                theirs,
+                (Some(&first), false),
+                *joins,
+                out,
+                end,
+            )?;
             // Other chunks wait for their own rank, unless nothing can be sent towards this goal.
             end = if out.len() > start { out.len() } else { end };
         }
-        is_done =
-            is_done && journal.write_runs((rows, supply), theirs, (allowed, is_first), out, end)?;
+        is_done = is_done
+            && journal.write_runs((rows, supply), theirs, (allowed, is_first), *joins, out, end)?;
         if !is_done {
             self.rank = goal(rows, theirs)?.map(|it| it.rank).unwrap_or_default();
         }

@@ -35,7 +35,12 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     let Some(lead) = free_device(trial, calm)? else { return Ok(()) };
     // A look reads, which would count as a use.
     trial.plan.look_percent = 0;
+    let recoveries_before = recoveries(trial);
     deal(trial, calm, lead)?;
+    // The deal refuses a request with too few approvers, so one that was queued behind it gets its turn.
+    if recoveries(trial) > recoveries_before {
+        return run(trial, calm);
+    }
     let mut consent = Consent {
         established: calm::sound_devices(trial).into_iter().collect(),
         ..Consent::default()
@@ -94,6 +99,11 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     };
     trial.record(end, lead, format_args!(""));
     calm.until(trial, calm::finished)
+}
+
+fn recoveries(trial: &Trial<'_>) -> usize {
+    let done = trial.ledger.0.values().filter(|it| it.outcome == Some(Outcome::Done));
+    done.filter(|it| matches!(it.call, Call::Recover { .. })).count()
 }
 
 /// Deals to the same guardians, whose yeses let all present devices count.

@@ -200,7 +200,9 @@ fn seat(secret: &SigningSecret) -> Seat {
 fn runs_for(journal: &Journal, rows: &mut Rows, theirs: &mut super::Cut) -> Vec<Run> {
     let mut frame = crate::wire::Header::begin(journal.id);
     let source = (rows, &mut super::Supply::default());
-    assert!(journal.write_runs(source, theirs, (None, false), &mut frame, usize::MAX).unwrap());
+    assert!(
+        journal.write_runs(source, theirs, (None, false), true, &mut frame, usize::MAX).unwrap()
+    );
     let messages = crate::wire::Header::split(&frame).unwrap().1.into_iter();
     messages
         .filter_map(|it| if let crate::wire::Message::Run(run) = it { Some(run) } else { None })

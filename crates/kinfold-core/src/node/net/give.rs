@@ -130,7 +130,9 @@ impl Net {
             true => Awaited::None,
             false => Awaited::at(journal, state.session.peer),
         };
-        let transfer = Transfer::new(done.chain, slots, theirs, chunks).awaiting(awaited);
+        let mut transfer = Transfer::new(done.chain, slots, theirs, chunks).awaiting(awaited);
+        // The peer may have room only for the first saves.
+        transfer.joins = !home.quota().is_overfilled(journal);
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
         let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));

@@ -296,3 +296,21 @@ fn known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost() {
     let note = note_after_a_late_receipt(OWNER, &bytes(2, 70_000));
     assert!(note == [b"precious"], "the thief's write has settled");
 }
+
+#[test]
+fn a_save_that_too_few_closings_name_stays_acknowledged_by_the_receipts_of_its_epoch() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for guardian in [5, 6] {
+        world.peers[guardian].node.as_mut().unwrap().set_metered(true);
+    }
+    let photo = bytes(1, 400_000);
+    let save = world.put(OWNER, "photo", &photo);
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    assert!(world.acked(OWNER, save));
+    let rotation = world.propose(OWNER, Operation::Rotate);
+    (0..4).for_each(|_| world.wake(&[OWNER, 4, 5, 6]));
+    assert!(world.done(OWNER, rotation) && !world.fact_ids(5).contains(&save.fact));
+    world.wake(&[SECOND]);
+    assert!(world.settled(SECOND, "photo") == [photo]);
+}

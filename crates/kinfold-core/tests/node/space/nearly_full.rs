@@ -41,6 +41,16 @@ fn deletes_are_acknowledged_though_the_save_after_them_does_not_fit() {
 }
 
 #[test]
+fn saves_that_fit_do_not_share_a_run_with_a_later_one_that_does_not() {
+    let mut world = filled_meanwhile();
+    let saves = [world.put(SECOND, "title", b"small"), delete(&mut world, "album")];
+    world.put(SECOND, "note", &bytes(3, 60_000));
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.status(SECOND).pending_facts > 0);
+    assert_eq!(saves.map(|save| state(&mut world, save)), [SaveState::Acknowledged; 2]);
+}
+
+#[test]
 #[should_panic(expected = "the delete is still pending")]
 fn known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowledged() {
     let mut world = filled_meanwhile();
