@@ -412,3 +412,23 @@ fn a_recovery_through_a_small_relay_costs_each_guardian_only_a_few_copies() {
     let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
     assert!(times <= 3 * 3, "three guardians sent the journal {times} times");
 }
+
+/// Whether a copy of a guardian's home from before the photos gets them, while it and `others` wake in turn.
+fn does_a_copy_catch_up(others: &[usize]) -> bool {
+    let mut world = small_relay();
+    let copy = world.peers[6].disk.snapshot();
+    save_photos(&mut world, &ROSTER, &[]);
+    world.kill(NEW);
+    world.peers[NEW].disk.restore_everything(&copy);
+    world.peers[NEW].key = world.peers[6].key;
+    world.restart(NEW);
+    wake_in_rounds(&mut world, &[others, &[NEW]].concat());
+    world.fact_ids(NEW).len() == world.fact_ids(2).len()
+}
+
+#[test]
+#[should_panic(expected = "the mailbox starts again each time")]
+fn known_issue_a_copy_of_a_phone_catches_up_through_a_small_relay_while_the_original_wakes() {
+    assert!(does_a_copy_catch_up(&[2, 3, 4]));
+    assert!(does_a_copy_catch_up(&[2, 3, 4, 6]), "the mailbox starts again each time");
+}

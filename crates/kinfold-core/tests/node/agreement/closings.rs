@@ -314,3 +314,24 @@ fn a_save_that_too_few_closings_name_stays_acknowledged_by_the_receipts_of_its_e
     world.wake(&[SECOND]);
     assert!(world.settled(SECOND, "photo") == [photo]);
 }
+
+#[test]
+fn a_leavers_receipt_makes_no_quorum_with_those_of_the_next_epoch() {
+    let mut world = World::new(0);
+    world.only(&[OWNER, 3, 4, 5, 6, NEW]);
+    let change = super::change_guardians(&mut world, &[3, 4, 5, 6], &[NEW]);
+    for _ in 0..2 {
+        world.run_for(60_000);
+        world.approve_all(&[3, 4, 5]);
+        world.pass_a_week();
+    }
+    assert!(world.done(OWNER, change));
+    world.only(&[]);
+    let save = world.put(SECOND, "note", b"late");
+    world.only(&[SECOND, 2]);
+    world.run_for(60_000);
+    world.only(&[SECOND, 3, 4]);
+    world.run_for(60_000);
+    assert!([2, 3, 4].into_iter().all(|it| world.fact_ids(it).contains(&save.fact)));
+    assert!(!world.acked(SECOND, save), "the other three guardians could recover without it");
+}
