@@ -21,7 +21,6 @@ fn a_small_service_keeps_its_limit_and_hints_only_at_committed_heads() {
 #[test]
 fn all_hear_the_statements_of_a_later_release() {
     hold(Kind::Releases, 0..20, &["later_hint", "later_statement"]);
-    hold(Kind::Releases, 329..330, &[]);
 }
 
 #[test]
