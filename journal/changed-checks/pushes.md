@@ -10,3 +10,6 @@ The arguments are in [pushes-on-a-service.md](../pushes-on-a-service.md) and [wh
 | `after_a_restart_the_pushes_for_saves_are_spread_over_an_hour` | Now `after_an_outage_the_pushes_for_saves_are_spread_over_the_beat`, with the same bound, for the pushes that are overdue. A restart forgets nothing, so a new save need not wait. |
 | `strangers_and_saves_leave_room_for_agreements` | Strangers' links now take no room at all, so 80 phones are pushed where 40 were. |
 | `the_turns_of_all_relays_add_up_to_the_budget` | A phone's hour is now 7.5 s longer than the period. The sum is the same. |
+
+The hostile simulator's checker of the budget counts across wipes and restores of the store. `known_issue_a_phones_budget_outlasts_a_wipe_of_the_store` is now an ordinary test,
+which also demands that pushes begin again.
