@@ -440,6 +440,10 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "new_apps_do_not_move_the_home_for_devices_either",
         Edit(HOME, "(self.is_ours && config.is_list_signed)", "self.is_ours"),
     ),
+    "a-receipt-precedes-the-sync": (
+        "a_relay_that_loses_power_as_a_save_is_acknowledged_still_has_it",
+        Edit("sync/push.rs", "self.has_statements || self.has_more || self.settles", "false"),
+    ),
     "a-guessed-home-counts": (
         "guardians_that_do_not_know_the_home_say_so_until_a_token_names_it",
         Edit(HOME, "Certainty::Guessed => has_device,", "Certainty::Guessed => true,"),

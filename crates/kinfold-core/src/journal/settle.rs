@@ -3,14 +3,14 @@
 use smallvec::SmallVec;
 
 use super::retired::Gone;
-use super::{Cut, Folded, Journal, News, Place};
+use super::{Branch, Cut, Folded, Journal, News, Place};
 use crate::chain::Beginning;
 use crate::ids::encode;
 use crate::limits::HOLDERS_MAX;
 use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table, missing, unreadable};
 use crate::statement::{Extent, Kind, Section, Statement};
-use crate::{Head, LogId, Result, SeatKey};
+use crate::{Head, Lane, LogId, Result, SeatKey};
 
 /// A head that a closing names: the epoch, the guardian and the head.
 type Awaited = (u64, SeatKey, Head);
@@ -70,6 +70,18 @@ impl Journal {
 
     pub(super) fn settle_current(&mut self, rows: &mut Rows) -> Result<()> {
         self.settle(rows, self.acknowledged(&self.epoch, &self.root.covers))
+    }
+
+    /// Whether a receipt from the guardian at `index` would acknowledge a small save of device `seat`.
+    pub fn awaits_receipt(&self, index: usize, seat: u32) -> bool {
+        self.branches().any(|(tip, Branch { tip: Head { log, .. }, .. })| {
+            let next = Place { seq: self.root.settled.get(tip.branch) + 1, ..tip };
+            let holders = || self.root.covers.iter().filter(|cover| cover.has(next)).count();
+            (log.seat, log.lane) == (seat, Lane::Main)
+                && next.seq <= tip.seq
+                && !self.root.covers[index].has(next)
+                && holders() + 1 >= self.epoch.quorum()
+        })
     }
 
     /// Counts the heads of a closing that are held, and remembers the rest.

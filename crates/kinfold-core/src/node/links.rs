@@ -38,6 +38,10 @@ impl Node {
     /// Takes what has waited for the last flush.
     pub(super) fn handle_put_off(&mut self) -> Result<()> {
         let batches = self.net.put_off.take_due();
+        // A phone that has since begun a move takes no frames.
+        if self.home.check_not_moving().is_err() {
+            return Ok(());
+        }
         self.handle_batches(batches, None)
     }
 

@@ -67,22 +67,16 @@ impl Inbox {
     /// Posts news to push, at once or after a while.
     pub fn push(&self, id: JournalId, news: (&Arc<Push>, Digest), access: Access, at_ms: u64) {
         let ((push, digest), mut state) = (news, lock(&self.0));
-        let bytes = push.bytes(access).len();
-        let fits = state.pushes.len() < PUSHES_MAX && state.push_bytes < LINK_SMALL_BYTES_MAX / 2;
-        if fits && bytes > 0 {
-            // Every receipt costs the phone a signature's check, and says all that the last did.
-            if push.receipt.is_some() {
-                state.pushes.retain(|(of, old, _)| (*of, old.receipt) != (id, push.receipt));
-            }
-            state.pushes.push((id, push.clone(), access));
-            state.push_bytes += bytes;
-            let before = state.due_ms();
-            state.pushes_ms = Some(state.pushes_ms.map_or(at_ms, |due_ms| due_ms.min(at_ms)));
-            state.wake_if_sooner(before);
-        }
+        let fits = state.push(id, push, access, at_ms);
         if !fits || push.overflows || state.changed.contains_key(&id) {
             state.change(id, digest, at_ms);
         }
+    }
+
+    /// The same for news that is not committed yet, unless it would take a digest. Says whether it did.
+    pub fn push_ahead(&self, id: JournalId, push: &Arc<Push>, at_ms: u64) -> bool {
+        let mut state = lock(&self.0);
+        !state.changed.contains_key(&id) && state.push(id, push, Access::Full, at_ms)
     }
 
     /// Posts a receipt for a member that has no saves of its own in the journal.
@@ -246,6 +240,24 @@ impl Inbox {
 }
 
 impl State {
+    /// Says whether there is room.
+    fn push(&mut self, id: JournalId, push: &Arc<Push>, access: Access, at_ms: u64) -> bool {
+        let bytes = push.bytes(access).len();
+        let fits = self.pushes.len() < PUSHES_MAX && self.push_bytes < LINK_SMALL_BYTES_MAX / 2;
+        if fits && bytes > 0 {
+            // Every receipt costs the phone a signature's check, and says all that the last did.
+            if push.receipt.is_some() {
+                self.pushes.retain(|(of, old, _)| (*of, old.receipt) != (id, push.receipt));
+            }
+            self.pushes.push((id, push.clone(), access));
+            self.push_bytes += bytes;
+            let before = self.due_ms();
+            self.pushes_ms = Some(self.pushes_ms.map_or(at_ms, |due_ms| due_ms.min(at_ms)));
+            self.wake_if_sooner(before);
+        }
+        fits
+    }
+
     fn change(&mut self, id: JournalId, digest: Digest, at_ms: u64) {
         let (before, known) = (self.due_ms(), self.changed.entry(id).or_insert((digest, at_ms)));
         *known = (digest, known.1.min(at_ms));

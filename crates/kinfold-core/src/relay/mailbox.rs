@@ -258,6 +258,7 @@ impl Mailbox {
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
             caller.send_full(self.id, false);
         }
+        self.mark_if_awaited(journal, caller);
         answer(
             (journal, rows),
             (&ask, access),
@@ -501,7 +502,7 @@ impl Mailbox {
             let has_risen = may_change_access && reader.review(journal, rows)?;
             *must_ask = has_risen || (has_committed && Arc::ptr_eq(inbox, caller.inbox));
         }
-        self.pass_on(journal, Push::new(journal, rows, news)?, Some(caller.inbox), caller.now);
+        self.pass_on(journal, Push::new(journal, rows, news)?, Some(caller), caller.now);
         Ok(())
     }
 

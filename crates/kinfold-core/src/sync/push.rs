@@ -1,5 +1,8 @@
 //! A journal's news, encoded once for all the peers that listen.
 
+#[cfg(test)]
+mod model;
+
 use super::Access;
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
@@ -18,6 +21,7 @@ pub(crate) struct Push {
     /// If the news is one receipt: its slot, so that a later one can take its place.
     pub receipt: Option<Slot>,
     has_facts: bool,
+    has_statements: bool,
     settles: bool,
     has_more: bool,
 }
@@ -46,6 +50,7 @@ impl Push {
                 }
                 News::Statement(statement) => {
                     let slot = statement.slot();
+                    push.has_statements = true;
                     push.has_more |= slot.kind != Kind::Receipt;
                     push.receipt =
                         (push.all.is_empty() && slot.kind == Kind::Receipt).then_some(slot);
@@ -70,6 +75,12 @@ impl Push {
             Access::Commits => &self.public,
             Access::Full => &self.all,
         }
+    }
+
+    /// Whether a lone relay may pass it on before its own sync. A run is on its author's disk, and says
+    /// nothing of what the mailbox holds or of what is acknowledged.
+    pub fn may_precede_sync(&self) -> bool {
+        !(self.has_statements || self.has_more || self.settles || self.overflows)
     }
 
     /// Whether no save is acknowledged sooner if a member in `role` hears this at once.

@@ -42,6 +42,7 @@ mod saves;
 mod seats;
 mod service;
 mod shape;
+mod short_path;
 mod sign_in;
 mod space;
 mod stale;

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
-use super::{Listener, Mailbox, Replica};
+use super::{Caller, Listener, Mailbox, Replica};
 use crate::journal::{Journal, News, Place};
 use crate::limits::{PUSH_BYTES_MAX, SMALL_FACTS_MAX};
+use crate::relay::Mailboxes;
 use crate::relay::refill::Gaps;
-use crate::relay::{Inbox, Mailboxes};
 use crate::rows::Rows;
 use crate::statement::{Item, Kind};
 use crate::sync::{Access, Push, UNHURRIED_MS, on_beat};
+use crate::wire::Message;
 use crate::{Lane, LogId, Result, Role, Time};
 
 /// Enough of a journal to find the saves and receipts that another relay has added.
@@ -108,10 +109,13 @@ impl Mailbox {
         &mut self,
         journal: &Journal,
         push: Push,
-        source: Option<&Arc<Inbox>>,
+        source: Option<&Caller>,
         now: Time,
     ) {
         let (push, now_ms) = (Arc::new(push), now.monotonic_ms);
+        // In a service another relay may swap the head first, and this one may not know who has lost access.
+        let goes_ahead =
+            push.may_precede_sync() && source.is_some_and(|it| !it.relay.depot.is_shared());
         for Listener { inbox, reader, is_live, must_ask, .. } in &mut self.listeners {
             let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
             let waits =
@@ -123,7 +127,8 @@ impl Mailbox {
                 _ if std::mem::take(must_ask) => {
                     effects.post(inbox, true, move |it, digest| it.change(id, digest, now_ms));
                 }
-                _ if source.is_some_and(|source| Arc::ptr_eq(inbox, source)) => {}
+                _ if source.is_some_and(|source| Arc::ptr_eq(inbox, source.inbox)) => {}
+                Access::Full if *is_live && goes_ahead && inbox.push_ahead(id, &push, at_ms) => {}
                 Access::Full
                     if *is_live
                         && let Some(slot) = push.receipt
@@ -139,6 +144,19 @@ impl Mailbox {
                 Access::Commits if push.bytes(Access::Commits).is_empty() => {}
                 _ => effects.post(inbox, !waits, move |it, digest| it.change(id, digest, at_ms)),
             }
+        }
+    }
+
+    /// Tells a guardian that asks if a device which is here now waits for its receipt.
+    pub(super) fn mark_if_awaited(&self, journal: &Journal, caller: &mut Caller) {
+        let (epoch, peer) = (&journal.epoch, caller.session.peer);
+        let is_here = |phone| self.listeners.iter().any(|it| it.reader.peer == phone);
+        let mut devices = epoch.devices.iter().filter(|device| is_here(device.seat.phone()));
+        if self.listeners.len() > 1
+            && let Some(index) = epoch.circle.guardians.iter().position(|it| it.phone() == peer)
+            && devices.any(|device| journal.awaits_receipt(index, device.number))
+        {
+            caller.session.send(self.id, &Message::Awaited);
         }
     }
 
