@@ -153,6 +153,20 @@ On 0.6.0, no seed under 5,000 caught these two.
 | `count-later-receipts` | R3 had gained a second guard, which drops a removed device's heads from a receipt. | The plant lifts both. | 389 |
 | `caught-up-after-a-cut` | It needs the only holder to vanish amid a transfer, while another peer is level. | One seed in 25 now does just that. | 66 |
 
+### A liar that had stopped lying
+
+The script used to make a build for each bug. It now builds once: each edited function starts with a faulty twin of its body,
+and a variable switches one on. With 500 seeds for each bug, 12 of 72 survived the first such run.
+
+| Bug | Why | Change |
+| --- | --- | --- |
+| `halt-for-one-liar` | A liar's own phone gets a copied vault, and the trial told no lie unless that phone's `status` listed members. Since 0.7.0 it seldom does, so false receipts, closings and votes had all but ceased. | The liar needs only the genesis, and the suite requires those three lies to occur. |
+| `time-makes-a-mailbox-current` | The test asked only a guardian after the 30 days. | It asks a device too. |
+| `object-named-without-its-note` | In the test, the other relay had sent the bodies away already, so there was nothing left to name. | A second test, in which the other's write fails. |
+| `sweep-by-an-old-head` | In the test, a lost swap renewed the old head before the listing. | A second test, in which the relay has nothing to write. |
+| `one-receipt-a-guardian`, `count-later-receipts` | No seed below 500 shows them. Later seeds were not tried. | A new test for each. |
+| `lock-leavers-out`, `sign-while-behind`, `uncounted-statements`, `orphan-comes-back`, `full-journal-refuses-deletes`, `removal-is-consent` | The same. | Each is tied to a test that catches it. |
+
 ## The last long runs
 
 Seeds 0 to 99,999, and 0 to 4,999 of each of `liars`, `narrow` and `disks`, were clean on `8d131f7` and

@@ -1,12 +1,22 @@
 # Hostile seeds that fail though nothing is lost
 
-Of 2,800 fresh seeds of the kinds `edits`, `repairs`, `moves` and `disks`, four failed. One was [a bug that is fixed](write-replaces-what-was-not-shown.md#a-read-lagged-behind-a-save).
-Two were [mistakes of the trial](../changed-checks/seeds.md). Here are the fourth, and seeds of other kinds. The causes were read from their traces. No checker was changed, so such seeds still fail.
+A seed repeats only on one version of the code. Those below 12,000,000 failed at 8414cf58, and the others shortly after it.
+The seeds that were the trial's own mistake are in [changed-checks/seeds.md](../changed-checks/seeds.md).
 
-| Seed | It says | Cause | What would end it |
+| Seed | It says | Cause | Fix |
 | --- | --- | --- | --- |
-| `releases` 329 | A delete never ends. | The delete followed a pending save, and travelled in one run with a later put that did not fit. Its copy in the spare log was acknowledged. This is [a known issue](full-journal-refuses-deletes.md#a-delete-that-was-first-in-its-log). | For this seed, sending runs singly to a peer that has said that it is full. |
-| `edits` 8200141 | It has caught up, but no peer has its pending saves. | Those were orphans for which no peer had room, and `status` counted them. The checker allows that in a full journal, but goes by `bytes` in `status`, which leaves orphans out. | The checker counts the orphans too. |
-| `buckets --service` 122, 169, 246 | The store passes its limit. | A relay goes by the store's committed bytes, so each frame that comes before the commit finds the same room. | Relays count what awaits a commit. Across relays, only the store can refuse it. |
-| `consent --service` 69 | A replaced value stays. | Not known. After the commit the device proposes again, and no guardian votes. | |
-| `honest` 8208, at 58f6d20a | A phone has recovered with two guardians. | It asked eight, lost its data folder, and then asked two. Four guardians voted, so the first request seems to have won, and the checker to have counted the second. That is not proved. | The checker finds the call by the request that won. |
+| `consent --service` 69 | A replaced value stays. | A device proposed no release while any was open. The open one named only an earlier wait, so the second yeses, two months later, freed only that. An unanswered question also kept out a later release that had every consent, until some other commit came. | A release with consent waits 14 days for the question. A question that leaves out a due wait is asked anew, after 14 days with no yes. |
+| `buckets --service` 169, 200 | The store passes its limit. | A relay went by the store's committed bytes, so each frame that came before the commit found the same room. | It also counts what it has at stake. Other relays' uploads still count only once it hears of them. |
+| `buckets --service` 195 | A `Changed` has an uncommitted digest. | Work that stored no goods had altered the digest. Its swap counted as no change, so its news left although the swap was refused. | Any work that alters the digest is a change. |
+| `buckets --service` 107 | No peer has its pending saves. | The mailbox forgot them because four of seven guardians held them. One of the four had lost its seat. | Such a seat does not count, nor does a revoked one. |
+| `releases` 329 | A delete never ends. | It travelled in one run with a later put that did not fit. | An overfilled journal's runs go one by one. That was only its first cause. |
+
+For the question that asks too little, two other cures were given up. A second, wider proposal beside the first would split the guardians' yeses between two codes.
+Letting any device end the epoch could go on for ever, since two devices can differ about which waits are due. So only the device that asked does that.
+
+## Still failing
+
+| Seed | Cause | What would end it |
+| --- | --- | --- |
+| `releases` 329 | The mailboxes now take the delete. But guardians get its copy in the spare log first, which at a quota of 2 KiB uses up all 128 bytes for deletes in main logs. The key is deleted everywhere, and the original stays pending: [a known issue](full-journal-refuses-deletes.md#a-delete-that-was-first-in-its-log). | Counting the two rooms apart, which changes a stored row. At the default quota that room has 16 MiB. |
+| `moves` 12000048 | Several copies of one phone are online, and a mailbox notes what a member holds by its key. The copy that lacks facts makes a small relay start again, and another's word lets it forget them at once. | A stored note for each copy. One for each link would not reach a service's other relays. |

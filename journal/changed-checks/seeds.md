@@ -2,8 +2,14 @@
 
 | Check | Change | Why it is as strict |
 | --- | --- | --- |
-| `durable` (`moves` 8100293) | A base may be taken back after any peer's `Full`, and not only under a small quota. | That is R16. It still takes a second base, and no quorum for the first. |
-| The calm (`edits` 8200063) | Two weeks may pass for each open guardian change. | R10 allows each change two. They pass only while a guardian has failed. |
+| `durable` (`moves` 8100293) | A base may be taken back under any quota. A peer must have said `Full` while the device held it, and so many guardians must have the second base that the others are no quorum. | R16 speaks of a full peer, and a device cannot tell a full relay from a full journal. f7a97504 took any earlier `Full`, and neither it nor the old check asked who held the second base. |
+| The calm (`edits` 8200063) | A week passes only for a live device's next operation: once while that waits for a seal key, and once while it is proposed and an open deal keeps a failed guardian. | R10 gives each deal its own two weeks, so two in all were too few. But f7a97504 pooled two for each open call, so one deal could take them all. |
+| `wakes` (`edits` 8200141) | Whether a journal is full goes by all its facts again. | `status` had come to leave orphans out. By R16, an orphan that does not fit and that only a device offers fails no wake. |
+| `recovery` (`buckets --service` 153, and probably `honest` 8208 at 58f6d20a) | A whole recovery is matched with the phone's last open call that was proposed. | It was matched with a later call that had not begun. The approvers must still be a quorum. |
+| `audit` (`edits --service` 12000048) | A run counts as stored if the committed rows that wait for a refill have its signature. | One frame can bring a run and start the refill. Any other missing run still fails. |
+| The story of `consent` (12000044, on a service) | It starts again if a recovery from the storm wins during its deal. | That recovery had asked every guardian, and rightly removed the story's device. |
+| The lying guardian | It lies whenever its disk has the genesis. | Stricter: [it had all but stopped lying](../hostile-simulator.md#a-liar-that-had-stopped-lying). |
+| `a_commit_over_a_torn_record_is_synced` (0a34df1c) | The record has a flipped bit, where its file was cut short. The log is given room first. | A commit that makes the file longer is now synced anyway, so the old test would pass without its rule. The new one catches the planted `torn-record-replaced-unsynced`. |
 | The deal of `consent` (seed 28, on a service) | It is made again if it is refused and a change left over from the storm has won. | Any other refusal fails. |
 | `a_second_link_is_not_shown_an_upload_before_it_is_synced` (7c976563) | It demands no byte before the sync, and some after it. | Stricter. Before, frames came with a flag for the runtime to obey. |
 | The crowd in `relay/line/tests.rs` (7c976563) | It syncs after each piece of work, since answers now wait for that. | No cost or bound changed. |
