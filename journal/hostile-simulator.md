@@ -162,7 +162,7 @@ and a variable switches one on. With 500 seeds for each bug, 12 of 72 survived t
 | --- | --- | --- |
 | `halt-for-one-liar` | A liar's own phone gets a copied vault, and the trial told no lie unless that phone's `status` listed members. Since 0.7.0 it seldom does, so false receipts, closings and votes had all but ceased. | The liar needs only the genesis, and the suite requires those three lies to occur. |
 | `time-makes-a-mailbox-current` | The test asked only a guardian after the 30 days. | It asks a device too. |
-| `object-named-without-its-note` | In the test, the other relay had sent the bodies away already, so there was nothing left to name. | A second test, in which the other's write fails. |
+| `object-named-without-its-note` | In the test, the writer's head was old, so the swap alone stopped it. | A second test, in which its relay has the new head, and no other write succeeds. |
 | `sweep-by-an-old-head` | In the test, a lost swap renewed the old head before the listing. | A second test, in which the relay has nothing to write. |
 | `one-receipt-a-guardian`, `count-later-receipts` | No seed below 500 shows them. Later seeds were not tried. | A new test for each. |
 | `lock-leavers-out`, `sign-while-behind`, `uncounted-statements`, `orphan-comes-back`, `full-journal-refuses-deletes`, `removal-is-consent` | The same. | Each is tied to a test that catches it. |

@@ -424,12 +424,12 @@ KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keep
 KINDS |= {"successor-keeps-one-value": "edits"}
 KINDS |= {"parcels-share-a-key": "moves", "receipt-without-the-parcel": "moves"}
 KINDS |= {"second-copy-ignored": "repairs", "parked-saves-stay-hidden": "repairs"}
-KINDS |= {"orphan-comes-back": "edits", "discard-drops-a-value": "edits"}
+KINDS |= {"discard-drops-a-value": "edits"}
 KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-question": "people"}
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
-KINDS |= {"relay-skips-a-statement": "releases", "removal-is-consent": "consent"}
+KINDS |= {"relay-skips-a-statement": "releases"}
 KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 
@@ -476,6 +476,10 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_snapshot_of_hard_links_is_a_copy_and_using_it_leaves_the_original_alone",
         Edit("../../kinfold/src/vault/mod.rs", "|mark| folder.made(mark)", "|_| true"),
     ),
+    "torn-record-replaced-unsynced": (
+        "a_commit_over_a_torn_record_is_synced",
+        Edit("../../kinfold/src/store/log.rs", "let fits = self.is_end_clear &&", "let fits ="),
+    ),
     "revocation-takes-one-address": (
         "a_revocation_goes_to_all_of_a_relays_addresses_at_once_and_none_is_remembered",
         Edit(
@@ -485,7 +489,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
         ),
     ),
     "object-named-without-its-note": (
-        "a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_that",
+        "nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_one",
         Edit("relay/objects/haul.rs", "if !ledger.is_writing(journal, name) {", "if false {"),
     ),
     "upload-named-without-its-note": (
@@ -493,7 +497,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
         Edit("relay/objects/upload.rs", "self.ledger.has(&self.object)", "true"),
     ),
     "sweep-by-an-old-head": (
-        "a_relay_with_an_old_head_spares_an_object_that_another_has_named_since",
+        "nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write",
         Edit(
             "relay/objects/haul.rs",
             "self.commit(|journal, rows| Ledger::load(journal, rows))?",
@@ -502,6 +506,17 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
 }
 BUGS |= {name: [edit] for name, (_, edit) in TESTED.items()}
+# A test also stands in for the seeds if none of the first 500 shows a bug.
+TESTS = {name: test for name, (test, _) in TESTED.items()} | {
+    "one-receipt-a-guardian": "a_save_that_too_few_closings_name_stays_acknowledged",
+    "count-later-receipts": "a_leavers_receipt_makes_no_quorum_with_those_of_the_next_epoch",
+    "lock-leavers-out": "a_metered_guardian_or_leaver_fetches_for_a_late_closing",
+    "sign-while-behind": "a_guardian_that_lacks_what_exists_nowhere_is_seated_afresh",
+    "uncounted-statements": "an_identity_whose_guardians_approve_everything_stays_within",
+    "orphan-comes-back": "what_a_write_replaced_stays_replaced_when_its_author_adopts_it_later",
+    "full-journal-refuses-deletes": "a_delete_in_a_full_journal_replaces_the_pending_value",
+    "removal-is-consent": "two_devices_that_are_left_after_a_removal_do_not_end_the_waits",
+}
 
 
 def copy_source(to: Path) -> None:
@@ -595,8 +610,7 @@ def main() -> int:
     hostile = [programs["kinfold"], "fleet", "hostile", "--threads", args.threads]
     missed = 0
     for name in args.bugs or BUGS:
-        if name in TESTED:
-            test = TESTED[name][0]
+        if test := TESTS.get(name):
             failure = catch(name, [programs["node"]], test) or catch(name, [programs["disk"]], test)
         else:
             kind = KINDS.get(name, "honest").split()

@@ -229,9 +229,11 @@ fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
 fn nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_one() {
     let (mut world, bucket, [slow, other]) = rivals();
     let (id, now, shared) = (world.journal, world.time(RELAY), bucket.clone());
+    // A haul on the writer's own relay gives it the new head, or the swap alone would stop it.
+    let relays = [other, slow.clone(), slow.clone()];
     let overtake = move || {
         shared.state().hides_writes = true;
-        other.run_haul_for(id, &|| now.after_sleep(60)).unwrap();
+        relays.iter().for_each(|it| it.run_haul_for(id, &|| now.after_sleep(60)).unwrap());
         // Neither object has a note by now.
         shared.delete(id, &shared.list(id).unwrap()).unwrap();
     };
