@@ -1,6 +1,6 @@
 //! Phones and relays on loopback, with real crypto and fsyncs.
 //!
-//!     cargo bench -p kinfold --bench network [-- latency | wake | news | day | mix | first-copy | overload | recovery | connections]
+//!     cargo bench -p kinfold --bench network [-- latency | wake | news | day | mix | first-copy | overload | recovery | bulk | connections]
 
 #![allow(clippy::unwrap_used)]
 
@@ -9,6 +9,7 @@
 mod cluster;
 mod connections;
 
+mod bulk;
 mod latency;
 mod mix;
 mod news;
@@ -55,6 +56,9 @@ fn main() {
         }
         if wanted("recovery") {
             recovery::run().await;
+        }
+        if wanted("bulk") {
+            bulk::run().await;
         }
         if wanted("connections") {
             connections::run().await;

@@ -200,7 +200,7 @@ fn print(name: &str, mut wakes: Vec<Wake>) {
     );
 }
 
-fn written_bytes() -> u64 {
+pub fn written_bytes() -> u64 {
     let io = std::fs::read_to_string("/proc/self/io").unwrap();
     io.lines().find_map(|line| line.strip_prefix("write_bytes: ")).unwrap().parse().unwrap()
 }
