@@ -104,6 +104,13 @@ fn messages() {
         }),
         Message::Stamp(STAMP),
         Message::Service,
+        Message::Next(Some(crate::wire::Urgency {
+            class: crate::wire::Class::Awaited,
+            since_s: 1_800_000_000,
+        })),
+        Message::Bar(None),
+        Message::Filler(vec![0; 3]),
+        Message::Probed { gap_ms: 40 },
         Message::Awaited,
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,

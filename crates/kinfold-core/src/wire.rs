@@ -139,6 +139,35 @@ pub(crate) enum Message {
     Service,
     /// From a mailbox, before an answer: the asker's receipt would acknowledge a save of a device that is online.
     Awaited,
+    /// Before any journal is named: how urgent the chunks are that the sender's answers bring next, if they bring any.
+    Next(Option<Urgency>),
+    /// In reply: keep back the chunks that are less urgent than this, since another link needs the path.
+    Bar(Option<Urgency>),
+    /// A probe of the link is an empty one of these, and then a longer one.
+    Filler(#[serde(with = "serde_bytes")] Vec<u8>),
+    /// In reply: how long after the first the second arrived.
+    Probed {
+        gap_ms: u32,
+    },
+}
+
+/// The least goes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Urgency {
+    pub class: Class,
+    /// When a pending value became whole in the mailbox. All guardians then work on the same one, and it soon has its quorum.
+    pub since_s: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Class {
+    /// Commits, statements, the main lane, and the chunks that it descends from.
+    #[default]
+    Small,
+    /// Chunks that a save, a device or an agreement waits for.
+    Awaited,
+    /// Chunks that only add a copy.
+    Further,
 }
 
 /// A phone's push token, or its removal.
@@ -374,6 +403,10 @@ impl Message {
                 | Self::TakesTokens { .. }
                 | Self::Register(_)
                 | Self::Registered { .. }
+                | Self::Next(_)
+                | Self::Bar(_)
+                | Self::Filler(_)
+                | Self::Probed { .. }
         )
     }
 

@@ -24,7 +24,7 @@ pub(crate) use self::chunks::{chunks_to_send, is_recovering, note_needed, unwant
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 pub(crate) use self::intake::{Intake, PhoneTerms, is_source};
-pub(crate) use self::order::{Arrivals, Awaited, Class};
+pub(crate) use self::order::{Arrivals, Awaited};
 pub(crate) use self::positions::Positions;
 pub(crate) use self::push::Push;
 pub(crate) use self::quota::Quota;

@@ -8,27 +8,15 @@ mod arrivals;
 pub(crate) use self::arrivals::Arrivals;
 use crate::journal::{Branch, Cut, Journal, Place};
 use crate::rows::Rows;
+use crate::wire::{Class, Urgency};
 use crate::{Lane, PeerKey, Result, Role};
 
 /// The lowest goes first. Transfers of equal rank take turns.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Rank {
-    pub class: Class,
-    /// Of pending values, the one that came first goes first. All guardians then work on the same, and it soon has its quorum.
-    since_s: u64,
+    pub urgency: Urgency,
     /// How many must still cross for the goal.
     pub chunks: u64,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Class {
-    /// Commits, statements, the main lane, and the chunks that it descends from.
-    #[default]
-    Small,
-    /// Chunks that a save, a device or an agreement waits for.
-    Awaited,
-    /// Chunks that only add a copy.
-    Further,
 }
 
 /// The chunks for which somebody waits until a peer holds them.
@@ -78,11 +66,11 @@ impl Goal {
         let goals = goals.collect::<Result<Vec<_>>>()?.into_iter().flatten();
         let Some(mut goal) = goals.min_by_key(|goal| goal.rank) else { return Ok(None) };
         // Closings may name settled chunks too (R10).
-        if goal.rank.class == Class::Further
+        if goal.rank.urgency.class == Class::Further
             && awaited == Awaited::Pending
             && !journal.poll(rows)?.approvers.is_empty()
         {
-            goal.rank.class = Class::Awaited;
+            goal.rank.urgency.class = Class::Awaited;
         }
         // Orphans must come after all other chunks, since a peer that is full stops at them.
         let has_orphans = lacking().any(|(tip, branch)| {
@@ -127,7 +115,10 @@ impl Goal {
             None if awaited == Awaited::Pending => u64::MAX - 1,
             None => u64::MAX,
         };
-        Ok(Some(Self { rank: Rank { class, since_s, chunks }, chunks: Some(needed) }))
+        Ok(Some(Self {
+            rank: Rank { urgency: Urgency { class, since_s }, chunks },
+            chunks: Some(needed),
+        }))
     }
 }
 

@@ -1,6 +1,8 @@
 //! One link's frames, credit and transfers. It holds no journal.
 
 mod aside;
+mod bars;
+mod probe;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -8,16 +10,18 @@ use std::sync::Arc;
 
 pub(crate) use self::aside::Aside;
 use self::aside::Asides;
+use self::bars::Bars;
+use self::probe::Probes;
 use super::gate::{Pace, Permit, TURN_MS};
 use super::versions::{Mismatches, Sifted};
-use super::{BUSY_MS, Class, Gate, Transfer, on_beat};
+use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::journal::Supply;
 use crate::limits::{
     CREDIT_BYTES_FIRST, FRAME_BYTES_FULL, FRAME_BYTES_MAX, LINK_CHANNELS_MAX, LINK_SMALL_BYTES_MAX,
     LINK_SMALL_BYTES_MIN, Limits, RUN_BYTES_FULL,
 };
 use crate::statement::Statement;
-use crate::wire::{Awaits, Header, Message, short_name};
+use crate::wire::{Awaits, Class, Header, Message, short_name};
 use crate::{Counters, JournalId, PeerKey};
 
 /// A link is closed once its peer has owed an answer for this long and made no progress.
@@ -54,6 +58,8 @@ pub(crate) struct Session {
     permit: Permit,
     pace: Pace,
     asides: Asides,
+    bars: Bars,
+    probes: Probes,
 }
 
 #[derive(Default)]
@@ -140,6 +146,8 @@ impl Session {
             permit: Permit::None,
             pace: Pace::NEW,
             asides: Asides::default(),
+            bars: Bars::default(),
+            probes: Probes::default(),
         }
     }
 
@@ -172,6 +180,10 @@ impl Session {
                 Message::ForKnown(name) => {
                     batches.push((Some(*self.named.get(&name)?), Vec::new()))
                 }
+                Message::Filler(filler) => self.on_filler(&filler, now_ms),
+                Message::Probed { gap_ms } => self.probes.gap_ms = Some(gap_ms),
+                Message::Next(next) => self.bars.their_next = next,
+                Message::Bar(bar) => self.bars.theirs = bar,
                 message => match batches.last_mut() {
                     Some((_, messages)) => messages.push(message),
                     None => batches.push((None, vec![message])),
@@ -316,6 +328,7 @@ impl Session {
 
     /// What the backlog is ready for, if anything.
     pub fn next_turn(&mut self, now_ms: u64, counters: &mut Counters) -> Option<Turn> {
+        self.tell_next();
         let Some(first) = self.first_ready() else {
             if self.sending.charged_bytes == 0 {
                 self.permit = Permit::None;
@@ -384,13 +397,13 @@ impl Session {
 
     /// The class of the most urgent backlog, if there is any.
     pub fn backlog_class(&self) -> Option<Class> {
-        self.line.iter().map(|waiting| waiting.transfer.rank.class).min()
+        self.line.iter().map(|waiting| waiting.transfer.rank.urgency.class).min()
     }
 
     /// The class of what is being given of journal `id`, if anything is.
     pub fn gift_class(&self, id: JournalId) -> Option<Class> {
         let gift = self.line.iter().find(|it| it.id == id && !it.transfer.is_answer())?;
-        Some(gift.transfer.rank.class)
+        Some(gift.transfer.rank.urgency.class)
     }
 
     pub fn is_sending(&self, id: JournalId) -> bool {
@@ -483,7 +496,8 @@ impl Session {
     fn first_ready(&self) -> Option<usize> {
         let may_read = !self.line.iter().any(|it| it.transfer.supply.is_waiting());
         let first = |can_go: &dyn Fn(&Supply) -> bool| {
-            let line = self.line.iter().enumerate();
+            let line =
+                self.line.iter().enumerate().filter(|(_, it)| self.bars.admits(&it.transfer));
             let ready =
                 line.filter(|(_, it)| can_go(&it.transfer.supply) && !self.asides.has(it.id));
             ready.min_by_key(|(_, it)| it.transfer.rank).map(|(place, _)| place)

@@ -7,8 +7,8 @@ use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
-use crate::sync::{Access, BEAT_MS, BUSY_MS, Class, Quota, UNHURRIED_MS, describe, next_page};
-use crate::wire::{Ask, Awaits, Chunks, Detail, Digest, Done, Message};
+use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
+use crate::wire::{Ask, Awaits, Chunks, Class, Detail, Digest, Done, Message};
 use crate::{Cause, Hash, Head, Lane, LinkId, Result};
 
 /// A journal's turn passes on once the peer that has it has done nothing useful for this long.

@@ -87,6 +87,7 @@ impl Net {
 
     /// Hands every link's frames to the runtime.
     pub(in crate::node) fn write_frames(&mut self, home: &mut Home) {
+        self.review_bars(home);
         let now_ms = home.now.monotonic_ms;
         for (link, Link { session, asked, registering, .. }) in &mut self.links {
             if self.hurry {

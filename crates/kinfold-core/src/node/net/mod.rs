@@ -11,6 +11,7 @@ mod awaited;
 pub(super) mod channel;
 mod chunks;
 mod dial;
+mod downloads;
 pub(super) mod errands;
 pub(super) mod evidence;
 mod give;

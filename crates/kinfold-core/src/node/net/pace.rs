@@ -3,6 +3,7 @@
 //! Letting both run would fetch everything twice if it is the phone's own path that is slow. So the
 //! slow one is stopped, and the other shows its pace. The turn then stays unless the first is twice
 //! as fast. A pace counts only while no other link has a turn, since all share the phone's path.
+//! An upload would start again from nothing, so it moves only if a probe shows the other link to be twice as fast.
 //! What the slow one has queued cannot be called back, so its link ends once none of that is needed.
 
 use super::channel::{Channel, State};
@@ -16,6 +17,9 @@ use crate::{JournalId, LinkId};
 const MEASURE_MS: u64 = 2_000;
 /// A link that is faster keeps every turn.
 const SLOW_BYTES_PER_S: u64 = 1 << 20;
+/// A probe takes this long at the pace of the upload, and is repeated this seldom.
+const PROBE_MS: u64 = 40;
+const PROBE_EVERY_MS: u64 = 30_000;
 /// How long an answer that has been stopped may take to end.
 const STOPPING_MS: u64 = 10_000;
 
@@ -47,13 +51,28 @@ impl Net {
             let is_due = it.due.is_some_and(|due| due.is_lazy || due.at_ms <= now_ms);
             is_due && !it.is_at_work() && it.trouble.is_none() && it.rests_until_ms <= now_ms
         });
-        let paces = waiting.filter_map(|it| self.links.get(&it.link));
+        let waiting = Vec::from_iter(waiting.map(|it| it.link));
+        let paces = waiting.iter().filter_map(|link| self.links.get(link));
         let best = paces.map(|state| state.bytes_per_s.unwrap_or(u64::MAX)).max();
         let Some((link, best)) = holder.map(|it| it.link).zip(best) else { return };
+        let others = waiting.iter().filter_map(|link| self.links.get(link));
+        let probed = others
+            .filter_map(|it| {
+                it.session.probed_bytes_per_s().map(|pace| it.bytes_per_s.unwrap_or(pace))
+            })
+            .max();
         let mut channels = self.topics.values().flat_map(|topic| &topic.channels);
         let is_shared = channels.any(|it| it.link != link && it.has_turn());
         let Some((channel, state)) = self.ends(id, link) else { return };
-        let moved_bytes = state.session.moved_bytes();
+        let (moved_bytes, mut filler_bytes) = (state.session.moved_bytes(), None);
+        let gives = state.session.gift_class(id).is_some();
+        if gives
+            && state
+                .bytes_per_s
+                .is_some_and(|pace| pace < SLOW_BYTES_PER_S && Some(2 * pace) < probed)
+        {
+            return self.give_way(home, id, link);
+        }
         if let Some(Contest::Measured { since_ms, moved_bytes: before }) = channel.contest
             && !is_shared
         {
@@ -62,12 +81,18 @@ impl Net {
             }
             let pace = (moved_bytes - before) * 1_000 / (now_ms - since_ms);
             state.bytes_per_s = Some(pace);
-            if pace < SLOW_BYTES_PER_S && 2 * pace < best {
+            let is_slow = pace < SLOW_BYTES_PER_S && 2 * pace < best;
+            if is_slow && (pace == 0 || !gives) {
                 return self.give_way(home, id, link);
             }
+            filler_bytes = is_slow.then_some(pace * PROBE_MS / 1_000);
         }
         channel.contest = Some(Contest::Measured { since_ms: now_ms, moved_bytes });
         home.timers.arm(Timer::Ask(id), now_ms + MEASURE_MS);
+        let Some(filler_bytes) = filler_bytes else { return };
+        for (_, other) in self.links.iter_mut().filter(|(link, _)| waiting.contains(link)) {
+            other.session.probe(filler_bytes, now_ms.saturating_sub(PROBE_EVERY_MS), now_ms);
+        }
     }
 
     /// A link that has lost its turn and still answers, though another mailbox has brought all the

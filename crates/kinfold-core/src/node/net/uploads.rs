@@ -5,7 +5,8 @@ use super::channel::{Channel, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::node::home::timers::Timer;
-use crate::sync::{Class, TURN_MS, Transfer, UNHURRIED_MS};
+use crate::sync::{TURN_MS, Transfer, UNHURRIED_MS};
+use crate::wire::Class;
 use crate::{JournalId, Lane, LinkId, Result};
 
 /// What a mailbox is being given while it still answers a question.

@@ -123,3 +123,49 @@ fn a_new_photo_passes_the_second_copy_of_an_earlier_one() {
     held.sort_unstable();
     assert!(held[0] < 8_000_000 && held[1] > 16_000_000, "{held:?}");
 }
+
+#[test]
+fn photos_come_in_order_from_many_relays_too() {
+    let (mut world, journals) = wards(12, 5);
+    for owner in &SPARE[..5] {
+        world.put(*owner, "film", &bytes(1, 10_000_000));
+        world.run_for(60_000);
+    }
+    let before = world.counters(SLOW).bytes_received;
+    return_for(&mut world, 6_000);
+    for id in journals {
+        world.run_for(41_000);
+        assert!(held_bytes(&mut world, id) > 10_000_000);
+    }
+    assert!(world.counters(SLOW).bytes_received - before < 50_200_000);
+}
+
+#[test]
+fn a_relay_that_falls_silent_bars_the_others_for_seconds_only() {
+    let (mut world, journals) = wards(12, 5);
+    for owner in &SPARE[..5] {
+        world.put(*owner, "photo", &bytes(1, 2_000_000));
+        world.run_for(60_000);
+    }
+    return_for(&mut world, 8_000);
+    let (sender, ..) =
+        *world.frames.iter().rfind(|it| it.1 == SLOW && it.2.len() > 100_000).unwrap();
+    world.vanish(sender);
+    world.weather.downlinks.clear();
+    world.run_for(10_000);
+    assert!(journals.into_iter().all(|id| held_bytes(&mut world, id) > 2_000_000));
+}
+
+#[test]
+fn an_upload_stays_with_one_mailbox_across_wakes_if_the_other_is_no_faster() {
+    let (mut world, relays) = (World::new(2), [PHONES, PHONES + 1]);
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 10_000_000));
+    world.weather.downlinks.extend(relays.map(|relay| (relay, (BYTES_PER_S, 0))));
+    for _ in 0..3 {
+        world.set_online(OWNER, true);
+        world.run_for(8_000);
+        world.only(&[]);
+    }
+    assert!(relays.iter().any(|relay| world.counters(*relay).held_bytes < 100_000));
+}
