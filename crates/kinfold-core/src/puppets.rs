@@ -13,7 +13,7 @@ use crate::fact::{FactBody, Run};
 use crate::journal::Holding;
 use crate::limits::Limits;
 use crate::roster::{Circle, Deal, Genesis, Seat};
-use crate::statement::{Body, Statement};
+use crate::statement::{Body, Logs, Statement};
 use crate::sync::{Gate, Session};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Message, Tips};
 use crate::{
@@ -310,7 +310,7 @@ impl Call {
     fn sign(&mut self) {
         for (id, place, head, version) in self.unsigned.drain(..) {
             let (seat, heads) = (secret(&(id, place)), vec![head]);
-            let body = Body::Receipt { lane: Lane::Main, heads };
+            let body = Body::Receipt { logs: Logs::Main, heads };
             let receipt = Statement::new(SeatKey(seat.public()), 0, version, body);
             self.gifts.push((id, Message::Statement(receipt.sign(id, &seat))));
         }

@@ -17,7 +17,7 @@ use crate::fact::{Base, FactBody, Run};
 use crate::ids::{decode, encode};
 use crate::proposal::{Change, Compaction, Motion, Proposal, ProposalId, Span};
 use crate::roster::{Circle, Deal, Genesis, Seat};
-use crate::statement::{Body, Closing, Envelope, Section, Stance, Statement, Topic};
+use crate::statement::{Body, Closing, Envelope, Logs, Section, Stance, Statement, Topic};
 use crate::token::{Accepted, Inviter, Offer, Terms};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Done, Header, Mark, Message, Seating, Tips};
 use crate::{
@@ -144,7 +144,7 @@ fn statements() {
         Body::Ready(PROPOSAL),
         closing().body,
         Body::KeyShares { page: 1, sealed: vec![(AUTHOR, dealt().0.shares.remove(0))] },
-        Body::Receipt { lane: Lane::Main, heads: vec![HEAD] },
+        Body::Receipt { logs: Logs::Main, heads: vec![HEAD] },
         Body::Stance(stance),
         Body::Objections(vec![HASH]),
         Body::SeatLost,

@@ -16,7 +16,7 @@ use crate::agreement::Vote;
 use crate::crypto::threshold::{Locked, Partial};
 use crate::crypto::{SealKey, Sealed, Signature, SigningSecret};
 use crate::proposal::{Proposal, ProposalId};
-use crate::{Hash, Head, JournalId, Lane, Request, SeatKey};
+use crate::{Hash, Head, JournalId, Lane, LogId, Request, SeatKey};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Statement {
@@ -41,8 +41,8 @@ pub(crate) enum Body {
     Closing(Closing),
     /// A guardian's shares of data keys, sealed to each device.
     KeyShares { page: u64, sealed: Vec<(SeatKey, Sealed)> },
-    /// A guardian durably holds these heads of one lane, and their ancestors (R3).
-    Receipt { lane: Lane, heads: Vec<Head> },
+    /// A guardian durably holds these heads of `logs`, and their ancestors (R3).
+    Receipt { logs: Logs, heads: Vec<Head> },
     /// Standing: what a guardian says across epochs.
     Stance(Stance),
     /// Standing: the recovery requests that a device objects to.
@@ -90,6 +90,16 @@ pub(crate) enum Body {
     Handover { locked: Locked, has_earlier: bool },
     /// A closing whose guardian has also signed a handover. No earlier release said whether it had.
     ClosingWithHandover(Closing),
+}
+
+/// The logs that one of a guardian's receipts is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Logs {
+    Main,
+    /// The whole bulk lane, as up to 0.7.0.
+    Bulk,
+    /// The bulk lane of the device in this seat. So that device can store the receipt without the others' photos.
+    BulkOf(u32),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -155,6 +165,22 @@ pub(crate) struct Item {
     pub version: u64,
     #[serde(with = "postcard::fixint::le")]
     pub id: u64,
+}
+
+impl Logs {
+    /// Those that `log` is among.
+    pub fn of(log: LogId) -> Self {
+        if log.lane == Lane::Main { Self::Main } else { Self::BulkOf(log.seat) }
+    }
+
+    /// What sets their receipt's slot apart.
+    pub fn detail(self) -> u64 {
+        match self {
+            Self::Main => 0,
+            Self::Bulk => 1,
+            Self::BulkOf(seat) => 2 + u64::from(seat),
+        }
+    }
 }
 
 impl Section {
@@ -270,7 +296,7 @@ impl Statement {
             Body::Ready(proposal) | Body::Unready(proposal) => proposal.hash.short(),
             Body::Closing(it) | Body::ClosingWithHandover(it) => it.proposal.hash.short(),
             Body::KeyShares { page, .. } => *page,
-            Body::Receipt { lane, .. } => *lane as u64,
+            Body::Receipt { logs, .. } => logs.detail(),
             Body::Proof { device, .. }
             | Body::BareProof { device, .. }
             | Body::OldProof { device, .. } => Hash(device.0).short(),

@@ -10,7 +10,7 @@ use crate::limits::{
 use crate::proposal::{Change, Motion, ProposalId};
 use crate::roster::{Device, Epoch};
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::{Body, Item, Kind, Section, Slot, Statement};
+use crate::statement::{Body, Item, Kind, Logs, Section, Slot, Statement};
 use crate::{PeerKey, Result, Role, SeatKey};
 
 impl Journal {
@@ -242,6 +242,11 @@ impl Journal {
                 let shares = shares.saturating_sub(before).min(KEY_SHARES_PAGE_MAX as u64) as usize;
                 let devices = epoch.devices.len() + usize::from(ahead);
                 shares > 0 && encode(&statement.body).len() <= devices * (128 + 64 * shares)
+            }
+            Body::Receipt { logs: Logs::BulkOf(seat), heads } => {
+                // An epoch that is still to begin may seat one more.
+                let is_next = statement.epoch > epoch.number && *seat == epoch.devices_seated;
+                (epoch.has_device(*seat) || is_next) && heads.len() <= HEADS_MAX
             }
             Body::Receipt { heads, .. } => heads.len() <= HEADS_MAX,
             Body::Stance(stance) => {

@@ -6,7 +6,7 @@ use super::mailbox::Replica;
 use super::{Mailbox, Mailboxes, lock};
 use crate::journal::{Journal, Place};
 use crate::limits::SMALL_FACTS_MAX;
-use crate::statement::{Body, Statement};
+use crate::statement::{Body, Logs, Statement};
 use crate::wire::Message;
 use crate::{JournalId, Lane};
 
@@ -100,8 +100,8 @@ pub(super) fn needs_no_fetch(mailbox: &mut Mailbox, messages: &[Message]) -> boo
             (run.log.lane == Lane::Main && run.base.is_none())
                 && (is_tip(run.previous) && run.parents.iter().all(|head| is_tip(head.fact)))
         }
-        Message::Statement(Statement { body: Body::Receipt { lane, .. }, .. }) => {
-            *lane == Lane::Main
+        Message::Statement(Statement { body: Body::Receipt { logs, .. }, .. }) => {
+            *logs == Logs::Main
         }
         Message::Ask(ask) => ask.detail.is_none() || ask.holds == journal.digest(),
         _ => false,

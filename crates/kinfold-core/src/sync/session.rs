@@ -193,6 +193,11 @@ impl Session {
         let Sifted { batches, replies } =
             self.mismatches.sift(batches, self.named.values().copied())?;
         self.line.retain(|waiting| !self.mismatches.has(waiting.id));
+        for waiting in &mut self.line {
+            let theirs = batches.iter().filter(|(id, _)| *id == Some(waiting.id));
+            let runs = theirs.flat_map(|(_, messages)| messages).filter_map(Message::run);
+            runs.for_each(|run| waiting.transfer.note_sent_by_peer(run));
+        }
         for (id, reply) in replies {
             match id {
                 Some(id) => self.send(id, &reply),

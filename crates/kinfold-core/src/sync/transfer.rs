@@ -6,10 +6,11 @@ use std::collections::VecDeque;
 
 use super::Access;
 use super::order::{Awaited, Goal, Rank, count_lacking};
+use crate::fact::Run;
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
-use crate::statement::{Body, Kind, Slot, Statement};
+use crate::statement::{Body, Kind, Logs, Slot, Statement};
 use crate::wire::{Chunks, Done, Message, Stretch};
 use crate::{Head, Lane, LogId, Result};
 
@@ -30,6 +31,8 @@ pub(crate) struct Transfer {
     pub supply: Supply,
     /// Whether neighbouring runs travel as one, which the peer takes whole or not at all.
     pub joins: bool,
+    /// The last that the peer has sent meanwhile in each lane, which need not go back to it.
+    from_peer: [Option<(LogId, u64)>; 2],
     awaited: Awaited,
     /// Its place in its link's line, as of its last page.
     pub(super) rank: Rank,
@@ -50,7 +53,7 @@ pub(super) struct Answer {
 impl Transfer {
     /// The commits from `chain` on, the statements in `slots`, and the facts beyond `facts`.
     pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
-        let (has_begun, answer, again, supply, awaited, rank) = Default::default();
+        let (has_begun, answer, again, supply, from_peer, awaited, rank) = Default::default();
         let slots = slots.into();
         Self {
             chain,
@@ -62,6 +65,7 @@ impl Transfer {
             again,
             supply,
             joins: true,
+            from_peer,
             awaited,
             rank,
         }
@@ -101,6 +105,10 @@ impl Transfer {
         self.facts.is_some() && self.slots.is_empty() && self.chain >= journal.root.chain
     }
 
+    pub(super) fn note_sent_by_peer(&mut self, run: &Run) {
+        self.from_peer[run.log.lane as usize] = Some((run.log, run.last()));
+    }
+
     pub fn is_answer(&self) -> bool {
         self.answer.is_some()
     }
@@ -132,8 +140,10 @@ impl Transfer {
         {
             match journal.statement(rows, slot)? {
                 None => {}
-                Some(Statement { body: Body::Receipt { lane: Lane::Bulk, heads }, .. })
-                    if withholds && !self.brings(journal, rows, &heads)? => {}
+                Some(Statement { body: Body::Receipt { logs, heads }, .. })
+                    if withholds
+                        && logs != Logs::Main
+                        && !self.brings(journal, rows, &heads)? => {}
                 Some(statement) => Message::Statement(statement).write(out),
             }
         }
@@ -189,9 +199,16 @@ impl Transfer {
         out: &mut Vec<u8>,
         end: usize,
     ) -> Result<bool> {
-        let Self { facts: Some(theirs), chunks, supply, joins, awaited, .. } = self else {
+        let Self { facts: Some(theirs), chunks, supply, joins, from_peer, awaited, .. } = self
+        else {
             return Ok(true);
         };
+        // A position names a fact only in a log that has not forked.
+        let is_whole = |log| journal.branches().filter(|(_, it)| it.tip.log == log).count() == 1;
+        theirs.join(
+            &journal
+                .up_to(from_peer.iter_mut().filter_map(Option::take).filter(|it| is_whole(it.0))),
+        );
         let (allowed, start) = (chunks.as_ref(), out.len());
         let goal = |rows: &mut Rows, theirs: &Cut| {
             Goal::next((journal, rows), (theirs, allowed), *awaited)

@@ -17,7 +17,7 @@ use crate::memory::MemoryDisk;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Deal, Epoch, Genesis, Seat};
 use crate::rows::Rows;
-use crate::statement::{Body, Closing, Statement};
+use crate::statement::{Body, Closing, Logs, Statement};
 use crate::{Card, Contact, FactId, Hash, Head, JournalId, Lane, LogId, PeerKey, SeatKey};
 use crate::{RecoveryLink, Request};
 
@@ -113,7 +113,7 @@ impl People {
             DEVICES + guardian,
             epoch,
             version,
-            Body::Receipt { lane: Lane::Main, heads: heads.to_vec() },
+            Body::Receipt { logs: Logs::Main, heads: heads.to_vec() },
         )
     }
 

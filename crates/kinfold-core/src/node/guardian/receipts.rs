@@ -1,10 +1,12 @@
 //! A guardian's receipts (R3).
 
+use std::collections::BTreeSet;
+
 use crate::journal::Journal;
 use crate::node::Guardian;
 use crate::node::home::heard::{Step, Want};
 use crate::roster::Epoch;
-use crate::statement::{Body, Kind, Slot};
+use crate::statement::{Body, Kind, Logs, Slot};
 use crate::sync::BEAT_MS;
 use crate::{Lane, Result};
 
@@ -20,7 +22,7 @@ impl Guardian<'_> {
         self.heard.put_off(self.home, step, self.heard.expects(journal, lane), beat_ms)
     }
 
-    /// Signs a receipt for each lane in which it holds more than it has said.
+    /// Signs a receipt for the main lane, and one for each device's bulk lane, where it holds more than it has said.
     ///
     /// Once it has closed the epoch, `decided` is the next one and the receipt is given there. It
     /// counts as soon as the commit exists, so a rotation delays no save.
@@ -37,11 +39,20 @@ impl Guardian<'_> {
         {
             return Ok(());
         }
+        let unsaid =
+            journal.live_branches().filter(|(tip, _)| !journal.root.covers[index].has(*tip));
+        let unsaid = unsaid.map(|(_, branch)| (branch.tip.log.lane, Logs::of(branch.tip.log)));
+        let mut unsaid = BTreeSet::from_iter(unsaid);
         for lane in [Lane::Main, Lane::Bulk] {
-            let tips = || journal.live_branches().filter(|(_, branch)| branch.tip.log.lane == lane);
-            if tips().all(|(tip, _)| journal.root.covers[index].has(tip))
-                || self.put_off_receipt(journal, lane)
-            {
+            if unsaid.iter().any(|it| it.0 == lane) && self.put_off_receipt(journal, lane) {
+                unsaid.retain(|it| it.0 != lane);
+            }
+        }
+        for (_, logs) in unsaid {
+            let tips =
+                || journal.live_branches().filter(|(_, branch)| Logs::of(branch.tip.log) == logs);
+            // The receipt before may have covered them as ancestors.
+            if tips().all(|(tip, _)| journal.root.covers[index].has(tip)) {
                 continue;
             }
             if journal.has_unproven_gap(&mut self.home.rows)? {
@@ -50,8 +61,8 @@ impl Guardian<'_> {
                 return Ok(());
             }
             let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
-            let body = Body::Receipt { lane, heads: heads.clone() };
-            let slot = || Slot::new(number, Kind::Receipt, seat, lane as u64);
+            let body = Body::Receipt { logs, heads: heads.clone() };
+            let slot = || Slot::new(number, Kind::Receipt, seat, logs.detail());
             if decided.is_none()
                 || journal.statement(&mut self.home.rows, slot())?.is_none_or(|s| s.body != body)
             {

@@ -15,9 +15,9 @@ use crate::node::home::shares;
 use crate::node::home::shares::Label;
 use crate::proposal::ProposalId;
 use crate::rows::Rows;
-use crate::statement::{Body, Closing, Stance, Statement};
+use crate::statement::{Body, Closing, Logs, Stance, Statement};
 use crate::wire::Message;
-use crate::{Hash, Head, Lane, RecoveryLink, Request, Result};
+use crate::{Hash, Head, RecoveryLink, Request, Result};
 
 pub(super) struct Guardian {
     share: Share,
@@ -58,7 +58,7 @@ impl Guardian {
         let epoch = journal.epoch.number.max(self.open);
         self.vouch(&journal.tips());
         [("lie_give", journal.tips()), ("lie_take_back", Vec::new())].map(|(kind, heads)| {
-            (kind, vec![pen.say(epoch, Body::Receipt { lane: Lane::Main, heads })])
+            (kind, vec![pen.say(epoch, Body::Receipt { logs: Logs::Main, heads })])
         })
     }
 
@@ -69,7 +69,13 @@ impl Guardian {
 
     /// For some of what it holds, so that it often names less than its last.
     fn receipt(&mut self, pen: &mut Pen, journal: &Journal) -> Message {
-        let (lane, mut heads) = (pen.pick([Lane::Main, Lane::Bulk]), journal.tips());
+        let logs = pen.pick([
+            Logs::Main,
+            Logs::Bulk,
+            Logs::BulkOf(0),
+            Logs::BulkOf(journal.epoch.devices_seated),
+        ]);
+        let mut heads = journal.tips();
         if pen.pick([false, true]) {
             heads = pen.some(heads);
         }
@@ -77,7 +83,7 @@ impl Guardian {
         let count = pen.pick([0, 0, 0, 1]);
         heads.extend(pen.false_heads(journal, count));
         let epoch = (journal.epoch.number + pen.pick([0, 0, 1])).max(self.open);
-        pen.say(epoch, Body::Receipt { lane, heads })
+        pen.say(epoch, Body::Receipt { logs, heads })
     }
 
     /// Again and again: for a winner or for a proposal that nobody made, with false heads or a bad

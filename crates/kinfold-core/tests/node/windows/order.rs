@@ -86,6 +86,7 @@ fn a_device_uploads_its_photo_while_it_fetches_a_film() {
     world.run();
     world.only(&[]);
     world.weather.downlinks.insert(OWNER, (BYTES_PER_S, 0));
+    let before = world.counters(OWNER).bytes_received;
     // One is saved before the wake, and one during it.
     for photo in 1..=2 {
         world.put(OWNER, &photo.to_string(), &bytes(2, 500_000));
@@ -93,6 +94,8 @@ fn a_device_uploads_its_photo_while_it_fetches_a_film() {
         world.run_for(5_000);
         assert!(world.counters(PHONES).held_bytes > 10_000_000 + photo * 500_000);
     }
+    world.run_for(60_000);
+    assert!(world.counters(OWNER).bytes_received - before < 10_100_000, "its photos came back");
 }
 
 #[test]
@@ -168,4 +171,19 @@ fn an_upload_stays_with_one_mailbox_across_wakes_if_the_other_is_no_faster() {
         world.only(&[]);
     }
     assert!(relays.iter().any(|relay| world.counters(*relay).held_bytes < 100_000));
+}
+
+#[test]
+fn a_photo_is_acknowledged_before_its_device_has_fetched_anothers_film() {
+    let mut world = World::new(1);
+    world.only(&[OWNER]);
+    let save = world.put(OWNER, "photo", &bytes(1, 500_000));
+    world.run();
+    world.only(&ROSTER[1..]);
+    world.put(SECOND, "film", &bytes(2, 10_000_000));
+    world.run();
+    world.weather.downlinks.insert(OWNER, (BYTES_PER_S, 0));
+    world.set_online(OWNER, true);
+    world.run_for(1_000);
+    assert!(world.acked(OWNER, save));
 }

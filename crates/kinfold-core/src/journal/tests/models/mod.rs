@@ -8,6 +8,7 @@ mod bases;
 mod deletion;
 mod objections;
 mod proposals;
+mod receipts;
 mod room;
 pub(super) mod stage;
 mod stripped;

@@ -199,7 +199,7 @@ impl Replicas {
             return self.stage.closing(by, epoch, heads);
         }
         heads.retain(|head| self.stage.epochs[word.heard()].has_device(head.log.seat));
-        let body = Body::Receipt { lane: Lane::Main, heads };
+        let body = Body::Receipt { logs: Logs::Main, heads };
         Statement::new(self.stage.guardian(by), epoch as u64, version, body)
     }
 
