@@ -76,6 +76,7 @@ impl Node {
                 self.home.counters.busy_received += 1;
                 self.net.back_off(&mut self.home, link, retry_ms.into());
             }
+            Message::Probed { gap_ms } => self.net.on_probed(link, gap_ms),
             Message::Elsewhere => self.net.go_elsewhere(&mut self.home, link),
             Message::Seek(from) => self.on_seek(link, from)?,
             Message::Found { seatings, next } => {

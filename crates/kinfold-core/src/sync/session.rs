@@ -181,7 +181,6 @@ impl Session {
                     batches.push((Some(*self.named.get(&name)?), Vec::new()))
                 }
                 Message::Filler(filler) => self.on_filler(&filler, now_ms),
-                Message::Probed { gap_ms } => self.probes.gap_ms = Some(gap_ms),
                 Message::Next(next) => self.bars.their_next = next,
                 Message::Bar(bar) => self.bars.theirs = bar,
                 message => match batches.last_mut() {

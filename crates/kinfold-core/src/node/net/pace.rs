@@ -95,6 +95,13 @@ impl Net {
         }
     }
 
+    pub(in crate::node) fn on_probed(&mut self, link: LinkId, gap_ms: u32) {
+        if let Some(state) = self.links.get_mut(&link) {
+            state.session.on_probed(gap_ms);
+            self.stirred.extend(&state.journals);
+        }
+    }
+
     /// A link that has lost its turn and still answers, though another mailbox has brought all the
     /// facts that it named. The wake would wait for the end of that answer.
     fn outrun_link(&self, id: JournalId) -> Option<LinkId> {

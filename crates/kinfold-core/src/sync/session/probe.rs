@@ -11,7 +11,7 @@ pub(super) struct Probes {
     /// When this side's last one left, and the length of its filler.
     sent: Option<(u64, u64)>,
     /// The peer's reply to that.
-    pub gap_ms: Option<u32>,
+    gap_ms: Option<u32>,
     /// When the first half of the peer's own arrived, until the second has.
     begun_ms: Option<u64>,
 }
@@ -26,6 +26,10 @@ impl Session {
                 self.seal();
             }
         }
+    }
+
+    pub fn on_probed(&mut self, gap_ms: u32) {
+        self.probes.gap_ms = Some(gap_ms);
     }
 
     /// What the last probe has shown, once the peer has replied.
