@@ -74,3 +74,11 @@ Two cells, and cells of full size, were not run.
 - **The slowest 1% through a fault is not known.** The loads were so short that over 1% of saves outlasted their wake or their phase, with or without a fault.
   A relay also keeps a confirmation for up to 2 s if nothing waits for it, and `upload` includes that. Use wakes of 60 s and loads of five minutes.
 - **Only 84% of saves were on time at the plain peak,** in a load of 20 s, and the median was 0.8 s over its floor. The cause was not found.
+
+## Questions for the next runs
+
+The phones of one storm need 67 cores, and one machine has no delay between sites and no power to cut. So these need more machines again:
+
+1. Does one cell in three sites now carry 1,389 saves a second with 99% on time, and with them 667 returning guardians a second, also from cold?
+2. What do the slowest 1% of saves wait when the primary's site loses power, unsynced writes included, or is cut off?
+3. Do four cells carry 3.5 times the load that one carries well? The steps must bracket the load at which a cell fills.

@@ -102,9 +102,7 @@ fn phase_charts(run: &Run, number: usize) -> Vec<Chart> {
             marks: Vec::new(),
         });
     }
-    charts.extend(
-        [Wait::Upload, Wait::CatchUp].into_iter().filter_map(|it| timeline(run, number, it)),
-    );
+    charts.extend(Wait::TRACED.into_iter().filter_map(|it| timeline(run, number, it)));
     charts
 }
 

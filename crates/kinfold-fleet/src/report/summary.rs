@@ -188,13 +188,13 @@ fn phase(run: &Run, index: usize) -> Section {
     for (&wait, histogram) in &figures.waits {
         section.line(wait, spread(histogram));
         for limit_ms in [1000, CATCH_UP_TARGET_MS, 3 * CATCH_UP_TARGET_MS] {
-            if [Wait::Upload, Wait::CatchUp].contains(&wait) {
+            if Wait::TRACED.contains(&wait) {
                 let label = format!("within {}", duration(limit_ms));
                 section.line(label, percent(histogram.share_within(limit_ms)));
             }
         }
     }
-    for wait in [Wait::Upload, Wait::CatchUp] {
+    for wait in Wait::TRACED {
         let ticks = figures.timelines.get(&wait).into_iter().flatten().collect_vec();
         for some in ticks.chunks(ticks.len().div_ceil(TIMELINE_LINES).max(1)) {
             let mut sum = Histogram::default();

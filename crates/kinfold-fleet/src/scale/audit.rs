@@ -18,6 +18,8 @@ use crate::history;
 
 /// How far past its window an acknowledgement may be seen and still be on time.
 const SLACK_MS: u64 = 100;
+/// A phone that stays online for this long after a save outlasts a failover, which may take 30 s.
+const STAYS_MS: u64 = 35_000;
 
 /// Checks what guardians hold and what recoveries restored. No phone goes online for it.
 pub async fn run(host: &Arc<Host>, stage: Stage) -> anyhow::Result<()> {
@@ -131,6 +133,11 @@ fn total_upload(figures: &mut PhaseFigures, batch: &Batch, scenario: &Scenario) 
     let wait_ms = end_ms.map_or(Histogram::NEVER, |end_ms| end_ms.saturating_sub(batch.at_ms));
     let wait = if batch.bytes > scenario.value_bytes { Wait::PhotoUpload } else { Wait::Upload };
     figures.trace(wait, batch.at_ms, wait_ms, scenario.tick_s);
+    if wait == Wait::Upload && batch.at_ms + STAYS_MS <= batch.wake_end_ms {
+        let in_wake = end_ms.is_some_and(|end_ms| end_ms <= batch.wake_end_ms);
+        let wait_ms = if in_wake { wait_ms } else { Histogram::NEVER };
+        figures.trace(Wait::UploadOnline, batch.at_ms, wait_ms, scenario.tick_s);
+    }
 }
 
 fn acknowledged(ledger: &Ledger, person: Person) -> impl Iterator<Item = &Batch> {

@@ -107,6 +107,8 @@ pub struct Batch {
     pub last: Head,
     /// When the owner saved.
     pub at_ms: u64,
+    /// When that wake was to end. 0 outside a load.
+    pub wake_end_ms: u64,
     /// Its floor, if that falls within the phase.
     pub floor: Option<Floor>,
     /// When a wake of a load showed that the relays had confirmed it.

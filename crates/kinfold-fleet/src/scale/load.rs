@@ -67,6 +67,7 @@ async fn live(
     phone: Phone,
 ) -> anyhow::Result<()> {
     let start_ms = clock::after(stage.start_ms, wake.window.start);
+    let wake_end_ms = clock::after(stage.start_ms, wake.window.end);
     if start_ms >= stage.start_ms.max(joined_ms) {
         host.meter().time(stage.number, Wait::HostLag, clock::now_ms().saturating_sub(start_ms));
     }
@@ -75,7 +76,7 @@ async fn live(
         if at_ms >= joined_ms {
             meanwhile(host, at_ms, host.await_upload(wake.phone, &phone)).await;
             let bytes = host.scenario().value_bytes;
-            let saves = Saves { phase: stage.number, count: 1, bytes, at_ms, floor };
+            let saves = Saves { phase: stage.number, count: 1, bytes, at_ms, wake_end_ms, floor };
             host.tolerate(act(host, wake.phone, &phone, deed, saves).await);
         }
     }
@@ -83,7 +84,7 @@ async fn live(
         host.await_upload(wake.phone, &phone).await?;
         host.check_catch_up(stage.number, wake.phone, &phone).await
     };
-    meanwhile(host, clock::after(stage.start_ms, wake.window.end), watch).await;
+    meanwhile(host, wake_end_ms, watch).await;
     Ok(())
 }
 

@@ -23,6 +23,8 @@ pub struct Saves {
     pub bytes: u32,
     /// When the owner meant to save.
     pub at_ms: u64,
+    /// When that wake is to end. 0 outside a load.
+    pub wake_end_ms: u64,
     /// Their floor, if it falls within the phase.
     pub floor: Option<Floor>,
 }
@@ -35,7 +37,7 @@ impl Host {
 
     /// Saves values, and returns whether the phone took them.
     pub async fn save(&self, place: Place, phone: &Phone, saves: Saves) -> anyhow::Result<bool> {
-        let Saves { phase, count, bytes, at_ms, floor } = saves;
+        let Saves { phase, count, bytes, at_ms, wake_end_ms, floor } = saves;
         let first = self.post.ledger().take_lines(place, count);
         let lines = || lines_from(first).take(count as usize);
         let item = |line| (self.key(place.person, line), history::value(line, bytes as usize));
@@ -63,7 +65,18 @@ impl Host {
         let Some(&last) = heads.last() else { return Ok(false) };
         let facts = heads.iter().map(|head| prefix(&head.fact)).collect();
         let (line, confirmed_ms, fate) = (first, None, None);
-        let batch = Batch { phase, line, bytes, facts, last, at_ms, floor, confirmed_ms, fate };
+        let batch = Batch {
+            phase,
+            line,
+            bytes,
+            facts,
+            last,
+            at_ms,
+            wake_end_ms,
+            floor,
+            confirmed_ms,
+            fate,
+        };
         self.post.write(Note::Saved(place, batch))?;
         Ok(true)
     }

@@ -112,6 +112,7 @@ pub enum Count {
 #[allow(missing_docs)]
 pub enum Wait {
     Upload,
+    UploadOnline,
     PhotoUpload,
     Acknowledgement,
     Floor,
@@ -121,6 +122,11 @@ pub enum Wait {
     Recovery,
     CatchUp,
     HostLag,
+}
+
+impl Wait {
+    /// Those that a report also shows by when they began.
+    pub const TRACED: [Self; 3] = [Self::Upload, Self::UploadOnline, Self::CatchUp];
 }
 
 /// Counts of milliseconds, each rounded up to two significant digits.

@@ -92,7 +92,8 @@ async fn pile_up(
             };
             let saved = here(&host.post.ledger()) as u32;
             for _ in saved..batches {
-                let saves = Saves { phase, count, bytes, at_ms: clock::now_ms(), floor: None };
+                let at_ms = clock::now_ms();
+                let saves = Saves { phase, count, bytes, at_ms, wake_end_ms: 0, floor: None };
                 if !host.save(place, &phone, saves).await? {
                     return Ok(0);
                 }
