@@ -80,5 +80,6 @@ Two cells, and cells of full size, were not run.
 The phones of one storm need 67 cores, and one machine has no delay between sites and no power to cut. So these need more machines again:
 
 1. Does one cell in three sites now carry 1,389 saves a second with 99% on time, and with them 667 returning guardians a second, also from cold?
+   If its machines' links are the limit, do two cells?
 2. What do the slowest 1% of saves wait when the primary's site loses power, unsynced writes included, or is cut off?
 3. Do four cells carry 3.5 times the load that one carries well? The steps must bracket the load at which a cell fills.
