@@ -20,6 +20,8 @@ use crate::{DiskError, Error, JournalId, Lane, Result, Time};
 
 /// Goods for more mailboxes than this are lengthy work, whose thread then saves them too.
 const UNSAVED_JOURNALS_MAX: usize = 4;
+/// A relay that is behind reads only so many of a link's heads at first, since they may show a backlog.
+const LOOK_JOURNALS: usize = 2;
 
 impl Visit {
     /// Whether a lost swap may still have it take goods again. Go on working until then, even once the
@@ -65,9 +67,9 @@ impl Visit {
     }
 
     /// The first backlog sends the link back in line, so a phone that is refused costs one mailbox,
-    /// or in a shared store one batch of heads.
+    /// or in a shared store two.
     pub(super) fn answer_put_off(&mut self, now: Time, blocking: Blocking) -> Result<bool> {
-        let (mut loaded_to, mut read_to) = (None, None);
+        let mut read_to = None;
         while let Some(&id) = self.put_off.keys().next()
             && !self.awaits_reader()
             && let need = if self.backlogs.is_empty() { Need::Look } else { Need::Load }
@@ -76,16 +78,15 @@ impl Visit {
         {
             if blocking == Blocking::Allowed && self.relay.depot.is_shared() && read_to < Some(id) {
                 let batches = self.put_off.iter().map(|(id, messages)| (*id, &messages[..]));
-                let batches = Vec::from_iter(batches.take(AHEAD_JOURNALS_MAX));
-                let last = batches.last().map(|(id, _)| *id);
-                if loaded_to < Some(id) {
-                    self.relay.load_ahead(&batches);
-                    loaded_to = last;
-                }
-                if need == Need::Load || !self.relay.gate.is_behind(now.monotonic_ms) {
-                    self.relay.read_ahead(&batches, &mut self.unread);
-                    read_to = loaded_to;
-                }
+                let is_first_look = need == Need::Look && read_to.is_none();
+                let count = match is_first_look && self.relay.gate.is_behind(now.monotonic_ms) {
+                    true => LOOK_JOURNALS,
+                    false => AHEAD_JOURNALS_MAX,
+                };
+                let batches = Vec::from_iter(batches.take(count));
+                self.relay.load_ahead(&batches);
+                self.relay.read_ahead(&batches, &mut self.unread);
+                read_to = batches.last().map(|(id, _)| *id);
             }
             if self.relay.is_out_of_reach(id) {
                 self.refuse_unreached(id);
