@@ -245,7 +245,7 @@ impl Shelf for CellShelf {
         &mut self,
         place: u32,
         later: impl Iterator<Item = (u32, u64)>,
-    ) -> Result<Vec<u8>, DiskError> {
+    ) -> Result<Bytes, DiskError> {
         let name = self.name(place).ok_or_else(damaged)?;
         let page = match self.at_hand(name) {
             Some(page) => page,
@@ -254,11 +254,11 @@ impl Shelf for CellShelf {
                 without_other_tasks(|| self.draft.store.read_leaf(name, later))?
             }
         };
-        Ok(content(&page).into())
+        Ok(page.slice_ref(content(&page)))
     }
 
-    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>> {
-        self.at_hand(self.name(place)?).map(|page| page[..page.len() - CHECKSUM_BYTES].into())
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Bytes> {
+        self.at_hand(self.name(place)?).map(|page| page.slice_ref(content(&page)))
     }
 
     fn wish(&self, leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {

@@ -5,6 +5,9 @@ use std::collections::BTreeMap;
 use super::Session;
 use crate::JournalId;
 
+/// Most answers are shorter.
+const BYTES_USUAL: usize = 1000;
+
 /// Whole messages about one journal. Until it is released or discarded, it counts against the link's
 /// bounds, and the journal's transfers wait.
 #[derive(Default)]
@@ -42,12 +45,15 @@ impl Asides {
 impl Session {
     /// Keeps all that is written from now on out of the frames. It must be about one journal.
     pub fn set_aside(&mut self) {
-        self.asides.open = Some(Aside::default());
+        self.asides.open = Some(Aside { bytes: Vec::with_capacity(BYTES_USUAL), is_page: false });
     }
 
     /// What was written about journal `id` since then, if anything was to be set aside.
     pub fn take_aside(&mut self, id: JournalId) -> Option<Aside> {
-        let aside = self.asides.open.take()?;
+        let mut aside = self.asides.open.take()?;
+        if aside.is_empty() {
+            aside.bytes = Vec::new();
+        }
         *self.asides.counts.entry(id).or_default() += 1;
         *self.asides.bytes_like(&aside) += aside.bytes.len();
         self.charge();

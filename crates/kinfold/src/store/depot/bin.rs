@@ -1,17 +1,16 @@
 //! An open bin: its head in memory, and the leaves that hold the rest of a large one.
 //!
-//! A leaf is a [`Page`] of rows, and no row of the head lies between its first key and its last. So
+//! A leaf is a [page](crate::store::page) of rows, and no row of the head lies between its first key and its last. So
 //! a change there first takes the whole leaf back into the head. The head's first layer starts with
 //! the list of leaves.
 
-use std::sync::Arc;
-
+use bytes::Bytes;
 use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor, Wish};
 use serde::{Deserialize, Serialize};
 
 use super::head::Head;
 use super::shelf::{Change, Shelf};
-use crate::store::page::{Page, encode, malformed, put_bytes};
+use crate::store::page::{encode, malformed, put_bytes, take_entry};
 
 /// A log's facts leave the head once it has this much of them, because a comparison or a receipt
 /// reads the whole head and needs none.
@@ -21,6 +20,10 @@ const HEAD_BYTES_FULL: usize = 128 << 10;
 /// Such a leaf has rows of one table. If a table has fewer than this, they stay in the head.
 const LEAF_BYTES_MIN: usize = 32 << 10;
 const LEAF_BYTES_FULL: usize = 128 << 10;
+/// About what the two lengths of a row take in a leaf.
+const LENGTHS_BYTES: usize = 4;
+/// Most layers are smaller.
+const LAYER_BYTES_USUAL: usize = 1000;
 /// Keys that agree in this many bytes are of one table.
 const TABLE_BYTES: usize = 6;
 
@@ -32,7 +35,7 @@ pub(crate) struct OpenBin<S: Shelf> {
     layer_bytes: Vec<usize>,
     leaves: Vec<Leaf>,
     /// The leaf that was read last, by its place on disk.
-    leaf_read: Option<(u32, Arc<Page>)>,
+    leaf_read: Option<(u32, Bytes)>,
     /// The keys and values of all rows: now, and at the last commit.
     held_bytes: u64,
     committed_bytes: u64,
@@ -96,21 +99,25 @@ impl<S: Shelf> OpenBin<S> {
         self.leaves.partition_point(|leaf| &leaf.last[..] < key)
     }
 
-    fn read_leaf(&mut self, index: usize, may_wait: bool) -> Result<Option<Arc<Page>>, DiskError> {
+    fn read_leaf(&mut self, index: usize, may_wait: bool) -> Result<Option<Bytes>, DiskError> {
         let place = self.leaves[index].place.ok_or_else(malformed)?;
         if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
             return Ok(Some(page.clone()));
         }
+        self.leaf_read = None;
         let log = self.bin.log_of(&self.leaves[index].first);
         let later = self.leaves[index + 1..]
             .iter()
             .take_while(|leaf| log.is_some_and(|log| leaf.first.starts_with(log)))
             .filter_map(Leaf::placed);
-        let bytes = match may_wait {
+        let page = match may_wait {
             true => Some(self.shelf.read_leaf(place, later)?),
             false => self.shelf.leaf_at_hand(place),
         };
-        let page = bytes.map(Page::parse).transpose()?.map(Arc::new);
+        let last = &self.leaves[index].last[..];
+        if page.as_ref().is_some_and(|it| rows_of(it).last().is_none_or(|(key, _)| key != last)) {
+            return Err(malformed());
+        }
         self.leaf_read = page.clone().map(|page| (place, page));
         Ok(page)
     }
@@ -133,14 +140,14 @@ impl<S: Shelf> OpenBin<S> {
             }
             drop(rows);
             let Some(page) = self.read_leaf(index, may_wait)? else { return Ok(false) };
-            let rows = page.entries_near(from).skip_while(|(key, _)| *key < from);
+            let rows = rows_of(&page).skip_while(|(key, _)| *key < from);
             let (mut shown, mut last_shown) = (0, &[][..]);
             let goes_on = rows.take_while(|(key, _)| *key < to).all(|(key, value)| {
                 (shown, last_shown) = (shown + 1, key);
                 visit(key, value)
             });
             // A leaf that was read through has been sent, and would only push heads out of the cache.
-            if shown > 1 && last_shown == self.leaves[index].last {
+            if (shown > 1 || goes_on) && last_shown == self.leaves[index].last {
                 self.leaf_read = None;
             }
             if !goes_on {
@@ -152,7 +159,7 @@ impl<S: Shelf> OpenBin<S> {
 
     /// Moves a leaf's rows into the head.
     fn take_leaf(&mut self, index: usize) -> Result<(), DiskError> {
-        for (key, value) in self.read_leaf(index, true)?.ok_or_else(malformed)?.entries_near(&[]) {
+        for (key, value) in rows_of(&self.read_leaf(index, true)?.ok_or_else(malformed)?) {
             self.head.set(key, Some(value));
         }
         self.leaves.remove(index);
@@ -192,17 +199,21 @@ impl<S: Shelf> OpenBin<S> {
                     continue;
                 }
             };
-            let (mut page, mut last, mut held_bytes) = (Vec::new(), first, 0);
+            let (mut page_bytes, mut last, mut held_bytes) = (0, first, 0);
             while let Some((key, value)) = rows.next_if(|(key, _)| {
-                page.len() < LEAF_BYTES_FULL
+                page_bytes < LEAF_BYTES_FULL
                     && key.starts_with(start)
                     && end.is_none_or(|end| *key < end)
             }) {
-                put_bytes(&mut page, key);
-                put_bytes(&mut page, value);
+                page_bytes += key.len() + value.len() + LENGTHS_BYTES;
                 (last, held_bytes) = (key, held_bytes + (key.len() + value.len()) as u64);
             }
-            if page.len() >= bytes_min {
+            if page_bytes >= bytes_min {
+                let mut page = Vec::with_capacity(page_bytes);
+                for (key, value) in self.head.rows(first).take_while(|(key, _)| *key <= last) {
+                    put_bytes(&mut page, key);
+                    put_bytes(&mut page, value);
+                }
                 sealed.push((
                     Leaf { first: first.into(), last: last.into(), held_bytes, place: None },
                     page,
@@ -234,7 +245,8 @@ impl<S: Shelf> OpenBin<S> {
 
     /// The layer that goes on top of the first `kept`.
     fn write_layer(&mut self, kept: usize) -> Vec<u8> {
-        let mut layer = if kept == 0 { encode(&self.leaves) } else { Vec::new() };
+        let mut layer =
+            if kept == 0 { encode(&self.leaves) } else { Vec::with_capacity(LAYER_BYTES_USUAL) };
         self.head.write_layer(kept, &mut layer);
         self.layer_bytes.splice(kept.., [layer.len()]);
         layer
@@ -278,7 +290,7 @@ impl<S: Shelf> Store for OpenBin<S> {
 
     fn memory_bytes(&self) -> usize {
         let listed = |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len();
-        let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.weight_bytes());
+        let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.len());
         size_of::<Self>()
             + self.head.memory_bytes()
             + self.leaves.iter().map(listed).sum::<usize>()
@@ -351,6 +363,10 @@ impl<S: Shelf> Drop for OpenBin<S> {
     fn drop(&mut self) {
         self.hold(self.committed_bytes);
     }
+}
+
+fn rows_of(mut leaf: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    std::iter::from_fn(move || take_entry(&mut leaf))
 }
 
 fn number(leaves: &mut [Leaf]) {

@@ -27,6 +27,8 @@ pub(super) struct Head {
 #[derive(Clone)]
 struct Version {
     key: Range<u32>,
+    /// The [`start_of`] its key, which spares a search most looks at bytes that no cache holds.
+    start: u64,
     value: Option<Range<u32>>,
     layer: u8,
 }
@@ -52,7 +54,8 @@ impl Head {
             let value =
                 if kind == DELETED { None } else { Some(place(take_bytes(&mut rest)?, rest)) };
             at = end - rest.len();
-            let (index, mut version) = (self.find(self.at(&key)), Version { key, value, layer: 0 });
+            let (index, start) = (self.find(self.at(&key)), start_of(self.at(&key)));
+            let mut version = Version { key, start, value, layer: 0 };
             if kind == PATCHED {
                 let old = self.versions.get(index)?.clone();
                 let value = patch::apply(self.at(&old.value?), self.at(&version.value?))?;
@@ -78,10 +81,10 @@ impl Head {
 
     /// Puts or deletes a row, and returns the length of the value that it had.
     pub fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Option<usize> {
-        let (index, layer) = (self.find(key), self.layers as u8);
+        let (index, start, layer) = (self.find(key), start_of(key), self.layers as u8);
         let old = self.versions.get(index).filter(|old| self.at(&old.key) == key).cloned();
         let key = old.as_ref().map_or_else(|| self.keep(key), |old| old.key.clone());
-        let version = Version { key, value: value.map(|value| self.keep(value)), layer };
+        let version = Version { key, start, value: value.map(|value| self.keep(value)), layer };
         match old.as_ref().is_some_and(|old| old.layer == layer) {
             true => self.versions[index] = version,
             false => self.versions.insert(index, version),
@@ -156,9 +159,12 @@ impl Head {
 
     /// The place of the first version whose key is not below `key`.
     fn find(&self, key: &[u8]) -> usize {
+        let start = start_of(key);
+        let is_below =
+            |it: &Version| it.start < start || (it.start == start && self.at(&it.key) < key);
         match self.versions.last() {
-            Some(last) if self.at(&last.key) < key => self.versions.len(),
-            _ => self.versions.partition_point(|version| self.at(&version.key) < key),
+            Some(last) if is_below(last) => self.versions.len(),
+            _ => self.versions.partition_point(is_below),
         }
     }
 
@@ -174,4 +180,10 @@ impl Head {
         self.bytes.extend_from_slice(bytes);
         (self.bytes.len() - bytes.len()) as u32..self.bytes.len() as u32
     }
+}
+
+/// The first eight bytes of a key, as a number. A greater key never has a smaller one.
+fn start_of(key: &[u8]) -> u64 {
+    let padded = || std::array::from_fn(|at| key.get(at).copied().unwrap_or(0));
+    u64::from_be_bytes(key.first_chunk().copied().unwrap_or_else(padded))
 }

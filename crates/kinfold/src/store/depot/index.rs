@@ -3,13 +3,13 @@
 //! A piece is a leaf, or a layer of a head. A record is an XXH3 of its header (8 bytes), the header's
 //! length as a varint, the [`Header`], and its pieces. Each piece ends in an XXH3 of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 
 use kinfold_core::{Bin, JournalId, PeerKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::store::page::{encode, put_bytes, take_bytes};
+use crate::store::page::{put_bytes, take_bytes};
 
 pub(super) const CHECKSUM_BYTES: usize = 8;
 /// The index is cut into this many parts, each with a lock.
@@ -124,10 +124,13 @@ impl Entry {
 }
 
 impl Header {
-    /// The start of its record, with room for the checksum.
+    /// The start of its record, with room for the checksum and the pieces.
     pub fn encode(&self) -> Vec<u8> {
-        let mut record = vec![0; CHECKSUM_BYTES];
-        put_bytes(&mut record, &encode(self));
+        let header = postcard::to_extend(self, Vec::with_capacity(128)).unwrap_or_default();
+        let piece_bytes: usize = self.piece_bytes.iter().map(|bytes| *bytes as usize).sum();
+        let mut record = Vec::with_capacity(2 * CHECKSUM_BYTES + header.len() + piece_bytes);
+        record.extend([0; CHECKSUM_BYTES]);
+        put_bytes(&mut record, &header);
         record
     }
 
@@ -172,24 +175,28 @@ impl Header {
             Piece { at: at - u64::from(bytes), bytes }
         };
         let added = Vec::from_iter(self.piece_bytes.iter().map(place));
-        let old = shard.remove(&self.name);
-        let (leaves, layers) = old.as_ref().map_or((&[][..], &[][..]), Entry::split);
+        let place = shard.entry(self.name);
+        let old = match &place {
+            btree_map::Entry::Occupied(old) => Some(old.get()),
+            btree_map::Entry::Vacant(_) => None,
+        };
+        let (leaves, layers) = old.map_or((&[][..], &[][..]), Entry::split);
         let entry = match (&self.action, added.split_last()) {
             (Action::Commit(commit), Some((layer, new_leaves))) => {
                 let mut new_leaves = new_leaves.iter();
                 let leaf = |old: &Option<u32>| {
                     old.map_or_else(|| new_leaves.next(), |old| leaves.get(old as usize))
                 };
-                let mut pieces = match &commit.leaves {
-                    Some(listed) => listed.iter().filter_map(leaf).copied().collect(),
-                    None => leaves.to_vec(),
-                };
+                let listed = commit
+                    .leaves
+                    .as_ref()
+                    .map(|it| Vec::from_iter(it.iter().filter_map(leaf).copied()));
                 let kept = &layers[..layers.len().min(commit.kept.into())];
-                pieces.extend(kept.iter().chain([layer]));
+                let pieces = [listed.as_deref().unwrap_or(leaves), kept, &[*layer]].concat().into();
                 let (held_bytes, layers) = (commit.held_bytes, kept.len() as u8 + 1);
-                Some(Entry { state, held_bytes, pieces: pieces[..].into(), layers })
+                Some(Entry { state, held_bytes, pieces, layers })
             }
-            (Action::Move(from), Some((new, _))) => old.clone().map(|mut entry| {
+            (Action::Move(from), Some((new, _))) => old.cloned().map(|mut entry| {
                 entry.pieces.iter_mut().filter(|old| old.at == *from).for_each(|old| *old = *new);
                 entry
             }),
@@ -199,9 +206,14 @@ impl Header {
             entry.as_ref().map_or(Vec::new(), |it| it.pieces.iter().map(|it| it.at).collect());
         kept.sort_unstable();
         let is_dropped = |piece: &Piece| kept.binary_search(&{ piece.at }).is_err();
-        let dropped = old.into_iter().flat_map(|old| old.pieces).filter(is_dropped).collect();
+        let dropped =
+            old.into_iter().flat_map(|old| &old.pieces).copied().filter(is_dropped).collect();
         let state = entry.as_ref().map_or(0, |entry| entry.state);
-        shard.extend(entry.map(|entry| (self.name, entry)));
+        match (entry, place) {
+            (Some(entry), place) => _ = place.insert_entry(entry),
+            (None, btree_map::Entry::Occupied(old)) => drop(old.remove()),
+            (None, btree_map::Entry::Vacant(_)) => {}
+        }
         Outcome { state, added, dropped }
     }
 }

@@ -1,7 +1,9 @@
 //! The [`Shelf`] of a bin whose pieces are in a folder's log.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use kinfold_core::{Bin, DiskError};
 
 use super::index::Commit;
@@ -10,18 +12,22 @@ use super::{Change, OpenBin, Shared, Shelf};
 /// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
 /// have rows rewritten more often: see journal/relay-store.md.
 const LAYERS_MAX: usize = 6;
+const AHEAD_LEAVES_MAX: usize = 8;
 
 pub(super) struct Logged {
     depot: Arc<Shared>,
     bin: Bin,
     /// The last commit's state, or 0.
     state: u32,
+    /// The leaf after the last that it has waited for, and those that the disk has been asked for.
+    next_place: u32,
+    asked: Range<u32>,
 }
 
 impl Logged {
     pub fn open(depot: Arc<Shared>, bin: Bin) -> Result<OpenBin<Self>, DiskError> {
         let (state, held_bytes, layers) = depot.read_head(bin)?;
-        OpenBin::open(Self { depot, bin, state }, bin, held_bytes, &layers)
+        OpenBin::open(Self::new(depot, bin, state), bin, held_bytes, &layers)
     }
 
     pub fn open_at_hand(depot: Arc<Shared>, bin: Bin) -> Option<OpenBin<Self>> {
@@ -29,7 +35,11 @@ impl Logged {
             depot.peek(bin, |it| Some((it.state, it.held_bytes, it.split().1.to_vec())))?;
         let layers = layers.into_iter().map(|piece| depot.read_at_hand(bin, piece));
         let layers = layers.collect::<Option<Vec<_>>>()?;
-        OpenBin::open(Self { depot, bin, state }, bin, held_bytes, &layers).ok()
+        OpenBin::open(Self::new(depot, bin, state), bin, held_bytes, &layers).ok()
+    }
+
+    fn new(depot: Arc<Shared>, bin: Bin, state: u32) -> Self {
+        Self { depot, bin, state, next_place: u32::MAX, asked: 0..0 }
     }
 }
 
@@ -47,14 +57,22 @@ impl Shelf for Logged {
     fn read_leaf(
         &mut self,
         place: u32,
-        _: impl Iterator<Item = (u32, u64)>,
-    ) -> Result<Vec<u8>, DiskError> {
-        self.depot.read_leaf(self.bin, self.state, place)
+        later: impl Iterator<Item = (u32, u64)>,
+    ) -> Result<Bytes, DiskError> {
+        // Only the second leaf in a row shows a backlog.
+        if std::mem::replace(&mut self.next_place, place + 1) == place {
+            for (place, _) in later.take(AHEAD_LEAVES_MAX).filter(|it| !self.asked.contains(&it.0))
+            {
+                self.depot.log.ask_for(self.depot.peek(self.bin, |it| it.leaf(self.state, place)));
+            }
+            self.asked = place..place + 1 + AHEAD_LEAVES_MAX as u32;
+        }
+        self.depot.read_leaf(self.bin, self.state, place).map(Bytes::from)
     }
 
-    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>> {
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Bytes> {
         let piece = self.depot.peek(self.bin, |entry| entry.leaf(self.state, place))?;
-        self.depot.read_at_hand(self.bin, piece)
+        self.depot.read_at_hand(self.bin, piece).map(Bytes::from)
     }
 
     fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError> {

@@ -15,6 +15,7 @@
 //! | `purging` | nothing; it says that a purge has yet to end |
 
 mod bin;
+mod cached;
 mod cleaning;
 mod gathered;
 mod head;
@@ -207,6 +208,7 @@ impl Shared {
         let (state, held_bytes) = (entry.state, entry.held_bytes);
         let layers = Vec::from_iter(entry.split().1.iter().map(|it| (self.log.find(it.at), *it)));
         drop(shard);
+        self.log.ask_for(layers.iter().skip(1).map(|(_, piece)| *piece));
         let layers =
             layers.iter().map(|(segment, piece)| self.read(name, segment.as_ref(), *piece));
         Ok((state, held_bytes, layers.collect::<Result<_, _>>()?))

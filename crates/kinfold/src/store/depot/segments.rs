@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use kinfold_core::DiskError;
 use parking_lot::{Mutex, RwLock};
 
+use super::cached;
 use super::gathered::Gathered;
 use super::index::Piece;
 use super::reserve::Reserve;
@@ -134,7 +135,14 @@ impl Segments {
     /// The same, if that neither waits nor fails.
     pub fn read_at_hand(&self, piece: Piece) -> Option<Vec<u8>> {
         let segment = self.find(piece.at).filter(|_| !self.gathered.may_have(piece.at))?;
-        read_cached(&segment.file, piece.at - segment.start, piece.bytes as usize)
+        cached::read(&segment.file, piece.at - segment.start, piece.bytes as usize)
+    }
+
+    /// Says that these pieces will soon be read.
+    pub fn ask_for(&self, pieces: impl IntoIterator<Item = Piece>) {
+        for Piece { at, bytes } in pieces {
+            self.find(at).inspect(|it| cached::ask_for(&it.file, at - it.start, bytes));
+        }
     }
 
     /// Writes a byte that a replay steps over.
@@ -250,21 +258,6 @@ impl Segment {
         let bytes = (self.end() - at) as usize;
         self.sectors.read_around_damage(&self.file, &self.path, bytes, at - self.start)
     }
-}
-
-/// Bytes that the kernel has in its cache.
-#[cfg(target_os = "linux")]
-fn read_cached(file: &File, offset: u64, bytes: usize) -> Option<Vec<u8>> {
-    use rustix::io::{ReadWriteFlags, preadv2};
-
-    let mut buffer = vec![0; bytes];
-    let parts = &mut [std::io::IoSliceMut::new(&mut buffer)];
-    (preadv2(file, parts, offset, ReadWriteFlags::NOWAIT) == Ok(bytes)).then_some(buffer)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_cached(_: &File, _: u64, _: usize) -> Option<Vec<u8>> {
-    None
 }
 
 fn name_of(start: u64) -> String {

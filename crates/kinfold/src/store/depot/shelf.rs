@@ -3,6 +3,7 @@
 //! A shelf knows a bin only as numbered leaves and a stack of layers. What they hold is the business of
 //! [`OpenBin`](super::OpenBin).
 
+use bytes::Bytes;
 use kinfold_core::{DiskError, Wish};
 
 pub(crate) trait Shelf: Send {
@@ -20,10 +21,10 @@ pub(crate) trait Shelf: Send {
         &mut self,
         place: u32,
         later: impl Iterator<Item = (u32, u64)>,
-    ) -> Result<Vec<u8>, DiskError>;
+    ) -> Result<Bytes, DiskError>;
 
     /// The same, if that neither waits nor fails.
-    fn leaf_at_hand(&mut self, place: u32) -> Option<Vec<u8>>;
+    fn leaf_at_hand(&mut self, place: u32) -> Option<Bytes>;
 
     /// What to fetch ahead of reading the first of these leaves, each with its place and size.
     fn wish(&self, _leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
