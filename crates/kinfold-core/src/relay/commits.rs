@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 
 use super::cache::Shared;
 use super::checkout::{Checkout, Stake, Tick};
-use super::{Cell, Committed, Mailboxes, Swap, lock};
+use super::{Cell, Committed, Mailboxes, Swap, Swapped, lock};
 use crate::{DiskError, Error, JournalId, Result, Time};
 
 /// A disk that takes longer over a sync counts as hung. Phones are then better off without this relay.
@@ -19,9 +19,12 @@ const PROBE_MS: u64 = 250;
 /// relay lets work gather for this long between the commits of one cell.
 const BURST_COMMITS: u64 = 8;
 const PACE_MS: u64 = 10;
-/// After a commit of several mailboxes it waits for longer. A few phones that race for one head are not slowed.
+/// After a commit of several mailboxes it waits for longer.
 const MAILBOX_PACE_MS: u64 = 5;
-const PACE_MS_MAX: u64 = 25;
+const PACE_MS_MAX: u64 = 50;
+/// But not if more than one in so many had been changed by another relay. Their members are then online together, so
+/// each save waits for four commits, and a longer wait would lose more swaps.
+const LIVELY_SHARE: usize = 4;
 /// Slower commits count as taking this long, so that no mailbox rests until its phones are told `busy`.
 const COMMIT_MS_MAX: u64 = 100;
 
@@ -213,9 +216,7 @@ impl Mailboxes {
             queue.is_urged &= queue.began_ms.is_some();
             (queue.began_ms.is_none() && queue.is_needed()).then(|| {
                 queue.began_ms = Some(now.monotonic_ms);
-                let pace_ms =
-                    (queue.joined.len() as u64 * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX);
-                queue.paced_ms = queue.paced_ms.max(now.monotonic_ms) + pace_ms;
+                queue.paced_ms = queue.paced_ms.max(now.monotonic_ms);
                 if let Some(at_ms) = queue.followed_ms.take() {
                     queue.commit_ms = now.monotonic_ms.saturating_sub(at_ms);
                 }
@@ -265,7 +266,9 @@ impl Mailboxes {
 
     pub(super) fn end_round(&self, Round { cell, joined, began_at, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
+        let pace_ms = answer.as_ref().map_or(PACE_MS, |it| pace_ms_after(&it.swapped));
         let before = self.commits.with(cell, |queue| {
+            queue.paced_ms += pace_ms;
             queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
             std::mem::replace(&mut queue.failed_ms, failed_ms)
         });
@@ -283,6 +286,12 @@ impl Mailboxes {
         }
         self.hear(&[]);
     }
+}
+
+fn pace_ms_after(swapped: &[Swapped]) -> u64 {
+    let lost = swapped.iter().filter(|it| matches!(it, Swapped::Lost(_))).count();
+    let mailboxes = if lost * LIVELY_SHARE > swapped.len() { 0 } else { swapped.len() as u64 };
+    (mailboxes * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX)
 }
 
 /// Whether the error says only that something has to be tried again.

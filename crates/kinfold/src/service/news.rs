@@ -16,7 +16,7 @@ const HEADS_PER_PAYLOAD: usize = 128;
 /// Further news is dropped while this much waits.
 const WAITING_MAX: usize = 16_384;
 /// Each message wakes every relay. So each relay waits this long between two, times the number of relays.
-pub const GAP_PER_RELAY: Duration = Duration::from_millis(4);
+pub const GAP_PER_RELAY: Duration = Duration::from_millis(1);
 
 /// The heads that this relay has changed, with their counts, until it has told of them.
 #[derive(Default)]
