@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::checkout::{Outcome, Stake, Tick};
-use super::{CELL_WAIT_MS, Mailboxes};
+use super::{CELL_WAIT_MS, Inbox, Mailboxes};
 use crate::sync::{Aside, Session};
 use crate::wire::Message;
 use crate::{Counters, JournalId};
@@ -32,6 +32,8 @@ pub(super) struct Part {
     pub cause: Cause,
     /// News that came after it, and must not overtake it.
     pub news: Vec<u8>,
+    /// Whether its stake will wake the link.
+    pub is_watched: bool,
 }
 
 /// What a part answers, so that it can be done again.
@@ -74,6 +76,11 @@ impl Cause {
 }
 
 impl Part {
+    /// Whether it only keeps its frame from being confirmed.
+    fn is_silent(&self) -> bool {
+        self.said.is_empty() && self.news.is_empty() && !self.cause.has_question
+    }
+
     fn holds(&self) -> bool {
         let holds = |it: &Arc<Stake>| it.outcome().is_some_and(|it| it.holds_for(self.came_at));
         self.stake.as_ref().is_none_or(holds)
@@ -107,7 +114,8 @@ impl Held {
 
     /// Where to append news of journal `id`.
     pub fn writer<'a>(&'a mut self, session: &'a mut Session, id: JournalId) -> &'a mut Vec<u8> {
-        match self.parts.get_mut(&id).and_then(VecDeque::back_mut) {
+        let speaking = self.parts.get_mut(&id).filter(|parts| !parts.iter().all(Part::is_silent));
+        match speaking.and_then(VecDeque::back_mut) {
             Some(last) => &mut last.news,
             None => session.writer(id),
         }
@@ -184,12 +192,24 @@ impl Held {
         self.refused.insert(id);
     }
 
-    /// Has the cells commit for the parts that the phone waits for, or for `all`.
-    pub fn urge(&self, relay: &Mailboxes, session: &Session, all: bool) {
-        for (id, parts) in &self.parts {
-            let says_any = |part: &Part| !part.said.is_empty() || !part.news.is_empty();
-            if all || parts.iter().any(says_any) || session.is_sending(*id) {
-                parts.iter().flat_map(|part| &part.stake).for_each(|stake| _ = relay.urge(stake));
+    /// Has the cells commit for the parts that the phone waits for, or for `all`, and then wake the link.
+    /// The other parts go whenever it next works.
+    pub fn urge(
+        &mut self,
+        relay: &Mailboxes,
+        (session, inbox): (&Session, &Arc<Inbox>),
+        all: bool,
+    ) {
+        for (id, parts) in &mut self.parts {
+            if !all && parts.iter().all(Part::is_silent) && !session.is_sending(*id) {
+                continue;
+            }
+            for Part { stake, is_watched, .. } in parts {
+                let Some(stake) = stake else { continue };
+                if !std::mem::replace(is_watched, true) {
+                    stake.tell(inbox);
+                }
+                relay.urge(stake);
             }
         }
     }

@@ -229,7 +229,8 @@ impl Visit {
         session.lend_credit(self.uploading.is_waiting());
         let is_awaited =
             session.expected_ms().is_some_and(|at_ms| at_ms <= now_ms) || !self.takes_frames();
-        self.held.urge(&self.relay, &self.session, is_awaited || self.relay.depot.is_shared());
+        let link = (&self.session, &self.inbox);
+        self.held.urge(&self.relay, link, is_awaited || self.relay.depot.is_shared());
         let mut frames = self.session.take_frames(now_ms, &mut self.counters);
         self.answered_ms = now_ms;
         self.is_over |= self.stall_ms().is_some_and(|at_ms| at_ms <= now_ms)

@@ -23,9 +23,14 @@ fn receipts_from(world: &World, phone: usize) -> Vec<usize> {
 #[test]
 fn a_save_reaches_the_guardians_before_the_relay_syncs() {
     let mut world = World::new(1);
+    world.only(&[OWNER, GUARDIANS[0]]);
+    world.frames.clear();
     let syncs = world.counters(RELAY).store_commits;
-    let save = world.put(OWNER, "note", b"new");
-    run_until(&mut world, |world| world.fact_ids(GUARDIANS[0]).contains(&save.fact));
+    // The second does not wait for the receipt of the first either.
+    for count in 1..=2 {
+        world.put(OWNER, "note", b"new");
+        run_until(&mut world, |world| receipts_from(world, GUARDIANS[0]).len() == count);
+    }
     assert_eq!(world.counters(RELAY).store_commits, syncs);
 }
 

@@ -292,9 +292,12 @@ impl Visit {
         let said = session.take_aside(id);
         let Err(error) = served else {
             if let Some(said) = said {
-                let stake = mailbox.take_stake().inspect(|stake| stake.tell(inbox));
-                let (came_at, news) = (self.came_at, Vec::new());
-                held.add(session, id, Part { said, stake, came_at, cause, news });
+                let (stake, came_at, news) = (mailbox.take_stake(), self.came_at, Vec::new());
+                held.add(
+                    session,
+                    id,
+                    Part { said, stake, came_at, cause, news, is_watched: false },
+                );
             }
             // Or the one thread that commits would have to save every mailbox.
             return match blocking {
