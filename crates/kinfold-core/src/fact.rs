@@ -112,17 +112,16 @@ impl Run {
 
     /// The hash of the fact after those of `ids`.
     pub fn next_id(&self, journal: JournalId, ids: &[FactId]) -> FactId {
-        let mut hasher = blake3::Hasher::new_keyed(b"kinfold 1 fact..................");
-        match ids.last() {
-            Some(previous) => hasher.update(&previous.0),
-            None if self.first > 1 => hasher.update(&self.previous.0),
-            None => hasher.update(&Hash::of("kinfold 1 log", &(journal, self.log)).0),
+        let previous = match ids.last() {
+            Some(previous) => previous.0,
+            None if self.first > 1 => self.previous.0,
+            None => Hash::of("kinfold 1 log", &(journal, self.log)).0,
         };
-        hasher.update(&self.bodies[ids.len()].hash().0);
-        if ids.is_empty() && self.names_others() {
-            hasher.update(&Hash::of("kinfold 1 parents", &(&self.parents, &self.base)).0);
-        }
-        FactId(hasher.finalize().into())
+        let parents = (ids.is_empty() && self.names_others())
+            .then(|| Hash::of("kinfold 1 parents", &(&self.parents, &self.base)).0);
+        let parts = [previous, self.bodies[ids.len()].hash().0, parents.unwrap_or_default()];
+        let parts = &parts[..2 + usize::from(parents.is_some())];
+        FactId(blake3::keyed_hash(b"kinfold 1 fact..................", parts.as_flattened()).into())
     }
 
     pub fn names_others(&self) -> bool {

@@ -232,7 +232,8 @@ impl RowKey {
     }
 
     pub fn new(number: u64, table: Table) -> Self {
-        Self::journal(number).bytes(&[table as u8])
+        let [_, _, _, a, b, c, d, e] = number.to_be_bytes();
+        [a, b, c, d, e, table as u8][..].into()
     }
 
     pub fn number(self, part: u64) -> Self {
@@ -243,6 +244,7 @@ impl RowKey {
         self.bytes(&(part as u32).to_be_bytes())
     }
 
+    #[inline]
     pub fn bytes(mut self, part: &[u8]) -> Self {
         self.0.extend_from_slice(part);
         self

@@ -13,7 +13,7 @@ impl Journal {
         author: SeatKey,
         device: Option<SeatKey>,
     ) -> Result<Option<L>> {
-        if self.root.recent.iter().all(|item| item.slot.kind != Kind::Envelope(L::TOPIC)) {
+        if !self.has_recent(Kind::Envelope(L::TOPIC)) {
             return Ok(None);
         }
         let said = self.statement(rows, L::TOPIC.slot(author, device))?;

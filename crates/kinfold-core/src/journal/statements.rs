@@ -56,6 +56,11 @@ impl Journal {
         items.map(|item| rows.need(&self.slot_key(item.slot))).collect()
     }
 
+    /// Whether any statement of `kind` is held that is not on a shelf.
+    pub fn has_recent(&self, kind: Kind) -> bool {
+        self.root.recent.iter().any(|item| item.slot.kind == kind)
+    }
+
     /// Whether the phone in a holder's `seat` has been removed by its own owner.
     pub fn is_revoked(&self, seat: SeatKey) -> bool {
         let mut revoked = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Revoked);

@@ -6,7 +6,7 @@ use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
 use crate::node::home::heard::Step;
 use crate::proposal::{Change, ProposalId};
-use crate::statement::{Body, Statement};
+use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
 use crate::{Result, SeatKey};
@@ -68,6 +68,9 @@ impl Guardian<'_> {
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
     /// A newcomer that has resigned says that it is not, and so does a guardian whose share does not open.
     pub(in crate::node) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
+        if !journal.has_recent(Kind::Proposal) {
+            return Ok(());
+        }
         let (poll, epoch) = (journal.poll(&mut self.home.rows)?, journal.epoch.number);
         for (id, proposal) in &poll.proposals {
             let Some(Change::Deal { circle, deal, heads }) = proposal.change() else { continue };

@@ -92,6 +92,9 @@ impl Net {
             home.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
         self.confirm_home(home, id)?;
+        if self.needs_no_plan(home, id) {
+            return Ok(());
+        }
         while let tried = &self.topics[&id].mailboxes
             && tried.iter().all(|mailbox| self.has_failed(*mailbox))
             && let Some(spare) = self.next_spare(home, id, tried)
@@ -163,6 +166,22 @@ impl Net {
         }
         self.topics.entry(id).or_default().wanted = wanted;
         Ok(())
+    }
+
+    /// Whether the journal wants only listed mailboxes, and has asked each on its only link with no trouble.
+    fn needs_no_plan(&self, home: &Home, id: JournalId) -> bool {
+        let topic = &self.topics[&id];
+        let is_served = |key: &PeerKey| {
+            let Some([link]) = self.peers.get(key).map(|peer| &peer.links[..]) else {
+                return false;
+            };
+            let channel = topic.channels.iter().find(|it| it.link == *link);
+            channel.is_some_and(|it| !it.is_unasked() && !it.is_unfit && it.trouble.is_none())
+        };
+        home.config.direct != Direct::Always
+            && (!topic.wanted.is_empty() && topic.wanted == topic.mailboxes)
+            && topic.mailboxes.iter().all(is_served)
+            && home.keeper.record(id).is_ok_and(|record| record.mailboxes.is_empty())
     }
 
     /// Compares the journal again with every peer, because this phone's own part in it changed.

@@ -43,6 +43,10 @@ impl Owner<'_> {
         let before = before.filter(|it| it.seat == seat);
         let before = before.unwrap_or(Marks { seat, small: None, whole: None });
         self.reader(journal).complete = Some(before);
+        let challenged = self.home.keeper.record(journal.id)?.device.challenged;
+        if before.whole == Some(challenged) {
+            return Ok(());
+        }
         let proofs = journal.root.recent.iter().filter(|item| item.slot.kind == Kind::Proof);
         let seen = Some(proofs.map(|item| item.id).fold(0, u64::wrapping_add));
         if self.reader(journal).proofs_used == seen {

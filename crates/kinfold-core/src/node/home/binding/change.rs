@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
 use super::Keeper;
-use crate::ids::{decode, encode};
+use crate::ids::{decode, encode_into};
 use crate::node::home::record::{Own, Record};
 use crate::{JournalId, patch};
+
+/// Few records are longer.
+const RECORD_BYTES: usize = 2 << 10;
 
 /// Records as they are encoded. One that does not exist is empty.
 pub(super) type Encoded = BTreeMap<JournalId, Vec<u8>>;
@@ -52,7 +55,7 @@ impl Keeper {
     /// What has changed since the vault last got its records.
     pub(super) fn take_change(&mut self, has_own: bool) -> Change {
         let records = std::mem::take(&mut self.unchanged).into_iter().filter_map(|(id, old)| {
-            let new = encode(self.bound.records.get(&id)?);
+            let new = encode_record(self.bound.records.get(&id)?);
             let patch = patch::make(&old, &new).map(|it| Difference::Patch(it.into()));
             Some((id, patch.unwrap_or(Difference::Whole(new.into()))))
         });
@@ -66,7 +69,13 @@ pub(super) fn remember<'a>(
     records: &BTreeMap<JournalId, Record>,
     id: JournalId,
 ) -> &'a mut Vec<u8> {
-    encoded.entry(id).or_insert_with(|| records.get(&id).map(encode).unwrap_or_default())
+    encoded.entry(id).or_insert_with(|| records.get(&id).map(encode_record).unwrap_or_default())
+}
+
+fn encode_record(record: &Record) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(RECORD_BYTES);
+    encode_into(&mut bytes, record);
+    bytes
 }
 
 pub(super) fn decode_all(encoded: Encoded) -> Option<Vec<(JournalId, Record)>> {
