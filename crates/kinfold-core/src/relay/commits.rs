@@ -22,9 +22,11 @@ const PACE_MS: u64 = 10;
 /// After a commit of several mailboxes it waits for longer.
 const MAILBOX_PACE_MS: u64 = 5;
 const PACE_MS_MAX: u64 = 50;
-/// But not if more than one in so many had been changed by another relay. Their members are then online together, so
+/// But not while more than one in so many have been changed by another relay. Their members are then online together, so
 /// each save waits for four commits, and a longer wait would lose more swaps.
-const LIVELY_SHARE: usize = 4;
+const LIVELY_SHARE: i64 = 4;
+/// That is judged by about so many of the last mailboxes. One commit mostly has either news or the answers to it.
+const LIVELY_MAILBOXES: i64 = 100;
 /// Slower commits count as taking this long, so that no mailbox rests until its phones are told `busy`.
 const COMMIT_MS_MAX: u64 = 100;
 
@@ -52,6 +54,8 @@ struct Queue {
     failed_ms: Option<u64>,
     /// When all commits so far would have begun, at the pace that is allowed.
     paced_ms: u64,
+    /// It is positive while more than one mailbox in [`LIVELY_SHARE`] has been changed by other relays.
+    liveliness: i64,
     /// When the last commit began, if the next was due as it ended. And the last such time between two.
     followed_ms: Option<u64>,
     commit_ms: u64,
@@ -93,6 +97,15 @@ impl Commits {
 }
 
 impl Queue {
+    /// Counts a commit against the pace.
+    fn pace(&mut self, swapped: &[Swapped]) {
+        let lost = swapped.iter().filter(|it| matches!(it, Swapped::Lost(_))).count();
+        let change = lost as i64 * LIVELY_SHARE - swapped.len() as i64;
+        self.liveliness = (self.liveliness + change).clamp(-LIVELY_MAILBOXES, LIVELY_MAILBOXES);
+        let mailboxes = if self.liveliness > 0 { 0 } else { swapped.len() as u64 };
+        self.paced_ms += (mailboxes * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX);
+    }
+
     fn is_needed(&self) -> bool {
         !self.joined.is_empty() || self.failed_ms.is_some()
     }
@@ -266,9 +279,8 @@ impl Mailboxes {
 
     pub(super) fn end_round(&self, Round { cell, joined, began_at, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
-        let pace_ms = answer.as_ref().map_or(PACE_MS, |it| pace_ms_after(&it.swapped));
         let before = self.commits.with(cell, |queue| {
-            queue.paced_ms += pace_ms;
+            queue.pace(answer.as_ref().map_or(&[], |it| &it.swapped));
             queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
             std::mem::replace(&mut queue.failed_ms, failed_ms)
         });
@@ -286,12 +298,6 @@ impl Mailboxes {
         }
         self.hear(&[]);
     }
-}
-
-fn pace_ms_after(swapped: &[Swapped]) -> u64 {
-    let lost = swapped.iter().filter(|it| matches!(it, Swapped::Lost(_))).count();
-    let mailboxes = if lost * LIVELY_SHARE > swapped.len() { 0 } else { swapped.len() as u64 };
-    (mailboxes * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX)
 }
 
 /// Whether the error says only that something has to be tried again.

@@ -15,8 +15,8 @@ use tokio::sync::Notify;
 const HEADS_PER_PAYLOAD: usize = 128;
 /// Further news is dropped while this much waits.
 const WAITING_MAX: usize = 16_384;
-/// Each message wakes every relay. So each relay waits this long between two, times the number of relays.
-pub const GAP_PER_RELAY: Duration = Duration::from_millis(1);
+/// Each message wakes every relay. All of them together are woken this often for one cell, at most.
+const WAKES_PER_S: u32 = 8_000;
 
 /// The heads that this relay has changed, with their counts, until it has told of them.
 #[derive(Default)]
@@ -40,6 +40,11 @@ impl Outbox {
         let encode = |heads| BASE64_NOPAD.encode(&crate::store::encode(&heads));
         heads.chunks(HEADS_PER_PAYLOAD).map(encode).collect()
     }
+}
+
+/// How long each of so many `relays` waits between two messages.
+pub fn gap(relays: u32) -> Duration {
+    Duration::from_secs(1) * relays * relays / WAKES_PER_S
 }
 
 /// `None` for anything else, which is the operator's call to read the cell's tables again.

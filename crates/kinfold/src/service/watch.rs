@@ -159,7 +159,7 @@ impl Watch<'_> {
             if session.socket.run(wait).await? {
                 let sql = "select from unnest($1::text[]) payload, pg_notify('kinfold', payload)";
                 session.rows(sql, &[&self.cell.outbox.take_payloads()]).await?;
-                tell_at = Instant::now() + news::GAP_PER_RELAY * relays as u32;
+                tell_at = Instant::now() + news::gap(relays as u32);
             } else {
                 schema::refuse_newer(&mut session).await?;
                 let has_lease = self.tend_lease(&mut session, has_lease).await?;
