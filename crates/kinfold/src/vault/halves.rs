@@ -18,7 +18,7 @@ use super::origin::Place;
 use super::reading::Reading;
 use super::slot::Slot;
 use crate::drive::Drive;
-use crate::folder::{At, Inode, lay_out, unless_full, without_read_ahead};
+use crate::folder::{At, Inode, lay_out, unless_full, without_access_times, without_read_ahead};
 
 /// Halves are whole blocks, so that the loss of one never hits both. The largest blocks are those of
 /// F2FS under Android's pages of 16 KiB.
@@ -74,7 +74,11 @@ impl Halves {
     /// its log.
     pub fn read(drive: &Drive, path: &Path, named: u64) -> Result<(Self, Newest), DiskError> {
         let file = File::options().read(true).write(true).open(path);
-        let mut halves = Self::new(file.and_then(without_read_ahead).at(path)?, drive, path)?;
+        let mut halves = Self::new(
+            file.map(without_access_times).and_then(without_read_ahead).at(path)?,
+            drive,
+            path,
+        )?;
         halves.half_bytes = halves.file.metadata().at(path)?.len() as usize / 2;
         let mut file =
             Reading { file: &halves.file, half_bytes: halves.half_bytes, failure: Ok(()) };
