@@ -26,8 +26,6 @@ use crate::folder::Folder;
 /// A commit syncs only the first.
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
 const PREFIX_BYTES: usize = 12;
-/// An opening reads this far past the records that it has found.
-const AHEAD_BYTES: usize = 16 << 10;
 
 pub(super) struct Log {
     file: LogFile,
@@ -56,44 +54,35 @@ impl Log {
         may_have_failed: bool,
     ) -> Result<(Self, Recent), DiskError> {
         let [file, copy] = FILES.map(|name| LogFile::open(folder.path().join(name)));
-        let files = [file?, copy?];
-        let mut found = files.each_ref().map(|it| Vec::with_capacity(it.length as usize));
-        let ahead = if may_have_failed { [usize::MAX; 2] } else { [AHEAD_BYTES, 0] };
-        let (mut recent, mut seed, mut end, mut is_first_whole) =
-            (Recent::default(), edition, 0, true);
-        let mut source = 0;
-        while let Some(bytes) = found.get_mut(source) {
-            let wanted = record_end(bytes, end);
-            if bytes.len() < wanted.min(files[source].length as usize) {
-                files[source].read_on(sectors, bytes, wanted.saturating_add(ahead[source]))?;
-            } else if let Some(checksum) = bytes.get(end..wanted).and_then(|it| checksum(it, seed))
-            {
-                recent.replay(&bytes[end + PREFIX_BYTES..wanted]).ok_or_else(malformed)?;
-                if let (1, [first, second]) = (source, &mut found) {
-                    first.resize(first.len().max(wanted), 0);
-                    first[end..wanted].copy_from_slice(&second[end..wanted]);
-                    is_first_whole = false;
-                }
-                (seed, end, source) = (checksum, wanted, 0);
-            } else {
-                source += 1;
+        let (file, mut copy, mut recent) = (file?, copy?, Recent::default());
+        let mut records = Vec::with_capacity(file.length as usize);
+        let (mut seed, mut end, mut is_whole) = (edition, 0, true);
+        let is_end_clear = loop {
+            file.read_on(sectors, &mut records, end + PREFIX_BYTES)?;
+            let next = record_end(&records, end);
+            file.read_on(sectors, &mut records, next)?;
+            if let Some(checksum) = records.get(end..next).and_then(|it| checksum(it, seed)) {
+                recent.replay(&records[end + PREFIX_BYTES..next]).ok_or_else(malformed)?;
+                (seed, end) = (checksum, next);
+                continue;
             }
-        }
-        let mut ends = found.iter().flat_map(|bytes| bytes.iter().skip(end).take(PREFIX_BYTES));
-        let (is_end_clear, is_unsynced) = (ends.all(|byte| *byte == 0), false);
-        let ([file, copy], [mut records, second]) = (files, found);
-        records.truncate(end);
-        let is_settled = is_first_whole && second.starts_with(&records);
-        let log = Self {
-            file,
-            copy,
-            records,
-            uncopied: None,
-            seed,
-            is_settled,
-            is_unsynced,
-            is_end_clear,
+            let prefix = copy.read(sectors, end, PREFIX_BYTES)?;
+            let spare = copy.read(sectors, end, record_end(&prefix, 0))?;
+            if checksum(&spare, seed).is_none() {
+                let mut prefixes = records[end..].iter().take(PREFIX_BYTES).chain(&prefix);
+                break prefixes.all(|byte| *byte == 0);
+            }
+            records.splice(end..records.len().min(end + spare.len()), spare);
+            is_whole = false;
         };
+        records.truncate(end);
+        let is_settled = is_whole && copy.length >= end as u64 && copy.has(sectors, &records, 0)?;
+        let (uncopied, is_unsynced) = (None, false);
+        let mut log =
+            Self { file, copy, records, uncopied, seed, is_settled, is_unsynced, is_end_clear };
+        if may_have_failed {
+            log.check(sectors)?;
+        }
         Ok((log, recent))
     }
 
@@ -250,5 +239,8 @@ fn record_end(bytes: &[u8], start: usize) -> usize {
 fn checksum(record: &[u8], seed: u64) -> Option<u64> {
     let (prefix, changes) = record.split_at_checked(PREFIX_BYTES)?;
     let checksum = u64::from_le_bytes(*prefix.last_chunk()?);
-    (!changes.is_empty() && xxh3_64_with_seed(changes, seed) == checksum).then_some(checksum)
+    (!changes.is_empty()
+        && record.len() == record_end(record, 0)
+        && xxh3_64_with_seed(changes, seed) == checksum)
+        .then_some(checksum)
 }

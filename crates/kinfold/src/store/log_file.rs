@@ -7,7 +7,7 @@ use std::path::PathBuf;
 
 use kinfold_core::DiskError;
 
-use super::blocks::{BLOCK_BYTES, readable};
+use super::blocks::readable;
 use super::sectors::Sectors;
 use crate::folder::{
     At, Folder, Inode, lay_out, open_private, without_access_times, without_read_ahead,
@@ -16,6 +16,8 @@ use crate::folder::{
 /// A file grows by this many zeros, and is then only overwritten, so that most of its syncs have
 /// no metadata to write.
 const STEP_BYTES: u64 = 32 << 10;
+/// About how much is read at a time.
+const READ_BYTES: usize = 16 << 10;
 
 pub(super) struct LogFile {
     path: PathBuf,
@@ -40,20 +42,30 @@ impl LogFile {
         self.open = None;
     }
 
-    /// Extends `start`, which holds the file's first bytes, up to `end` or the end of the file. Damaged
-    /// blocks are zeros.
+    /// Extends `start`, which holds the file's first bytes, past `end` or to the end of the file.
     pub fn read_on(
         &self,
         sectors: &Sectors,
         start: &mut Vec<u8>,
         end: usize,
     ) -> Result<(), DiskError> {
-        let end = self.length.min(end as u64).next_multiple_of(BLOCK_BYTES as u64);
-        let known = start.len();
-        start.resize(known.max(end.min(self.length) as usize), 0);
-        self.open.as_ref().map_or(Ok(()), |(file, _)| {
-            sectors.fill_around_damage(file, &self.path, &mut start[known..], known as u64)
-        })
+        let (known, length) = (start.len(), self.length as usize);
+        if known < end.min(length) {
+            start.resize(end.min(length).next_multiple_of(READ_BYTES).min(length), 0);
+            self.fill(sectors, &mut start[known..], known)?;
+        }
+        Ok(())
+    }
+
+    /// Up to `count` bytes from `offset`.
+    pub fn read(
+        &self,
+        sectors: &Sectors,
+        offset: usize,
+        count: usize,
+    ) -> Result<Vec<u8>, DiskError> {
+        let mut bytes = vec![0; count.min((self.length as usize).saturating_sub(offset))];
+        self.fill(sectors, &mut bytes, offset).map(|()| bytes)
     }
 
     /// Whether the file of this name starts with `bytes`.
@@ -68,9 +80,14 @@ impl LogFile {
         bytes: &[u8],
         offset: usize,
     ) -> Result<bool, DiskError> {
-        let (mut found, (file, _, path)) = (vec![0; bytes.len()], self.opened()?);
-        let read = readable(sectors.read(file, path, &mut found, offset as u64))?;
-        Ok(read.is_some() && found == bytes)
+        let mut room = vec![0; bytes.len().min(READ_BYTES)];
+        for (at, part) in (offset as u64..).step_by(READ_BYTES).zip(bytes.chunks(READ_BYTES)) {
+            let (found, (file, _, path)) = (&mut room[..part.len()], self.opened()?);
+            if readable(sectors.read(file, path, found, at))?.is_none() || found != part {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// Reads its length again. Fails if it has been deleted or replaced.
@@ -103,6 +120,12 @@ impl LogFile {
         file.set_len(0).at(path)?;
         self.length = 0;
         self.sync(folder)
+    }
+
+    /// Damaged blocks are zeros.
+    fn fill(&self, sectors: &Sectors, buffer: &mut [u8], offset: usize) -> Result<(), DiskError> {
+        let Some((file, _)) = &self.open else { return Ok(()) };
+        sectors.fill_around_damage(file, &self.path, buffer, offset as u64)
     }
 
     fn opened(&mut self) -> Result<(&File, Inode, &PathBuf), DiskError> {

@@ -245,3 +245,16 @@ fn a_commit_that_one_power_loss_has_hidden_is_not_brought_to_light_by_the_next()
     redos.iter().for_each(|redo| store.redo(redo).unwrap());
     assert_eq!(store.get(&[1]), Ok(Some(b"confirmed too".into())));
 }
+
+#[test]
+fn an_unsynced_commit_is_in_both_files_once_the_store_has_synced_or_closed() {
+    for is_closed in [false, true] {
+        let home = tempdir().unwrap();
+        let mut store = Some(with_room(&home.path().join("data")));
+        assert!(commit(store.as_mut().unwrap(), 1, b"value").is_some());
+        store.take_if(|_| is_closed);
+        store.iter_mut().for_each(|store| store.sync().unwrap());
+        shell(home.path(), "cp -r data left; rm left/store-log");
+        assert_eq!(open(&home.path().join("left")).get(&[1]), Ok(Some(b"value".into())));
+    }
+}

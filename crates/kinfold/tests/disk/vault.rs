@@ -406,6 +406,24 @@ fn no_byte_of_an_earlier_blob_stays_in_the_file() {
 }
 
 #[test]
+fn what_a_torn_write_left_past_the_slot_goes_once_the_next_blob_has_its_name() {
+    for is_cut_short in [false, true] {
+        let dir = tempdir().unwrap();
+        (0..2).for_each(|_| store(dir.path(), b"short"));
+        let file = dir.path().join("vault.2");
+        let mut bytes = fs::read(&file).unwrap();
+        bytes[8192..][..SECRET.len()].copy_from_slice(SECRET);
+        fs::write(&file, bytes).unwrap();
+        match is_cut_short {
+            true => shell(dir.path(), "mv vault.2 vault.1"),
+            false => store(dir.path(), b"short"),
+        }
+        assert_eq!(load(dir.path()), Found::Current(b"short".into()));
+        assert!(!shows_the_secret(dir.path()));
+    }
+}
+
+#[test]
 fn growing_leaves_no_byte_of_the_second_half_behind() {
     let dir = tempdir().unwrap();
     store(dir.path(), &SECRET.repeat(1000));
