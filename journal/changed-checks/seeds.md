@@ -14,12 +14,7 @@
 | `a_second_link_is_not_shown_an_upload_before_it_is_synced` (7c976563) | It demands no byte before the sync, and some after it. | Stricter. Before, frames came with a flag for the runtime to obey. |
 | The crowd in `relay/line/tests.rs` (7c976563) | It syncs after each piece of work, since answers now wait for that. | No cost or bound changed. |
 
-## The second reading
+## Second readings
 
-It read these entries, and not the diffs of their tests.
-
-| Entry | Verdict |
-| --- | --- |
-| [cells.md](cells.md) | Looser. The two tests that cut links keep 2 s, but retry. The reads from a failing standby have 60 s, so they no longer bound that wait. The cause of the first failure is not known. |
-| [home.md](home.md) | The two deleted tests are a real loss, as it says. |
-| [pushes.md](pushes.md) | The hostile checker is new, and replaces nothing. It counts for each generation of the store, which excuses a breach of the budget that is now [a known issue](../../docs/known-issues.md#services). |
+The diffs of `durable`, the calm, `wakes`, `recovery`, `audit` and the story of `consent` were read apart from their writing, and each matches its row.
+An earlier reading found the entries of [cells.md](cells.md), [home.md](home.md) and [pushes.md](pushes.md) looser than what they replaced. Those pages say how each was mended.
