@@ -18,8 +18,8 @@ use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sync::{
-    Access, Intake, Push, Reader, Session, answer, is_source, named_phones, proposed_phones,
-    seatings_of, unnamed_phones,
+    Access, Arrivals, Intake, Push, Reader, Session, answer, is_source, named_phones,
+    proposed_phones, seatings_of, unnamed_phones,
 };
 use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
@@ -452,6 +452,7 @@ impl Mailbox {
             self.effects.is_urgent |= needs.is_some();
             self.effects.posts.extend(needs);
         }
+        Arrivals::note(journal, rows, now.wall_s)?;
         self.effects.posts.extend(relay.time_news((journal, rows), now)?);
         self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
         journal.compact(rows)?;

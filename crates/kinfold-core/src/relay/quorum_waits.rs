@@ -51,7 +51,6 @@ impl Mailboxes {
         (journal, rows): (&Journal, &mut Rows),
         now: Time,
     ) -> Result<Option<Post>> {
-        crate::sync::Arrivals::note(journal, rows, now.wall_s)?;
         let matters = journal.news.iter().any(|news| !matches!(news, News::Statement(_)));
         let Some(tell) = self.timekeeper.get().filter(|_| matters) else { return Ok(None) };
         let before: Vec<Start> = rows.get(&row())?.unwrap_or_default();

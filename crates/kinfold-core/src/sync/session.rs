@@ -28,8 +28,6 @@ use crate::{Counters, JournalId, PeerKey};
 const STALL_MS: u64 = 30_000;
 /// How long a confirmation that nothing waits for is kept for a frame that leaves anyway.
 const CONFIRM_MS: u64 = 2_000;
-/// A sender asks for a confirmation each time that it has sent this much.
-const CONFIRM_BYTES: u64 = 256 << 10;
 /// The first credit, and the least of a node that keeps up. What is on its way cannot be overtaken.
 const CREDIT_BYTES_MIN: usize = 4 * FRAME_BYTES_FULL;
 /// A transfer goes behind the others of its rank after this many pages.
@@ -490,6 +488,11 @@ impl Session {
         self.receiving.confirm_ms
     }
 
+    /// The credit that this side gives.
+    pub fn given_credit_bytes(&self) -> usize {
+        self.receiving.credit_bytes
+    }
+
     /// How much backlog may be unconfirmed.
     pub fn credit_bytes(&self) -> usize {
         self.sending.credit_bytes.min(self.sending.credit_bytes_max).max(1)
@@ -609,9 +612,9 @@ impl Sending {
             && self.end() < CREDIT_BYTES_FIRST.min(self.credit_bytes_max) as u64
     }
 
-    /// A confirmation must come back while the other half of the credit keeps the path busy.
+    /// A confirmation must come back while the rest of the credit keeps the path busy.
     fn confirm_bytes(&self) -> u64 {
-        CONFIRM_BYTES.min(self.credit_bytes as u64 / 2)
+        (self.credit_bytes.min(self.credit_bytes_max) / 4).max(CREDIT_BYTES_MIN / 2) as u64
     }
 
     fn end(&self) -> u64 {

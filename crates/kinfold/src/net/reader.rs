@@ -21,6 +21,9 @@ use super::tls::Socket;
 use super::ways::Way;
 use crate::RelayList;
 
+/// A frame of two chunks leaves in two writes. With rustls's 64 KiB, its last bytes would take a third.
+const WRITE_BYTES_MAX: usize = 66 << 10;
+
 /// An authenticated connection. Read from it inside [`Connection::run`].
 pub struct Reader {
     pub peer: PeerKey,
@@ -65,6 +68,10 @@ impl Reader {
         mut socket: Box<Socket>,
     ) -> Self {
         socket.get_mut().0.end_handshake(&host.meter);
+        match &mut *socket {
+            Socket::Client(it) => it.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX)),
+            Socket::Server(it) => it.get_mut().1.set_buffer_limit(Some(WRITE_BYTES_MAX)),
+        }
         let heard = socket.get_ref().0.heard.clone();
         let (socket, output) = tokio::io::split(socket);
         let connection = Connection::new(host, side, output);

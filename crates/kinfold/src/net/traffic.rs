@@ -21,7 +21,7 @@ const NO_SIGPIPE: SendFlags = SendFlags::NOSIGNAL;
 const NO_SIGPIPE: SendFlags = SendFlags::empty();
 
 /// rustls asks for 4 KiB at a time, which would be 256 system calls for each MiB.
-const READ_AHEAD_BYTES: usize = 64 << 10;
+const READ_AHEAD_BYTES: usize = 120 << 10;
 
 /// Bytes of TCP payload, so with TLS's own.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -18,6 +18,9 @@ use super::keeper::{Opening, Service, Stop};
 use crate::Result;
 use crate::net::{Connection, Reader, Received};
 
+/// How long the chunks of a fast upload wait for more.
+const GATHER: Duration = Duration::from_millis(40);
+
 struct Guest {
     _watched: Watched,
     visit: Visit,
@@ -61,11 +64,13 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
     let read = async |mut reader: Reader| (reader.next().await, reader);
     let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
     let mut is_armed = false;
-    while guest.answer(&connection) {
+    // When the first frame came that has yet to be worked on.
+    let mut came = None;
+    while came.is_some() || guest.answer(&connection) {
         // A timer that rings too early costs less than moving it for each frame.
         let due = guest.visit.next_timer().and_then(|at_ms| service.clock.instant(at_ms));
-        if let Some(due) = due.map(Instant::from).filter(|due| !is_armed || *due < timer.deadline())
-        {
+        let due = came.map(|at| at + GATHER).or(due.map(Instant::from));
+        if let Some(due) = due.filter(|due| !is_armed || *due < timer.deadline()) {
             timer.as_mut().reset(due);
             is_armed = true;
         }
@@ -92,7 +97,14 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
                 None
             }
         };
-        guest = guest.work(frame.as_deref()).await?;
+        if let Some(frame) = &frame {
+            let waited = came.get_or_insert_with(Instant::now).elapsed();
+            guest.visit.receive(frame, service.clock.now());
+            if guest.visit.gather_chunks() && waited < GATHER {
+                continue;
+            }
+        }
+        guest = guest.work(came.take()).await?;
     }
     drop(guest);
     connection.close();
@@ -104,12 +116,9 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
 }
 
 impl Guest {
-    async fn work(mut self: Box<Self>, frame: Option<&[u8]>) -> io::Result<Box<Self>> {
-        let (start, service) = (Instant::now(), self.service.clone());
+    async fn work(mut self: Box<Self>, came: Option<Instant>) -> io::Result<Box<Self>> {
+        let service = self.service.clone();
         let now = service.clock.now();
-        if let Some(frame) = frame {
-            self.visit.receive(frame, now);
-        }
         let is_hurried = self.visit.is_hurried();
         let mut is_done = self.report(|visit| visit.work(now, Blocking::Avoided))?;
         if !is_done {
@@ -125,8 +134,8 @@ impl Guest {
             };
             self = service.waits.on_disk_thread(is_hurried, work).await??;
         }
-        if frame.is_some() {
-            service.waits.note_frame(is_hurried, start.elapsed());
+        if let Some(came) = came {
+            service.waits.note_frame(is_hurried, came.elapsed());
         }
         Ok(self)
     }

@@ -1,7 +1,7 @@
 //! Changing the tree: one pass from left to right, which keeps the pages that no change touches and
 //! packs the entries of the others into new ones.
 
-use std::collections::btree_map;
+use std::collections::{BTreeMap, btree_map};
 use std::iter::Peekable;
 
 use kinfold_core::DiskError;
@@ -11,12 +11,17 @@ use super::changes::{Changes, Key};
 use super::page::{Child, malformed, put_bytes, take_bytes, take_entry};
 use super::tree::{LARGE_BYTES, Tree};
 
+/// Leaves of one row, by its key.
+pub(super) type Leaves = BTreeMap<Vec<u8>, Address>;
+
 /// What one pass does.
 #[derive(Default)]
 pub(super) struct Edit<'a> {
     /// The tree's rows with `from <= key < to` go.
     pub cut: Option<(&'a [u8], &'a [u8])>,
     pub changes: Changes,
+    /// Further rows, each of which is a leaf on the disk already. They replace any of `changes`.
+    pub leaves: Leaves,
     /// In order. The pages on the way to each of these keys are written afresh.
     pub touched: &'a [Vec<u8>],
     /// These pages are left out unread, with all below them. Each has its first key in `touched`.
@@ -42,6 +47,7 @@ struct Draft {
 impl Tree {
     /// Applies `edit`. That survives a power loss only after the next checkpoint.
     pub fn merge(&mut self, mut edit: Edit<'_>) -> Result<(), DiskError> {
+        edit.changes.extend(edit.leaves.keys().map(|key| (key[..].into(), None)));
         let (changes, root) =
             (std::mem::take(&mut edit.changes).into_iter().peekable(), self.root());
         let mut merge = Merge { tree: self, edit, changes, drafts: Vec::new() };
@@ -123,6 +129,10 @@ impl Merge<'_> {
         let is_before = |(key, _): &(Key, _)| end.is_none_or(|end| &key[..] < end);
         while let Some((key, value)) = self.changes.next_if(is_before) {
             value.map_or(Ok(()), |value| self.add(0, &key, &key, &value))?;
+            if let Some(address) = self.edit.leaves.remove(&key[..]) {
+                self.close(0)?;
+                self.add_child(&Child { first: &key, last: &key, address, height: 0 })?;
+            }
         }
         Ok(())
     }

@@ -34,6 +34,7 @@ mod sqlite;
 mod tidy;
 mod tree;
 
+use std::ops::Bound;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -49,7 +50,7 @@ pub(crate) use self::depot::{
 pub use self::depot::{FileDepot, open_mailboxes};
 use self::import::Import;
 use self::log::Log;
-use self::merge::Edit;
+use self::merge::{Edit, Leaves};
 pub(crate) use self::page::{encode, put_bytes, take_bytes};
 use self::sectors::Sectors;
 use self::tidy::Tidying;
@@ -63,6 +64,8 @@ const KEY_BYTES_MAX: usize = 2 << 10;
 /// Uncommitted changes go into the tree once they take this much memory, or half the cache's. Their
 /// commit is then a checkpoint, so that they are written only once.
 const UNCOMMITTED_BYTES_FULL: usize = 256 << 10;
+/// The tree takes in large rows once this many wait.
+const LEAVES_FULL: usize = 256;
 
 /// A [`Store`] in one folder. A small commit costs one sync or a redo, and a checkpoint two. Opening, reading
 /// and closing cost none.
@@ -70,6 +73,8 @@ pub struct FileStore {
     tree: Tree,
     log: Log,
     recent: Recent,
+    /// Large rows that were written as they came, and that the tree has yet to name.
+    leaves: Leaves,
     /// The first error, which every later call reports.
     state: Result<(), DiskError>,
     /// Whether the tree has changed since its last checkpoint.
@@ -113,6 +118,7 @@ impl FileStore {
             tree,
             log,
             recent,
+            leaves: Leaves::new(),
             state: Ok(()),
             is_merged: false,
             is_salvaged: false,
@@ -237,11 +243,29 @@ impl FileStore {
     }
 
     fn set(&mut self, key: &[u8], value: Option<&[u8]>) -> Result<(), DiskError> {
+        self.merge_leaves_in(key, |it| it == key)?;
+        // The next commit is a checkpoint anyway, so no log will want the row.
+        if let Some(value) = value.filter(|it| self.is_merged && it.len() >= LARGE_BYTES) {
+            let mut page = Vec::with_capacity(key.len() + value.len() + 2 * BLOCK_BYTES);
+            [key, value].iter().for_each(|bytes| put_bytes(&mut page, bytes));
+            self.leaves.insert(key.to_vec(), self.tree.write(&mut page)?);
+            return if self.leaves.len() < LEAVES_FULL { Ok(()) } else { self.merge(None) };
+        }
         self.recent.set(key, value);
         if self.recent.uncommitted_bytes >= UNCOMMITTED_BYTES_FULL.max(self.cache_bytes / 2) {
             self.merge(None)?;
         }
         Ok(())
+    }
+
+    /// Call it before reading or changing the rows from `from` on, for as long as they are `within`.
+    fn merge_leaves_in(
+        &mut self,
+        from: &[u8],
+        within: impl Fn(&[u8]) -> bool,
+    ) -> Result<(), DiskError> {
+        let next = self.leaves.range::<[u8], _>((Bound::Included(from), Bound::Unbounded)).next();
+        if next.is_some_and(|(key, _)| within(key)) { self.merge(None) } else { Ok(()) }
     }
 
     /// Moves the recent changes into the tree, and then deletes the rows in `cut`.
@@ -250,7 +274,8 @@ impl FileStore {
         changes.retain(|key, _| !cut.is_some_and(|(from, to)| (from..to).contains(&&key[..])));
         self.begin_writing()?;
         self.is_merged = true;
-        self.tree.merge(Edit { cut, changes, ..Edit::default() })
+        let leaves = std::mem::take(&mut self.leaves);
+        self.tree.merge(Edit { cut, changes, leaves, ..Edit::default() })
     }
 
     fn checkpoint(&mut self) -> Result<(), DiskError> {
@@ -311,6 +336,7 @@ impl FileStore {
 impl Store for FileStore {
     fn get(&mut self, key: &[u8]) -> Result<Option<Vec<u8>>, DiskError> {
         self.run(|store| {
+            store.merge_leaves_in(key, |it| it == key)?;
             if let Some(value) = store.recent.get(key) {
                 return Ok(value.clone());
             }
@@ -329,7 +355,9 @@ impl Store for FileStore {
     }
 
     fn visit(&mut self, from: &[u8], to: &[u8], visit: &mut Visitor) -> Result<(), DiskError> {
-        self.run(|Self { tree, recent, .. }| {
+        self.run(|store| {
+            store.merge_leaves_in(from, |it| it < to)?;
+            let Self { tree, recent, .. } = store;
             let mut from = from;
             for newer in recent.rows(from, to).map(Some).chain([None]) {
                 let mut older =
@@ -396,6 +424,7 @@ impl Store for FileStore {
         let has_header;
         (self.tree, self.log, self.recent, has_header) =
             read(&self.folder, &self.sectors, self.cache_bytes, self.is_marked)?;
+        self.leaves.clear();
         (self.state, self.is_merged, self.is_salvaged) = (Ok(()), true, true);
         self.run(|store| {
             store.begin_writing()?;

@@ -2,7 +2,7 @@
 
 use super::{Arrived, Blocking, Visit};
 use crate::fact::Run;
-use crate::limits::OBJECT_BYTES_MAX;
+use crate::limits::{OBJECT_BYTES_MAX, RUN_BYTES_FULL};
 use crate::relay::objects::{Needs, ObjectName, Upload};
 use crate::wire::Message;
 use crate::{JournalId, Lane, Result, Time};
@@ -56,15 +56,37 @@ impl Uploading {
 
     /// The journal of which `batch` has nothing but chunks that may wait.
     fn journal_of(&self, batch: &Arrived) -> Option<JournalId> {
+        batch.id.filter(|_| batch.offset >= Some(self.passed_to) && batch.is_new_chunks())
+    }
+}
+
+impl Arrived {
+    fn is_new_chunks(&self) -> bool {
         let is_chunks = |it: &Message| it.run().is_some_and(|run| run.log.lane == Lane::Bulk);
-        let may_wait = batch.since_ms.is_none()
-            && batch.offset >= Some(self.passed_to)
-            && !batch.messages.is_empty();
-        batch.id.filter(|_| may_wait && batch.messages.iter().all(is_chunks))
+        self.since_ms.is_none() && !self.messages.is_empty() && self.messages.iter().all(is_chunks)
     }
 }
 
 impl Visit {
+    /// Joins the frame that it has just received to the one before, if both have only chunks of one journal.
+    /// Returns whether the next frame is worth a short wait before [`work`](Self::work), so that all share a commit.
+    pub fn gather_chunks(&mut self) -> bool {
+        let id = self.batches.front().and_then(|first| first.id);
+        if self.uploading.is_waiting()
+            || !self.batches.iter().all(|it| it.id == id && it.is_new_chunks())
+        {
+            return false;
+        }
+        let Some(mut all) = self.batches.pop_front() else { return false };
+        all.messages.extend(self.batches.drain(..).flat_map(|batch| batch.messages));
+        let runs = all.messages.iter().filter_map(Message::run);
+        let weights = Vec::from_iter(runs.map(|run| run.weight_bytes() as usize));
+        self.batches.push_back(all);
+        // A shorter run ends a value, and a sender that is out of credit sends no more.
+        weights.iter().all(|bytes| *bytes >= RUN_BYTES_FULL)
+            && weights.iter().sum::<usize>() < BYTES_FULL.min(self.session.given_credit_bytes() / 4)
+    }
+
     /// Other journals' batches pass the chunks that wait, and the same journal's stay behind them.
     pub(super) fn next_batch(&mut self, now: Time, blocking: Blocking) -> Result<Next> {
         let Some(id) = self.batches.front().and_then(|it| self.uploading.journal_of(it)) else {

@@ -46,7 +46,9 @@ pub(crate) struct OpenBin<S: Shelf> {
 
 #[derive(Serialize, Deserialize)]
 struct Leaf {
+    #[serde(with = "serde_bytes")]
     first: Vec<u8>,
+    #[serde(with = "serde_bytes")]
     last: Vec<u8>,
     held_bytes: u64,
     /// Which of the last commit's leaves it is, unless it is new.

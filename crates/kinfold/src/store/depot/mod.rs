@@ -266,6 +266,7 @@ impl Shared {
         let header = Header { name, action, piece_bytes };
         let mut record = header.encode();
         let start = record.len() as u64;
+        record.reserve(header.piece_bytes.iter().sum::<u32>() as usize);
         pieces.iter().for_each(|piece| name.seal(piece, &mut record));
 
         let mut shard = self.shards[name.shard()].lock();
