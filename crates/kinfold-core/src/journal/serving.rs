@@ -147,7 +147,8 @@ impl Journal {
             }
             signature.copy_from_slice(stored.signature);
             count += stored.count - skipped;
-            Ok(next.seq + (count as u64) <= tip.seq)
+            // After a full run, the next row is not even read.
+            Ok(next.seq + (count as u64) <= tip.seq && out.len() - start < RUN_BYTES_FULL)
         };
         let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
         let visit = &mut |_: &[u8], row: &[u8]| {
