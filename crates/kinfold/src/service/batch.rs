@@ -10,6 +10,9 @@ use super::draft::{Edit, Pieces, Taken};
 use super::postgres::{Shared, random, unavailable};
 use super::session::Values;
 
+/// A larger commit returns no slab, because every save would wait for those bytes. Any copy can send them afterwards.
+const SLAB_SWAPS_MAX: usize = 48;
+
 /// One array for each of the function's parameters.
 #[derive(Default)]
 struct Batch<'a> {
@@ -56,7 +59,8 @@ impl Shared {
         let mut batch = Batch::default();
         planned.iter().for_each(|swap| batch.add(swap));
         let pieces = batch.tails.iter().chain(&batch.slabs.pages).chain(&batch.leaves.pages);
-        let known = self.known_slabs(planned.iter().map(|swap| swap.id));
+        let known = (planned.len() <= SLAB_SWAPS_MAX)
+            .then(|| self.known_slabs(planned.iter().map(|swap| swap.id)));
         let bytes = pieces.map(|piece| piece.len()).sum();
         let sql = "select * from commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12,
             $13, $14, $15, $16, $17, $18, $19, $20, $21, $22)";

@@ -84,6 +84,9 @@ struct CellShelf {
     /// Whether its first commit has yet to drop the rows that it replaces.
     wipes: bool,
     committed_bytes: u64,
+    /// The slabs that it was opened on, and their list. Most later heads have the same, and in a storm the cache
+    /// keeps nothing for more than a second.
+    pinned: Vec<(LeafName, usize)>,
 }
 
 impl CellDraft {
@@ -107,7 +110,7 @@ impl CellDraft {
             layers.insert(pages.len(), unseal(self.id, take_bytes(&mut tail).unwrap_or_default())?);
         }
         let held_bytes = self.pending.lock().held_bytes;
-        self.open((slabs, numbers), false, held_bytes, &layers)
+        self.open((slabs, pages, numbers), false, held_bytes, &layers)
     }
 
     pub fn empty_rows(&self) -> Result<Box<dyn Store>, DiskError> {
@@ -116,13 +119,20 @@ impl CellDraft {
 
     fn open(
         &self,
-        (slabs, numbers): (Numbers, Numbers),
+        (slabs, pages, numbers): (Numbers, &[Bytes], Numbers),
         wipes: bool,
         held_bytes: u64,
         layers: &[&[u8]],
     ) -> Result<Box<dyn Store>, DiskError> {
-        let shelf =
-            CellShelf { draft: self.clone(), slabs, numbers, wipes, committed_bytes: held_bytes };
+        let list = pages.first().map(|_| (LeafName::of_slab_list(self.id), slabs.concat().into()));
+        let named = slabs.iter().map(|it| LeafName(self.id, *it)).zip(pages.iter().cloned());
+        let pinned = Vec::from_iter(named.chain(list).map(|(name, page)| {
+            let bytes = page.len();
+            self.store.leaves.pin(name, page);
+            (name, bytes)
+        }));
+        let (draft, committed_bytes) = (self.clone(), held_bytes);
+        let shelf = CellShelf { draft, slabs, numbers, wipes, committed_bytes, pinned };
         Ok(Box::new(OpenBin::open(shelf, Bin::Mailbox(self.id), held_bytes, layers)?))
     }
 }
@@ -218,6 +228,12 @@ impl CellShelf {
     }
 }
 
+impl Drop for CellShelf {
+    fn drop(&mut self) {
+        self.pinned.iter().for_each(|(name, _)| self.draft.store.leaves.unpin(*name));
+    }
+}
+
 impl Pieces {
     fn add(&mut self, id: JournalId, bytes: &[u8]) -> Result<(LeafName, Bytes), DiskError> {
         let new = (LeafName(id, random()?.to_be_bytes()), Bytes::from(seal(id, bytes)));
@@ -300,6 +316,10 @@ impl Shelf for CellShelf {
             false => edit.slab_list = Some(self.slabs.clone()),
         }
         Ok(())
+    }
+
+    fn memory_bytes(&self) -> usize {
+        self.pinned.iter().map(|(_, bytes)| bytes).sum()
     }
 
     fn count(&self, before: u64, after: u64) {

@@ -2,6 +2,7 @@
 //!
 //! The same goes for slabs. It also keeps the list of slabs that each head last had, so that those are not sent again.
 
+use std::collections::hash_map::Entry;
 use std::collections::{HashMap, VecDeque};
 
 use bytes::Bytes;
@@ -24,6 +25,8 @@ struct Shard {
     pages: HashMap<LeafName, Bytes>,
     oldest_first: VecDeque<LeafName>,
     bytes: usize,
+    /// Those that open mailboxes hold, and how many hold each. They count as those mailboxes' memory.
+    pinned: HashMap<LeafName, (Bytes, usize)>,
 }
 
 impl LeafName {
@@ -43,7 +46,20 @@ impl Leaves {
     }
 
     pub fn get(&self, name: LeafName) -> Option<Bytes> {
-        self.shard(name).lock().pages.get(&name).cloned()
+        let shard = self.shard(name).lock();
+        shard.pages.get(&name).or_else(|| Some(&shard.pinned.get(&name)?.0)).cloned()
+    }
+
+    /// Keeps it until it has been unpinned as often.
+    pub fn pin(&self, name: LeafName, page: Bytes) {
+        self.shard(name).lock().pinned.entry(name).or_insert((page, 0)).1 += 1;
+    }
+
+    pub fn unpin(&self, name: LeafName) {
+        if let Entry::Occupied(mut pinned) = self.shard(name).lock().pinned.entry(name) {
+            pinned.get_mut().1 -= 1;
+            (pinned.get().1 == 0).then(|| pinned.remove());
+        }
     }
 
     pub fn keep(&self, name: LeafName, page: Bytes) {
@@ -78,5 +94,16 @@ mod tests {
             [1, 2, 3].map(|id| leaves.get(name(id)).map(|it| it[0])),
             [None, Some(2), Some(3)]
         );
+    }
+
+    #[test]
+    fn a_pinned_slab_stays_until_the_last_mailbox_lets_go() {
+        let (leaves, name) = (Leaves::new(0), LeafName(JournalId([1; 32]), [1; 8]));
+        (0..2).for_each(|_| leaves.pin(name, vec![1].into()));
+        let stays = [(); 2].map(|()| {
+            leaves.unpin(name);
+            leaves.get(name).is_some()
+        });
+        assert_eq!(stays, [true, false]);
     }
 }

@@ -295,6 +295,7 @@ impl<S: Shelf> Store for OpenBin<S> {
         let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.len());
         size_of::<Self>()
             + self.head.memory_bytes()
+            + self.shelf.memory_bytes()
             + self.leaves.iter().map(listed).sum::<usize>()
             + read
     }

@@ -34,6 +34,11 @@ pub(crate) trait Shelf: Send {
     /// Applies `change`, if the rows have one, on top of the last commit. After a failure, no later one counts.
     fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError>;
 
+    /// What it keeps in memory for as long as the bin is open.
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+
     /// Notes that the bin's rows, committed or not, went from `before` to `after` bytes.
     fn count(&self, before: u64, after: u64);
 }
