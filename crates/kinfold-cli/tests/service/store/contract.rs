@@ -18,6 +18,7 @@ fn two_relays_share_two_cells() {
     a_mailbox_is_an_ordered_map(&rig, &caching);
     of_two_swaps_one_wins_and_the_other_leaves_nothing(&rig, &stores);
     a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(&rig, &stores);
+    a_swap_loses_to_a_commit_that_is_under_way_and_does_not_wait_for_it(&rig, &stores[0]);
     seats_are_found_in_all_cells(&stores);
     records_and_lists_are_shared(&stores);
     a_commit_is_news_to_the_other(&stores);
@@ -153,6 +154,27 @@ fn await_replay(rig: &Rig) {
     let end = rig.sql(0, "select pg_current_wal_flush_lsn()").unwrap();
     let sql = format!("select count(*) from pg_stat_replication where replay_lsn >= '{end}'");
     until("both standbys", || (rig.sql(0, &sql).unwrap() == "2").then_some(()));
+}
+
+fn a_swap_loses_to_a_commit_that_is_under_way_and_does_not_wait_for_it(
+    rig: &Rig,
+    store: &Postgres,
+) {
+    let put = |value: &[u8]| Mailbox::open(store, journal(78)).unwrap().put(b"row", value).unwrap();
+    assert!(put(b"first"));
+    let sleepers = |what| {
+        rig.sql(0, &format!("select {what} from pg_stat_activity where wait_event = 'PgSleep'"))
+            .unwrap()
+    };
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            rig.sql(0, "begin; update kinfold.heads set tag = 1; select pg_sleep(100)").ok()
+        });
+        until("the other commit", || (sleepers("count(*)") == "1").then_some(()));
+        assert!(!put(b"second"));
+        sleepers("pg_cancel_backend(pid)");
+    });
+    assert!(put(b"third"));
 }
 
 fn seats_are_found_in_all_cells(stores: &[Postgres; 2]) {

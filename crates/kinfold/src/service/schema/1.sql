@@ -142,6 +142,9 @@ $$;
 -- returns the heads that have another tag or generation, or that this cell does not serve. Journals come in
 -- order, so two commits cannot deadlock. A tag of 0 stands for no head. With a list of slabs, the tail replaces the
 -- old one. With none, it goes in front.
+--
+-- A swap also loses if another commit is changing its head. A wait for that one would hold up the whole batch, and
+-- then all relays would commit in turn. A row with no `xmax` has no lock, which spares the usual swap a second look.
 create function commit_1(
     writer bigint, commit_number bigint,
     ids bytea[], generations bigint[], befores bigint[], afters bigint[], growths bigint[], wipes boolean[],
@@ -175,7 +178,8 @@ begin
             update heads set count = count + 1, tag = swap.after, held_bytes = held_bytes + swap.growth,
                 slabs = coalesce(swap.slabs, slabs),
                 tail = case when swap.slabs is null then swap.tail || tail else swap.tail end
-            where name = swap.id and tag = swap.before;
+            where name = swap.id and tag = swap.before
+                and (xmax = 0 or exists(select from heads where name = swap.id for update skip locked));
         end if;
         if not found then
             lost := array_append(lost, swap.id);
