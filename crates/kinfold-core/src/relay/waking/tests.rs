@@ -7,6 +7,9 @@ use super::PushReason::{Acknowledgement, Agreement, Receipt, Reminder};
 use super::budget::Pace;
 use super::record::{Need, Question};
 use super::*;
+use crate::limits::Limits;
+use crate::memory::MemoryDisk;
+use crate::relay::depot::StoreDepot;
 
 const HOUR_S: u64 = 3600;
 const DAY_S: u64 = 24 * HOUR_S;
@@ -304,4 +307,28 @@ fn a_phones_budget_outlasts_a_wipe_of_the_store() {
         times.extend(empty.times(seconds, Agreement));
     }
     assert!(times.len() >= 4 && times.windows(3).all(|it| it[2] - it[0] >= HOUR_S), "{times:?}");
+}
+
+#[test]
+fn a_restore_under_a_clock_that_was_far_ahead_does_not_stop_pushes_until_that_date() {
+    let restored = service(1);
+    lock(&restored.store).lost_ms = time(365 * DAY_S).wall_s * 1000;
+    restored.note(0, 0, 0, wanted(Need::Agreement));
+    assert_eq!(restored.times(0..HOUR_S / 4, Agreement).len(), 2);
+}
+
+#[test]
+#[should_panic(expected = "pushes in an hour")]
+fn known_issue_a_phones_budget_outlasts_a_wipe_of_a_relays_folder() {
+    let mut times = Vec::new();
+    for start in [0, HOUR_S / 4] {
+        let depot = StoreDepot::new(MemoryDisk::default().store()).unwrap();
+        let relay = Mailboxes::new(Box::new(depot), Limits::relay(), 0, 1);
+        let ways = PushWays { wakes_by_key: true, ..PushWays::default() };
+        relay.wake_phones(Waking::new(PushBudget::default(), ways, 0));
+        let empty = Service { relays: vec![relay], ..service(0) };
+        empty.note(0, 0, start, wanted(Need::Agreement));
+        times.extend(empty.times(start..start + HOUR_S / 4, Agreement));
+    }
+    assert!(times.len() <= 2, "{} pushes in an hour", times.len());
 }

@@ -57,6 +57,7 @@ impl Timing<'_> {
         };
         let turn_ms = turn_ms.max(match self.lost_ms {
             0 => 0,
+            lost_ms if lost_ms > now_ms + pace.ahead_ms_max => 0,
             lost_ms => lost_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS + pace.window_ms,
         });
         let start_ms = period.end_ms.saturating_sub(pace.pushes * pace.beat_ms);
