@@ -41,7 +41,6 @@ pub struct Visit {
     number: Option<u64>,
     inbox: Arc<Inbox>,
     session: Session,
-    outlet: Option<Box<dyn Fn(Vec<u8>) -> bool + Send>>,
     channels: BTreeMap<JournalId, Shared>,
     /// After the session, so that the line sees the room that the session leaves when both are dropped.
     ticket: Ticket,
@@ -99,13 +98,6 @@ impl Visit {
         self
     }
 
-    /// Has [`work`](Self::work) give each full frame of backlog to `send`, while the CPU's caches still hold it.
-    /// If that returns false, the visit is over.
-    pub fn sending_early(mut self, send: impl Fn(Vec<u8>) -> bool + Send + 'static) -> Self {
-        self.outlet = Some(Box::new(send));
-        self
-    }
-
     /// Takes a link whose peer has proved `peer`. With too many links, it says `busy` and is over.
     pub fn new(
         relay: &Arc<Mailboxes>,
@@ -119,7 +111,6 @@ impl Visit {
             number,
             ticket: Ticket::new(&relay.line, (peer, rank), number.unwrap_or(0), waker),
             session: Session::new(peer, &relay.gate, &relay.limits, now_ms),
-            outlet: None,
             relay: relay.clone(),
             inbox,
             channels: BTreeMap::new(),

@@ -431,11 +431,6 @@ impl Session {
         }
         self.receiving.review_credit(self.gate.is_behind(now_ms), now_ms);
         self.seal();
-        self.take_full_frames(counters)
-    }
-
-    /// Those of them that take no further messages.
-    pub fn take_full_frames(&mut self, counters: &mut Counters) -> Vec<Vec<u8>> {
         for frame in &self.sending.sealed {
             counters.frames_sent += 1;
             counters.bytes_sent += frame.len() as u64;

@@ -81,26 +81,9 @@ impl Connection {
 
     /// Lets what is queued leave. A large queue is left to the task, which has a thread to spare.
     pub fn release(&self) {
-        self.write_up_to(SMALL_BYTES);
-    }
-
-    /// Sends a frame of any size on this thread. If that is refused, it closes the connection, so that no later
-    /// frame follows the gap.
-    #[cfg(feature = "relay")]
-    pub fn send_now(&self, frame: Vec<u8>) -> bool {
-        let is_queued = self.send(frame);
-        if is_queued {
-            self.write_up_to(usize::MAX)
-        } else {
-            self.close()
-        }
-        is_queued
-    }
-
-    fn write_up_to(&self, bytes_max: usize) {
         let mut state = self.state.lock();
         let Some((task, due)) = state.task.take() else { return };
-        if state.queued_bytes <= bytes_max {
+        if state.queued_bytes <= SMALL_BYTES {
             if let Poll::Ready(Err(error)) =
                 state.write(&self.host, &mut Context::from_waker(&task))
             {

@@ -50,10 +50,9 @@ pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader
 
 async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) -> io::Result<()> {
     let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
-    let (waker, outlet) = (Some(Waker::from(bell.clone())), connection.clone());
+    let waker = Some(Waker::from(bell.clone()));
     let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now())
-        .under_old_key(reader.old_key)
-        .sending_early(move |frame| outlet.send_now(frame));
+        .under_old_key(reader.old_key);
     let mut guest = Box::new(Guest {
         _watched: Watched(service.clone()),
         visit,

@@ -1,7 +1,5 @@
 //! The short cuts by which a relay serves a returning guardian.
 
-use std::sync::mpsc;
-
 use super::*;
 
 /// A band whose journals each have 10 rows of 40 facts.
@@ -11,25 +9,21 @@ fn behind(mailboxes: &Arc<Mailboxes>, journals: usize) -> Band {
     band
 }
 
-/// Makes a call as a real relay does. Returns how often that took a thread that may wait, and how many
-/// frames left early.
-fn serve(mailboxes: &Arc<Mailboxes>, call: &mut Call) -> [usize; 2] {
-    let ((outlet, early), now, mut counts) = (mpsc::channel(), Time::at(NOW_S), [0; 2]);
-    let mut visit = Visit::new(mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now)
-        .sending_early(move |frame| outlet.send(frame).is_ok());
+/// Makes a call as a real relay does. Returns how often that took a thread that may wait.
+fn serve(mailboxes: &Arc<Mailboxes>, call: &mut Call) -> usize {
+    let (now, mut waits) = (Time::at(NOW_S), 0);
+    let mut visit = Visit::new(mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now);
     while !call.is_over() {
         let frames = call.take_frames(0);
         assert!(!frames.is_empty(), "the call is stuck");
         frames.iter().for_each(|frame| visit.receive(frame, now));
         let mut ways = [Blocking::Avoided, Blocking::Lengthy, Blocking::Allowed].into_iter();
         let way = ways.find(|way| visit.work(now, *way).unwrap()).unwrap();
-        let mut frames = Vec::from_iter(early.try_iter());
-        counts = [counts[0] + usize::from(way == Blocking::Allowed), counts[1] + frames.len()];
+        waits += usize::from(way == Blocking::Allowed);
         mailboxes.sync(now).unwrap();
-        frames.extend(visit.take_frames(now));
-        frames.iter().for_each(|frame| call.receive(frame, 0).unwrap());
+        visit.take_frames(now).iter().for_each(|frame| call.receive(frame, 0).unwrap());
     }
-    counts
+    waits
 }
 
 #[test]
@@ -39,21 +33,9 @@ fn a_backlog_is_whole_wherever_the_rows_at_hand_end() {
     for rows in (0..30).chain([100]) {
         probe.rows_at_hand.store(rows, SeqCst);
         let mut call = band.rehearse(0, 0);
-        let [waits, early] = serve(&mailboxes, &mut call);
+        let waits = serve(&mailboxes, &mut call);
         assert_eq!((call.counters.facts_stored, waits), (3 * 400, usize::from(rows < 30)));
-        assert!(early > 0);
     }
-}
-
-#[test]
-fn a_frame_that_cannot_leave_early_is_the_visits_last() {
-    let (mailboxes, now) = (open(&MemoryDisk::default()).0, Time::at(NOW_S));
-    let (mut call, (outlet, early)) = (behind(&mailboxes, 5).fetch(0), mpsc::channel());
-    let mut visit = Visit::new(&mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now)
-        .sending_early(move |frame| outlet.send(frame).is_err());
-    call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
-    visit.work(now, Blocking::Allowed).unwrap();
-    assert!(visit.is_over() && early.try_iter().count() == 1);
 }
 
 #[test]

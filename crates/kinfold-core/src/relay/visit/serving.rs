@@ -136,12 +136,6 @@ impl Visit {
                     return Ok(false);
                 }
             }
-            if let Some(send) = &self.outlet
-                && !self.session.take_full_frames(&mut self.counters).into_iter().all(send)
-            {
-                self.is_over = true;
-                break;
-            }
         }
         Ok(true)
     }
