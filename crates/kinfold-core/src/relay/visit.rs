@@ -182,9 +182,7 @@ impl Visit {
             let (messages, offset, since_ms) = Default::default();
             Arrived { id: Some(id), messages, is_hurried: true, offset, since_ms }
         }));
-        if blocking == Blocking::Lengthy
-            && self.batches.len() + self.put_off.len() > LENGTHY_JOURNALS_MAX
-        {
+        if blocking == Blocking::Lengthy && !self.may_work_at_length(now) {
             return Ok(false);
         }
         let is_done = self.is_over
@@ -267,6 +265,12 @@ impl Visit {
     /// Whether the link must be closed, after the frames that were taken.
     pub fn is_over(&self) -> bool {
         self.is_over
+    }
+
+    /// Not while most guardians are turned away unseen. Their dials would then take this thread's time from those who are in.
+    fn may_work_at_length(&self, now: Time) -> bool {
+        self.batches.len() + self.put_off.len() <= LENGTHY_JOURNALS_MAX
+            && self.relay.line.takes_dial(DialRank::new(false, u8::MAX / 2), now.monotonic_ms)
     }
 
     /// When to give up on the phone. A link that has been silent since its phone made another is most
