@@ -1,8 +1,12 @@
 # A short path for facts and receipts
 
-**Decision:** a calm journal skips the duties that facts and receipts cannot give work, and checks keep their decoded keys.
-Each phone keeps its own thread, and the program keeps the system's allocator.
+**Decision:** a calm journal skips the duties that facts and receipts cannot give work. A lone relay passes runs on before its sync, and
+a woken guardian first gives the receipts that a device waits for. Each phone keeps its own thread, and no news waits longer than it did.
+
 **The aim was half of 0.7.0's CPU for a fact, and it was missed by far.** [figures.md](../docs/figures.md#the-main-benchmark) has the result.
+The first verdict was that a change of rules would close the gap, with fewer frames and commits. That was wrong: [such changes](#changes-of-rules-that-lost) gain 1 to 6% each.
+All of the core's logic, on phones and relays, is 23% of the CPU and some of the allocator's 10%. If both were free, the figure would rise by half.
+The rest is the kernel (33%), cryptography (14%), and the stores, TLS and runtime (20%).
 
 ## The problem
 
@@ -21,8 +25,7 @@ to a bare program, which plays the same script for a fifth of the CPU. A profile
 | Threshold signatures | 3% |
 | Saving, sending, waking the node's thread, and the rest | 12% |
 
-A trace showed little to leave out. For each fact, phones flush 6.3 times, write their vaults 2.3 times, send 4.3 frames, take 3.0, and open 0.47 times.
-Nearly each of those is a save, a receipt or a wake of the script. With all files in memory, so that syncs are free, 0.7.0 gains only a third.
+With all files in memory, so that syncs are free, 0.7.0 gains only a third.
 
 ## Calm journals
 
@@ -35,7 +38,7 @@ Debug builds run the skipped duties anyway, and panic if one changes anything. T
 The first version also skipped a device's notes of its wards. All node tests passed, and the hostile simulator panicked in about one seed of a hundred.
 Those notes depend on other journals' records, and on a write that may be refused. Now each is looked at again whenever its record has changed, and until it is written.
 
-## What each change gave
+## What the first changes gave
 
 Runs are side by side with 40 to 100 identities, on a shared machine. Two copies of one build differed by up to 4%, so the small gains are shares of profiles.
 
@@ -53,6 +56,71 @@ Runs are side by side with 40 to 100 identities, on a shared machine. Two copies
 Shared threads were meant to keep the code in one core's caches. They saved 1% in starting threads. But the allocator took 2% more and waking threads 1%,
 probably because a phone's memory then moves between threads and cores. An early run showed +10% for them and calm journals together, and no later run repeated it.
 
+## Every frame and commit
+
+A trace of the phones in `fleet bench --identities 40`, for each fact:
+
+| What | Count | Why it stays |
+| --- | --- | --- |
+| Frames with a save, to two mailboxes | 1.7 | |
+| Frames with a guardian's receipt, to two mailboxes | 2.4 | A wake can end at any moment, so a receipt that waits may be hours late. |
+| Frames with questions | 0.5 | One for each mailbox in each wake. Pending saves already ride on it. |
+| Runs that are pushed to guardians and other devices | 1.7 | |
+| Answers | 0.6 | |
+| Receipts that are pushed alone | 0.4 | |
+| The second mailbox's digests | 0.3 | They show that the first has missed something. |
+| Bare confirmations | 0.04 | |
+| Writes to a vault | 2.6 | Each is a save, a receipt, a vote or a view (R13). A view already shares the commit of the receipts under it. |
+| Commits of the store alone | 0.13 | |
+
+## What the second changes gave
+
+Runs are side by side with 100 identities, on a busy machine, one or two of each. Other work landed between the builds, so each row is an upper bound.
+
+| Change | Phones' CPU | Relays' CPU |
+| --- | --- | --- |
+| Row keys and cuts lie in place, and small rows are encoded on the stack. A new row is not read first. A journal keeps its digest, and its summary is weighed once for each change. A routine commit looks at no other record. Combining shares takes one long multiplication, and a pairing check one loop. This build also had a cheaper opening. | −7 to −10% | −1 to −4% |
+| Runs go ahead of the relay's sync | 0 | −10% |
+| News passes a link's own receipts that await their sync, and the sync wakes no link that has nothing to say. A phone skips the plan of its dials, its proofs and the poll where they can bring nothing. | −3% | −9% |
+
+Together that is 185 facts for each CPU second against 162. The first two rows cut the allocations of a simulated run from 6.4 million to 4.5.
+
+### Runs ahead of the sync
+
+The rule is in [sync.md](../docs/protocol/sync.md#what-a-save-waits-for). A run is on its author's disk before it leaves, and a phone that gets one concludes nothing about the mailbox.
+If the relay then loses power, the author has no confirmation and gives the run again.
+
+Receipts may not go ahead. A device would show its save as acknowledged, the relay could lose both, and the owner's next device would be caught up without that save,
+since mere downtime leaves an only mailbox current. The cure would be to refill every mailbox after each crash. The model in `sync/push/model.rs` finds the loss, and the same for confirmations and digests.
+
+The first version spared a guardian only its first wait. Its receipt then awaited the sync, and the journal's next run queued behind that.
+
+### Awaited receipts
+
+Replaying the benchmark's windows with one delay at a time shows what makes saves late:
+
+| Saves on time, with a delay of | 5 ms | 10 ms | 20 ms | 40 ms |
+| --- | --- | --- | --- | --- |
+| From a save until it has left its device | 99.88% | 99.71% | 99.39% | 98.86% |
+| From there to the receipt of a guardian who is online | 99.91% | 99.82% | 99.51% | 99.09% |
+| From there to the device | 99.93% | 99.91% | 99.84% | 99.56% |
+| From a guardian's waking to its receipts | 99.94% | 99.93% | 99.92% | 99.68% |
+
+A guardian's waking took about 40 ms, most of it to check and sign for 30 wards before any receipt left. Doing the quick wards first would cost
+most real wakes a second commit, for nobody's gain. So the mailbox marks the wards whose device is connected and lacks just this receipt, and only those wakes commit twice.
+The guardian thereby learns that a device is online, as it does from a pushed run. The machine was too busy to show this change's gain by itself.
+
+## Changes of rules that lost
+
+[fewer-frames.patch](fewer-frames.patch) has the first three. Each ran side by side with the same build without it, two or three times, on an overloaded machine. The last ran once.
+
+| Change | Facts for each CPU second | Why not |
+| --- | --- | --- |
+| News that no save waits for is held for 5 s, and not 1 | +2% | It gains only where saves are seconds apart, and a mailbox that has missed one is noticed five times later. |
+| Runs are gathered for up to 50 ms, so that receipts share commits | 0 to +6% | The table above puts its cost at over half a percent of saves on time. A real guardian gets no two runs in 50 ms. |
+| Receipts go ahead of the relay's sync too | 0 to +1% | It is not safe. |
+| One mailbox for each journal (`--mailboxes 1`) | +19% | That bounds all that could be spared the second. A service gives it without the loss of a copy. |
+
 ## What was not built
 
 | Idea | At most | Why not |
@@ -62,5 +130,7 @@ probably because a phone's memory then moves between threads and cores. An early
 | Sending to the second mailbox once a second | 9%, estimated | All members would have to listen to the same mailbox. A wake that ends when it is idle gains nothing, so the gain would be this benchmark's alone. |
 | Running the harness's steps on whichever thread wakes them | 2.5%, estimated | It is no change to the product. |
 | Profile-guided optimisation | Not measured | It suits a flat profile, but `cargo build --release` would not have it. |
-
-Twice the figure needs fewer frames and commits for each fact, and so a change of rules.
+| Showing a save as acknowledged at once only on the device that made it | Under 1% | It spares fewer syncs than early receipts would. |
+| A digest from the second mailbox that leaves out receipts | About 1% | A phone would need a second meaning of being level. The echo already costs no check, no duty and no answer. |
+| Closing a wake without syncing what it has only heard | 1% | The next redo would build on a commit that a power loss can take. |
+| Skipping a ward's duties before its first answer | 0.4% | A phone that reaches no relay would never do them. |
