@@ -78,7 +78,8 @@ pub type Edit = Box<dyn Any + Send>;
 pub struct Swap {
     /// The mailbox.
     pub id: JournalId,
-    /// It wins only if the cell has the journal's partition, and the head still has this version.
+    /// It wins only if the cell has the journal's partition, and the head still has this version. It may also lose to
+    /// a swap that is under way.
     pub from: HeadVersion,
     /// Without one, the head is only checked, and stays as it is.
     pub edit: Option<Edit>,
@@ -96,8 +97,8 @@ pub struct Committed {
 pub enum Swapped {
     /// The head now has this version.
     Won(HeadVersion),
-    /// It has changed nothing. If the cell has the journal's partition, this is the head that it found, which it
-    /// has read ahead of the barrier.
+    /// It has changed nothing. If the cell has the journal's partition, this is its head as of some time during the
+    /// commit, which two sites have.
     Lost(Option<Opened>),
 }
 

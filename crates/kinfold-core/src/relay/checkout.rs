@@ -59,7 +59,7 @@ struct State {
     streak: (u32, u64),
 }
 
-/// A head that a commit has read ahead of its barrier.
+/// A head that a commit has read, and has shown to be in two sites.
 pub(super) struct Successor {
     pub opened: Opened,
     pub read_at: Tick,

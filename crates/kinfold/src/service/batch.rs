@@ -8,7 +8,7 @@ use kinfold_core::{Cell, Committed, DiskError, HeadVersion, JournalId, Swap, Swa
 
 use super::draft::{Edit, Pieces, Taken};
 use super::postgres::{Shared, random, unavailable};
-use super::session::Values;
+use super::session::{Query, Values};
 
 /// A larger commit returns no slab, because every save would wait for those bytes. Any copy can send them afterwards.
 const SLAB_SWAPS_MAX: usize = 48;
@@ -62,8 +62,8 @@ impl Shared {
         let known = (planned.len() <= SLAB_SWAPS_MAX)
             .then(|| self.known_slabs(planned.iter().map(|swap| swap.id)));
         let bytes = pieces.map(|piece| piece.len()).sum();
-        let sql = "select * from commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12,
-            $13, $14, $15, $16, $17, $18, $19, $20, $21, $22)";
+        let sql = "select commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12,
+            $13, $14, $15, $16, $17, $18, $19, $20, $21)";
         let values: Values = &[
             &batch.ids,
             &batch.generations,
@@ -84,10 +84,13 @@ impl Shared {
             &batch.checked_ids,
             &batch.checked_generations,
             &batch.checked_tags,
-            &known,
         ];
-        let (rows, term) = self.wait(cell.write(&link, sql, values, bytes)).map_err(unavailable)?;
-        let lost = rows.iter().map(|row| self.found(row).map(|head| (head.id, head)));
+        // The commit's locks are free by then, and most commits that it has lost to have ended.
+        let read: Query =
+            ("select * from heads_1(current_setting('kinfold.lost')::bytea[], $1)", &[&known]);
+        let (rows, term) =
+            self.wait(cell.write(&link, sql, values, bytes, Some(read))).map_err(unavailable)?;
+        let lost = rows.iter().skip(1).map(|row| self.found(row).map(|head| (head.id, head)));
         let mut lost = lost.collect::<Result<BTreeMap<_, _>, _>>().map_err(unavailable)?;
         let changed =
             planned.iter().filter(|swap| swap.from != swap.to && !lost.contains_key(&swap.id));

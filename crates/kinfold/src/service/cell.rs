@@ -14,7 +14,7 @@ use super::meter::{CellMeter, Meter};
 use super::news::Outbox;
 use super::primary::Primary;
 use super::readers::Readers;
-use super::session::Values;
+use super::session::{Query, Values};
 use super::watch::Seen;
 use crate::{Error, Result};
 
@@ -89,20 +89,25 @@ impl CellLine {
     }
 
     /// Calls a function that ends in a barrier, and returns once that is in two sites. Its first two values are
-    /// the writer and the commit's number, and `values` are the rest, of about `bytes` in all.
+    /// the writer and the commit's number, and `values` are the rest, of about `bytes` in all. The rows of `then` follow
+    /// its own, and what that has read is in two sites too.
     pub async fn write(
         &self,
         link: &Link,
         sql: &'static str,
         values: Values<'_>,
         bytes: usize,
+        then: Option<Query<'_>>,
     ) -> Result<(Vec<Row>, Term)> {
         self.with_writer(link, async |primary| {
             let number = self.confirmed.load(SeqCst) + 1;
             let first: Values = &[&self.writer, &number];
             primary.session.socket.deadline +=
                 self.copies.deadline * (bytes / BYTES_PER_DEADLINE) as u32;
-            let rows = primary.write(sql, &[first, values].concat()).await?;
+            let values = [first, values].concat();
+            let rows = primary
+                .write(&Vec::from_iter([(sql, &values[..])].into_iter().chain(then)))
+                .await?;
             self.confirmed.store(number, SeqCst);
             Ok((rows, primary.term))
         })
@@ -111,7 +116,7 @@ impl CellLine {
 
     /// The same for a small call that returns one row.
     pub async fn call(&self, sql: &'static str, values: Values<'_>) -> Result<Row> {
-        self.write(&*self.link()?, sql, values, 0).await?.0.pop().ok_or(Error::Closed)
+        self.write(&*self.link()?, sql, values, 0, None).await?.0.pop().ok_or(Error::Closed)
     }
 
     /// An error of `work` ends the link, and so the wait of all who come after it.

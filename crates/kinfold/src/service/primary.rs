@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use futures_util::future::try_join;
+use futures_util::future::try_join_all;
 use kinfold_core::Term;
 use tokio::time::{Instant, sleep};
 use tokio_postgres::Row;
 use tokio_postgres::types::PgLsn;
 
 use super::copies::Copies;
-use super::session::{Session, Values, column};
-use crate::Result;
+use super::session::{Query, Session, column};
+use crate::{Error, Result};
 
 /// How far the primary has flushed its log, and how far the best of these standbys has.
 const FLUSHED: &str =
@@ -76,16 +76,21 @@ impl Primary {
         self.senders.len() as i64
     }
 
-    /// Runs a statement and [confirms](Self::confirm) it, mostly in one round trip.
-    pub async fn write(&mut self, sql: &'static str, values: Values<'_>) -> Result<Vec<Row>> {
+    /// Runs statements, each as a transaction, and [confirms](Self::confirm) what they have written and read, mostly in
+    /// one round trip. Returns the rows of all.
+    pub async fn write(&mut self, statements: &[Query<'_>]) -> Result<Vec<Row>> {
         let due = Instant::now() + self.session.socket.deadline;
-        let (write, ask) = (self.session.prepare(sql).await?, self.session.prepare(FLUSHED).await?);
-        let (Session { client, socket, .. }, senders): (_, Values) =
-            (&mut self.session, &[&self.senders]);
+        let (ask, mut prepared): (Query, _) = ((FLUSHED, &[&self.senders]), Vec::new());
+        for (sql, values) in statements.iter().chain([&ask]) {
+            prepared.push((self.session.prepare(sql).await?, values));
+        }
+        let Session { client, socket, .. } = &mut self.session;
         // Requests leave in the order in which they are first polled.
-        let both = try_join(client.query(&write, values), client.query_one(&ask, senders));
-        let (written, flushed) = socket.run(both).await?;
-        self.await_standby(flushed, due).await.map(|()| written)
+        let all = try_join_all(
+            prepared.iter().map(|(statement, values)| client.query(statement, values)),
+        );
+        let mut rows = Vec::from_iter(socket.run(all).await?.into_iter().flatten());
+        self.await_standby(rows.pop().ok_or(Error::Closed)?, due).await.map(|()| rows)
     }
 
     /// Returns once a standby in another site has flushed all that the primary has committed. A commit's own

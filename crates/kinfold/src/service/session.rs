@@ -37,6 +37,7 @@ const SETTINGS: &str = "set search_path = kinfold; set synchronous_commit = on;
     set idle_in_transaction_session_timeout = '10s'";
 
 pub type Values<'a> = &'a [&'a (dyn ToSql + Sync)];
+pub type Query<'a> = (&'static str, Values<'a>);
 type Stream = <MakeRustlsConnect as MakeTlsConnect<Buffered>>::Stream;
 
 /// Drop it after any error.

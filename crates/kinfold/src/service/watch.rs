@@ -95,7 +95,7 @@ impl Watch<'_> {
         cell.standbys.store(primary.standbys(), Relaxed);
         let readers = Readers::new(cell.copies.all.len(), primary.index, nearest);
         let link = Arc::new(Link::new(primary, readers));
-        cell.write(&link, BARRIER, &[], 0).await?;
+        cell.write(&link, BARRIER, &[], 0, None).await?;
         listening.script(LISTEN).await?;
         self.look(&mut listening, false).await?;
         Ok((link, listening))
@@ -130,7 +130,7 @@ impl Watch<'_> {
             let inspect = async |it: &mut Primary| it.inspect().await.map(|()| it.standbys());
             self.cell.standbys.store(self.cell.with_writer(link, inspect).await?, Relaxed);
             if confirmed == self.cell.confirmed.load(SeqCst) {
-                self.cell.write(link, BARRIER, &[], 0).await?;
+                self.cell.write(link, BARRIER, &[], 0, None).await?;
             }
         }
     }

@@ -73,7 +73,6 @@ impl Mailbox {
         if let Some(Successor { opened, read_at, heard }) = successor
             && self.adopt(relay, Ok(opened), read_at).is_ok()
         {
-            // That commit's barrier has shown that two sites have it.
             self.is_unchecked = false;
             heard.inspect(|_| self.hear(relay, heard));
         }

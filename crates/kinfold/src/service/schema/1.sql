@@ -138,10 +138,10 @@ create function heads_1(ids bytea[], known bytea) returns setof found_head langu
     from (select unnest(ids) as id) it left join lateral (select * from heads where name = id offset 0) heads on true
 $$;
 
--- A group commit. It swaps each head that still has its tag in `befores`, and only compares the checked ones. It
--- returns the heads that have another tag or generation, or that this cell does not serve. Journals come in
--- order, so two commits cannot deadlock. A tag of 0 stands for no head. With a list of slabs, the tail replaces the
--- old one. With none, it goes in front.
+-- A group commit. It swaps each head that still has its tag in `befores`, and only compares the checked ones. The
+-- journals that have another tag or generation, or that this cell does not serve, are left in the setting
+-- `kinfold.lost` for the next statement. Journals come in order, so two commits cannot deadlock. A tag of 0 stands for
+-- no head. With a list of slabs, the tail replaces the old one. With none, it goes in front.
 --
 -- A swap also loses if another commit is changing its head. A wait for that one would hold up the whole batch, and
 -- then all relays would commit in turn. A row with no `xmax` has no lock, which spares the usual swap a second look.
@@ -151,8 +151,8 @@ create function commit_1(
     slab_lists bytea[], tails bytea[],
     slab_names bytea[], slab_pages bytea[], dropped_slabs bytea[],
     leaf_names bytea[], leaf_pages bytea[], dropped_leaves bytea[], new_seats bytea[], dropped_seats bytea[],
-    checked_ids bytea[], checked_generations bigint[], checked_tags bigint[], known bytea
-) returns setof found_head language plpgsql as $$
+    checked_ids bytea[], checked_generations bigint[], checked_tags bigint[]
+) returns void language plpgsql as $$
 declare
     swap record;
     lost bytea[] := '{}';
@@ -222,10 +222,7 @@ begin
                 or it.generation is distinct from (select generation from served where number = partition_of(it.id))
         );
     end if;
-    if cardinality(lost) > 0 then
-        return query select * from heads_1(lost, known);
-    end if;
-    perform barrier_1(writer, commit_number, new_bytes, new_mailboxes);
+    perform set_config('kinfold.lost', lost::text, false), barrier_1(writer, commit_number, new_bytes, new_mailboxes);
 end $$;
 
 -- Swaps each phone's record if it is still as in `befores`, and says whether it was. Phones come in order.
