@@ -99,7 +99,7 @@ fn main() -> Result {
     let one = |run: &str| format!("{run}/{}", FOLDER_FILES - 1);
     row("list 1", FOLDER_RUNS, &ways, |way, run| way.list(&one(run), &output))?;
     row(&label("list"), FOLDER_RUNS, &ways, |way, run| way.list(&format!("{run}/"), &output))?;
-    assert_eq!(fs::read_to_string(&output)?.lines().count(), FOLDER_FILES);
+    assert_eq!(fs::read_to_string(&output)?.matches('/').count(), FOLDER_FILES);
     row(&label("export"), FOLDER_RUNS, &ways, |way, run| {
         way.export(&format!("{run}/"), &dir.join(run))
     })
