@@ -94,6 +94,7 @@ Receipts may not go ahead. A device would show its save as acknowledged, the rel
 since mere downtime leaves an only mailbox current. The cure would be to refill every mailbox after each crash. The model in `sync/push/model.rs` finds the loss, and the same for confirmations and digests.
 
 The first version spared a guardian only its first wait. Its receipt then awaited the sync, and the journal's next run queued behind that.
+A receipt now sometimes reaches the second mailbox before its run does. That costs a comparison for about one fact in 70.
 
 ### Awaited receipts
 
@@ -108,7 +109,10 @@ Replaying the benchmark's windows with one delay at a time shows what makes save
 
 A guardian's waking took about 40 ms, most of it to check and sign for 30 wards before any receipt left. Doing the quick wards first would cost
 most real wakes a second commit, for nobody's gain. So the mailbox marks the wards whose device is connected and lacks just this receipt, and only those wakes commit twice.
-The guardian thereby learns that a device is online, as it does from a pushed run. The machine was too busy to show this change's gain by itself.
+The guardian thereby learns that a device is online, as it does from a pushed run.
+
+In one traced run of 200 identities, with all files in memory, a woken guardian signed its first receipts 8 ms after it went online (p90 16 ms), for five wards.
+That run had 99.73% on time. The machine was too busy to compare that share with and without the change.
 
 ## Changes of rules that lost
 
