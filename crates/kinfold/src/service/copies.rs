@@ -53,7 +53,8 @@ impl Copies {
         let copy = |cell: &str, site: &String, text: &str| {
             let (mut config, address) = parse_connection(cell, site, text)?;
             (config.ssl_mode(SslMode::Require).application_name(caller))
-                .target_session_attrs(TargetSessionAttrs::Any);
+                .target_session_attrs(TargetSessionAttrs::Any)
+                .keepalives_idle(5 * DEADLINE);
             let label = format!("cell {cell} in site {site} ({address})").into();
             let password_file = options.password_file.clone();
             let copy = Copy {

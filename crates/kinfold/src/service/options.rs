@@ -105,19 +105,16 @@ pub(super) fn parse_connection(cell: &str, site: &str, text: &str) -> Result<(Co
         true => invalid("has `sslrootcert`: set `service.root_certificate` instead"),
         false => invalid(form),
     })?;
-    let (host, port) = config.get_user().and(address_of(&config)).ok_or_else(|| invalid(form))?;
-    let address = format!("{host}:{port}");
+    let address = match (config.get_hosts(), config.get_user()) {
+        ([Host::Tcp(host)], Some(_)) if !host.is_empty() && !host.contains('@') => {
+            format!("{host}:{}", config.get_ports().first().unwrap_or(&5432))
+        }
+        _ => return Err(invalid(form)),
+    };
     if config.get_ssl_mode() == SslMode::Disable {
         return Err(invalid("has `sslmode=disable`, but a relay always uses TLS"));
     }
     Ok((config, address))
-}
-
-/// Its host and port, if it has just one host.
-pub(super) fn address_of(config: &Config) -> Option<(&str, u16)> {
-    let [Host::Tcp(host)] = config.get_hosts() else { return None };
-    let port = *config.get_ports().first().unwrap_or(&5432);
-    (!host.is_empty() && !host.contains('@')).then_some((host, port))
 }
 
 fn check_name(what: &str, name: &str) -> Result<()> {

@@ -15,11 +15,10 @@ use std::time::Duration;
 use itertools::Itertools;
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::types::{FromSql, FromSqlOwned, ToSql};
-use tokio_postgres::{AsyncMessage, Client, Config, Notification, Row, Statement};
+use tokio_postgres::{AsyncMessage, Client, Config, Notification, Row, Socket, Statement};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use super::buffered::{Buffered, dial};
-use super::options::address_of;
+use super::buffered::Buffered;
 use crate::{Error, Result};
 
 /// How long a relay waits for an answer by default. Inside a site that is cut off, TCP works and commits hang.
@@ -38,7 +37,7 @@ const SETTINGS: &str = "set search_path = kinfold; set synchronous_commit = on;
 
 pub type Values<'a> = &'a [&'a (dyn ToSql + Sync)];
 pub type Query<'a> = (&'static str, Values<'a>);
-type Stream = <MakeRustlsConnect as MakeTlsConnect<Buffered>>::Stream;
+type Stream = <Buffered<MakeRustlsConnect> as MakeTlsConnect<Socket>>::Stream;
 
 /// Drop it after any error.
 pub struct Session {
@@ -48,7 +47,7 @@ pub struct Session {
 }
 
 pub struct Driven {
-    connection: Box<tokio_postgres::Connection<Buffered, Stream>>,
+    connection: Box<tokio_postgres::Connection<Socket, Stream>>,
     /// Names the cell, the site and the address.
     pub label: Arc<str>,
     pub deadline: Duration,
@@ -59,19 +58,11 @@ pub struct Driven {
 impl Session {
     pub async fn open(
         config: &Config,
-        mut tls: MakeRustlsConnect,
+        tls: MakeRustlsConnect,
         label: Arc<str>,
         deadline: Duration,
     ) -> Result<Self> {
-        let connect = async {
-            let (host, port) = address_of(config).unwrap_or_default();
-            let address = config.get_hostaddrs().first().map_or(host.into(), ToString::to_string);
-            let unreached = |why| Error::Io(format!("{label}: error connecting to server: {why}"));
-            let socket = dial(&address, port).await.map_err(unreached)?;
-            let Ok(tls) = MakeTlsConnect::<Buffered>::make_tls_connect(&mut tls, host);
-            config.connect_raw(socket, tls).await.map_err(|error| explain(&label, &error))
-        };
-        let (client, connection) = within(&label, deadline, connect).await??;
+        let (client, connection) = within(&label, deadline, config.connect(Buffered(tls))).await?;
         let (connection, on_notification) = (Box::new(connection), Box::new(drop));
         let mut socket = Driven { connection, label, deadline, on_notification };
         socket.run(client.batch_execute(SETTINGS)).await?;
@@ -147,8 +138,7 @@ impl Driven {
                 Poll::Pending => ended,
             }
         });
-        let answer =
-            within(label, *deadline, driven).await?.map_err(|error| explain(label, &error))?;
+        let answer = within(label, *deadline, driven).await?;
         answer.ok_or_else(|| Error::Io(format!("{label}: the connection was closed")))
     }
 }
@@ -157,9 +147,15 @@ pub fn column<'a, T: FromSql<'a>>(row: &'a Row, index: usize) -> Result<T> {
     row.try_get(index).map_err(|error| explain("the database's tables have been altered", &error))
 }
 
-async fn within<T>(label: &str, deadline: Duration, request: impl Future<Output = T>) -> Result<T> {
-    let late = |_| Error::Io(format!("{label}: no answer in {} s", deadline.as_secs()));
-    tokio::time::timeout(deadline, request).await.map_err(late)
+async fn within<T>(
+    label: &str,
+    deadline: Duration,
+    request: impl Future<Output = Result<T, tokio_postgres::Error>>,
+) -> Result<T> {
+    match tokio::time::timeout(deadline, request).await {
+        Ok(answer) => answer.map_err(|error| explain(label, &error)),
+        Err(_) => Err(Error::Io(format!("{label}: no answer in {} s", deadline.as_secs()))),
+    }
 }
 
 /// What only the operator can mend is [`Error::Invalid`], and the rest [`Error::Io`].
