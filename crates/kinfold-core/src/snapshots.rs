@@ -111,6 +111,7 @@ fn messages() {
         Message::Bar(None),
         Message::Filler(vec![0; 3]),
         Message::Probed { gap_ms: 40 },
+        Message::Lacks { salt: [9; 4], chain: 2, lacks: vec![1] },
         Message::Awaited,
         Message::Filled(crate::wire::Witness::Mailbox),
         Message::DiskFull,

@@ -149,6 +149,12 @@ pub(crate) enum Message {
     Probed {
         gap_ms: u32,
     },
+    /// Before the chunks of an answer, whose end may be many wakes away: these parts of its [`Done`].
+    Lacks {
+        salt: [u8; 4],
+        chain: u64,
+        lacks: Vec<u16>,
+    },
 }
 
 /// The least goes first.
@@ -407,6 +413,7 @@ impl Message {
                 | Self::Bar(_)
                 | Self::Filler(_)
                 | Self::Probed { .. }
+                | Self::Lacks { .. }
         )
     }
 
@@ -423,6 +430,7 @@ impl Message {
         match self {
             Self::Run(run) => run.is_well_formed() && run.is_whole(),
             Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
+            Self::Lacks { lacks, .. } => lacks.len() <= ITEMS_MAX,
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
             Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,
             Self::Done(done) => {

@@ -8,6 +8,7 @@ mod arrivals;
 pub(crate) use self::arrivals::Arrivals;
 use crate::journal::{Branch, Cut, Journal, Place};
 use crate::rows::Rows;
+use crate::statement::Kind;
 use crate::wire::{Class, Urgency};
 use crate::{Lane, PeerKey, Result, Role};
 
@@ -65,12 +66,13 @@ impl Goal {
             .map(|it| Self::of((journal, rows, &arrivals), it, (theirs, allowed), awaited));
         let goals = goals.collect::<Result<Vec<_>>>()?.into_iter().flatten();
         let Some(mut goal) = goals.min_by_key(|goal| goal.rank) else { return Ok(None) };
-        // Closings may name settled chunks too (R10).
-        if goal.rank.urgency.class == Class::Further
-            && awaited == Awaited::Pending
-            && !journal.poll(rows)?.approvers.is_empty()
+        // A guardian closes an epoch, and a newcomer gets its seat, only with the settled chunks too (R10).
+        if goal.rank.urgency.class > Class::Small
+            && matches!(awaited, Awaited::Pending | Awaited::All)
+            && (journal.root.recent.iter().any(|item| item.slot.kind == Kind::Proposal)
+                || !journal.poll(rows)?.approvers.is_empty())
         {
-            goal.rank.urgency.class = Class::Awaited;
+            goal.rank.urgency = Urgency { class: Class::Awaited, since_s: 0 };
         }
         // Orphans must come after all other chunks, since a peer that is full stops at them.
         let has_orphans = lacking().any(|(tip, branch)| {

@@ -161,10 +161,15 @@ impl Transfer {
         // What was sent may be short of what is held, also for want of an ancestor.
         let is_short =
             [Lane::Main, Lane::Bulk].iter().any(|lane| self.lacking(journal, *lane, None) > 0);
+        let is_long = !is_done && self.lacking(journal, Lane::Bulk, self.chunks.as_ref()) > 0;
         if let Some(answer) = self.answer.as_mut().filter(|it| is_short || it.tells)
             && !std::mem::replace(&mut answer.has_told, true)
         {
             Message::Has(journal.holding()).write(out);
+            let chain = journal.root.chain;
+            if is_long && (!answer.lacks.is_empty() || chain < self.chain) {
+                Message::Lacks { salt: answer.salt, chain, lacks: answer.lacks.clone() }.write(out);
+            }
         }
         if is_done {
             self.write_end(journal, out);

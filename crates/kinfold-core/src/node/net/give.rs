@@ -60,12 +60,7 @@ impl Net {
             }
             return self.give_commits(home, journal, link, done.chain).map(|()| false);
         }
-        let mut slots = Vec::new();
-        for item in done.lacks.iter().filter_map(|index| asked.items.get(usize::from(*index))) {
-            slots.extend(
-                (journal.item(&mut home.rows, item.slot)? == Some(*item)).then_some(item.slot),
-            );
-        }
+        let slots = asked.slots_at(home, journal, &done.lacks)?;
         let both = (journal.digest(), done.holds);
         let Some(Channel { effort, .. }) = self.channel(id, link) else { return Ok(false) };
         if effort.gave == Some(both)
@@ -285,6 +280,24 @@ impl Net {
         log: crate::LogId,
     ) -> bool {
         home.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
+    }
+}
+
+impl Question {
+    /// The slots of the statements at these places of its tags, unless others have replaced those since.
+    pub(super) fn slots_at(
+        &self,
+        home: &mut Home,
+        journal: &Journal,
+        places: &[u16],
+    ) -> Result<Vec<Slot>> {
+        let mut slots = Vec::new();
+        for item in places.iter().filter_map(|index| self.items.get(usize::from(*index))) {
+            slots.extend(
+                (journal.item(&mut home.rows, item.slot)? == Some(*item)).then_some(item.slot),
+            );
+        }
+        Ok(slots)
     }
 }
 

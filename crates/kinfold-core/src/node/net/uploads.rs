@@ -5,8 +5,9 @@ use super::channel::{Channel, State};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::node::home::timers::Timer;
+use crate::statement::Kind;
 use crate::sync::{TURN_MS, Transfer, UNHURRIED_MS};
-use crate::wire::Class;
+use crate::wire::{Chunks, Class};
 use crate::{JournalId, Lane, LinkId, Result};
 
 /// What a mailbox is being given while it still answers a question.
@@ -31,7 +32,7 @@ impl Net {
         let waits = state.session.peer != first
             && home.now.monotonic_ms < until_ms
             && !topic.channels.iter().any(is_asked)
-            && self.pending_chunks(home, journal).next().is_some()
+            && self.pending(home, journal, Lane::Bulk).next().is_some()
             && !self.has_failed(first);
         if waits { until_ms } else { 0 }
     }
@@ -43,7 +44,7 @@ impl Net {
         }
     }
 
-    /// Gives this device's large values to the mailbox that it is fetching a backlog from. The path has room
+    /// Gives this device's saves to the mailbox that it is fetching a backlog from. The path has room
     /// for both, and the end of the answer may be many wakes away.
     pub(super) fn give_meanwhile(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let id = journal.id;
@@ -51,12 +52,15 @@ impl Net {
             State::Fetching(question)
                 if it.is_mailbox && !it.is_unfit && it.turn_ends_ms() == u64::MAX =>
             {
-                Some((it.link, question.salt, question.has.as_ref()?))
+                Some((it.link, question.salt, &question.facts, question.has.as_ref()?))
             }
             _ => None,
         });
-        let Some((link, salt, has)) = fetch else { return Ok(()) };
-        let tips = Vec::from_iter(self.pending_chunks(home, journal));
+        let Some((link, salt, asked, has)) = fetch else { return Ok(()) };
+        // Notes that were saved after the question have been pushed.
+        let notes = self.pending(home, journal, Lane::Main);
+        let notes = notes.map(|tip| Place { seq: asked.get(tip.branch).min(tip.seq), ..tip });
+        let mut tips = Vec::from_iter(notes.chain(self.pending(home, journal, Lane::Bulk)));
         let mut gifts = self.links.values().filter_map(|it| it.session.gift_class(id));
         if tips.is_empty() || gifts.any(|class| class < Class::Further) {
             return Ok(());
@@ -65,8 +69,9 @@ impl Net {
             Some(facts) => facts.clone(),
             None => journal.held_by(&mut home.rows, has, false)?,
         };
+        tips.retain(|tip| !theirs.has(*tip));
         // One that is out of date must be told so first.
-        if tips.iter().all(|tip| theirs.has(*tip)) || !theirs.covers(&journal.root.settled) {
+        if tips.is_empty() || !theirs.covers(&journal.root.settled) {
             return Ok(());
         }
         let mut facts = theirs.clone();
@@ -76,6 +81,35 @@ impl Net {
         let transfer = Transfer::of_saves(journal, theirs, facts.clone());
         self.topics.entry(id).or_default().meanwhile = Some(Meanwhile { salt, facts });
         self.start_gift(home, journal, link, transfer).map(drop)
+    }
+
+    /// Gives a mailbox the commits and statements that it lacks, ahead of the end of its answer.
+    pub(super) fn on_lacks(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+        salt: [u8; 4],
+        (chain, lacks): (u64, &[u16]),
+    ) -> Result<()> {
+        let channel = self.channel(journal.id, link).filter(|it| it.is_mailbox && chain > 0);
+        let question = channel
+            .and_then(Channel::question)
+            .filter(|it| it.salt == salt && it.chunks != Chunks::OnlyCommits);
+        let Some(question) = question else { return Ok(()) };
+        let mut slots = Vec::new();
+        for slot in question.slots_at(home, journal, lacks)? {
+            // Another's receipt is most likely one that the mailbox has replaced.
+            let receipt =
+                (slot.kind == Kind::Receipt).then(|| journal.statement(&mut home.rows, slot));
+            let seats = &home.keeper.record(journal.id)?.seats;
+            let is_due = receipt.transpose()?.flatten().is_none_or(|it| seats.contains(&it.author));
+            slots.extend(is_due.then_some(slot));
+        }
+        if slots.is_empty() && chain >= journal.root.chain {
+            return Ok(());
+        }
+        self.start_gift(home, journal, link, Transfer::new(chain, slots, None, None)).map(drop)
     }
 
     /// What the mailbox will hold, if it was given anything while it answered the question with `salt`.
@@ -109,10 +143,10 @@ impl Net {
         until_ms.inspect(|at_ms| home.timers.arm(Timer::Ask(*id), *at_ms)).is_some()
     }
 
-    /// The tips of this device's bulk logs that are not settled, unless its link keeps them back.
-    fn pending_chunks(&self, home: &Home, journal: &Journal) -> impl Iterator<Item = Place> {
-        let pending = journal.live_branches().filter(|(tip, branch)| {
-            branch.tip.log.lane == Lane::Bulk
+    /// The tips of this device's logs in `lane` that are not settled. On a metered link it names none.
+    fn pending(&self, home: &Home, journal: &Journal, lane: Lane) -> impl Iterator<Item = Place> {
+        let pending = journal.live_branches().filter(move |(tip, branch)| {
+            branch.tip.log.lane == lane
                 && !self.metered
                 && !journal.root.settled.has(*tip)
                 && self.has_written(home, journal.id, branch.tip.log)

@@ -80,11 +80,7 @@ fn the_pending_photo_that_came_first_goes_first() {
 
 #[test]
 fn a_device_uploads_its_photo_while_it_fetches_a_film() {
-    let mut world = World::new(1);
-    world.only(&[SECOND]);
-    world.put(SECOND, "film", &bytes(1, 10_000_000));
-    world.run();
-    world.only(&[]);
+    let mut world = behind_a_film();
     world.weather.downlinks.insert(OWNER, (BYTES_PER_S, 0));
     let before = world.counters(OWNER).bytes_received;
     // One is saved before the wake, and one during it.
@@ -186,4 +182,65 @@ fn a_photo_is_acknowledged_before_its_device_has_fetched_anothers_film() {
     world.set_online(OWNER, true);
     world.run_for(1_000);
     assert!(world.acked(OWNER, save));
+}
+
+/// The mailbox has a film of the second device, and all phones sleep.
+fn behind_a_film() -> World {
+    let mut world = World::new(1);
+    world.only(&[SECOND]);
+    world.put(SECOND, "film", &bytes(1, 10_000_000));
+    world.run();
+    world.only(&[]);
+    world
+}
+
+/// What the owner's phone sends in the first two seconds of fetching that film.
+fn first_sent(world: &mut World) -> String {
+    world.frames.clear();
+    world.weather.downlinks.insert(OWNER, (BYTES_PER_S, 0));
+    world.set_online(OWNER, true);
+    world.run_for(2_000);
+    world.frames.iter().filter(|it| it.0 == OWNER).map(|it| tap::describe(&it.2)).collect()
+}
+
+#[test]
+fn a_backlog_of_notes_leaves_while_a_film_is_fetched() {
+    let mut world = behind_a_film();
+    let last = (0..100).map(|note| world.put(OWNER, &note.to_string(), b"hi").seq).max().unwrap();
+    assert!(first_sent(&mut world).contains(&format!("..={last}")));
+}
+
+#[test]
+fn a_guardians_yes_leaves_while_a_film_is_fetched() {
+    let mut world = behind_a_film();
+    world.recover(SPARE[0], &[SLOW]);
+    world.frames.clear();
+    return_for(&mut world, 2_000);
+    assert!(world.frames.iter().any(|it| it.0 == SLOW && tap::describe(&it.2).contains("Stance")));
+}
+
+#[test]
+fn the_chunks_of_a_journal_in_an_agreement_pass_older_pending_photos() {
+    let (mut world, journals) = wards(1, 2);
+    for (owner, photo_bytes) in SPARE.into_iter().zip([10_000_000, 500_000]) {
+        world.put(owner, "photo", &bytes(1, photo_bytes));
+        world.run_for(60_000);
+    }
+    world.propose(SPARE[1], Operation::Rotate);
+    return_for(&mut world, 3_000);
+    assert!(held_bytes(&mut world, journals[1]) > 500_000);
+}
+
+#[test]
+#[should_panic(expected = "the note waits for the film")]
+fn known_issue_a_note_after_one_that_replaces_a_film_passes_that_film() {
+    let mut world = behind_a_film();
+    world.only(&[SECOND]);
+    world.put(SECOND, "film", b"gone");
+    world.put(SECOND, "note", b"hi");
+    world.run();
+    world.frames.clear();
+    return_for(&mut world, 10_000);
+    let mut got = world.frames.iter().filter(|it| it.1 == SLOW);
+    assert!(got.any(|it| tap::describe(&it.2).contains("Main")), "the note waits for the film");
 }

@@ -67,6 +67,9 @@ impl Net {
             Message::Ask(ask) => self.on_ask(home, journal, link, &ask)?,
             Message::Holds(digest) => self.on_holds(home, journal, link, digest),
             Message::Has(has) => self.on_has(home, journal, link, has)?,
+            Message::Lacks { salt, chain, lacks } => {
+                self.on_lacks(home, journal, link, salt, (chain, &lacks))?
+            }
             Message::Done(done) => self.on_done(home, journal, link, &done, notices)?,
             Message::Denied { chain } => self.on_denied(home, journal, link, chain)?,
             Message::Unadmitted { is_banned } => {
