@@ -114,6 +114,9 @@ pub(in crate::node) struct Effort {
     pub shelved: Option<Hash>,
     /// What both held when this phone last gave.
     pub gave: Option<(Digest, Digest)>,
+    /// What this phone held when it last gave saves, and statements, ahead of an answer's end.
+    pub gave_saves: Option<Digest>,
+    pub gave_statements: Option<Digest>,
     /// The peer has not taken receipts that it was given. So a head of its that this phone could
     /// not fetch may be a fork, and is no longer taken to be ahead.
     pub suspects_fork: bool,

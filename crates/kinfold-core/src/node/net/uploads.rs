@@ -74,6 +74,13 @@ impl Net {
         if tips.is_empty() || !theirs.covers(&journal.root.settled) {
             return Ok(());
         }
+        let digest = journal.digest();
+        if self
+            .channel(id, link)
+            .is_none_or(|it| it.effort.gave_saves.replace(digest) == Some(digest))
+        {
+            return Ok(());
+        }
         let mut facts = theirs.clone();
         for tip in tips {
             facts.join(&journal.closure(&mut home.rows, tip)?.ancestors);
@@ -92,10 +99,16 @@ impl Net {
         salt: [u8; 4],
         (chain, lacks): (u64, &[u16]),
     ) -> Result<()> {
-        let channel = self.channel(journal.id, link).filter(|it| it.is_mailbox && chain > 0);
-        let question = channel
-            .and_then(Channel::question)
-            .filter(|it| it.salt == salt && it.chunks != Chunks::OnlyCommits);
+        let digest = journal.digest();
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        if !channel.is_mailbox
+            || chain == 0
+            || channel.effort.gave_statements.replace(digest) == Some(digest)
+        {
+            return Ok(());
+        }
+        let question =
+            channel.question().filter(|it| it.salt == salt && it.chunks != Chunks::OnlyCommits);
         let Some(question) = question else { return Ok(()) };
         let mut slots = Vec::new();
         for slot in question.slots_at(home, journal, lacks)? {

@@ -211,12 +211,25 @@ fn a_backlog_of_notes_leaves_while_a_film_is_fetched() {
 }
 
 #[test]
-fn a_guardians_yes_leaves_while_a_film_is_fetched() {
+fn a_receipt_that_was_lost_leaves_again_while_a_film_is_fetched() {
     let mut world = behind_a_film();
-    world.recover(SPARE[0], &[SLOW]);
-    world.frames.clear();
+    let save = world.put(SECOND, "note", b"hi");
+    world.only(&[SECOND, 3, 4]);
+    // The wake ends before the relay has the receipt.
+    return_for(&mut world, 0);
+    let before = world.status(SLOW).bytes;
+    while world.status(SLOW).bytes == before {
+        world.run_frames(1);
+    }
+    world.hold_frames(SLOW);
+    world.run_for(2_000);
+    world.vanish(SLOW);
+    world.take_frames();
+    world.release_frames();
+    world.run_for(60_000);
+    assert!(!world.acked(SECOND, save));
     return_for(&mut world, 2_000);
-    assert!(world.frames.iter().any(|it| it.0 == SLOW && tap::describe(&it.2).contains("Stance")));
+    assert!(world.acked(SECOND, save));
 }
 
 #[test]

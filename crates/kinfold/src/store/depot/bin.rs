@@ -54,6 +54,9 @@ struct Leaf {
     /// Which of the last commit's leaves it is, unless it is new.
     #[serde(skip)]
     place: Option<u32>,
+    /// Its rows, while it is new.
+    #[serde(skip)]
+    page: Vec<u8>,
 }
 
 impl Leaf {
@@ -102,7 +105,9 @@ impl<S: Shelf> OpenBin<S> {
     }
 
     fn read_leaf(&mut self, index: usize, may_wait: bool) -> Result<Option<Bytes>, DiskError> {
-        let place = self.leaves[index].place.ok_or_else(malformed)?;
+        let Some(place) = self.leaves[index].place else {
+            return Ok(Some(Bytes::copy_from_slice(&self.leaves[index].page)));
+        };
         if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
             return Ok(Some(page.clone()));
         }
@@ -180,13 +185,13 @@ impl<S: Shelf> OpenBin<S> {
         self.shelf.count(std::mem::replace(&mut self.held_bytes, held_bytes), held_bytes);
     }
 
-    /// Moves rows from a large head into new leaves, and returns those in order.
-    fn seal(&mut self) -> Vec<Vec<u8>> {
+    /// Moves rows from a large head into new leaves.
+    fn seal(&mut self) {
         let sealed_bytes: u64 = self.leaves.iter().map(|leaf| leaf.held_bytes).sum();
         let mut sealed = Vec::new();
         let head_bytes = (self.held_bytes - sealed_bytes) as usize;
         if head_bytes <= FACTS_BYTES_FULL {
-            return Vec::new();
+            return;
         }
         let mut rows = self.head.rows(&[]).peekable();
         while let Some(&(first, _)) = rows.peek() {
@@ -216,24 +221,24 @@ impl<S: Shelf> OpenBin<S> {
                     put_bytes(&mut page, key);
                     put_bytes(&mut page, value);
                 }
-                sealed.push((
-                    Leaf { first: first.into(), last: last.into(), held_bytes, place: None },
+                sealed.push(Leaf {
+                    first: first.into(),
+                    last: last.into(),
+                    held_bytes,
+                    place: None,
                     page,
-                ));
+                });
             }
         }
         drop(rows);
-        let mut pages = Vec::new();
-        for (leaf, page) in sealed {
+        for leaf in sealed {
             let rows = self.head.rows(&leaf.first).take_while(|(key, _)| *key <= &leaf.last[..]);
             for key in Vec::from_iter(rows.map(|(key, _)| key.to_vec())) {
                 self.head.set(&key, None);
             }
             self.leaves.insert(self.leaf_from(&leaf.first), leaf);
             self.has_new_leaves = true;
-            pages.push(page);
         }
-        pages
     }
 
     /// How many layers the next commit leaves as they are.
@@ -291,7 +296,8 @@ impl<S: Shelf> Store for OpenBin<S> {
     }
 
     fn memory_bytes(&self) -> usize {
-        let listed = |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len();
+        let listed =
+            |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len() + leaf.page.len();
         let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.len());
         size_of::<Self>()
             + self.head.memory_bytes()
@@ -305,7 +311,23 @@ impl<S: Shelf> Store for OpenBin<S> {
         if self.leaves.get(index).is_some_and(|leaf| &leaf.first[..] <= key) {
             self.take_leaf(index)?;
         }
-        self.set(key, Some(value));
+        if value.len() < LEAF_BYTES_FULL
+            || self.bin.log_of(key).is_none()
+            || self.head.get(key).is_some()
+        {
+            self.set(key, Some(value));
+            return Ok(());
+        }
+        // The next commit would only copy it out of the head again.
+        let held_bytes = (key.len() + value.len()) as u64;
+        let mut page = Vec::with_capacity(held_bytes as usize + LENGTHS_BYTES);
+        [key, value].iter().for_each(|bytes| put_bytes(&mut page, bytes));
+        self.leaves.insert(
+            index,
+            Leaf { first: key.into(), last: key.into(), held_bytes, place: None, page },
+        );
+        self.hold(self.held_bytes + held_bytes);
+        (self.is_changed, self.has_new_leaves) = (true, true);
         Ok(())
     }
 
@@ -333,7 +355,9 @@ impl<S: Shelf> Store for OpenBin<S> {
         if !std::mem::take(&mut self.is_changed) {
             return self.shelf.commit(None);
         }
-        let mut pieces = self.seal();
+        self.seal();
+        let new = self.leaves.iter_mut().filter(|leaf| leaf.place.is_none());
+        let mut pieces = Vec::from_iter(new.map(|leaf| std::mem::take(&mut leaf.page)));
         let mut layer = self.write_layer(self.layers_to_keep());
         while let Some(kept) = self.shelf.fewer_layers(&self.layer_bytes, self.held_bytes) {
             layer = self.write_layer(kept);
