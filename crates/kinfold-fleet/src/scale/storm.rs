@@ -147,8 +147,8 @@ async fn come_back(
     let work = |phone: Phone| async move {
         let end = began + Duration::from_secs(storm.window_s.unwrap_or(WINDOW_S as u64));
         let said = timeout_at(end, phone.wait_caught_up()).await.ok().transpose()?;
-        let counted = timeout_at(end, recount(&phone, expected.into()));
-        let outcome = if said.is_some() { counted.await.ok().transpose()? } else { None };
+        let counted = recount(&phone, expected.into(), end);
+        let outcome = if said.is_some() { counted.await? } else { None };
         let took_ms = outcome.map_or(Histogram::NEVER, |_| began.elapsed().as_millis() as u64);
         let tick_s = host.scenario().tick_s;
         meter.edit(stage.number, |figures| figures.trace(Wait::CatchUp, at_ms, took_ms, tick_s));
@@ -178,7 +178,12 @@ async fn come_back(
 }
 
 /// Waits until the phone holds these many facts, and returns whether it lacked any at first.
-async fn recount(phone: &Phone, expected: Arc<[(JournalId, u64)]>) -> anyhow::Result<bool> {
+/// Returns nothing if a count that ends after `end` shows that it still does.
+async fn recount(
+    phone: &Phone,
+    expected: Arc<[(JournalId, u64)]>,
+    end: Instant,
+) -> anyhow::Result<Option<bool>> {
     let mut claimed_early = false;
     loop {
         let expected = expected.clone();
@@ -187,7 +192,10 @@ async fn recount(phone: &Phone, expected: Arc<[(JournalId, u64)]>) -> anyhow::Re
             expected.iter().try_fold(true, holds)
         };
         if phone.call(complete).await? {
-            return Ok(claimed_early);
+            return Ok(Some(claimed_early));
+        }
+        if Instant::now() >= end {
+            return Ok(None);
         }
         claimed_early = true;
         sleep(RECOUNT).await;
