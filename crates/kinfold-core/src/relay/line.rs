@@ -4,6 +4,8 @@
 //! refused before its mailboxes are read. A phone needs most of its relays to catch up, so all relays
 //! order phones by the same [`DialRank`]. If each chose for itself, everybody would get a part of a wake.
 //!
+//! A phone needs only one relay of a service. So such a relay may also favour the links that it has begun, or has just refused.
+//!
 //! Only a handshake and a first mailbox show whether a phone has a backlog. Once those of phones that
 //! are then refused take more than a little of the relay's time, it turns the last ranks away unseen.
 
@@ -25,6 +27,10 @@ const WAIT_MS: u64 = 2_000;
 const OVERDUE_MS: u64 = 30_000;
 /// Relays do not agree on which those are, so for each place only one does so in this time.
 const PLACE_OVERDUE_GAP_MS: u64 = 16_000;
+/// A service has a link come back this soon after its first refusal, and lets it go ahead for this long. So a short
+/// overload costs many guardians a few seconds, where it would keep the last ranks out until it ends.
+const SECOND_TRY_MS: u32 = 1_000;
+const SECOND_TRY_AHEAD_MS: u64 = 2 * SECOND_TRY_MS as u64 + WAIT_MS;
 /// For each place: the links that may wait, and those that may stay after they were refused.
 const PLACE_WAITERS_MAX: usize = 32;
 const PLACE_REFUSED_MAX: usize = 64;
@@ -53,6 +59,7 @@ impl DialRank {
 pub(super) struct Line {
     gate: Arc<Gate>,
     places: usize,
+    is_of_service: bool,
     state: Mutex<State>,
 }
 
@@ -73,8 +80,9 @@ struct State {
     overdue_ms: u64,
 }
 
-/// Whether a link has a backlog, its rank, its phone and its number. The least goes first.
-type Position = (bool, DialRank, PeerKey, u64);
+/// Whether a link has a backlog, whether a service has yet to read its heads, its rank, its phone and its number. The
+/// least goes first.
+type Position = (bool, bool, DialRank, PeerKey, u64);
 
 /// What a link wants a place for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -117,8 +125,8 @@ pub(super) struct Ticket {
 }
 
 impl Line {
-    pub fn new(gate: Arc<Gate>, places: usize) -> Arc<Self> {
-        Arc::new(Self { gate, places: places.max(1), state: Mutex::default() })
+    pub fn new(gate: Arc<Gate>, places: usize, is_of_service: bool) -> Arc<Self> {
+        Arc::new(Self { gate, places: places.max(1), is_of_service, state: Mutex::default() })
     }
 
     pub fn takes_dial(&self, rank: DialRank, now_ms: u64) -> bool {
@@ -207,7 +215,9 @@ impl Ticket {
         }
         let line = self.line.clone();
         let mut state = lock(&line.state);
-        let position = (need > Need::Look, self.rank(&mut state, now_ms), self.peer, self.number);
+        let is_unread = line.is_of_service && need == Need::Load;
+        let position =
+            (need > Need::Look, is_unread, self.rank(&mut state, now_ms), self.peer, self.number);
         if self.take_call(&mut state, need) {
             return Verdict::Go;
         }
@@ -233,6 +243,7 @@ impl Ticket {
         self.until_ms = None;
         let is_crowd = !self.is_refused && state.refused >= PLACE_REFUSED_MAX * line.places;
         self.set_refused(&mut state, !is_crowd);
+        let is_first = line.is_of_service && self.refused.is_none();
         self.refused.get_or_insert((now_ms, false));
         if is_crowd {
             let (now_us, gap_us) =
@@ -243,7 +254,10 @@ impl Ticket {
             line.gate.note_refusal(now_ms);
             return Verdict::Refused { retry_ms: BUSY_MS, is_crowd };
         }
-        Verdict::Refused { retry_ms: TURN_MS as u32, is_crowd }
+        Verdict::Refused {
+            retry_ms: if is_first { SECOND_TRY_MS } else { TURN_MS as u32 },
+            is_crowd,
+        }
     }
 
     /// Whether it has a place that is good for `need`.
@@ -263,7 +277,8 @@ impl Ticket {
             *goes_ahead = true;
             state.overdue_ms = now_ms + PLACE_OVERDUE_GAP_MS / self.line.places as u64;
         }
-        if *goes_ahead { self.rank.min(DialRank::OVERDUE) } else { self.rank }
+        let is_second_try = self.line.is_of_service && now_ms < *since_ms + SECOND_TRY_AHEAD_MS;
+        if *goes_ahead || is_second_try { self.rank.min(DialRank::OVERDUE) } else { self.rank }
     }
 
     /// Takes the place that it has been given, if any, and says whether that is good for `need`.

@@ -129,7 +129,7 @@ impl Mailboxes {
     ) -> Arc<Self> {
         let gate = Arc::new(Gate::new(&limits));
         Arc::new(Self {
-            line: line::Line::new(gate.clone(), places),
+            line: line::Line::new(gate.clone(), places, depot.is_shared()),
             gate,
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
             limits,

@@ -278,7 +278,7 @@ impl Depot for Counting {
 
 #[test]
 fn newcomers_do_not_keep_a_bad_rank_out_for_good() {
-    let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1);
+    let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1, false);
     let ticket =
         |rank, number| Ticket::new(&line, (PeerKey::default(), DialRank(rank)), number, None);
     let (mut unlucky, mut served) = (ticket(255, 0), ticket(128, 1));
@@ -320,4 +320,28 @@ fn behind_a_crowd_a_backlog_costs_two_heads() {
     guardian.work(now, Blocking::Allowed).unwrap();
     assert_eq!(rival.ask(Need::Load, 2_000), Verdict::Go);
     assert_eq!(relay.cache.ids().filter(|id| relay.locked(*id, |it| it.is_loaded())).count(), 2);
+}
+
+#[test]
+fn a_service_serves_the_worst_rank_whole_at_its_second_try() {
+    let line = Line::new(Arc::new(crate::sync::Gate::new(&Limits::relay())), 1, true);
+    let ticket = |rank| Ticket::new(&line, (PeerKey::default(), DialRank(rank)), rank.into(), None);
+    let [mut unlucky, mut first, mut second, mut third] = [255, 128, 129, 130].map(ticket);
+    assert_eq!(first.ask(Need::Load, 0), Verdict::Go);
+    assert_eq!(unlucky.ask(Need::Load, 0), Verdict::Wait);
+    let refused = Verdict::Refused { retry_ms: 1_000, is_crowd: false };
+    assert_eq!(unlucky.ask(Need::Load, 2_000), refused);
+    unlucky.end_work(false, 2_000);
+
+    for waiter in [&mut second, &mut third, &mut unlucky] {
+        assert_eq!(waiter.ask(Need::Load, 4_000), Verdict::Wait);
+    }
+    drop(first);
+    assert_eq!(unlucky.ask(Need::Load, 4_000), Verdict::Go);
+    // It has no place while its answers wait for the barrier.
+    unlucky.end_work(false, 4_000);
+    assert_eq!(second.ask(Need::Load, 4_000), Verdict::Go);
+    assert_eq!(unlucky.ask(Need::Send, 4_100), Verdict::Wait);
+    drop(second);
+    assert_eq!(unlucky.ask(Need::Send, 4_100), Verdict::Go);
 }
