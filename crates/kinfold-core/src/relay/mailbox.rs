@@ -75,7 +75,7 @@ struct Listener {
     questions: u8,
     /// How much of the disk was in use when it was last told `full`.
     refused_at_bytes: Option<u64>,
-    /// The next push would not bring it all that it lacks.
+    /// It lacks something that no push would bring. None may overtake that, so it gets none until it has asked.
     must_ask: bool,
 }
 
@@ -212,7 +212,7 @@ impl Mailbox {
         let (Replica { journal, rows, offers, .. }, relay, now) =
             (replica, caller.relay, caller.now);
         let listener = self.listener(journal, rows, caller)?;
-        (listener.is_live, listener.is_asked) = (ask.is_live, false);
+        (listener.is_live, listener.is_asked, listener.must_ask) = (ask.is_live, false, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
@@ -501,7 +501,7 @@ impl Mailbox {
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
         for Listener { inbox, reader, must_ask, .. } in &mut self.listeners {
             let has_risen = may_change_access && reader.review(journal, rows)?;
-            *must_ask = has_risen || (has_committed && Arc::ptr_eq(inbox, caller.inbox));
+            *must_ask |= has_risen || (has_committed && Arc::ptr_eq(inbox, caller.inbox));
         }
         self.pass_on(journal, Push::new(journal, rows, news)?, Some(caller), caller.now);
         Ok(())

@@ -92,6 +92,30 @@ fn a_save_and_its_receipts_reach_other_relays_phones_with_no_question_and_no_rea
 }
 
 #[test]
+fn no_save_under_a_new_key_overtakes_its_key_shares_and_keeps_a_device_from_saving() {
+    for relay in 0..RELAYS {
+        let (mut world, _) = founded(1);
+        world.set_online(SECOND, false);
+        world.peers[SECOND].prefers = Some(PHONES + relay);
+        world.only(&ROSTER);
+        // As on a slow link, all news is on its way before the device can ask for any.
+        world.pause(SECOND);
+        let rotation = world.propose(OWNER, Operation::Rotate);
+        world.run_for(500);
+        assert!(world.done(OWNER, rotation));
+        world.put(OWNER, "note", b"under the new key");
+        world.run_for(100);
+        world.resume(SECOND);
+        let end_us = world.now_us() + 100_000;
+        while world.step_before(end_us).is_some() {
+            assert!(!world.status(SECOND).keys_wait, "on relay {relay}");
+        }
+        world.run();
+        world.assert_equal(&ROSTER);
+    }
+}
+
+#[test]
 fn a_stream_of_saves_on_one_relay_keeps_out_no_save_on_another() {
     for offset_ms in 200..210 {
         let (mut world, service) = founded(1);

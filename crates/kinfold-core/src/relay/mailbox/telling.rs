@@ -124,7 +124,7 @@ impl Mailbox {
             let (id, push, effects) = (self.id, push.clone(), &mut self.effects);
             match reader.access {
                 Access::None => {}
-                _ if std::mem::take(must_ask) => {
+                _ if *must_ask => {
                     effects.post(inbox, true, move |it, digest| it.change(id, digest, now_ms));
                 }
                 _ if source.is_some_and(|source| Arc::ptr_eq(inbox, source.inbox)) => {}
@@ -167,7 +167,8 @@ impl Mailbox {
 
     fn tell_if(&mut self, now: Time, is_told: impl Fn(&Listener) -> bool) {
         let id = self.id;
-        for Listener { inbox, .. } in self.listeners.iter().filter(|it| is_told(it)) {
+        for Listener { inbox, must_ask, .. } in self.listeners.iter_mut().filter(|it| is_told(it)) {
+            *must_ask = true;
             self.effects
                 .post(inbox, true, move |it, digest| it.change(id, digest, now.monotonic_ms));
         }
