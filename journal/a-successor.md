@@ -85,8 +85,23 @@ original was deleted. A test showed the value come back. Only the last of these 
 
 Only the device that plans a compaction looks at those statements. If the check did, a device that joins during the wait would cancel it. The model fails without any one of its four conditions.
 
+## An original that a compaction has dropped
+
+A device ended only the copies whose originals it found in its index. After a compaction and a fresh fetch the index has no replaced writes, so a sleeper's copies of old values showed for good.
+Such a device cannot end them in advance either, since it does not know which dropped saves were of which key.
+
+| Option | Verdict |
+| --- | --- |
+| Look for dropped originals during a pass | It misses a copy that arrives after the pass. A test showed that. |
+| A write ends all of its key's originals below some positions | It needs no later check, but ends the wrong side of a fork, and each copy would list every log. |
+| List the hash of each dropped save | Eight bytes for each save in the history, and a look-up in each read. |
+| A copy names its original's position, and each device checks each copy once against its former log | Built. It adds about 4 bytes to a copy, and one more reading of the others' writes while the former journal is kept. It also ends what a device has copied with no mark to go by. |
+
+The check runs unasked, so it must not carry a thief's later delete into the successor. It therefore leaves a key alone that has a write beyond the marks.
+If every device that holds the replacement gives up the former journal before such a copy arrives, nobody is left who can check it.
+
 ## The checks
 
-The model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of ten wrong ways loses a value or brings one back.
+The model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of twelve wrong ways loses a value or brings one back.
 The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
 It does not run a successor online. Tests on the real code do, with a thief who succeeds during a recovery and a failure at each write.

@@ -132,6 +132,8 @@ pub(crate) enum Table {
     Complete = 72,
     /// The last stamp of each mailbox.
     Stamps = 73,
+    /// On a successor's device: how far it has checked the others' copies against the former journal.
+    CopiesChecked = 74,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

@@ -174,12 +174,13 @@ impl Node {
             && !self.heard(former).is_fetching
         {
             self.copy_if_owed()?;
-            if_readable(self.settle_doubts(former, own))?;
+            if_readable(self.review_copies(former, own))?;
         }
         Ok(())
     }
 
-    fn settle_doubts(&mut self, former: JournalId, own: JournalId) -> Result<()> {
+    /// Holds what the other devices have copied or set aside against the former journal.
+    fn review_copies(&mut self, former: JournalId, own: JournalId) -> Result<()> {
         if self.heard(own).is_fetching || [former, own].iter().any(|it| self.home.is_repairing(*it))
         {
             return Ok(());
@@ -188,7 +189,8 @@ impl Node {
             node.with(own, |node, own| {
                 node.owner().writer(own)?;
                 let settled = node.owner().settle_doubts(former, own);
-                node.owner().seal(own).and(settled)
+                node.owner().seal(own).and(settled)?;
+                node.owner().end_outdated_copies(former, own)
             })
         })
     }

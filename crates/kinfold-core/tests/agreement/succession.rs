@@ -2,6 +2,7 @@
 //!
 //! The key's first value is in the founder's log, unless a snapshot has made the founder forget it.
 //! Each device may edit or delete the key in the former journal, and hear of the other's writes or not.
+//! A compaction may take the replaced writes out of the second device's index.
 //! The founder copies, may edit in the successor and copy again, and may be lost before all its facts
 //! have left. `tests/node/successors_copies.rs` holds the code to the rule.
 
@@ -47,6 +48,10 @@ enum Trap {
     GuessesFork,
     /// It skips that.
     GuessesNoFork,
+    /// It checks copies only against its index.
+    IndexOnly,
+    /// It checks no copy that arrives after its pass.
+    ChecksOnce,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq, Eq)]
@@ -62,6 +67,8 @@ struct State {
     /// The second device's copies, and the values that it has set aside.
     added: Option<(Fact, u8)>,
     is_founder_lost: bool,
+    /// The writes that the second device holds without their bodies, and so not in its index.
+    released: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq)]
@@ -80,6 +87,7 @@ enum Step {
     Hear(usize),
     Copy(usize),
     EditLater { deletes: bool },
+    Compact,
     Send,
     LoseFounder,
 }
@@ -130,7 +138,9 @@ impl Copies {
     }
 
     /// What a device copies that has `seen` these facts, and what it sets aside.
-    fn copy(&self, state: &State, held: u8, seen: &[Fact]) -> (Fact, u8) {
+    fn copy(&self, state: &State, device: usize, seen: &[Fact]) -> (Fact, u8) {
+        let held = state.held[device];
+        let indexed = if device == SECOND { held & !state.released } else { held };
         let mark = last_mark(seen).filter(|_| !self.has(Trap::MarkIgnored)).unwrap_or(0);
         // A mark names only the tip of the founder's log.
         let doubted = if mark & !held & EDITS[FOUNDER][0] != 0 { FIRST } else { 0 };
@@ -140,7 +150,8 @@ impl Copies {
             _ => (mark & !doubted, doubted),
         };
         let known = seen.iter().fold(0, |all, fact| all | fact.values | fact.ends);
-        let (new, shown, gone) = (held & !covered & !known, values(seen), state.gone(held));
+        let (new, shown, gone) = (indexed & !covered & !known, values(seen), state.gone(held));
+        let gone = if self.has(Trap::IndexOnly) { gone & indexed } else { gone };
         let values = state.current(held) & new & !doubted;
         let ends = match self.0 {
             Some(Trap::AlwaysReplaces) if values != 0 => shown,
@@ -171,7 +182,7 @@ impl Model for Copies {
             actions.extend([false, true].map(|deletes| Step::Edit { device, deletes }));
             actions.extend([Step::Hear(device), Step::Copy(device), Step::EditLater { deletes }]);
         }
-        actions.extend([Step::Send, Step::LoseFounder]);
+        actions.extend([Step::Compact, Step::Send, Step::LoseFounder]);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -191,7 +202,7 @@ impl Model for Copies {
                 let held = state.held[FOUNDER];
                 let mark = Fact { mark: Some(held), ..Fact::default() };
                 // Its own edit follows these copies, and so replaces them in any case.
-                let copy = Fact { anew: 0, ..self.copy(state, held, &state.facts).0 };
+                let copy = Fact { anew: 0, ..self.copy(state, FOUNDER, &state.facts).0 };
                 next.facts.extend(if self.has(Trap::MarkFirst) {
                     [mark, copy]
                 } else {
@@ -201,7 +212,7 @@ impl Model for Copies {
             Step::Copy(SECOND) if passes > 0 && !has_copied[SECOND] => {
                 let seen = &state.facts[..state.arrived];
                 (last_mark(seen).is_some() || self.has(Trap::NoWait)).then_some(())?;
-                next.added = Some(self.copy(state, state.held[SECOND], seen));
+                next.added = Some(self.copy(state, SECOND, seen));
             }
             Step::EditLater { deletes }
                 if passes > 0 && !state.is_founder_lost && !state.is_made(LATER) =>
@@ -210,7 +221,16 @@ impl Model for Copies {
                 let values = next.write(LATER, ends, deletes);
                 next.facts.push(Fact { values, ends, ..Fact::default() });
             }
-            Step::Send if state.arrived < state.facts.len() => next.arrived += 1,
+            Step::Compact if !has_copied[SECOND] => next.released = state.gone(state.held[SECOND]),
+            Step::Send if state.arrived < state.facts.len() => {
+                // All else must stay gone even if the second device gives up the former journal first.
+                if let Some((added, _)) =
+                    next.added.as_mut().filter(|_| !self.has(Trap::ChecksOnce))
+                {
+                    added.ends |= state.facts[state.arrived].values & state.released;
+                }
+                next.arrived += 1;
+            }
             // Losing it later only loses pending saves, as with any device.
             Step::LoseFounder if state.facts.len() <= 2 => {
                 next.facts.truncate(state.arrived);
@@ -258,6 +278,8 @@ fn each_wrong_way_to_copy_is_caught() {
         (Trap::CopiesStandAlone, STAYS_GONE),
         (Trap::GuessesFork, STAYS_GONE),
         (Trap::GuessesNoFork, KEEPS),
+        (Trap::IndexOnly, STAYS_GONE),
+        (Trap::ChecksOnce, STAYS_GONE),
     ] {
         refute(Copies(Some(trap)), property);
     }

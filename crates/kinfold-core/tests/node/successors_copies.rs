@@ -278,15 +278,19 @@ fn two_copies_of_one_save_show_as_one_and_end_together() {
     [OWNER, SECOND].into_iter().for_each(|phone| assert_copied_once(&mut world, phone));
 }
 
-/// Lets the `devices` look for space, and takes the owner's compaction through both its yeses.
 fn compact(world: &mut World, devices: &[usize]) {
-    let awake = [&NEXT[..], devices].concat();
+    compact_with(world, devices, &NEXT);
+}
+
+/// Lets the `devices` look for space, and takes the first one's compaction through both its yeses.
+fn compact_with(world: &mut World, devices: &[usize], guardians: &[usize]) {
+    let awake = [guardians, devices].concat();
     crate::deletion::pass_days(world, 8, &awake);
-    world.propose(OWNER, Operation::Compact);
+    world.propose(devices[0], Operation::Compact);
     for days in [0, 31, 8, 1] {
         crate::deletion::pass_days(world, days, &awake);
         world.run_for(60_000);
-        world.approve_all(&NEXT);
+        world.approve_all(guardians);
         world.run_for(60_000);
     }
 }
@@ -339,4 +343,118 @@ fn a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value() 
         wake(&mut world, &[SECOND, OWNER]);
         assert!(world.settled(OWNER, "photo").is_empty(), "the deleted photo is back");
     }
+}
+
+#[test]
+fn a_copy_is_ended_though_a_compaction_has_dropped_its_original() {
+    for was_lost in [false, true] {
+        let mut world = World::new(0);
+        ["pin", "secret", "same"].iter().for_each(|key| _ = world.put(SECOND, key, b"old"));
+        world.run();
+        world.only(&[]);
+        if was_lost {
+            let folder = world.peers[SECOND].disk.snapshot();
+            world.put(SECOND, "pin", b"lost");
+            world.only(&[OWNER, SECOND, GUARDIANS[4]]);
+            world.only(&[]);
+            world.peers[SECOND].disk.restore_data(&folder);
+            world.restart(SECOND);
+            // These lack that save, so its next write replaces it without descending from it.
+            world.only(&[&GUARDIANS[..4], &[SECOND]].concat());
+            world.run_for(60_000);
+        }
+        world.put(SECOND, "pin", b"new");
+        delete(&mut world, SECOND, "secret");
+        forget_history(&mut world, SECOND);
+        succeed(&mut world);
+        join(&mut world);
+        for phone in [OWNER, SECOND] {
+            let values = ["pin", "secret", "same"].map(|key| world.settled(phone, key).concat());
+            assert_eq!(values, [&b"new"[..], b"", b"old"]);
+        }
+    }
+}
+
+/// Has `device` compact the former journal and fetch it again, so that its index has no replaced write.
+fn forget_history(world: &mut World, device: usize) {
+    compact_with(world, &[device], &GUARDIANS);
+    world.peers[device].disk.wipe();
+    world.restart(device);
+    world.only(&[&GUARDIANS[..], &[device]].concat());
+    world.run_for(60_000);
+    world.only(&[]);
+    assert_eq!(world.get(device, "pin", Scope::History).unwrap(), [b"new"]);
+}
+
+#[test]
+fn a_copy_that_arrives_after_the_last_pass_is_ended_too() {
+    for (has_mark, is_compacted) in [(true, true), (false, true), (false, false)] {
+        copy_late(has_mark, is_compacted, false);
+    }
+}
+
+#[test]
+#[should_panic(expected = "a replaced value is back")]
+fn known_issue_a_copy_of_a_dropped_save_is_ended_though_its_replacer_has_abandoned_the_former() {
+    copy_late(true, true, true);
+}
+
+/// A stale device copies two values, after a fresh one that has replaced them has made its pass.
+fn copy_late(has_mark: bool, is_compacted: bool, abandons: bool) {
+    let mut world = World::new(0);
+    let [stale, fresh] = if has_mark { [OWNER, SECOND] } else { [SECOND, OWNER] };
+    world.only(&[]);
+    let former = world.journal;
+    if has_mark {
+        succeed(&mut world);
+        world.journal = former;
+    }
+    ["pin", "secret"].iter().for_each(|key| _ = world.put(fresh, key, b"old"));
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.put(fresh, "pin", b"new");
+    delete(&mut world, fresh, "secret");
+    if is_compacted {
+        forget_history(&mut world, fresh);
+    }
+    // The founder's second pass, or its only mark, is not heard of before the other device copies.
+    if has_mark {
+        world.journal = world.own(OWNER).unwrap();
+    } else {
+        succeed(&mut world);
+    }
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(!has_mark);
+    found(&mut world);
+    wake(&mut world, &[OWNER, SECOND]);
+    if abandons {
+        world.call(fresh, |node| node.abandon_former(false)).unwrap();
+    }
+    assert!(world.call(stale, |node| node.succeed(true)).unwrap().copied > 0);
+    wake(&mut world, &[stale, fresh, stale]);
+    for phone in [OWNER, SECOND] {
+        let values = ["pin", "secret"].map(|key| world.settled(phone, key).concat());
+        assert_eq!(values, [&b"new"[..], b""], "a replaced value is back");
+    }
+}
+
+#[test]
+fn a_later_delete_in_the_former_journal_ends_no_copy_unasked() {
+    let mut world = World::new(0);
+    world.put(OWNER, "pin", b"old");
+    world.run();
+    world.only(&[]);
+    let stolen = world.peers[OWNER].disk.snapshot();
+    succeed(&mut world);
+    join(&mut world);
+    world.peers[OWNER].disk.restore_blocks(&stolen);
+    world.restart(OWNER);
+    delete(&mut world, OWNER, "pin");
+    // The second device hears of that, and then gets each copy again.
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    wake(&mut world, &[SECOND]);
+    assert_eq!(world.settled(SECOND, "pin"), [b"old"]);
+    assert_eq!(world.call(SECOND, |node| node.succeed(true)).unwrap().copied, 1);
 }

@@ -6,6 +6,7 @@
 
 mod doubts;
 pub(in crate::node) mod origin;
+mod outdated;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use self::doubts::Doubt;
-use self::origin::{ENDS_MAX, Origin, SaveId};
+use self::origin::{ENDS_MAX, Origin, Original, SaveId};
 use super::values::body::{Mutation, UNDATED, Value};
 use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
@@ -182,11 +183,21 @@ impl Owner<'_> {
         successor: &mut Journal,
         pass: &mut Pass,
     ) -> Result<bool> {
+        self.copying(former, successor, pass, |copying| copying.step())
+    }
+
+    fn copying<T>(
+        &mut self,
+        former: &mut Journal,
+        successor: &mut Journal,
+        pass: &mut Pass,
+        work: impl FnOnce(&mut Copying<'_, '_>) -> Result<T>,
+    ) -> Result<T> {
         let reach = Reach::of(pass.copied.as_ref(), former, &mut self.home.rows)?;
-        let is_done = Copying { owner: self, former, successor, pass, reach }.step();
+        let done = work(&mut Copying { owner: self, former, successor, pass, reach });
         let last = pass.tips.keys().map(|(stream, _)| *stream).fold(pass.stream, u32::max);
         self.home.keeper.record_mut(successor.id)?.device.stream = last;
-        self.seal(successor).and(is_done)
+        self.seal(successor).and(done)
     }
 }
 
@@ -284,7 +295,12 @@ impl Copying<'_, '_> {
         })?;
         let (held, orphans) = self.owner.current(self.successor, key, newest, Scope::Latest)?;
         let shown = BTreeSet::from_iter(held.iter().chain(&orphans).filter_map(Write::copy_of));
-        let (mut ends, is_behind) = self.compare(key, current, &known, &shown)?;
+        let mut outdated = BTreeSet::new();
+        for original in held.iter().chain(&orphans).filter_map(|it| it.origin.as_ref()?.original) {
+            outdated.extend(self.is_replaced(key, &original, true)?.then_some(original.id));
+        }
+        let (ends, is_behind) = self.compare(key, current, &(&known - &outdated), &shown)?;
+        let mut ends = Vec::from_iter(&ends | &outdated);
         let mut values = Vec::new();
         for version in uncovered.into_iter().filter(|it| !known.contains(&SaveId::of(it.save.fact)))
         {
@@ -316,9 +332,9 @@ impl Copying<'_, '_> {
         current: &[Version],
         known: &BTreeSet<SaveId>,
         shown: &BTreeSet<SaveId>,
-    ) -> Result<(Vec<SaveId>, bool)> {
+    ) -> Result<(BTreeSet<SaveId>, bool)> {
         let (has_mark, mut ends, mut lacked) =
-            (self.pass.copied.is_some(), Vec::new(), known.clone());
+            (self.pass.copied.is_some(), BTreeSet::new(), known.clone());
         // The others wait for the first mark.
         if !has_mark && known.is_empty() {
             return Ok((ends, false));
@@ -334,7 +350,7 @@ impl Copying<'_, '_> {
                 && current.iter().all(|it| it.save != save)
                 && (shown.contains(&id) || (is_new && has_mark))
             {
-                ends.push(id);
+                ends.insert(id);
             }
         })?;
         Ok((ends, !has_mark && !lacked.is_empty()))
@@ -438,7 +454,7 @@ impl Copying<'_, '_> {
             false => Value::Whole(&whole),
         };
         let before = self.pass.tips.get(&log).copied();
-        let origin = Origin { original: Some(SaveId::of(version.save.fact)), ends };
+        let origin = Origin { original: Some(Original::of(version.save)), ends };
         self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
         Ok(before)
     }

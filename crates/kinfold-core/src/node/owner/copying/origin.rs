@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
 use crate::node::owner::values::writes::{Write, visit_older};
-use crate::{FactId, Key, Result};
+use crate::rows::Rows;
+use crate::{FactId, Head, Key, LogId, Result};
 
 /// The most saves that one copy ends.
 pub(in crate::node::owner) const ENDS_MAX: usize = 64;
@@ -19,11 +20,19 @@ pub(in crate::node::owner) const ENDS_MAX: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::node) struct SaveId([u8; 8]);
 
+/// A put of the former journal, and where that has it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(in crate::node) struct Original {
+    pub id: SaveId,
+    log: LogId,
+    seq: u64,
+}
+
 /// What a write in a successor says of the former journal.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::node) struct Origin {
     /// The put that it stands for, unless it is a delete.
-    pub original: Option<SaveId>,
+    pub original: Option<Original>,
     /// Puts of its key that were replaced there. Their copies are replaced too.
     pub ends: Vec<SaveId>,
 }
@@ -38,10 +47,30 @@ impl SaveId {
     }
 }
 
+impl Original {
+    pub fn of(Head { log, seq, fact }: Head) -> Self {
+        Self { id: SaveId::of(fact), log, seq }
+    }
+
+    /// Where `former` holds it, with or without its body.
+    pub fn find(&self, former: &Journal, rows: &mut Rows) -> Result<Option<(Place, Head)>> {
+        for (tip, branch) in former.branches().filter(|(_, it)| it.tip.log == self.log) {
+            let place = Place { seq: self.seq, ..tip };
+            if (branch.start + 1..=tip.seq).contains(&self.seq)
+                && let head = former.head_at(rows, place)?
+                && SaveId::of(head.fact) == self.id
+            {
+                return Ok(Some((place, head)));
+            }
+        }
+        Ok(None)
+    }
+}
+
 impl Write {
     /// The former save that it is a copy of.
     pub fn copy_of(&self) -> Option<SaveId> {
-        self.origin.as_ref()?.original
+        Some(self.origin.as_ref()?.original?.id)
     }
 
     /// The former saves that it shows to be replaced. If it `is_replaced`, so is its original.

@@ -1,0 +1,117 @@
+//! Another device's copies of values that this one has replaced in the former journal (R20).
+//!
+//! The index forgets a save once a compaction has dropped its body, but the log keeps its hash and
+//! its descendants. So each copy is checked against the log, whenever it arrives.
+
+use super::origin::{Original, SaveId};
+use super::{Copying, PAGE_KEYS, latest};
+use crate::journal::{Cut, Journal, Place};
+use crate::node::Owner;
+use crate::node::owner::values::body::{Envelope, Mutation};
+use crate::rows::Table;
+use crate::{Key, Result, Scope};
+
+impl Owner<'_> {
+    /// Ends the outdated copies among the facts of `successor` that have arrived since the last call.
+    pub(in crate::node) fn end_outdated_copies(
+        &mut self,
+        former: &mut Journal,
+        successor: &mut Journal,
+    ) -> Result<()> {
+        let row = successor.key(Table::CopiesChecked);
+        loop {
+            let checked = self.home.rows.get::<Cut>(&row)?.unwrap_or_default();
+            let (copies, read) = self.copies_beyond(successor, &checked)?;
+            if checked.covers(&read) {
+                return Ok(());
+            }
+            if !copies.is_empty() {
+                self.check_shows_replaced(successor)?;
+                self.open_former(former)?;
+                let copied = self.copied_from(successor, former.id, Scope::Latest)?;
+                // A release may be the work of a thief, unless the marks cover all that it follows.
+                let heeds_releases = copied.as_ref().is_some_and(|it| it.covers(former))
+                    && former.has_settled_releases(&mut self.home.rows)?;
+                let mut pass = self.begin_pass(successor.id, copied)?;
+                self.copying(former, successor, &mut pass, |copying| {
+                    let mut copies = copies.iter();
+                    copies
+                        .try_for_each(|(key, of)| copying.end_if_outdated(key, of, heeds_releases))
+                })?;
+            }
+            self.home.rows.put(&row, &read)?;
+        }
+    }
+
+    /// A page of the other devices' copies beyond `cut`, and how far that reaches.
+    fn copies_beyond(
+        &mut self,
+        journal: &Journal,
+        cut: &Cut,
+    ) -> Result<(Vec<(Key, Original)>, Cut)> {
+        let own = self.home.device(journal).map(|it| it.number);
+        let is_of_another = |it: &Place| Some(journal.root.branches[it.branch].tip.log.seat) != own;
+        let (mut copies, mut read) = (Vec::new(), cut.clone());
+        for Place { branch, seq } in journal.root.local.indexed.places().filter(is_of_another) {
+            for seq in cut.get(branch).max(journal.root.branches[branch].start) + 1..=seq {
+                copies.extend(self.copy_at(journal, Place { branch, seq })?);
+                read.raise(Place { branch, seq });
+                if copies.len() == PAGE_KEYS {
+                    return Ok((copies, read));
+                }
+            }
+        }
+        Ok((copies, read))
+    }
+
+    fn copy_at(&mut self, journal: &Journal, place: Place) -> Result<Option<(Key, Original)>> {
+        let run = self.take_run_at(journal, place)?;
+        let body = &run.bodies[(place.seq - run.first.seq) as usize];
+        let is_write = Envelope::split(body.bytes()).is_some_and(|(envelope, _)| !envelope.chunk);
+        self.reader(journal).keep(run);
+        let plain = if is_write { self.plaintext(journal, place)? } else { None };
+        let write = plain.as_deref().and_then(Mutation::decode);
+        Ok(write.and_then(|it| Some((Key::new(it.context, it.name), it.origin?.original?))))
+    }
+}
+
+impl Copying<'_, '_> {
+    /// A key with a write beyond the marks waits for the owner's word, since that may be a thief's.
+    fn end_if_outdated(&mut self, key: &Key, of: &Original, heeds_releases: bool) -> Result<()> {
+        if !self.is_replaced(key, of, heeds_releases)? || self.has_uncovered_write(key)? {
+            return Ok(());
+        }
+        let newest = self.owner.newest(self.successor, key)?;
+        let (held, orphans) = self.owner.current(self.successor, key, newest, Scope::Latest)?;
+        if held.iter().chain(&orphans).any(|it| it.copy_of() == Some(of.id)) {
+            self.write_copies(key, &held, &[], &[of.id])?;
+        }
+        Ok(())
+    }
+
+    /// Whether the former journal holds `original`, and its log shows that to be replaced.
+    pub(super) fn is_replaced(
+        &mut self,
+        key: &Key,
+        original: &Original,
+        heeds_releases: bool,
+    ) -> Result<bool> {
+        self.read(|owner, former| {
+            if latest(owner, former, key)?.iter().any(|it| SaveId::of(it.save.fact) == original.id)
+            {
+                return Ok(false);
+            }
+            let (newest, rows) = (owner.newest(former, key)?, &mut owner.home.rows);
+            let Some((place, head)) = original.find(former, rows)? else { return Ok(false) };
+            for write in newest.iter().filter(|it| it.place != place) {
+                if former.closure(rows, write.place)?.ancestors.has(place) {
+                    return Ok(true);
+                }
+            }
+            // A write can replace a lost save without descending from it. A release names only positions.
+            Ok(heeds_releases
+                && (former.root.settled.has(place) && !former.is_forked(head.log))
+                && former.is_compacted(rows, &head)?)
+        })
+    }
+}
