@@ -1,13 +1,19 @@
 //! Holding back Ctrl-C, `SIGTERM` and `SIGHUP` for a step that would leave something behind.
 
+use std::io::Read;
+use std::process::{Command, Output, Stdio};
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::sync::{Arc, LazyLock};
-use std::{fs, io};
+use std::time::Duration;
+use std::{fs, io, thread};
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 use signal_hook::{flag, low_level};
 
 use crate::failure::{Kind, Result};
+
+const CHECK_EVERY: Duration = Duration::from_millis(100);
 
 static SIGNALS: LazyLock<io::Result<Signals>> = LazyLock::new(Signals::watch);
 
@@ -38,6 +44,29 @@ pub fn check() -> Result<()> {
         true => Err(Kind::Failed.because("stopped")),
         false => Ok(()),
     }
+}
+
+/// Like [`Command::output`], but kills the command once a signal waits. Ctrl-C itself misses one
+/// that is just being started.
+pub fn output(command: &mut Command) -> io::Result<Output> {
+    let mut child =
+        command.stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?;
+    let (open, closed) = channel::<()>();
+    let read = |mut pipe: Box<dyn Read + Send>| {
+        let open = open.clone();
+        thread::spawn(move || {
+            let (_open, mut bytes) = (open, Vec::new());
+            pipe.read_to_end(&mut bytes).map(|_| bytes)
+        })
+    };
+    let stdout = read(Box::new(child.stdout.take().expect("it is piped")));
+    let stderr = read(Box::new(child.stderr.take().expect("it is piped")));
+    drop(open);
+    while closed.recv_timeout(CHECK_EVERY) == Err(RecvTimeoutError::Timeout) {
+        check().or_else(|_| child.kill())?;
+    }
+    let [stdout, stderr] = [stdout, stderr].map(|it| it.join().expect("a read does not panic"));
+    Ok(Output { status: child.wait()?, stdout: stdout?, stderr: stderr? })
 }
 
 impl Signals {

@@ -151,7 +151,7 @@ impl Cluster {
         if !arguments.contains(&"--timeout") {
             command.arg(format!("--timeout={}", PATIENCE.as_secs()));
         }
-        let output = command.arg("--json").args(arguments).output().at(&self.program)?;
+        let output = crate::stop::output(command.arg("--json").args(arguments)).at(&self.program)?;
         let last = |bytes: &[u8]| -> Option<Value> {
             serde_json::from_str(String::from_utf8_lossy(bytes).lines().last()?).ok()
         };

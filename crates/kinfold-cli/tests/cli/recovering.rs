@@ -151,6 +151,43 @@ fn a_demo_that_is_stopped_leaves_nothing() {
     assert_eq!(fs::read_dir(scratch.path()).unwrap().count(), 0);
 }
 
+/// Ctrl-C misses a command that is just being started, and kills the peers that it will wait for.
+#[test]
+fn a_demo_that_is_stopped_ends_the_command_that_it_waits_for() {
+    let (world, scratch) = (World::empty(), tempfile::tempdir().unwrap());
+    let mut command = world.command("-");
+    command.arg("demo").env("TMPDIR", scratch.path()).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut demo = command.spawn().unwrap();
+    let read = |pid: Pid, file: &str| {
+        fs::read_to_string(format!("/proc/{pid}/{file}")).unwrap_or_default()
+    };
+    let is_command = |pid: Pid| read(pid, "cmdline").contains("--json");
+    let parent = Pid::from_child(&demo);
+    let paused = loop {
+        assert_eq!(demo.try_wait().unwrap(), None);
+        let children = read(parent, &format!("task/{parent}/children"));
+        let last =
+            children.split_whitespace().last().and_then(|it| Pid::from_raw(it.parse().ok()?));
+        if let Some(child) =
+            last.filter(|it| is_command(*it) && kill_process(*it, Signal::STOP).is_ok())
+        {
+            while is_command(child) && !read(child, "status").contains("(stopped)") {}
+            if is_command(child) {
+                break child;
+            }
+        }
+    };
+    kill_process(parent, Signal::TERM).unwrap();
+    let has_ended = (0..1200).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+        !is_command(paused)
+    });
+    if !has_ended {
+        kill_process(paused, Signal::KILL).unwrap();
+    }
+    assert_eq!((demo.wait().unwrap().code(), has_ended), (Some(1), true));
+}
+
 #[test]
 fn a_phone_that_was_replaced_does_not_say_that_it_has_recovered() {
     let mut world = World::founded(1);
