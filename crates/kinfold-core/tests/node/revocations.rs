@@ -557,3 +557,38 @@ fn a_revocation_goes_to_all_of_a_relays_addresses_at_once_and_none_is_remembered
         world.only(&[]);
     }
 }
+
+#[test]
+fn a_revoked_guardian_misses_nothing_that_it_may_no_longer_fetch() {
+    let mut left = Vec::new();
+    for (has_lost_folder, has_heard) in itertools::iproduct!([false, true], [false, true]) {
+        let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+        world.put(OWNER, "note", b"held");
+        world.run();
+        remove(&mut world);
+        world.put(OWNER, "note", b"later");
+        assert_all_learn_in_one_wake(&mut world);
+        if has_heard {
+            world.wake(&[STOLEN]);
+        }
+        world.only(&[]);
+        if has_lost_folder {
+            world.peers[STOLEN].disk.wipe();
+            world.restart(STOLEN);
+        }
+        left.push([(); 2].map(|()| crate::wakes::sync(&mut world, STOLEN)).concat());
+    }
+    assert_eq!(left, [[]; 4]);
+}
+
+#[test]
+fn nor_does_one_that_is_revoked_after_a_mailbox_has_named_what_it_lacks() {
+    let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
+    world.peers[STOLEN].node.as_mut().unwrap().set_metered(true);
+    world.put(OWNER, "film", &bytes(1, 400_000));
+    world.run_for(60_000);
+    world.propose(BOBS_OTHER, Operation::RemoveDevice(world.peers[STOLEN].key));
+    world.run_for(60_000);
+    assert!(is_revoked(&mut world, STOLEN));
+    assert_eq!(world.peers[STOLEN].node.as_mut().unwrap().outcome().shortfalls, []);
+}

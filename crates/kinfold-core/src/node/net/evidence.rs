@@ -25,7 +25,7 @@ pub(in crate::node) struct TopicEvidence {
     withdrawn: BTreeMap<(PeerKey, LogId), Head>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
-    /// It is behind, but had only an unused acceptance when a peer last spoke.
+    /// It is behind, but had only an unused acceptance or a revoked seat when a peer last spoke.
     awaits_seat: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
     pub(super) parted: Option<(PeerKey, Standing)>,
@@ -106,7 +106,11 @@ impl Net {
         journal: &Journal,
     ) -> Result<()> {
         if let Some(topic) = self.topics.get_mut(&journal.id) {
-            let withdrawn = &mut topic.evidence.withdrawn;
+            let TopicEvidence { lacking, forgotten, withdrawn, .. } = &mut topic.evidence;
+            // No peer will give it these any more.
+            if is_revoked(home, journal) && home.keeper.record(journal.id)?.unseated.is_none() {
+                (*lacking, *forgotten, *withdrawn) = Default::default();
+            }
             let heads = Vec::from_iter(withdrawn.values().copied());
             let heads = journal.not_held(&mut home.rows, &heads)?;
             withdrawn
@@ -124,7 +128,8 @@ impl Net {
         message: &Message,
     ) {
         let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.behind);
-        let awaits_seat = is_behind && self.only_awaits_seat(home, journal) == Ok(true);
+        let awaits_seat = is_behind
+            && (is_revoked(home, journal) || self.only_awaits_seat(home, journal) == Ok(true));
         if let Some(topic) = self.topics.get_mut(&journal.id) {
             topic.evidence.awaits_seat = awaits_seat;
         }
@@ -339,4 +344,12 @@ impl Net {
         home.keeper.own().request_for(id).is_none()
             && home.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
     }
+}
+
+/// Whether this phone's seat in the newest roster that it has seen is revoked.
+fn is_revoked(home: &Home, journal: &Journal) -> bool {
+    home.keeper.record(journal.id).is_ok_and(|record| {
+        journal.root.chain >= record.chain
+            && record.seat_in(&journal.epoch).is_some_and(|(_, seat)| journal.is_revoked(seat))
+    })
 }
