@@ -39,8 +39,25 @@ both had answered, and accepted the removed device.
 | No mailbox that was down is current | After each restart of the relays nobody signs in until a member has synced, also in apps that have no spares. |
 | The look-up asks the spares too | Chosen. A server that forgets to name them would be wrong as before, so a relay's signed list tells the look-up that there may be some. |
 
-Neither was enough alone: the removed phone's own `sync` told both mailboxes that they were filled. So a phone with spares leaves that to a quorum of guardians.
-A service is held to the same rule, so under a signed list its spares must be named. A spare that has banned the journal has not answered, since it may have carried a commit before.
+A spare that has banned the journal has not answered, since it may have carried a commit before.
+
+## When a look-up may say `from_current_mailbox`
+
+At first a silent spare mattered only if the mailboxes knew that they had been down. That took one patch after another: a phone with spares did not close their downtime, and a service always counted as down.
+Then a guardian whose app had no spares closed it anyway. Mailboxes that were only cut off had never opened it. And a guardian whose app listed other relays filled those, so that they passed for current though the owner never dialled them.
+
+All of these took "this mailbox has no gap" for "each commit comes here". The rule now has two halves, and the model `look_ups.rs` fails without either.
+
+| Half | Ends | Not chosen, and why |
+| --- | --- | --- |
+| Every spare must answer, whatever the mailboxes say. The phones' rule about spares is gone. | Each removal through a named spare | Assuming spares under any signed list leaves out mailboxes that were cut off, and guardians with another operator. |
+| Phones say `Filled` only where a mailbox's word counts for them. | Relays outside the home. A phone also no longer trusts such a relay once a signed list makes it the home. | Trusting a mailbox that a device has used: the stolen device's own app may list it. Naming the home in the chain would take a new kind of commit for each move. |
+
+The phones' rule about spares had hidden another wrong answer. A mailbox's news of its gaps is the same for all keys of its relay, so it told a phone under a dropped key that it was current. Such a phone now goes by the answer.
+
+The cost is that one dead spare turns the flag off for everyone, until it is back or the server leaves it out. A guardian that has wrongly guessed a new relay to be the home now fails its wakes as `Refilling`, for 30 days or until a token names the home.
+
+A relay learns that it is the home only from members. So a stolen device with a changed program can found a mailbox on a relay outside the home. That deceives a server which asks only there, and does not name its app's earlier relays as spares.
 
 ## A removal over direct links
 

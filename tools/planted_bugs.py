@@ -456,6 +456,22 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_guardian_that_slept_through_the_founding_does_not_take_wiped_relays_for_a_draft",
         Edit("node/net/refill.rs", "&& channel.denied_chain > 0", ""),
     ),
+    "any-mailbox-is-filled": (
+        "a_relay_outside_the_home_is_not_current_though_a_device_uses_it",
+        Edit("node/net/refill.rs", "has_all(it) && self.has_a_say(home, id, it)", "has_all(it)"),
+    ),
+    "a-silent-spare-is-excused": (
+        "no_mailbox_is_current_while_a_spare_is_silent",
+        Edit("sign_in/look_up.rs", "unheard.as_deref()", "gap.and(unheard.as_deref())"),
+    ),
+    "a-late-copy-is-not-checked": (
+        "a_copy_that_arrives_after_the_last_pass_is_ended_too",
+        Edit("node/owner/copying/outdated.rs", "if !copies.is_empty() {", "if false {"),
+    ),
+    "a-thiefs-delete-ends-a-copy": (
+        "a_later_delete_in_the_former_journal_ends_no_copy_unasked",
+        Edit("node/owner/copying/outdated.rs", "self.has_uncovered_write(key)?", "false"),
+    ),
     "a-copy-goes-before-its-twin": (
         "a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value",
         Edit("node/owner/copying/twins.rs", "!= own", "== own && false"),

@@ -38,8 +38,8 @@ impl Phone {
 /// For a server: the keys with which to check an identity's tokens. It needs no phone.
 ///
 /// `relays` is the app's whole list. The keys are never older than those of `earlier`. It waits
-/// `at_most` for the slowest mailbox, or else 10 s. Chains that differ are `Refused`. If `relays` is
-/// an operator's signed list, `spares` are the relays that the app ships with.
+/// `at_most` for the slowest mailbox, or else 10 s. Chains that differ are `Refused`. `spares` are
+/// the relays that any version of the app ships with. Each must answer, and a signed list needs them.
 #[uniffi::export(async_runtime = "tokio", default(earlier = None, at_most = None, proxy = None, spares = []))]
 pub async fn look_up(
     journal: JournalId,

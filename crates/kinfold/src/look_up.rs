@@ -26,8 +26,8 @@ const REFUSED_MS: u32 = 1_000;
 pub struct LookUpOptions {
     /// The whole list of relays that the app's phones use.
     pub relays: Vec<Contact>,
-    /// If that is an operator's signed list: the relays that the app ships with, which phones keep
-    /// as spares. Without them, no service and no mailbox that has been down counts as current.
+    /// The relays that any version of the app ships with. No mailbox counts as current unless each of
+    /// them answers. If `relays` is an operator's signed list they must be given, and those on it are not asked.
     pub spares: Vec<Contact>,
     /// How many relays keep a mailbox for each journal, as in the phones' [`Config`]: 2.
     pub mailboxes: usize,
@@ -64,8 +64,11 @@ pub async fn look_up(
     }
     let (look_up, key) = (LookUp::new(journal, identity, earlier)?, entropy()?);
     let key = SigningSecret::from_bytes(key);
-    let is_unlisted = |spare: &&Contact| options.relays.iter().all(|it| it.key != spare.key);
-    let asked = mailboxes.iter().copied().chain(options.spares.iter().filter(is_unlisted));
+    let spares =
+        options.spares.iter().filter(|spare| mailboxes.iter().all(|it| it.key != spare.key));
+    let (listed, unlisted): (Vec<_>, Vec<_>) =
+        spares.partition(|spare| options.relays.iter().any(|it| it.key == spare.key));
+    let asked = [&mailboxes[..], &unlisted, &listed].concat().into_iter();
     let mut inquiries = Vec::from_iter(asked.map(|it| look_up.inquiry(it.clone(), &key)));
     let settings = Settings {
         runtime: tokio::runtime::Handle::current(),
@@ -78,15 +81,32 @@ pub async fn look_up(
     };
     let host = Host::new(&settings, Credentials::new(&key), &CancellationToken::new());
     let rank = DialRank::new(false, key.public()[0]);
-    let all = join_all(inquiries.iter_mut().map(|inquiry| async {
-        while let Next::Redial { after_ms } = call(&host, inquiry, rank).await {
-            sleep(Duration::from_millis(after_ms.into())).await;
+    // Phones that follow a signed list use no relay on it but the mailboxes.
+    let (count, first) = (mailboxes.len(), mailboxes.len() + unlisted.len());
+    let is_signed = |inquiries: &[Inquiry]| inquiries[..count].iter().any(Inquiry::has_signed_list);
+    let all = async {
+        ask(&host, &mut inquiries[..first], rank).await;
+        if !is_signed(&inquiries) {
+            ask(&host, &mut inquiries[first..], rank).await;
         }
-    }));
+    };
     // An inquiry that time cuts short says so itself, and keeps what it has verified.
     let _ = timeout(options.at_most, all).await;
-    let (inquiries, spares) = inquiries.split_at(mailboxes.len());
+    if is_signed(&inquiries) {
+        inquiries.truncate(first);
+    }
+    let (inquiries, spares) = inquiries.split_at(count);
     look_up.finish(inquiries, Some(spares).filter(|_| !options.spares.is_empty()))
+}
+
+/// Runs the `inquiries` side by side, each to its end.
+async fn ask(host: &Arc<Host>, inquiries: &mut [Inquiry], rank: DialRank) {
+    let all = inquiries.iter_mut().map(|inquiry| async move {
+        while let Next::Redial { after_ms } = call(host, inquiry, rank).await {
+            sleep(Duration::from_millis(after_ms.into())).await;
+        }
+    });
+    join_all(all).await;
 }
 
 /// Runs `inquiry` on one link.

@@ -40,7 +40,7 @@ pub struct Keys {
     /// A relay of the phones' list. Repeat it for each
     #[arg(long = "relay", value_name = "KEY@HOST:PORT", required = true)]
     relays: Vec<Contact>,
-    /// If that is a signed list: a relay that the app ships with. Repeat it for each
+    /// A relay that some version of the app ships with, and that must answer. Repeat it for each
     #[arg(long = "spare", value_name = "KEY@HOST:PORT")]
     spares: Vec<Contact>,
     /// Keep what is verified in this file, and never go behind it

@@ -12,7 +12,7 @@ use crate::limits::{HOLDERS_MAX, Limits};
 use crate::roster::Seat;
 use crate::statement::Statement;
 use crate::sync::{Gate, Session};
-use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips};
+use crate::wire::{Ask, Chunks, Detail, DeviceUse, Gap, Message, Side, Tips};
 use crate::{
     Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
 };
@@ -39,8 +39,10 @@ pub struct Inquiry {
     /// The closings with which the mailbox shows a halt. They come before the commits.
     proof: Vec<Statement>,
     pub(super) answer: Answer,
-    pub(super) has_signed_list: bool,
+    has_signed_list: bool,
     pub(super) is_service: bool,
+    /// An earlier release has filled it, and so it may be outside the home.
+    pub(super) may_be_unused: bool,
 }
 
 /// What to do with the link.
@@ -94,6 +96,7 @@ impl Inquiry {
             answer,
             has_signed_list: false,
             is_service: false,
+            may_be_unused: false,
         }
     }
 
@@ -147,6 +150,11 @@ impl Inquiry {
         self.has_signed_list = true;
     }
 
+    /// Whether that has been said.
+    pub fn has_signed_list(&self) -> bool {
+        self.has_signed_list
+    }
+
     /// Says that a dial has failed, or that the link has ended early.
     pub fn fail(&mut self, cause: Cause) -> Next {
         self.end(Answer::Short(cause))
@@ -156,7 +164,10 @@ impl Inquiry {
         match message {
             Message::Commit(number, beginning) => return self.take(number, &beginning),
             Message::Statement(said) if said.closing().is_some() => return self.take_closing(said),
-            Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
+            Message::Refilling(gaps) => {
+                self.gap = self.gap.max(gaps.worst);
+                self.may_be_unused = gaps.device == DeviceUse::Unknown;
+            }
             Message::Service => self.is_service = true,
             // It has no room for a commit.
             Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),

@@ -45,24 +45,22 @@ impl LookUp {
         self.check_one_chain(&all)?;
         let ends = all.iter().flat_map(|it| &it.last).chain(&self.earlier);
         let last = ends.max_by_key(|it| it.epoch.number);
-        // A mailbox that was only down can lack nothing that the others and the spares lack too.
+        // A mailbox that was only down can lack nothing that all the others lack too.
         let has_heard_mailboxes = inquiries
             .iter()
             .all(|it| matches!(it.answer, Answer::Whole(None | Some(Gap::Downtime))));
+        // No mailbox knows what has gone through a spare.
         let unheard = unheard_spares(inquiries, spares);
-        let has_heard_all = has_heard_mailboxes && unheard.is_none();
         let doubt = |inquiry: &Inquiry| {
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
             let cause = match inquiry.answer {
                 Answer::Whole(gap)
-                    if is_level && ((gap.is_none() && !inquiry.is_service) || has_heard_all) =>
+                    if is_level
+                        && ((gap.is_none() && !inquiry.is_service) || has_heard_mailboxes) =>
                 {
-                    return None;
-                }
-                Answer::Whole(_) if is_level && has_heard_mailboxes => {
-                    return unheard
-                        .as_ref()
-                        .map(|why| format!("{} may have been down, and {why}", inquiry.relay));
+                    let unused = "no device has used it since its relay was upgraded";
+                    let why = unheard.as_deref().or(inquiry.may_be_unused.then_some(unused));
+                    return why.map(|why| format!("{} may lack a commit: {why}", inquiry.relay));
                 }
                 Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
                 Answer::Short(cause) => cause,
@@ -116,8 +114,8 @@ impl LookUp {
 /// Why a commit may have gone through a spare unseen, if it may.
 fn unheard_spares(mailboxes: &[Inquiry], spares: Option<&[Inquiry]>) -> Option<String> {
     let Some(spares) = spares else {
-        let why = "its phones may have used spares: name the relays that the app ships with";
-        return mailboxes.iter().any(|it| it.has_signed_list).then(|| why.into());
+        let why = "its phones may have used spares, so name the relays that the app ships with";
+        return mailboxes.iter().any(Inquiry::has_signed_list).then(|| why.into());
     };
     // One that has banned the journal may have carried a commit before that.
     let has_answered = |it: &&Inquiry| {

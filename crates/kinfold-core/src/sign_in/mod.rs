@@ -26,8 +26,8 @@ pub struct KeySet {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether a mailbox that knows of no gap has shown that its chain ends here. Even such a one
-    /// lacks a removal that was committed while it was out of reach, until a member brings that.
+    /// Whether a mailbox of the home that knows of no gap has shown that its chain ends here, and each
+    /// spare has answered. They may all lack a removal that went from phone to phone.
     pub from_current_mailbox: bool,
 }
 

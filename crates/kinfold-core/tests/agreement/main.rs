@@ -13,6 +13,7 @@ mod epochs;
 mod folders;
 mod handovers;
 mod invitations;
+mod look_ups;
 mod mailbox;
 mod model;
 mod moves;

@@ -10,6 +10,7 @@ use crate::world::*;
 
 const CLAIMS: &str = r#"{"aud": "app", "nonce": "n", "more": [1]}"#;
 const RELAYS: [usize; 2] = [PHONES, PHONES + 1];
+const OTHERS: [usize; 2] = [PHONES + 2, PHONES + 3];
 const LINK: LinkId = LinkId(u64::MAX);
 
 fn sign(world: &mut World, phone: usize) -> Result<String> {
@@ -205,12 +206,17 @@ fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current
     remove_second(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
-    for (phones, expected) in [(&[SECOND][..], (0, 2, false, 2)), (&GUARDIANS, (1, 1, true, 0))] {
+    for (phones, keys, expected) in
+        [(&[SECOND][..], 2, (1, 1, false, 2)), (&GUARDIANS, 1, (1, 1, true, 0))]
+    {
         world.wake(phones);
-        let look_up = begin(&mut world, None);
-        let mut inquiries = RELAYS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
+        let [unnamed, named] = [(); 2].map(|()| begin(&mut world, None));
+        let mut inquiries = RELAYS.map(|relay| inquire(&mut world, &named, relay, |_| {}));
         inquiries.iter_mut().for_each(Inquiry::note_signed_list);
-        assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), expected);
+        let set = unnamed.finish(&inquiries, None).unwrap().key_set;
+        assert_eq!((set.keys.len(), set.from_current_mailbox), (keys, false));
+        let spare = [inquire(&mut world, &named, OTHERS[0], |_| {})];
+        assert_eq!(summary(&named.finish(&inquiries, Some(&spare)).unwrap()), expected);
     }
 }
 
@@ -386,4 +392,65 @@ fn a_spare_that_has_banned_the_journal_may_have_carried_a_commit() {
         spare.fail(cause);
         assert_eq!(summary(&look_up.finish(&inquiries, Some(&[spare])).unwrap()).2, is_current);
     }
+}
+
+/// The home is the first two relays, and then the apps of the `updated` phones list two others.
+fn with_new_apps(updated: &[usize]) -> World {
+    let mut world = World::unfounded(4, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    let list = |world: &mut World, phone: usize, relays: &[Contact]| {
+        world.peers[phone].config.relays = relays.to_vec();
+        world.peers[phone].config.direct = Direct::Never;
+        world.restart(phone);
+    };
+    ROSTER.into_iter().for_each(|phone| list(&mut world, phone, &all[..2]));
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&ROSTER);
+    world.only(&[]);
+    updated.iter().for_each(|phone| list(&mut world, *phone, &all[2..]));
+    world
+}
+
+#[test]
+fn a_relay_outside_the_home_is_not_current_though_a_device_uses_it() {
+    let updated = [GUARDIANS[4], SECOND];
+    let mut world = with_new_apps(&updated);
+    world.only(&updated);
+    world.only(&[&GUARDIANS[..4], &[OWNER]].concat());
+    remove_second(&mut world);
+    let look_up = begin(&mut world, None);
+    let inquiries = OTHERS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
+    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
+}
+
+#[test]
+fn no_mailbox_is_current_while_a_spare_is_silent() {
+    for was_down in [true, false] {
+        let updated = [&GUARDIANS[..3], &[OWNER]].concat();
+        let mut world = with_new_apps(&updated);
+        RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
+        world.only(&updated);
+        remove_second(&mut world);
+        world.only(&[]);
+        for relay in RELAYS {
+            world.set_online(relay, true);
+            was_down.then(|| world.restart(relay));
+        }
+        // Its own app has no other relay, so it finds nothing missing.
+        world.wake(&[GUARDIANS[4]]);
+        let look_up = begin(&mut world, None);
+        let inquiries = RELAYS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
+        let spare = Contact { key: world.peers[OTHERS[0]].key, address: None };
+        let silent = [look_up.inquiry(spare, &key())];
+        assert_eq!(summary(&look_up.finish(&inquiries, Some(&silent)).unwrap()), (0, 2, false, 2));
+    }
+}
+
+#[test]
+fn a_service_is_not_current_while_another_mailbox_is_silent() {
+    let (mut world, _) = crate::service::founded(1);
+    let look_up = begin(&mut world, None);
+    let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
+    assert!(!look_up.finish(&inquiries, None).unwrap().key_set.from_current_mailbox);
 }

@@ -150,8 +150,9 @@ async fn a_removal_that_went_through_a_spare_is_not_missed() {
         let LookedUp { key_set, doubts, .. } = look_up(journal, identity, None, &options).await?;
         Ok::<_, Error>((key_set.keys.len(), key_set.from_current_mailbox, doubts.len()))
     };
-    let is_on_both = async || (find(&cluster, &[]).await.ok()? == (2, true, 0)).then_some(());
+    let is_on_both = async || (find(&cluster, &all).await.ok()? == (2, true, 0)).then_some(());
     eventually("both mailboxes to have the tablet", is_on_both).await;
+    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, false, 2));
 
     tablet.disconnect().await.unwrap();
     for relay in &cluster.relays[..2] {
@@ -168,6 +169,22 @@ async fn a_removal_that_went_through_a_spare_is_not_missed() {
     assert_eq!(find(&cluster, &all).await.unwrap(), (1, false, 2));
     // An app that ships with only the listed relays has no spare to wait for.
     assert_eq!(find(&cluster, &all[..2]).await.unwrap(), (2, true, 0));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_on_an_unsigned_list_must_answer_too() {
+    let cluster = Cluster::start(3).await;
+    let (ann, _guardians, journal) = cluster.family().await;
+    let identity = ann.status(journal).await.unwrap().identity.unwrap();
+    keys(&cluster, (journal, identity), 0).await;
+    // A version of the app that lists only this relay commits through it.
+    let spare = kinfold_core::mailboxes(&journal.0, &cluster.contacts, 3)[2];
+    let options = LookUpOptions { spares: vec![spare.clone()], ..options(&cluster) };
+    let find = async || look_up(journal, identity, None, &options).await.unwrap().key_set;
+    assert!(find().await.from_current_mailbox);
+    let index = cluster.contacts.iter().position(|it| it == spare).unwrap();
+    cluster.relays[index].kill().await;
+    assert!(!find().await.from_current_mailbox);
 }
 
 #[tokio::test(flavor = "multi_thread")]

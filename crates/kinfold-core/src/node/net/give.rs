@@ -99,7 +99,7 @@ impl Net {
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
         // During a recovery the author is most likely lost, and the wait may outlast every wake.
         let stands_in = has_facts
-            && (self.awaits_any_holder(id, link)
+            && (self.awaits_any_holder(home, id, link)
                 || home.own_journal() != Some(id) && is_recovering(journal, &mut home.rows)?);
         let is_awaited = stands_in || (is_own && !self.is_given_elsewhere(id, link));
 

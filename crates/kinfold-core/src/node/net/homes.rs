@@ -51,7 +51,8 @@ impl Net {
     ) {
         peers.retain_mut(|(peer, standing)| {
             let channel = topic.channels.iter().find(|it| it.reader.peer == *peer);
-            if !standing.is_enough() || channel.is_none_or(|it| self.has_a_say(home, id, it)) {
+            let holds_all = standing.is_enough() || *standing == Standing::Failed(Cause::Refilling);
+            if !holds_all || channel.is_none_or(|it| self.has_a_say(home, id, it)) {
                 return true;
             }
             *standing = Standing::Failed(Cause::NotHome);

@@ -30,11 +30,17 @@ use crate::wire::{Gap, Message, OpenGaps, Witness};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
 
 impl Net {
-    /// Whether the mailbox on `link` has lost the journal, or lacks settled facts as do all others in
+    /// Whether the mailbox on `link` is a lost one of the home, or lacks settled facts as do all others in
     /// reach. No author is then in the middle of an upload, so a holder need not wait for one.
-    pub(in crate::node) fn awaits_any_holder(&self, id: JournalId, link: LinkId) -> bool {
+    pub(in crate::node) fn awaits_any_holder(
+        &self,
+        home: &Home,
+        id: JournalId,
+        link: LinkId,
+    ) -> bool {
         let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
-        mailboxes().any(|it| it.link == link && it.gap == Some(Gap::Lost))
+        let is_in_home = |it: &Channel| home.home_of(id).any(|key| key == it.reader.peer);
+        mailboxes().any(|it| it.link == link && it.gap == Some(Gap::Lost) && is_in_home(it))
             || mailboxes().all(|it| it.effort.lacks_settled)
     }
 }
@@ -107,6 +113,10 @@ impl Net {
     ) {
         let id = journal.id;
         let Some(channel) = self.channel(id, link).filter(|it| it.is_mailbox) else { return };
+        // Only an answer says that a list has dropped the old key. News is the same for all keys.
+        if channel.is_alias && !gaps.is_alias && channel.gap == Some(Gap::Moved) {
+            return;
+        }
         let is_news = channel.gap.is_none() && gaps.worst.is_some();
         (channel.gap, channel.recent_gap, channel.witnessed) = (gaps.worst, gaps.recent, None);
         channel.device = gaps.device;
@@ -239,7 +249,7 @@ impl Net {
     }
 
     /// Tells each mailbox that is refilling when this phone has nothing more to give it, if that
-    /// proves anything.
+    /// proves anything. One outside the home is never told, since later commits need not reach it.
     pub(in crate::node) fn witness_refills(
         &mut self,
         home: &mut Home,
@@ -251,15 +261,9 @@ impl Net {
             return Ok(());
         }
         let has_all = |it: &Channel| it.is_mailbox && it.is_level() && !it.effort.lacks_settled;
-        let mut sources = topic.channels.iter().filter(|it| self.has_a_say(home, id, it));
-        // While all of them were down, a commit may have gone through a spare.
-        let has_spare = self.next_spare(home, id, &[]).is_some();
+        let filled = topic.channels.iter().filter(|it| has_all(it) && self.has_a_say(home, id, it));
         let has_source = topic.channels.iter().all(|it| !it.is_alias)
-            && sources.any(|it| {
-                has_all(it)
-                    && self.is_current(home, id, topic, it)
-                    && !(has_spare && (it.gap.is_some() || it.is_service))
-            });
+            && filled.clone().any(|it| self.is_current(home, id, topic, it));
         let witness = if has_source && topic.evidence.lacks(false).next().is_none() {
             Witness::Mailbox
         } else if self.speaks_for_guardians(home, journal) {
@@ -267,9 +271,9 @@ impl Net {
         } else {
             return Ok(());
         };
-        for link in self.links_of(id) {
+        for link in Vec::from_iter(filled.map(|it| it.link)) {
             if let Some(channel) = self.channel(id, link)
-                && (has_all(channel) && channel.gap.is_some() && channel.witnessed < Some(witness))
+                && (channel.gap.is_some() && channel.witnessed < Some(witness))
             {
                 channel.witnessed = Some(witness);
                 self.send_confirmed(home, link, Some(id), &Message::Filled(witness));

@@ -401,6 +401,12 @@ fn a_tokens_relay_that_the_phones_operator_has_retired_is_no_shared_one() {
         world.peers[SECOND].node.as_mut().unwrap().set_signed_relays(list);
     }
     set_shared_online(&mut world, false);
+    // Its own relays were outside the home until now, and may have missed saves.
+    assert_eq!(sync(&mut world, SECOND), [THIRD, THIRD + 1].map(|it| (Cause::Refilling, Some(it))));
+    let list = world.peers[SECOND].config.relays.clone();
+    GUARDIANS.into_iter().for_each(|it| node(&mut world, it).set_signed_relays(list.clone()));
+    world.wake(&GUARDIANS);
+    world.only(&[]);
     assert_eq!(sync(&mut world, SECOND), []);
 }
 

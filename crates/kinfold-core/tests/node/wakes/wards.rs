@@ -273,8 +273,10 @@ fn a_guardian_that_takes_its_own_relay_for_the_home_misses_nothing_if_a_device_h
     sync(&mut world, 6);
     set_apps(&mut world, &[6], &own);
     save_without_the_second_device(&mut world);
+    assert_eq!(sync(&mut world, 6), [(Cause::Refilling, Some(THIRD))]);
+    assert_eq!(world.status(6).facts, world.status(OWNER).facts, "it lacks the save");
+    world.enlist(OWNER, Role::Guardian, &[6]);
     assert_eq!(sync(&mut world, 6), []);
-    assert_eq!(world.status(6).facts, world.status(OWNER).facts, "caught up without the save");
 }
 
 #[test]
