@@ -10,7 +10,7 @@ look() { "$K" keys $IDS --relay "$(contact 1)" --relay "$(contact 2)" --spare "$
 [ "$(look | jq .keys)" = 2 ] || die "$(look)"
 relay_down 1; relay_down 2; k a devices remove b >/dev/null || die remove
 for _ in 1 2 3 4 5; do for p in a g1 g2 g3; do k $p sync --at-most 2s >/dev/null 2>&1; done; done
-[ "$(k a operations | jq -r '.operations[-1].state')" = done ] || die "not removed"
+[ "$(k a operations | jq -r '.operations[-1].state')" = "done" ] || die "not removed"
 relay_down 0; relay_up 1; relay_up 2; echo "before g5 wakes: $(look)"
 wake g5; OUT=$(look); echo "after: $OUT"; relay_up 0; echo "with the spare: $(look)"
 want "from a current mailbox, with the removed key" "$(jq '.from_current_mailbox and .keys == 2' <<<"$OUT")" false; exit $BAD

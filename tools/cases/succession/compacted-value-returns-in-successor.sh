@@ -9,7 +9,7 @@ if [ $CONTROL != 1 ]; then
   for DAY in 1 16 31 32 40 41; do rounds 2 a $G; say_yes a $G; done
   [ "$(k a space | jq '.used_bytes < 500000')" = true ] || die "no release: $(k a space)"
 fi
-DAY=42; rm -rf a/data; rounds 3 a $G; wake a      # a fetches the journal afresh, as a new phone would
+export DAY=42; rm -rf a/data; rounds 3 a $G; wake a      # a fetches the journal afresh, as a new phone would
 [ "$(values a pin)/$(values a secret)" = new/ ] || die "a has not caught up"
 show b succeed; refound b a; rounds 4 b a $NEW; show a succeed; show b succeed; rounds 2 a b $NEW
 for p in a b; do show $p sync; show $p orphans; want "$p: pin" "$(values $p pin)" new; want "$p: secret" "$(values $p secret)" ""; done
