@@ -22,7 +22,7 @@ These were weighed and not built, except the last.
 
 ## How it works
 
-A visit first works without blocking. If it meets a mailbox that is not in memory or is locked, or a message that
+A visit first works without blocking, also on [what the kernel has cached](a-returning-guardian.md). If it meets a mailbox that needs the disk or is locked, or a message that
 needs a pairing, it moves to a blocking thread and goes on there. Saves, votes and receipts have half of those threads
 to themselves. Two semaphores do that, with no queue of priorities.
 

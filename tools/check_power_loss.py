@@ -157,7 +157,8 @@ def main() -> None:
         "--seeds", type=int, default=100, help="how many series of writers to trace"
     )
     seeds, program = parser.parse_args().seeds, build()
-    for name, module in (("phone", "crash"), ("depot", "depot_crash")):
+    modules = {"phone": "crash", "depot": "depot_crash", "prepared depot": "depot_crash::prepared"}
+    for name, module in modules.items():
         with ProcessPoolExecutor(max_workers=8) as pool:
             results = list(pool.map(partial(check_in_scratch, program, module), range(seeds)))
         folders, rounds = map(sum, zip(*results, strict=True))

@@ -64,9 +64,14 @@ fn check(data: &Path, reported: u64) {
 #[test]
 #[ignore = "the other tests run this in a process of its own"]
 fn writer() {
+    write_rounds(|_| Ok(()));
+}
+
+fn write_rounds(begin: fn(&FileDepot) -> Result<(), DiskError>) {
     let Some(home) = env::var_os(HOME) else { return };
     let write = || -> Result<(), DiskError> {
         let depot = FileDepot::open(&Path::new(&home).join("data"))?;
+        begin(&depot)?;
         loop {
             println!("\nround {}", write_round(&depot)?);
         }
@@ -87,9 +92,33 @@ fn survivors() {
 
 #[test]
 fn a_kill_at_any_moment_keeps_every_reported_round() {
+    kill_often("depot_crash::writer");
+}
+
+/// The depot is prepared as a relay's is, so small commits wait in memory for the sync.
+mod prepared {
+    #[test]
+    #[ignore = "the other tests run this in a process of its own"]
+    fn writer() {
+        super::write_rounds(|depot| depot.prepare(None).map(drop));
+    }
+
+    #[test]
+    #[ignore = "tools/check_power_loss.py runs this on what a power loss may leave"]
+    fn survivors() {
+        super::survivors();
+    }
+
+    #[test]
+    fn a_kill_at_any_moment_keeps_every_reported_round() {
+        super::kill_often("depot_crash::prepared::writer");
+    }
+}
+
+fn kill_often(writer: &str) {
     let (home, mut reported) = (tempdir().unwrap(), 0);
     for kill in 0..40 {
-        let (mut child, lines) = spawn("depot_crash::writer", home.path(), "");
+        let (mut child, lines) = spawn(writer, home.path(), "");
         let mut rounds = lines.filter_map(|line| reported_round(&line));
         if kill % 4 > 0 {
             reported = rounds.next().expect("the writer can always write again");

@@ -1,7 +1,8 @@
 //! How a depot notices that its folder is a copy, which may have been put back from a backup.
 
 use std::fs::File;
-use std::io::{ErrorKind, Write};
+use std::io::ErrorKind;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use kinfold_core::{DiskError, Stint};
@@ -80,9 +81,9 @@ fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<(u64, bool)>, DiskE
 
 fn write(folder: &Folder, number: u64) -> Result<(), DiskError> {
     let path = folder.path().join(NEXT_FILE);
-    let mut file = open_private(&path).at(&path)?;
+    let file = open_private(&path).at(&path)?;
     let mark = Origin::of(&file).at(&path)?.mark();
-    file.write_all(&[&number.to_le_bytes()[..], &mark].concat()).at(&path)?;
+    file.write_all_at(&[&number.to_le_bytes()[..], &mark].concat(), 0).at(&path)?;
     file.sync_all().at(&path)?;
     folder.rename(NEXT_FILE, FILE)
 }
