@@ -108,6 +108,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [What two pushes an hour allow](what-two-pushes-allow.md)
 - [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
 - [A relay's threads](relay-threads.md)
+- [A returning guardian in the relay's own process](a-returning-guardian.md)
 - [Reaching 60 mailboxes over two connections](routing.md)
 - [The storm on few relays](storm-on-few-relays.md)
 - [Many relays on one mailbox: the swap and the barrier](swap-and-barrier.md)
