@@ -16,6 +16,9 @@ use crate::{Error, Result};
 const FLUSHED: &str =
     "select pg_current_wal_flush_lsn(), max(flush_lsn) from pg_stat_get_wal_senders()
     where pid = any($1) and sync_state in ('sync', 'quorum')";
+/// The same, but it waits a moment for the standby. A busy primary has mostly flushed other relays' commits too, and
+/// a second question would cost a round trip.
+const SOON_FLUSHED: &str = "select * from flushed_1($1)";
 
 /// Each setting, the value that is refused, and why.
 const UNSAFE_SETTINGS: [(&str, &str, &str); 5] = [
@@ -80,7 +83,7 @@ impl Primary {
     /// one round trip. Returns the rows of all.
     pub async fn write(&mut self, statements: &[Query<'_>]) -> Result<Vec<Row>> {
         let due = Instant::now() + self.session.socket.deadline;
-        let (ask, mut prepared): (Query, _) = ((FLUSHED, &[&self.senders]), Vec::new());
+        let (ask, mut prepared): (Query, _) = ((SOON_FLUSHED, &[&self.senders]), Vec::new());
         for (sql, values) in statements.iter().chain([&ask]) {
             prepared.push((self.session.prepare(sql).await?, values));
         }

@@ -121,6 +121,19 @@ begin
     end if;
 end $$;
 
+-- How far the primary has flushed its log, and how far the best of these standbys has once it has caught up with
+-- that, or after about 10 ms.
+create function flushed_1(senders integer[], out by_primary pg_lsn, out by_standby pg_lsn) language plpgsql as $$
+begin
+    by_primary := pg_current_wal_flush_lsn();
+    for turn in 1..10 loop
+        select max(flush_lsn) into by_standby from pg_stat_get_wal_senders()
+        where pid = any(senders) and sync_state in ('sync', 'quorum');
+        exit when by_standby >= by_primary;
+        perform pg_sleep(0.001);
+    end loop;
+end $$;
+
 -- A head as a relay reads it. With no generation, this cell does not serve it. `pages` has each of its slabs, or
 -- null for one that is not sent.
 create type found_head as (
