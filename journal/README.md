@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Why saves were late](on-time.md)
 - [Runs on many machines, and what broke](scale-runs.md)
 - [A first look at the service at scale](service-at-scale.md)
+- [A storm on one cell](storm-on-a-cell.md)
 - [What a save must cost](wake-roofline.md)
 - [A short path for facts and receipts](short-path.md)
 
