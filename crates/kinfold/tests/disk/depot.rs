@@ -78,6 +78,31 @@ fn commit_changes(depot: &FileDepot, number: u64, rows: &mut Rows, rng: &mut Rng
 }
 
 #[test]
+fn runs_that_fill_a_leaf_can_be_read_replaced_and_deleted_before_their_commit() {
+    const RUNS: u64 = 12;
+    let (dir, rng, mut rows) = (tempdir().unwrap(), &mut Rng::new([3; 32]), Rows::new());
+    for _ in 0..40 {
+        let depot = FileDepot::open(dir.path()).unwrap();
+        assert!(read(&depot, 0).unwrap() == rows && depot.held_bytes() == held_bytes([&rows]));
+        let mut store = depot.open(bin(0)).unwrap();
+        for _ in 0..12 {
+            let row = rng.below(8);
+            let (from, to) = (key(RUNS, row), key(RUNS, row + 2));
+            if let Some(&bytes) = [140_000, 140_000, 20_000, 300].get(rng.below(5) as usize) {
+                let value = pattern(rng.u64(), bytes);
+                store.put(&from, &value).unwrap();
+                rows.insert(from, value);
+            } else {
+                store.delete(&from, &to).unwrap();
+                rows.retain(|key, _| !(&from..&to).contains(&key));
+            }
+            assert!(Rows::from_iter(store.scan(&[], END, usize::MAX).unwrap()) == rows);
+        }
+        store.commit().and_then(|()| depot.sync()).unwrap();
+    }
+}
+
+#[test]
 fn bins_behave_like_ordered_maps() {
     let (dir, rng) = (tempdir().unwrap(), &mut Rng::new([1; 32]));
     let mut bins = vec![Rows::new(); 8];
