@@ -7,6 +7,7 @@ One file for each design decision: the problem, the options that were tried, the
 
 - [One log for a device, or a lane for bulk](bulk-lane.md)
 - [The order of photos and notes](order-of-photos.md)
+- [What a byte of a large value costs](bulk-copies.md)
 - [Who carries a save: its origin, friends, or mailboxes](carriers.md)
 - [No save vanishes without a word](edits-and-orphans.md)
 - [A device's index: packed pages, filled by merging](index-pages.md)

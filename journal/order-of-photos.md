@@ -1,55 +1,69 @@
 # The order of photos and notes
 
-**Decision:** not merged. [order-of-photos.patch](order-of-photos.patch) gains, but misses its targets and fails five tests.
+**Decision:** notes first, then pending photos in the order of their arrival, then further copies, across all of a phone's links. Uploads wait for no download.
+A guardian gives a bulk receipt for each device. [order.md](../docs/protocol/order.md) has the rules, and [figures.md](../docs/figures.md#photos-in-short-wakes) the results.
 
 ## The problem
 
-A link's transfers take turns of four pages, whatever they carry. So a short wake brings parts of many photos and finishes few.
-A backlog of over 64 notes takes turns with them. The targets were 97% for `photos_in_turn` and 98% for `caught_up_link`.
+A link's transfers took turns of four pages, whatever they carried. So a short wake brought parts of many photos and finished few, and a backlog of notes took turns with them.
+The targets were 97% for `photos_in_turn` and 98% for `caught_up_link`.
 
-## What the patch does
+Each late photo in a history was sorted by who was late: all guardians (the upload), some (their order), or none (the device did not see the receipts). `fleet sim --trace` then showed why.
 
-Each gain is in points of `photos_in_turn`, from one run of 200 photos with that part switched off. One photo is half a point.
+## What each step gained
 
-| Part | Gain |
-| --- | --- |
-| A link sends notes, then chunks that somebody waits for, then further copies. Of each kind, the shortest goes first. | Not measured apart. All parts together gain 11. |
-| An upload leaves its mailbox only under 60 KiB/s, and not under 1 MiB/s. It must start again at the other. | 3. The cost with one slow relay was not measured. |
-| Chunks start with 256 KiB of credit, and are confirmed at half of it. | 0.5, and 0.8 for notes |
-| A phone's further copies wait while another link moves awaited chunks. | None: -0.5. Drop it. |
-| Not in the patch: 60 KiB/s for downloads too. | 1.5 more, and none in the storm |
+Percent of photos in turn, in one run of seed 1, which these steps were tuned on. The storm here has no note over 64 KiB. A photo is 0.5 points on the left and 0.7 on the right.
 
-It also adds `mbit` and `wake_s` to scenarios, and the two scenarios below.
-
-## Figures
-
-Percentages before and after, from `fleet sim` and `check_history.py --links`. Before is 0.7.0 in the rows with plain "Two", and otherwise
-0.8.0 without the patch. A lone figure is with the patch. Each is one run, and nothing was tuned on seed 13.
-
-| Scenario, seed | Relays | `photos_in_turn` | `caught_up_link` | `notes_on_time` |
+| Each row adds to the one above | `photos`, two relays | A service | `photo-storm`, two relays | A service |
 | --- | --- | --- | --- | --- |
-| `photos`, 1 | Three, `--cells 1` | 78.0 to 85.5 | 100.0 to 100.0 | 99.9 to 100.0 |
-| `photos`, 1 | Two, `--no-direct` | 72.5 to 83.5 | 100.0 to 100.0 | 99.0 to 100.0 |
-| `photo-storm`, 1 | Three, `--cells 1` | 54.2 to 71.1 | 34.8 to 52.3 | 56.2 to 82.0 |
-| `photo-storm`, 1 | Two, `--no-direct` | 50.7 to 62.7 | 31.9 to 50.0 | 57.1 to 70.5 |
-| `photos`, 13 | Two | 76.1 to 89.1 | 100.0 to 100.0 | 99.6 to 99.7 |
-| `photos`, 13 | Three, `--cells 1` | 93.5 | 100.0 | 99.0 |
-| `photo-storm`, 13 | Two | 60.8 to 72.6 | 26.4 to 47.7 | 81.8 to 92.1 |
-| `photo-storm`, 13 | Three, `--cells 1` | 81.7 | 49.2 | 92.5 |
+| Taking turns | 72.5 | 78.0 | 52.6 | |
+| Notes, then awaited chunks, then copies, each with the shortest first | 83.5 | 85.5 | | |
+| The oldest first, a first credit of 256 KiB, one mailbox for uploads, and uploading while fetching | 85.0 | 86.5 | 66.7 | 77.8 |
+| A receipt for each device, and a probe before an upload moves | | 94.0 | 71.1 | 97.0 |
+| `Next` and `Bar`, which order several links | 93.0 | | 97.0 | |
 
-## What fails
+The parts of the third row were not measured apart here. In an earlier trial, keeping an upload at its mailbox gained 3 points, and the smaller credit 0.5.
 
-These tests in `tests/node` fail with the patch. Their causes have not been traced, and the patch has no test of its order.
+A device with over 64 unsent notes gave them only after it had fetched the other devices' photos. Giving them at once took `caught_up_link` from 89.9 to 99.6 in one run.
 
-- `full_queues_in_both_directions_answer_busy_and_do_not_deadlock`
-- `a_save_that_a_busy_relay_turns_away_does_not_put_the_answers_out_of_step`
-- `an_upload_to_a_service_skips_the_store_on_any_link_but_a_slow_one`
-- `a_pull_that_queues_behind_other_links_is_not_made_twice`
-- `of_two_uploads_that_crawl_the_later_one_is_cut`
+## Which photo first
 
-## What may explain the rest
+A model in which bytes flow with no frames or round trips compared the orders, on four seeds of each scenario:
 
-Both come from reading the code, and neither is measured.
+| Among pending photos | `photos` | `photo-storm` |
+| --- | --- | --- |
+| The log with the fewest bytes left | 97.3 | 77.1 |
+| The photo with the fewest bytes left | 98.1 | 86.0 |
+| The photo that most guardians hold | 99.1 | 91.9 |
+| **The photo that became whole first** | 100 | 100 |
 
-- A receipt names the bulk heads of all devices, and waits until they are held. So a device must fetch the others' photos before it sees its own acknowledged.
-- A note that replaces a large value descends from its chunks, and so from every earlier photo in that log. So does each later note. No order helps that.
+The yardstick is itself first come, first served, and being early earns nothing. So it favours the last row. The price is that a film holds up later photos on a slow guardian until faster ones have acknowledged it.
+The mean wait was not compared.
+
+## R3: a receipt for each device
+
+A replica stores a receipt only with the facts that it names. One receipt named the bulk logs of all devices, so a slow device had to fetch the others' photos before it saw its own acknowledged.
+
+Splitting it is safe. A guardian's cover is the union of what its receipts name, as it already was for two lanes, and the parts name together just what the whole did.
+Each part has a slot of its own, in which nothing replaces a receipt that vouches for more. Old receipts keep their slot and their signature. A slot needs a device of that epoch, so their number stays bounded.
+`journal/tests/models/receipts.rs` checks on real journals that both forms settle the same, across an upgrade and a removal.
+
+## What failed, and wrong guesses
+
+| Tried | Result |
+| --- | --- |
+| An upload leaves its mailbox only under 60 KiB/s | A relay at 100 KB/s then keeps it, though the other is fast. A probe tells the two cases apart. |
+| Timing that probe by its confirmations | They queue behind a download and arrive together, so a slow path looked fast. The relay times it now. |
+| 60 KiB/s for downloads too | No gain. |
+| A guardian hands a long fetch to the journal's first mailbox | No gain beside `Bar`: 97.0 either way. |
+| Ranking alone, with gifts at the end of an answer | An answer of low rank may not end for many wakes, and a lost receipt waited for it. Hence `Lacks`. |
+| Giving during an answer, with no other change | The answer sent the upload back. And a full phone asked and gave for ever, until that was limited to once for each state. |
+
+## What is left
+
+- **A note that replaces a large value descends from it,** and from all earlier photos of that device. So does each later note. No order helps that, and a cure must change R1.
+  It explains nearly all late returns: without such notes, `photo-storm` has 99.6% for `caught_up_link`, and with them 76%.
+- **A wake loses the frame that it ends in:** half a second on average at 1 Mbit/s. A device that uploads for ten wakes in a row falls behind the yardstick. Most late photos in `photos` are of such devices.
+- A phone that guards others hears its own mailbox's answer behind two frames of their photos, so its upload starts up to 4 s late.
+- A download that moves to the second mailbox takes an upload that begins after it along.
+- A relay that sends older photos slowly, but a frame within every 3 s, keeps a faster one's photos waiting. That was not measured.

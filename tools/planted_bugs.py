@@ -436,6 +436,10 @@ KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 HOME = "node/home/journal_home.rs"
 # These need real files, or an order of wakes that no seed draws, so each has a test that must fail.
 TESTED: dict[str, tuple[str, Edit]] = {
+    "one-receipt-for-all-photos": (
+        "a_photo_is_acknowledged_before_its_device_has_fetched_anothers_film",
+        Edit("statement.rs", "Self::BulkOf(log.seat)", "Self::Bulk"),
+    ),
     "any-list-moves-the-home": (
         "new_apps_do_not_move_the_home_for_devices_either",
         Edit(HOME, "(self.is_ours && config.is_list_signed)", "self.is_ours"),
