@@ -132,6 +132,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [A storm on one cell](storm-on-a-cell.md)
 - [What a save must cost](wake-roofline.md)
 - [A short path for facts and receipts](short-path.md)
+- [What a phone costs outside its core](outside-the-core.md)
 
 ## The code's shape
 
