@@ -61,6 +61,21 @@ These are `-- overload` on one core that serves about 150 a second, with both wa
 | | Always the link's thread | 119, 103 | 63 / 1,747, 114 / 1,279 |
 | | As it is now, beside the third run | 132 | 65 / 184 |
 
+## All together
+
+`-- 25` ran three times in turns, before and after, on a slow virtual machine that did nothing else. At that size the cache holds every mailbox, so one of the changes does nothing.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU ms on one core | 13.6, 11.1, 10.3 | 8.4, 10.8, 8.4 |
+| The bare server's | 2.3, 2.4, 2.7 | 1.8, 2.5, 2.0 |
+| On eight cores | 14.8, 14.6, 14.3 | 13.0, 12.3, 13.2 |
+| On eight cores, cold | 21.5, 23.6, 24.2 | 22.4, 22.7, 23.2 |
+| Eight cores' guardians against one's | 5.9, 5.0, 4.7 | 4.1, 5.9, 4.1 |
+
+So the loss against 0.7.0 is made up, and the two ratios have hardly moved. A save with five receipts, each synced apart, writes 4.2 to 5.0 KB where 0.7.0 wrote 3.6.
+That was so before these changes, and was not traced. Each commit now also changes the mailbox's stamp.
+
 ## Eight signatures at once
 
 The usual batch check accepts some signatures that a phone refuses. The patch instead works out each one's own equation in one element of an AVX-512 vector. That takes 6 µs
