@@ -17,4 +17,5 @@
 ## Second readings
 
 The diffs of `durable`, the calm, `wakes`, `recovery`, `audit` and the story of `consent` were read apart from their writing, and each matches its row.
+So were the entries of [look-ups.md](look-ups.md), [photos.md](photos.md), [cells.md](cells.md), [answers.md](answers.md) and [storm-count.md](storm-count.md), with the diffs of five of the first two's seven tests.
 An earlier reading found the entries of [cells.md](cells.md), [home.md](home.md) and [pushes.md](pushes.md) looser than what they replaced. Those pages say how each was mended.

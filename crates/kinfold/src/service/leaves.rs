@@ -10,6 +10,8 @@ use kinfold_core::JournalId;
 use parking_lot::Mutex;
 
 const SHARDS: usize = 8;
+/// What a page takes besides its bytes: its name twice, its handle, and the slack of the map and the queue.
+const ENTRY_BYTES: usize = 200;
 
 /// A leaf's number is random, so that no two attempts to write one share a name.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -63,16 +65,16 @@ impl Leaves {
     }
 
     pub fn keep(&self, name: LeafName, page: Bytes) {
-        let (mut shard, bytes) = (self.shard(name).lock(), page.len());
+        let (mut shard, bytes) = (self.shard(name).lock(), page.len() + ENTRY_BYTES);
         match shard.pages.insert(name, page) {
-            Some(replaced) => shard.bytes -= replaced.len(),
+            Some(replaced) => shard.bytes -= replaced.len() + ENTRY_BYTES,
             None => shard.oldest_first.push_back(name),
         }
         shard.bytes += bytes;
         while shard.bytes > self.shard_bytes_max
             && let Some(oldest) = shard.oldest_first.pop_front()
         {
-            shard.bytes -= shard.pages.remove(&oldest).map_or(0, |page| page.len());
+            shard.bytes -= shard.pages.remove(&oldest).map_or(0, |page| page.len() + ENTRY_BYTES);
         }
     }
 
@@ -87,13 +89,22 @@ mod tests {
 
     #[test]
     fn the_oldest_leaf_makes_room() {
-        let (leaves, name) =
-            (Leaves::new(SHARDS * 20), |id| LeafName(JournalId([id; 32]), [id; 8]));
+        let (leaves, name) = (Leaves::new(SHARDS * 2 * (10 + ENTRY_BYTES)), |id| {
+            LeafName(JournalId([id; 32]), [id; 8])
+        });
         [1, 2, 2, 3].into_iter().for_each(|id| leaves.keep(name(id), vec![id; 10].into()));
         assert_eq!(
             [1, 2, 3].map(|id| leaves.get(name(id)).map(|it| it[0])),
             [None, Some(2), Some(3)]
         );
+    }
+
+    #[test]
+    fn empty_lists_make_room_too() {
+        let (leaves, name) =
+            (Leaves::new(SHARDS * 1000), |id| LeafName::of_slab_list(JournalId([id; 32])));
+        (0..=255).for_each(|id| leaves.keep(name(id), Bytes::new()));
+        assert_eq!([0, 255].map(|id| leaves.get(name(id)).is_some()), [false, true]);
     }
 
     #[test]
