@@ -48,6 +48,22 @@ Splitting it is safe. A guardian's cover is the union of what its receipts name,
 Each part has a slot of its own, in which nothing replaces a receipt that vouches for more. Old receipts keep their slot and their signature. A slot needs a device of that epoch, so their number stays bounded.
 `journal/tests/models/receipts.rs` checks on real journals that both forms settle the same, across an upgrade and a removal.
 
+## A first mailbox that kept the turn for good
+
+The first mailbox got the turn in every wake, and lost it only after 2 s of timing. So with wakes of 2 s, a slow one kept a photo from a fast one for ever. One that was as fast but kept nothing did so in longer wakes too.
+
+| Option | Verdict |
+| --- | --- |
+| Probe at the start of each upload | Not built. Some wake is still shorter than the probe, and a mailbox that keeps nothing passes it. |
+| Prefer the mailbox that last confirmed chunks | Not built. It takes the word of the mailbox that is in doubt. |
+| Draw the mailbox at random in some wakes | Not built. It needs no row, but splits healthy uploads from their first wake on. |
+| **Upload to all in every fourth wake without an acknowledgement** | Chosen. It rests on no timing, and on nothing that a mailbox says. |
+
+On seed 21 of `photos-light`, 99.3% of photos are in turn with and without it, and one more note of 3,000 is late. No other period than four was tried.
+It costs a commit in each wake with a large value pending. A long upload shares its path in one wake of four, as does a download of the same journal in that wake.
+While a first mailbox stays slow and wakes stay short, each new photo takes four wakes, where 0.7.0 took one or two.
+On a full disk the count is committed only after 10 s or at the wake's end, so a wake that is killed before then is not counted.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |

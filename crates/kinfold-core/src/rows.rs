@@ -134,6 +134,8 @@ pub(crate) enum Table {
     Stamps = 73,
     /// On a successor's device: how far it has checked the others' copies against the former journal.
     CopiesChecked = 74,
+    /// On a device: its oldest pending chunk, and in how many wakes that has been the oldest.
+    PendingWakes = 77,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.

@@ -28,6 +28,7 @@ impl Net {
     pub(in crate::node) fn ask_due(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let (id, now_ms, hurry) = (journal.id, home.now.monotonic_ms, self.hurry);
         let (digest, follows) = (journal.digest(), self.follows(home, id));
+        let is_overdue = self.is_upload_overdue(home, journal)?;
         home.timers.cancel(Timer::Ask(id));
         for link in self.links_of(id) {
             let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
@@ -44,6 +45,8 @@ impl Net {
             channel.due.take_if(|_| !follows);
             let Some(due) = channel.due.filter(|_| !channel.is_at_work()) else { continue };
             let is_new = matches!(channel.state, State::New);
+            let goes_at_once = is_overdue && channel.is_mailbox;
+            let (first_ms, turn_ms) = if goes_at_once { (0, 0) } else { (first_ms, turn_ms) };
             let at_ms = [
                 if due.is_lazy && hurry { 0 } else { due.at_ms },
                 channel.rests_until_ms,
@@ -332,7 +335,7 @@ impl Net {
 
     /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
     /// for, what closings name or a base, that includes the reserve (R16).
-    fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
+    pub(super) fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
         let may_use_reserve = journal.root.waiting > 0
             || journal.based() < journal.epoch.removal

@@ -84,6 +84,7 @@ pub(super) struct Topic {
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
     meanwhile: Option<uploads::Meanwhile>,
+    overdue: uploads::Overdue,
     pub evidence: evidence::TopicEvidence,
 }
 

@@ -1,14 +1,27 @@
 //! How chunks leave a phone: its own at once and to one mailbox, and further copies when its path is free.
 
-use super::Net;
 use super::channel::{Channel, State};
+use super::{Net, Topic};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::node::home::timers::Timer;
+use crate::rows::{Dirty, Table};
 use crate::statement::Kind;
 use crate::sync::{TURN_MS, Transfer, UNHURRIED_MS};
 use crate::wire::{Chunks, Class};
 use crate::{JournalId, Lane, LinkId, Result};
+
+/// Of this many wakes in which the same chunk is pending, the last uploads to all mailboxes at once.
+const OVERDUE_WAKES: u64 = 4;
+
+/// What [`Net::is_upload_overdue`] has found since the phone went online.
+#[derive(Default)]
+pub(in crate::node) struct Overdue {
+    /// When the last wake that it has counted began.
+    counted_ms: Option<u64>,
+    /// The chunk that is overdue.
+    chunk: Option<Place>,
+}
 
 /// What a mailbox is being given while it still answers a question.
 pub(in crate::node) struct Meanwhile {
@@ -19,6 +32,33 @@ pub(in crate::node) struct Meanwhile {
 }
 
 impl Net {
+    /// Counts this wake, and returns whether it is one in which no mailbox waits for another's turn.
+    /// Only an acknowledgement restarts the count, so nothing that a mailbox says or does puts that off.
+    pub(super) fn is_upload_overdue(&mut self, home: &mut Home, journal: &Journal) -> Result<bool> {
+        let Some(tip) = self.pending(home, journal, Lane::Bulk).next() else { return Ok(false) };
+        let oldest = Place { seq: journal.root.settled.get(tip.branch) + 1, ..tip };
+        let wake_ms = self.wake_began_ms.unwrap_or(0);
+        let Some(Topic { overdue, .. }) = self.topics.get_mut(&journal.id) else {
+            return Ok(false);
+        };
+        if overdue.counted_ms.replace(wake_ms) == Some(wake_ms) {
+            return Ok(overdue.chunk == Some(oldest));
+        }
+        let (row, dirty) = (journal.key(Table::PendingWakes), home.rows.dirty);
+        let before = home.rows.get::<(Place, u64)>(&row)?.filter(|(chunk, _)| *chunk == oldest);
+        let wakes = before.map_or(0, |(_, wakes)| wakes % OVERDUE_WAKES) + 1;
+        home.rows.put(&row, &(oldest, wakes))?;
+        if wakes == OVERDUE_WAKES {
+            overdue.chunk = Some(oldest);
+        }
+        let is_overdue = overdue.chunk == Some(oldest);
+        // On a full disk the commit may fail, so the upload goes ahead of it.
+        if dirty < Dirty::Yes && self.has_no_room(home, journal) {
+            home.rows.dirty = Dirty::Hearsay;
+        }
+        Ok(is_overdue)
+    }
+
     /// When `link` may first be asked, or 0 if it may be now. A device with large values pending lets the
     /// journal's first mailbox go ahead, so that each wake goes on where the last has stopped.
     pub(super) fn first_ask_ms(&self, home: &Home, journal: &Journal, link: LinkId) -> u64 {
@@ -149,7 +189,8 @@ impl Net {
         let Some(id) = state.and_then(|it| it.journals.first()) else { return false };
         let moved_ms = self.links.values().flat_map(|it| {
             let gives = it.session.backlog_class().is_some_and(|class| class < Class::Further);
-            [gives.then_some(it.given_ms), (it.asked > 0).then_some(self.fetched_ms)]
+            let fetches = it.asked > 0 && self.fetched_ms > 0;
+            [gives.then_some(it.given_ms), fetches.then_some(self.fetched_ms)]
         });
         let until_ms = moved_ms.flatten().max().map(|at_ms| at_ms + TURN_MS);
         let until_ms = until_ms.filter(|at_ms| home.now.monotonic_ms < *at_ms);

@@ -169,6 +169,51 @@ fn an_upload_stays_with_one_mailbox_across_wakes_if_the_other_is_no_faster() {
     assert!(relays.iter().any(|relay| world.counters(*relay).held_bytes < 100_000));
 }
 
+/// Wakes the owner, and kills it after `wake_ms`. What is still queued for a relay is lost.
+fn wake_owner_for(world: &mut World, wake_ms: u64) {
+    world.set_online(OWNER, true);
+    world.run_for(wake_ms);
+    world.kill(OWNER);
+    world.only(&[]);
+    world.restart(OWNER);
+    world.weather.downlinks.values_mut().for_each(|(_, free_us)| *free_us = 0);
+}
+
+#[test]
+fn a_photo_reaches_the_fast_mailbox_in_four_wakes_however_short_those_are() {
+    for (slow, fast) in [(PHONES, PHONES + 1), (PHONES + 1, PHONES)] {
+        // At the lowest pace, the slow one answers nothing within a wake.
+        for (wake_ms, bytes_per_s) in [(300, 40_000), (1_900, 40_000), (1_900, 10), (300, 10)] {
+            let mut world = World::new(2);
+            world.only(&[]);
+            world.weather.downlinks.insert(slow, (bytes_per_s, 0));
+            // Later photos do not put it off.
+            for photo in 0..4 {
+                world.put(OWNER, &photo.to_string(), &bytes(1, 500_000));
+                wake_owner_for(&mut world, wake_ms);
+            }
+            let held_bytes = world.counters(fast).held_bytes;
+            assert!(held_bytes > 2_000_000, "wakes of {wake_ms} ms at {bytes_per_s} B/s");
+        }
+    }
+}
+
+#[test]
+fn a_film_reaches_the_other_mailbox_if_one_takes_it_as_fast_and_keeps_none() {
+    for (bad, good) in [(PHONES, PHONES + 1), (PHONES + 1, PHONES)] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.put(OWNER, "film", &bytes(1, 3_000_000));
+        world.weather.downlinks.extend([bad, good].map(|relay| (relay, (BYTES_PER_S, 0))));
+        for _ in 0..8 {
+            wake_owner_for(&mut world, 8_000);
+            world.peers[bad].disk.wipe();
+            world.restart(bad);
+        }
+        assert!(world.counters(good).held_bytes > 3_000_000);
+    }
+}
+
 #[test]
 fn a_photo_is_acknowledged_before_its_device_has_fetched_anothers_film() {
     let mut world = World::new(1);
