@@ -93,6 +93,10 @@ suspend fun story(folder: Path) {
     val owner = open(folder, "Ada")
     val guardians = listOf("Ben", "Cy", "Di", "Eve", "Flo").map { open(folder, it) }
     val journal = owner.createIdentity()
+    owner.setPushToken(PushToken.Apns(ByteArray(32)))
+    check(owner.pushStatus().provider == PushProvider.APNS)
+    owner.removePushToken()
+    check(owner.pushStatus().provider == null)
     val watcher = owner.watch()
     val words = "saved before any guardian accepted".toByteArray()
     val note = owner.put(noteKey, words)
