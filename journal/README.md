@@ -129,7 +129,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Checking millions of phones](many-machines.md)
 - [Why saves were late](on-time.md)
 - [Runs on many machines, and what broke](scale-runs.md)
-- [A first look at the service at scale](service-at-scale.md)
+- [The service at scale](service-at-scale.md)
 - [A storm on one cell](storm-on-a-cell.md)
 - [What a save must cost](wake-roofline.md)
 - [A short path for facts and receipts](short-path.md)

@@ -1,7 +1,8 @@
-# A first look at the service at scale
+# The service at scale
 
-**One cell carried the peak of 2 million people, but only a fifth of their storm. Four small cells did as well under 3.5 times the
-load as one did.** No run broke a promise. Each figure is of one run, on code from before the release.
+**One cell carries the peak of 2 million people and half their storm, and two cells carry all of it. Saves go on 21 to 27 s after a site is lost.
+Four cells carry 3.5 times the load of one, but only with as few relays.** The share of saves on time misses 99%.
+[figures.md](../docs/figures.md#many-machines) has the last figures. The first trials come first here, and then [four more rounds](#four-more-rounds).
 
 ## One machine
 
@@ -66,7 +67,7 @@ all relays sent to phones.
 These cells are tiny, and their primaries were full from the first step on. So this shows that they fill in step, and not a load that either carries well.
 Two cells, and cells of full size, were not run.
 
-## What is left
+## What the first trials left
 
 - **The primary's bytes.** It sends each head whole, and heads take 24 KB a journal. It also sends all leaves for the relays of its own site.
 - **Uploads write three times their bytes of log,** which the primary sends twice.
@@ -83,3 +84,70 @@ The phones of one storm need 67 cores, and one machine has no delay between site
    If its machines' links are the limit, do two cells?
 2. What do the slowest 1% of saves wait when the primary's site loses power, unsynced writes included, or is cut off?
 3. Do four cells carry 3.5 times the load that one carries well? The steps must bracket the load at which a cell fills.
+
+## Four more rounds
+
+These had nine relays, and took 252 core-hours. Each round has other machines and several changes, so none shows what one change gains. [storm-on-a-cell.md](storm-on-a-cell.md) has the changes.
+
+| Round | 1: 0fbced39 | 2: 7d1e12f8 | 3: 63d1c75e | 4: 62263e2f |
+| --- | --- | --- | --- | --- |
+| Its main change | Slabs, and leaves from any copy | No swap waits for a lock | Lost heads are read after the commit | A refused guardian goes ahead |
+| On time at the peak, with wakes of 20 and 90 s | 87.8%, 97.9% | 91.4%, 98.1% | | 92.4%, 98.2% |
+| One cell, 324 guardians a second, within 10 s | 44% | 96% | | 100%, from cold |
+| 675 a second, from cold | Given up | 19% on one cell, which had lost a standby | 98.4% on two | 99.985% on two |
+| The failover after a power loss, and after a cut | 27 s, 21 s | | 25 s, 27 s | 22 s, 23 s |
+| On time in those two loads | 67%, 55% | | 90%, 87% | 88%, 79% |
+
+- **We expected bytes to be the limit in round 1, and it was row locks.** Seven or eight of nine relays waited for another's commit, and the primary was mostly idle.
+  The queue also kept itself going: after a failover at the plain peak, commits took about 1 s, and not 18 ms, until the load ended. Since round 3 they recover within 15 s.
+- **Since then, the limit of a storm is the copies' links.** At twice its capacity, one cell refused guardians and kept 82% of saves on time. A third of the guardians gave up after 60 s.
+- **Uploading a backlog in one minute leaves a slow standby gigabytes behind.** In round 2, one fell out of the kept log, and in round 3 two were behind during the storm. In round 4, those of the two cells had caught up.
+  That round's upload to one cell took 100 s where the earlier ones took 50, for no reason that we found.
+
+### Where a failover's time goes
+
+In the power loss of round 1, by the servers' logs:
+
+| Seconds | |
+| --- | --- |
+| 22.4 | Patroni's lease of 20 s runs out. It starts afresh if etcd has to elect a leader. |
+| 2.2 | The best standby asks the dead primary, and is promoted. |
+| 2.1 | The other asks it once more, and then follows. |
+| 0.2 | Relays find the new primary. |
+
+Only the last line is ours, so nothing was changed. A phone then asks again within 2 s, and a relay may keep its confirmation for 2 s more.
+The slowest saves took much longer, above all in round 4. There three relays shared each machine, and the bucket's machine served another run too.
+A save counts as confirmed only once its device has nothing left to send, so those may be devices with a photo. That was not checked.
+
+### Cells and relays
+
+On round 3's code, with each copy on one core. Each entry is the share of saves on time.
+
+| Saves a second, for one cell and for four | One cell, 3 relays, two runs | Four cells, 3 relays | Four cells, 12 relays |
+| --- | --- | --- | --- |
+| 127; 444 | 94%, 94% | 94% | 90% |
+| 255; 903 | 96%, 96% | 96% | 88% |
+| 499; 1,768 | 93%, 94% | 95% | 82% |
+| 733; 2,602 | 93%, 95% | 91% | 54% |
+| 1,133; 3,925 | 82%, 64% | 64% | 33% |
+| 1,514; 5,257 | 37%, 53% | 32% | 3% |
+
+With 12 relays, a cell gets more and smaller commits, and a third of the swaps were lost. The primaries were as busy at the first step as at the last.
+Fifteen relays on 20 cells of full size, as the guide has for 20 million people, were not run. Nor were two small cells.
+
+### An hour without a site
+
+Both runs of `hour-outage.toml` shared a machine whose load average reached 270. Neither history had a violation.
+
+| | On time | Late for a contact of under 0.5 s | Other late saves |
+| --- | --- | --- | --- |
+| Killed: seed 21, on 8414cf58 | 98.0% | 77 | 82 in the first two minutes, which hold the failover, and 10 with a lost phone |
+| Cut off: seed 22, on 0fbced39 | 99.5% | 18 | 15 |
+
+The script packs 15 days into the hour, so most rosters change and only a seventh of the saves count. A few busy people then decide the share.
+
+### Runs that went wrong
+
+- Round 2 reported one guardian that was told "caught up" and lacked backlog. That was [most likely the check's own mistake](changed-checks/storm-count.md). It did not recur in 33,480 later returns, but none of those ran out of time.
+- Two runs of four cells filled their hosts' disks with earlier runs' files. One ended in set-up. In the other, 56 of 63 hosts ended, and the audit reported 41,325 violations.
+  All that it listed were facts that no quorum held, as is to be expected with so few hosts left to ask. The disks were not checked. Its first three steps had 94%, 96% and 95% on time.

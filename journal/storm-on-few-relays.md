@@ -4,7 +4,7 @@
 
 ## What was tried
 
-All runs were on virtual machines, with a round trip of 100 ms. [figures.md](../docs/figures.md#a-storm) has the two at full pace.
+All runs were on virtual machines, with a round trip of 100 ms. [A table below](#a-storm) has the two at full pace.
 
 | Relays | Guardians a second | Change | Within 10 s |
 | --- | --- | --- | --- |
@@ -67,3 +67,47 @@ orphans and the rest acknowledged. The audit now counts every save by its fate, 
 - That a busy second mailbox kept level phones from catching up. The wake's outcome excuses it. The harness now records each late guardian's causes.
 - That stuck recoveries were a bug in wire 3. A recovery now revokes the lost phones' seats, and the harness's guardians were also devices, so
   recovering everybody removed the guardians. They have phones of their own now, which adds 7% to the wakes.
+
+## The large runs
+
+Each is one run on separate relays, a few commits before 0.6.0. Hosts had one core.
+
+### Two million identities
+
+`scenarios/machines/full.toml` on 984 hosts and 16 relays of 6 cores, in 22 minutes. Twelve machines were taken back after the audit and before their records
+were copied. So the counts are those of 973 hosts: 1,984,920 identities, of which 107 (0.005%) had the full 50 MB. The loads are made by a cohort that lives faster.
+
+| Phase | Result |
+| --- | --- |
+| The peak | 7.8 cores of hosts and relays, of which 1.9 are the relays'. With wakes of 30 s, 1,938 of 1,940 saves were on time. |
+| Ten times the peak for 5 minutes, with no faults | 99.74% of 2.8 million saves on time, on 80 cores. The p99 was 130 ms over the floor. |
+| The storm: cold relays, a round trip of 100 ms, and one relay killed halfway | 99.93% of 199,465 guardians caught up within 10 s, with a p99 of 3.1 s. 135 were not counted as caught up after 60 s. 98.9% of the saves meanwhile were on time. |
+| The audit | All 220 million acknowledged facts were on a quorum. Each of 2,013 pairs of rival recoveries had one winner, and all 4,168 recovered identities were whole. |
+
+The 135 most likely waited for uploads that the relays lost when they were killed to empty their caches. About 27,000 saves ended neither acknowledged nor orphaned, most
+likely because that run's drain did not wake the old devices of recovered owners. Both were [reproduced on one machine](#two-loose-ends-of-the-large-run)
+and cured there, but the large run's records are gone. A rehearsal on 100 machines
+had power cuts, a pause and a partition in its ten-times phase, and 99.64% of 276,098 saves on time. Those cuts killed processes, and dropped no unsynced writes.
+
+### A storm
+
+`scenarios/machines/storm.toml` on 153 hosts: 67,320 guardians return in 100 s, each to 5,400 facts, while other people make the peak of 1,389 saves
+a second. The round trip is 100 ms. The relays start with empty caches, and one is killed halfway for good.
+
+| | 8 relays of 6 cores | 8 relays of 4 cores |
+| --- | --- | --- |
+| Caught up within 10 s | **99.5%** | **3.3%** |
+| Within 30 s | 99.99% | 3.9% |
+| Time to catch up, p50 and p99 | 2.8 s and 6.3 s | Nine in ten gave up after 60 s |
+| Saves on time, with wakes of 20 s | 95.6% of 113,170 | 13.8% of 109,384 |
+| Largest relay | 1.4 GiB | 2.3 GiB |
+| Promises broken | None | None |
+
+Both ran before relays had [their line](../docs/limits.md#a-relays-line), which is meant to end the collapse in the second. It has not been run on many machines.
+The second storm followed the first on the same population, so its mailboxes were twice as large. In the first, the relays' processes took 28 ms of CPU for each
+guardian, and the audit found all 72.7 million facts of the backlog on a quorum.
+
+### Faults
+
+`scenarios/machines/faults.toml` on 3 relays and 9 hosts, with pauses, a partition, a wiped relay and 30 power cuts, once of all machines together. Afterwards
+all 540 identities were recovered, with all 31,998 acknowledged facts.
