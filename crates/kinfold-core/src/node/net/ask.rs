@@ -282,7 +282,7 @@ impl Net {
         let claim = home.keeper.own().request_for(id).cloned();
         let (wants_pass, turns) = (self.wants_pass(home, id, link)?, self.turns_of(home, link));
         let seen = self.last_stamp(home, journal, link)?;
-        let has_no_room = self.has_no_room(home, journal);
+        let (has_no_room, is_metered) = (self.has_no_room(home, journal), self.metered);
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
@@ -294,8 +294,9 @@ impl Net {
             let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
                 // Whatever else it sent would be refused, and fetched again at each comparison.
                 _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
-                true => Chunks::Closed,
-                false => chunks,
+                // It helps only if one side is metered, which a mailbox never is.
+                true if is_metered || !channel.is_mailbox => Chunks::Closed,
+                _ => chunks,
             };
             let (salt, rows) = (home.rng.bytes(), &mut home.rows);
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
@@ -310,6 +311,7 @@ impl Net {
                 chunks,
                 has_no_room,
                 has: None,
+                parked: Vec::new(),
                 has_stored: false,
                 has_missed: false,
                 is_full: false,
@@ -362,7 +364,11 @@ impl Net {
         let is_vain = channel.question().is_some_and(|question| !question.has_stored);
         let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
         state.asked -= 1;
-        state.session.parked.retain(|(of, _)| *of != id);
+        let parked = state.session.parked.extract_if(.., |(of, _)| *of == id);
+        let parked = Vec::from_iter(parked.map(|(_, receipt)| (receipt.slot(), receipt.version)));
+        if let Some(question) = channel.question() {
+            question.parked = parked;
+        }
         let had_turn = channel.has_turn();
         let next = state.session.gift_class(id).map_or(State::Idle, |_| State::Giving);
         let asked = std::mem::replace(&mut channel.state, next);

@@ -2,7 +2,7 @@
 
 use super::pace::Contest;
 use crate::journal::{Cut, Holding};
-use crate::statement::{Item, Section};
+use crate::statement::{Item, Section, Slot};
 use crate::sync::Reader;
 use crate::wire::{Chunks, DeviceUse, Digest, Gap, Witness};
 use crate::{Cause, Hash, Head, Lane, LinkId};
@@ -94,6 +94,8 @@ pub(in crate::node) struct Question {
     pub has_no_room: bool,
     /// The peer's facts, if it has named them.
     pub has: Option<Holding>,
+    /// The slot and version of each receipt whose facts had not come when the answer ended.
+    pub parked: Vec<(Slot, u64)>,
     pub has_stored: bool,
     pub has_missed: bool,
     pub is_full: bool,

@@ -65,7 +65,7 @@ impl Net {
         let Some(Channel { effort, .. }) = self.channel(id, link) else { return Ok(false) };
         if effort.gave == Some(both)
             && !effort.suspects_fork
-            && slots.iter().any(|slot| slot.kind == Kind::Receipt)
+            && slots.iter().any(|slot| slot.kind == Kind::Receipt && !asked.is_overtaken(*slot))
         {
             (effort.gave, effort.suspects_fork) = (None, true);
         }
@@ -284,6 +284,15 @@ impl Net {
 }
 
 impl Question {
+    /// Whether the peer has shown a later receipt in `slot`, whose facts did not come. That is then why
+    /// it does not take this phone's, and no sign of a fork.
+    fn is_overtaken(&self, slot: Slot) -> bool {
+        let ours = self.items.iter().find(|item| item.slot == slot);
+        ours.is_some_and(|ours| {
+            self.parked.iter().any(|(of, version)| *of == slot && *version > ours.version)
+        })
+    }
+
     /// The slots of the statements at these places of its tags, unless others have replaced those since.
     pub(super) fn slots_at(
         &self,

@@ -113,6 +113,41 @@ fn with_the_bucket_down_only_the_values_in_it_wait_and_no_wake_that_lacks_them_s
 }
 
 #[test]
+fn a_guardian_that_cannot_fetch_the_last_photo_does_not_upload_the_earlier_ones() {
+    let (mut world, bucket) = with_photos(1);
+    (0..2).for_each(|_| world.wake(&GUARDIANS));
+    world.only(&[]);
+    upload(&mut world, 1);
+    world.wake(&[2, 3, 4]);
+    world.only(&[]);
+    bucket.state().is_down = true;
+    world.frames.clear();
+    let left = sync(&mut world, 5);
+    assert!(uploaded_bytes(&world) < 50_000, "{} bytes", uploaded_bytes(&world));
+    assert_eq!(left, MISSING);
+}
+
+#[test]
+fn a_removal_that_waits_for_the_bucket_blames_no_metered_link() {
+    let (mut world, bucket) = with_photos(1);
+    world.wake(&[2]);
+    bucket.state().is_down = true;
+    world.wake(&[SECOND]);
+    let removal = world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    (0..5).for_each(|_| world.wake(&[SECOND, 2, 3, 4]));
+    world.only(&[]);
+    for phone in [SECOND, 3] {
+        assert_eq!(sync(&mut world, phone), MISSING, "phone {phone}");
+    }
+
+    bucket.state().is_down = false;
+    rest(&mut world);
+    (0..3).for_each(|_| world.wake(&[SECOND, 2, 3, 4]));
+    assert!(world.done(SECOND, removal));
+    assert_fetches_photos(&mut world, 1);
+}
+
+#[test]
 fn a_read_that_hangs_holds_up_no_note_on_its_link() {
     let (mut world, bucket) = with_photos(1);
     bucket.state().hung = Some(Vec::new());
