@@ -238,13 +238,19 @@ impl Gaps {
         }
         let epoch = &journal.epoch;
         let is_guardian = |it: &PeerKey| epoch.circle.guardians.iter().any(|by| by.phone() == *it);
+        let before = self.witnesses();
         self.open.retain(|_, Refill { witnesses, .. }| {
             let Witness::Guardian { dealt } = witness else { return false };
             witnesses.insert(phone, dealt);
             witnesses.retain(|phone, dealt| *dealt == epoch.dealt && is_guardian(phone));
             witnesses.len() < epoch.quorum()
         });
-        self.save(rows)
+        // A commit has the phones on a service's other relays ask, and each answer has them say this again.
+        if self.witnesses() == before { Ok(()) } else { self.save(rows) }
+    }
+
+    fn witnesses(&self) -> Vec<BTreeMap<PeerKey, u64>> {
+        self.open.values().map(|refill| refill.witnesses.clone()).collect()
     }
 
     fn follow_lists(

@@ -360,3 +360,26 @@ fn a_relay_forgets_no_head_that_it_has_not_seen() {
     node.mailboxes().forget(world.journal, now).and_then(|()| node.mailboxes().sync(now)).unwrap();
     assert!(stored(&world, &service).contains(&save.fact));
 }
+
+#[test]
+fn too_few_witnesses_of_a_restored_store_fall_silent_though_they_lack_a_photo() {
+    let (mut world, service) = founded(1);
+    world.only(&[OWNER]);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run();
+    world.only(&[]);
+    service.restore(&service.back_up());
+    for guardian in [2, 3] {
+        let meter = |node: &mut Node| {
+            node.set_metered(true);
+            Ok(())
+        };
+        world.call(guardian, meter).unwrap();
+        sync(&mut world, guardian);
+    }
+    world.frames.clear();
+    world.run_for(10_000);
+    let frames = world.frames.iter().map(|(.., frame)| tap::describe(frame));
+    let said = frames.filter(|frame| frame.contains("Filled")).count();
+    assert!((2..10).contains(&said), "{said} times");
+}
