@@ -87,7 +87,7 @@ The phones of one storm need 67 cores, and one machine has no delay between site
 
 ## Four more rounds
 
-These had nine relays, and took 252 core-hours. Each round has other machines and several changes, so none shows what one change gains. [storm-on-a-cell.md](storm-on-a-cell.md) has the changes.
+These had nine relays, and took 253 core-hours. Each round has other machines and several changes, so none shows what one change gains. [storm-on-a-cell.md](storm-on-a-cell.md) has the changes.
 
 | Round | 1: 0fbced39 | 2: 7d1e12f8 | 3: 63d1c75e | 4: 62263e2f |
 | --- | --- | --- | --- | --- |
@@ -132,6 +132,7 @@ On round 3's code, with each copy on one core. Each entry is the share of saves 
 | 1,133; 3,925 | 82%, 64% | 64% | 33% |
 | 1,514; 5,257 | 37%, 53% | 32% | 3% |
 
+No step reached 99%, so we took 90% as carrying a load well. That was chosen after the runs.
 With 12 relays, a cell gets more and smaller commits, and a third of the swaps were lost. The primaries were as busy at the first step as at the last.
 Fifteen relays on 20 cells of full size, as the guide has for 20 million people, were not run. Nor were two small cells.
 

@@ -44,7 +44,7 @@ The third row's four changes were not measured apart.
 - **Two heads.** A wake that was refused used to cost 30 heads, a quarter of a whole guardian, at each try.
 - **Slabs stay.** A storm turns the cache of leaves over each second. A lost swap then brought its slabs back on the one connection that all saves wait for. Commits took up to 2 s, and now under 0.3 s.
 - **No swap waits.** Only real machines showed this. With hundreds of swaps in each commit, any two shared a head, and a lock lasts until a standby has answered. So seven or eight of nine relays waited at every moment, commits took 1.8 s, and the primary was mostly idle.
-  A swap now loses if another commit has its head, which is safe because a lost swap changes nothing. At 324 guardians a second, 61% had caught up within 10 s. In the next run, which had other changes too, 96% did.
+  A swap now loses if another commit has its head, which is safe because a lost swap changes nothing. At 324 guardians a second, 44% had caught up within 10 s. In the next run, which had other changes too, 96% did.
 - **The second try.** A phone keeps its rank, so a slight overload kept the same few out until it ended. That serves separate relays, which must agree, but a phone needs only one relay of a service.
   In a long overload, most of those who are served will have been refused once. That was not measured.
 
