@@ -55,6 +55,10 @@ Two of them move a check, and one a write.
 - A bad sector past the end of the store's log is now found by the opening after a write has failed, or by the scrub.
 - A commit that has a redo reaches the log's second file with the next sync, or as the store closes. Until then the vault has it twice.
 
+An earlier set of runs in turns, with whole-program optimisation, had 156, 124 and 151 facts per CPU second against 0.7.0's 126, 116 and 112.
+On time were 99.54, 98.85 and 99.50%, against 98.96, 98.84 and 98.54%. The machine's host was busy from the second pair on.
+The single units also cost time: building the program and a benchmark at once took 250 s on 32 cores, where 0.7.0, which is smaller, took 89.
+
 ## What failed
 
 | Trial | Result |
