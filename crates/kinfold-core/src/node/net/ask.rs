@@ -312,6 +312,7 @@ impl Net {
                 has_no_room,
                 has: None,
                 parked: Vec::new(),
+                wanted: Vec::new(),
                 has_stored: false,
                 has_missed: false,
                 is_full: false,

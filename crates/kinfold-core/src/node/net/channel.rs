@@ -96,6 +96,8 @@ pub(in crate::node) struct Question {
     pub has: Option<Holding>,
     /// The slot and version of each receipt whose facts had not come when the answer ended.
     pub parked: Vec<(Slot, u64)>,
+    /// The lost bodies that the mailbox has asked for amid its answer.
+    pub wanted: Vec<crate::wire::Stretch>,
     pub has_stored: bool,
     pub has_missed: bool,
     pub is_full: bool,

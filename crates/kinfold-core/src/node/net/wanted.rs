@@ -1,6 +1,7 @@
 //! Giving a mailbox the bodies that its bucket has lost.
 
 use super::Net;
+use super::channel::Channel;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::sync::{Access, Transfer};
@@ -8,7 +9,7 @@ use crate::wire::Stretch;
 use crate::{LinkId, Result};
 
 impl Net {
-    /// A phone that cannot do it now says nothing, and the mailbox asks the next member.
+    /// It first lets the mailbox end its answer. A phone that cannot do it then says nothing, and the mailbox asks the next member.
     pub(in crate::node) fn on_wanted(
         &mut self,
         home: &mut Home,
@@ -16,6 +17,13 @@ impl Net {
         link: LinkId,
         wanted: Vec<Stretch>,
     ) -> Result<()> {
+        if wanted.is_empty() {
+            return Ok(());
+        }
+        if let Some(open) = self.channel(journal.id, link).and_then(Channel::question) {
+            open.wanted = wanted;
+            return Ok(());
+        }
         let may_give = self.channel(journal.id, link).is_some_and(|channel| {
             channel.is_mailbox && channel.reader.access == Access::Full && !channel.is_at_work()
         });

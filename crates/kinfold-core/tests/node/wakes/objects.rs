@@ -200,6 +200,24 @@ fn a_bucket_that_has_lost_everything_is_refilled_in_one_wake() {
 }
 
 #[test]
+fn two_devices_that_each_lack_the_others_lost_photo_give_their_own() {
+    let (mut world, bucket) = with_photos(1);
+    bucket.state().objects.clear();
+    let save = world.put(SECOND, "photo-1", &bytes(1, PHOTO_BYTES));
+    assert_eq!(sync(&mut world, SECOND), MISSING);
+    rest(&mut world);
+    bucket.state().objects.clear();
+    for phone in [OWNER, SECOND, OWNER, SECOND] {
+        world.only(&[phone]);
+        world.only(&[]);
+        rest(&mut world);
+    }
+    world.wake(&GUARDIANS);
+    assert_fetches_photos(&mut world, 2);
+    assert!(world.acked(SECOND, save));
+}
+
+#[test]
 fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
     for crashes in [false, true] {
         let (mut world, bucket) = with_bucket(Keep::Always);

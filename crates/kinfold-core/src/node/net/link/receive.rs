@@ -70,7 +70,12 @@ impl Net {
             Message::Lacks { salt, chain, lacks } => {
                 self.on_lacks(home, journal, link, salt, (chain, &lacks))?
             }
-            Message::Done(done) => self.on_done(home, journal, link, &done, notices)?,
+            Message::Done(done) => {
+                let open = self.channel(journal.id, link).and_then(Channel::question);
+                let wanted = open.map(|it| std::mem::take(&mut it.wanted)).unwrap_or_default();
+                self.on_done(home, journal, link, &done, notices)?;
+                self.on_wanted(home, journal, link, wanted)?
+            }
             Message::Denied { chain } => self.on_denied(home, journal, link, chain)?,
             Message::Unadmitted { is_banned } => {
                 self.on_unadmitted(home, journal, link, is_banned)?
