@@ -89,3 +89,12 @@ took from 24 to 184 microseconds from one run to the next, by how soon the other
   detach thread", from an example that resumed on the phone's own thread.
 - Rust 1.93's ready-made standard libraries for aarch64 and Android did not do for cross-compiling,
   because a dependency needs a newer compiler. The builds used 1.95 with `-Zbuild-std`.
+
+## Listing, and the program's start
+
+Timing `put`, `get`, `list`, `import` and `sync` through each interface left two large gaps to Rust. [figures.md](../docs/figures.md#through-python-and-the-program) has the table.
+
+| Gap | Tried | Result |
+| --- | --- | --- |
+| Python lists six to ten times slower. | Reading each string in one call and not four | No gain: 62 to 66 ms of CPU for 5,000 keys, against 62 to 70. Three quarters of the time is the interpreter's, with a flat profile. Not kept. |
+| A small call through the program takes 4 ms more. | Building only the options of the command that is run | Kept. Building them all took about 1 ms under `strace`. The gain was not timed by itself, and most of the gap remains. |
