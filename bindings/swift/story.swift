@@ -90,6 +90,10 @@ func story(_ folder: URL) async throws {
     var guardians: [Phone] = []
     for name in ["Ben", "Cy", "Di", "Eve", "Flo"] { guardians.append(try await open(folder, name)) }
     let journal = try await owner.createIdentity()
+    try await owner.setPushToken(token: .apns(token: Data(count: 32)))
+    try check(await owner.pushStatus().provider == .apns, "the token is kept")
+    try await owner.removePushToken()
+    try check(await owner.pushStatus().provider == nil, "the token is gone")
     let watcher = owner.watch()
     let words = Data("saved before any guardian accepted".utf8)
     let note = try await owner.put(key: noteKey, value: words)
