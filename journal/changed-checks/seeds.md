@@ -14,6 +14,28 @@
 | `a_second_link_is_not_shown_an_upload_before_it_is_synced` (7c976563) | It demands no byte before the sync, and some after it. | Stricter. Before, frames came with a flag for the runtime to obey. |
 | The crowd in `relay/line/tests.rs` (7c976563) | It syncs after each piece of work, since answers now wait for that. | No cost or bound changed. |
 
+## Five of those, made stricter
+
+A later reading found five of the checks above looser than at 0a34df1c. They now stand as follows.
+
+| Check | What got through | What it now demands |
+| --- | --- | --- |
+| The deal of `consent` | Any refusal, if some open guardian change won at any time. | A guardian change that was open before the call is the first to win after the device's epoch at the call. The device's chain shows that, and the refusal names that proposal. |
+| The story of `consent` | It started again after any recovery. | The request was queued behind another of its phone's before the deal. The deal has won, and the story's device is removed. |
+| The calm's weeks (`weeks.rs`) | Any queued operation got a week if any guardian had failed. A proposed one got a week for another device's deal. | The operation itself is a deal, and keeps a failed guardian in a seat that is not revoked. It gets each week once. At most two pass unless such a deal ends. |
+| A base that is taken back | `Full` from any peer, and the guardians of any past roster. | `Full` comes from a peer with the small quota, or a relay with a small store. The roster is that of the device's own epoch. |
+| An orphan that stays on its phone (`wakes`) | The journal's weight alone showed that it did not fit. | A peer with the small quota has also said `Full` while the device held that orphan. |
+
+0a34df1c refused five things that still pass. The rules order each, so the old check was wrong there. In all other cases the new one demands as much or more.
+
+| Still passes | The rule that orders it | Seed |
+| --- | --- | --- |
+| A deal loses to an earlier guardian change. | Promise 3: one commit for each prior state. | `consent --service` 28 showed it before aeb45abe, and no longer does. |
+| A queued recovery removes the story's device. | Promise 4: a quorum had approved it. | `consent --service` 12000044 |
+| A third week, after a deal has ended. | R10 gives each deal its own two. | `edits` 8200063 showed it before f7a97504, and no longer does. |
+| A base is taken back because a small relay is full, with no small quota. | R16: "when a peer says that it has no room". | `moves` 8100293, whose relay has 64 KiB. |
+| Orphans count toward the weight of a full journal. | R16. The check of 0.7.0 counted them too, until `status` came to leave them out. | `edits` 8200141 |
+
 ## Second readings
 
 The diffs of `durable`, the calm, `wakes`, `recovery`, `audit` and the story of `consent` were read apart from their writing, and each matches its row.

@@ -5,7 +5,7 @@ mod narrator;
 pub use self::narrator::Narrator;
 mod deals;
 
-pub use self::deals::{DealWord, deal_words};
+pub use self::deals::{DealWord, deal_words, first_deal_since, stayers_of_next_deal};
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;

@@ -109,8 +109,10 @@ fn nothing_goes_without_consent_or_a_second_yes() {
 }
 
 #[test]
-fn a_deal_that_loses_to_one_from_the_storm_is_made_again() {
-    hold(Trials { kind: Kind::Consent, service: true }, 28..29, &[]);
+fn the_story_of_consent_ends_though_the_storm_left_calls_open() {
+    for seed in [28, 12_000_044] {
+        hold(Trials { kind: Kind::Consent, service: true }, seed..seed + 1, &[]);
+    }
 }
 
 #[test]

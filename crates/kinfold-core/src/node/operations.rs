@@ -6,6 +6,7 @@ use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
 use crate::journal::Waiting;
 use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
+use crate::proposal::Proposal;
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Result, Role, Space,
 };
@@ -137,6 +138,25 @@ impl Node {
         self.home.set_state(id, OperationState::Refused(why));
         self.home.due.extend(self.home.own_journal());
         Ok(())
+    }
+
+    /// The names of the guardians who stay, if the next operation is a deal.
+    pub(crate) fn next_stayers(&mut self) -> Result<Vec<String>> {
+        let next = self.home.keeper.own().open.first().map(|it| it.intent.clone());
+        let Some(Intent::Deal(circle)) = next else { return Ok(Vec::new()) };
+        self.with(self.home.own()?, |node, journal| {
+            let stayers = journal.stayers(&circle);
+            Ok(stayers.map(|seat| node.home.first_card(journal.id, seat).name).collect())
+        })
+    }
+
+    /// The proposals that have won, from epoch `first` on.
+    pub(crate) fn winners_since(&mut self, first: u64) -> Result<Vec<Proposal>> {
+        self.with(self.home.own()?, |node, journal| {
+            (first..journal.epoch.number)
+                .map(|it| journal.winner(&mut node.home.rows, it))
+                .collect()
+        })
     }
 
     /// The last finished operations, then the open ones.

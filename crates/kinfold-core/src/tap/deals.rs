@@ -1,11 +1,11 @@
-//! What frames say about guardian changes.
+//! What frames and devices say about guardian changes.
 
 use crate::eligibility::Aside;
 use crate::ids::decode;
 use crate::proposal::Change;
 use crate::statement::{Body, Letter, Statement};
 use crate::wire::Message;
-use crate::{Hash, JournalId, SeatKey};
+use crate::{Hash, JournalId, Node, Result, SeatKey};
 
 /// A statement that bears on a deal. A proposal is named by its hash.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,18 @@ pub enum DealWord {
     Approves(Vec<Hash>, SeatKey),
     /// This seat is revoked, or its phone says that it is lost.
     Gone(SeatKey),
+}
+
+/// The names of the guardians who stay, if the device's next operation is a deal.
+pub fn stayers_of_next_deal(device: &mut Node) -> Result<Vec<String>> {
+    device.next_stayers()
+}
+
+/// The first deal that has won from `epoch` on: its prior state, and how a refusal names it.
+pub fn first_deal_since(device: &mut Node, epoch: u64) -> Result<Option<(Hash, String)>> {
+    let mut winners = device.winners_since(epoch)?.into_iter();
+    let deal = winners.find(|it| matches!(it.change(), Some(Change::Deal { .. })));
+    Ok(deal.map(|it| (it.prior, it.describe(None))))
 }
 
 /// The words on the deals of `journal` in a frame.

@@ -6,14 +6,14 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::OperationState::{Done, Proposed, Queued, Refused};
-use kinfold_core::{FactId, Node, OperationId, Phase, Question, Role, Scope, Subject, tap};
+use kinfold_core::{FactId, Phase, Role, Scope, tap};
 
 use super::check::{Recovery, untold};
 use super::ledger::{Entry, Outcome, PROBE};
 use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones, rot};
 use super::trial::{Harm, Stage, Trial};
+use super::weeks::Weeks;
 use super::{Kind, consent, edits, months, people, releases, truth};
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
@@ -101,58 +101,25 @@ impl Calm {
         trial: &mut Trial<'_>,
         unfinished: impl Fn(&mut Trial<'_>) -> Result<Option<String>>,
     ) -> Result<()> {
-        let (mut waited, mut last_round) = (Vec::new(), ROUNDS_MAX);
+        let (mut weeks, mut last_round) = (Weeks::default(), ROUNDS_MAX);
         for round in 1.. {
             self.round(trial)?;
             let Some(what) = unfinished(trial)? else { break };
             if round < last_round {
                 continue;
             }
-            let mut weeks = weeks_under_way(trial);
-            weeks.retain(|week| !waited.contains(week));
-            if weeks.is_empty() {
+            if !weeks.grant_one(trial) {
                 for phone in live(trial) {
                     let status = trial.status(phone);
                     trial.record("stuck", phone, format_args!("{status:?}"));
                 }
                 bail!("stuck: {what}");
             }
-            waited.extend(weeks);
             last_round += ROUNDS_MAX;
             super::life::pass_days(trial, 8)?;
         }
         Ok(())
     }
-}
-
-/// A deal waits one week for a failed guardian's seal key, and one for its word (R10).
-#[derive(PartialEq)]
-enum Week {
-    SealKey,
-    Word,
-}
-
-/// Each device whose next operation is a deal that waits for a failed guardian.
-fn weeks_under_way(trial: &mut Trial<'_>) -> Vec<(HostId, OperationId, Week)> {
-    let sound = sound_guardians(trial);
-    let failed = guardians(trial).into_iter().filter(|it| !sound.contains(it));
-    let failed = Vec::from_iter(failed.map(|it| trial.name(it)));
-    let keeps_one = |it: &Question| match &it.subject {
-        Subject::Holders { guardians, .. } => guardians.iter().any(|name| failed.contains(name)),
-        _ => false,
-    };
-    let week_of = |&device: &HostId| {
-        let read = |node: &mut Node| Ok((node.operations(), node.questions()?));
-        let (operations, questions) = truth::read(trial.world.disk(device), read)?;
-        let mut operations = operations.into_iter();
-        match operations.find(|(_, it)| !matches!(it, Done(_) | Refused(_)))? {
-            // Nothing else stays first in the queue without being proposed.
-            (id, Queued) if !failed.is_empty() => Some((device, id, Week::SealKey)),
-            (id, Proposed(_)) if questions.iter().any(keeps_one) => Some((device, id, Week::Word)),
-            _ => None,
-        }
-    };
-    trial.devices.iter().filter(|it| !trial.world.is_lost(**it)).filter_map(week_of).collect()
 }
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {

@@ -1,19 +1,21 @@
 //! A value is overwritten, and during its wait each device sleeps, lies in a drawer, cancels in
 //! vain or is removed. The first may be a thief's, who also seats one of his own (R17).
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, Result, bail, ensure};
-use kinfold_core::{Answer, Key, Node, Operation, Role, SaveState, Scope, Subject};
+use kinfold_core::{Answer, Key, Node, Operation, Phase, Role, SaveState, Scope, Subject, tap};
 
 use super::calm::{self, Calm, WAKE_US};
 use super::check::Consent;
-use super::ledger::Outcome;
+use super::ledger::{Entry, Outcome};
 use super::life::pass_days;
 use super::months::PHOTOS;
 use super::people::{achieve, await_line, free_device, must};
 use super::storm::{new_device, phones};
 use super::trial::Trial;
 use super::truth;
-use crate::script::Call;
+use crate::script::{Call, Line};
 use crate::sim::HostId;
 
 /// The steps in which the longest wait, and the patience that follows it, are over.
@@ -35,10 +37,13 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     let Some(lead) = free_device(trial, calm)? else { return Ok(()) };
     // A look reads, which would count as a use.
     trial.plan.look_percent = 0;
-    let recoveries_before = recoveries(trial);
+    let queued = queued_recoveries(trial);
     deal(trial, calm, lead)?;
     // The deal refuses a request with too few approvers, so one that was queued behind it gets its turn.
-    if recoveries(trial) > recoveries_before {
+    if queued.iter().any(|line| trial.ledger.0[line].outcome == Some(Outcome::Done)) {
+        let phase = trial.status(lead).map(|it| it.phase);
+        ensure!(phase == Some(Phase::Removed), "a recovery has left an old device {phase:?}");
+        trial.record("lead_removed", lead, format_args!(""));
         return run(trial, calm);
     }
     let mut consent = Consent {
@@ -101,30 +106,44 @@ pub(super) fn run(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     calm.until(trial, calm::finished)
 }
 
-fn recoveries(trial: &Trial<'_>) -> usize {
-    let done = trial.ledger.0.values().filter(|it| it.outcome == Some(Outcome::Done));
-    done.filter(|it| matches!(it.call, Call::Recover { .. })).count()
+/// The requests that wait behind another of their phone's.
+fn queued_recoveries(trial: &Trial<'_>) -> Vec<Line> {
+    let is_open = |it: &Entry| matches!(it.call, Call::Recover { .. }) && it.outcome.is_none();
+    let open = trial.ledger.0.iter().filter(|(_, it)| is_open(it));
+    let mut phones = BTreeSet::new();
+    open.filter(|(_, it)| !phones.insert(it.phone)).map(|(line, _)| *line).collect()
 }
 
 /// Deals to the same guardians, whose yeses let all present devices count.
+///
+/// Only a guardian change that was called earlier may beat it (R12). That must be the first to have
+/// won since, and the refusal must name it.
 fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
-    let guardians = trial.plan.names_of(&calm::guardians(trial));
-    let open = trial
+    let rivals = trial
         .ledger
         .0
         .iter()
         .filter(|(_, it)| it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. }));
-    let rivals = Vec::from_iter(open.map(|(line, _)| *line));
-    let line = trial.call(super::plan::OWNER, lead, Call::SetGuardians { guardians })?;
-    await_line(trial, calm, line)?;
-    calm.until(trial, calm::finished)?;
-    let has_won = |line| trial.ledger.0[&line].outcome == Some(Outcome::Done);
-    if has_won(line) {
-        return Ok(());
+    let rivals = Vec::from_iter(rivals.map(|(line, _)| *line));
+    loop {
+        let guardians = trial.plan.names_of(&calm::guardians(trial));
+        let epoch =
+            trial.status(lead).and_then(|it| it.epoch).context("the device has no epoch")?;
+        let line = trial.call(super::plan::OWNER, lead, Call::SetGuardians { guardians })?;
+        await_line(trial, calm, line)?;
+        calm.until(trial, calm::finished)?;
+        let Entry { outcome, refusal, .. } = &trial.ledger.0[&line];
+        if *outcome == Some(Outcome::Done) {
+            return Ok(());
+        }
+        let winner = truth::read(trial.world.disk(lead), |node| tap::first_deal_since(node, epoch));
+        let is_beaten = winner.flatten().is_some_and(|(prior, name)| {
+            let has_won = |it: &Entry| (it.outcome, it.prior) == (Some(Outcome::Done), Some(prior));
+            refusal.contains(&name) && rivals.iter().any(|rival| has_won(&trial.ledger.0[rival]))
+        });
+        ensure!(is_beaten, "line {line} was refused: {refusal}");
+        trial.record("deal_beaten", lead, format_args!("line {line}"));
     }
-    // Only another device's change, left over from the storm, may beat it.
-    ensure!(rivals.into_iter().any(has_won), "line {line} was refused");
-    deal(trial, calm, lead)
 }
 
 /// Each guardian says yes to the end of a wait, if it is asked. They never do so by themselves.

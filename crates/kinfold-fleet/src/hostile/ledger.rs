@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
-use kinfold_core::FactId;
+use kinfold_core::{FactId, Hash};
 
 use super::plan::Plan;
 use crate::history;
@@ -31,8 +31,11 @@ pub(super) struct Entry {
     pub(super) fact: Option<FactId>,
     /// The facts that its phone held when it saved it. Unknown if the save had to be made again.
     pub(super) past: Option<BTreeSet<FactId>>,
-    pub(super) is_proposed: bool,
+    /// The state on which it was last proposed.
+    pub(super) prior: Option<Hash>,
     pub(super) outcome: Option<Outcome>,
+    /// Why it was refused, in its phone's words.
+    pub(super) refusal: String,
     /// Its phone's disk had hidden rot, or was harmed later, so the phone may have lost it.
     pub(super) harmed: bool,
     /// It is a probe that its phone's own recovery made an orphan, and a copy is acknowledged.
@@ -61,7 +64,7 @@ impl Ledger {
             Call::Put { bytes, .. } => Some(history::digest(&history::value(line, bytes as usize))),
             _ => None,
         };
-        let (fact, past, is_proposed, outcome, ended_us, saved_again) = Default::default();
+        let (fact, past, prior, outcome, refusal, ended_us, saved_again) = Default::default();
         self.0.insert(
             line,
             Entry {
@@ -72,8 +75,9 @@ impl Ledger {
                 digest,
                 fact,
                 past,
-                is_proposed,
+                prior,
                 outcome,
+                refusal,
                 harmed,
                 saved_again,
             },

@@ -26,6 +26,7 @@ mod storm;
 mod trial;
 mod truth;
 mod weather;
+mod weeks;
 
 use std::collections::BTreeMap;
 use std::fmt;

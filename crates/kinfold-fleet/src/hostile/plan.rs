@@ -227,6 +227,11 @@ impl Plan {
         self.relay_bytes_max.is_some() || self.relay_limits().chain_bytes_max < 1 << 20
     }
 
+    /// Whether a trial's facts can fill the quota of `host`, or its whole store.
+    pub(super) fn has_little_room(&self, host: HostId) -> bool {
+        self.small_quota || (self.relay_hosts().contains(&host) && self.relay_bytes_max.is_some())
+    }
+
     /// How many holders may fail.
     pub(super) fn spare(&self) -> usize {
         self.guardian_count - self.threshold

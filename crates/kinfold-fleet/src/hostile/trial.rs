@@ -51,7 +51,7 @@ pub(super) struct Trial<'a> {
     pub(super) put_back: BTreeSet<HostId>,
     /// Those in which a row has ever rotted.
     pub(super) rotted: BTreeSet<HostId>,
-    /// The facts that each phone held when a peer last told it that it is full.
+    /// The facts that each device held when a peer with a small limit told it that it is full.
     told_full: BTreeMap<HostId, BTreeSet<FactId>>,
     pub(super) has_asked_to_compact: bool,
     /// A delete for which even a full journal has room.
@@ -448,9 +448,10 @@ impl<'a> Trial<'a> {
         };
         let open = self.ledger.0.values().filter(|entry| entry.outcome.is_none() && !entry.harmed);
         // An orphan is no pending save. Once a base has left it out, a large one stays on its phone,
-        // which saves it again or tells its user, and so does any in a full journal.
-        let is_full = || {
+        // which saves it again or tells its user, and so does any that a full journal has turned away.
+        let does_not_fit = |fact| {
             self.plan.small_quota
+                && self.was_told_full(phone, fact)
                 && truth::fact_bytes(self.world.disk(phone), self.journal) > SMALL_QUOTA_BYTES
         };
         let is_kept_back = |entry: &&Entry| {
@@ -463,7 +464,7 @@ impl<'a> Trial<'a> {
             version.is_some_and(|it| {
                 let is_based = |node: &mut Node| tap::has_base_for(node, self.journal, it.save.log);
                 it.state == SaveState::Orphaned
-                    && (it.save.log.lane == Lane::Bulk || is_full())
+                    && (it.save.log.lane == Lane::Bulk || does_not_fit(it.save.fact))
                     && truth::read(self.world.disk(phone), is_based) == Some(true)
             })
         };
@@ -542,20 +543,30 @@ impl<'a> Trial<'a> {
             run.is_some_and(|run| run.is_base && run.log.seat == first.log.seat)
         };
         let seconds = BTreeSet::from_iter(held.now.iter().copied().filter(is_second));
+        let Some(status) = truth::status(&held.disk, self.journal) else { return false };
+        self.durable.note_roster(&status, self.world.now_us());
         let mut holders = self.plan.holders.clone();
         holders.retain(|it| !self.durable.held(*it).facts.is_disjoint(&seconds));
         let holders = self.plan.names_of(&holders);
-        let leaves_no_quorum = self.durable.rosters().any(|roster| {
+        let roster = status.epoch.and_then(|epoch| self.durable.rosters_until(epoch).last());
+        let leaves_no_quorum = roster.is_some_and(|roster| {
             roster.guardians.iter().filter(|it| !holders.contains(it)).count() < roster.threshold
         });
-        self.told_full.get(&phone).is_some_and(|held| held.contains(&fact))
+        self.was_told_full(phone, fact)
             && leaves_no_quorum
             && self.durable.shown(&self.world, fact).is_err()
     }
 
+    fn was_told_full(&self, device: HostId, fact: FactId) -> bool {
+        self.told_full.get(&device).is_some_and(|held| held.contains(&fact))
+    }
+
     fn sent(&mut self, from: HostId, to: HostId, frame: &[u8]) -> Result<()> {
         self.frames += 1;
-        if self.devices.contains(&to) && tap::says_full(frame, self.journal) {
+        if self.plan.has_little_room(from)
+            && self.devices.contains(&to)
+            && tap::says_full(frame, self.journal)
+        {
             self.told_full.insert(to, self.durable.held(to).now.clone());
         }
         self.presence.spoke(self.world.name(from), self.world.now_us());
@@ -632,7 +643,7 @@ impl<'a> Trial<'a> {
         match event {
             Event::Saved { fact, .. } => entry.fact = Some(*fact),
             Event::Proposed { prior, .. } => {
-                entry.is_proposed = true;
+                entry.prior = Some(*prior);
                 self.one_commit.proposed(*line, *prior)
             }
             Event::View { values, .. } => {
@@ -663,6 +674,9 @@ impl<'a> Trial<'a> {
                     let facts = self.durable.held(phone).facts.clone();
                     self.recovery.done(*line, facts, values, &self.ledger, &self.durable)?;
                 }
+            }
+            Event::Refused { why, .. } => {
+                (entry.outcome, entry.refusal) = (Some(Outcome::Declined), why.clone())
             }
             _ => entry.outcome = Some(Outcome::Declined),
         }

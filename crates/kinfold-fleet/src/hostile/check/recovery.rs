@@ -68,7 +68,7 @@ impl Recovery {
         let asks = |it: &Entry| it.phone == phone && matches!(it.call, Call::Recover { .. });
         // A phone takes its lines in turn, but may have forgotten one that was open when it was harmed.
         let open = ledger.0.iter().filter(|(_, it)| asks(it) && it.outcome.is_none());
-        let proposed = open.clone().rfind(|(_, it)| it.is_proposed);
+        let proposed = open.clone().rfind(|(_, it)| it.prior.is_some());
         let open = proposed.or(open.min_by_key(|(_, it)| it.harmed));
         let key = open.map(|(line, _)| (*line, Stage::Whole));
         let Some(key) = key.filter(|key| !self.restored.contains_key(key)) else {
