@@ -88,13 +88,26 @@ pub(crate) enum Table {
     Turns = 30,
     /// Number 0, in a mailbox that has started again: the heads of what was acknowledged by then.
     Forgotten = 31,
-    /// Number 0, in a mailbox: its objects, and the facts whose bodies those have lost.
-    Objects = 38,
+    /// Number 0, in a mailbox: the gaps in what it has seen.
+    Gaps = 32,
+    /// Number 0, in a mailbox: the relays that the last list gave the journal.
+    Placing = 33,
+    /// Number 0, in a mailbox: its stamp, those before it, and whether a device has asked.
+    Lineage = 34,
     /// Number 0: this phone's push token, and what each relay has said to it.
     PushToken = 35,
+    /// Number 0, in a mailbox: when a member last asked.
+    Idle = 36,
+    /// Number 0, in a mailbox: since when its saves have waited for a quorum.
+    QuorumWaits = 37,
+    /// Number 0, in a mailbox: its objects.
+    Objects = 38,
+    /// Number 0, in a mailbox: the facts whose bodies its objects have lost.
+    LostBodies = 39,
     /// Number 0, by journal id and local number: rows that a repair could not place yet.
     Parked = 40,
     /// Number 0: a move has left rows out of the store.
+    /// One row marks a parcel that is not whole, and one lists what damage has cut out.
     Incomplete = 41,
     /// Number 0: what the runtime of a phone that has moved kept outside its store.
     Luggage = 42,
@@ -106,6 +119,10 @@ pub(crate) enum Table {
     StillSeated = 45,
     /// Number 0: the last parcel that the store has taken whole, until damage is found amid a move.
     Parcel = 46,
+    /// Number 0: the journal of this phone's own identity, for a restore without the vault.
+    OwnJournal = 47,
+    /// Number 0: until when each seat that it was invited to waits for mailboxes that are empty.
+    EmptyUntil = 48,
     /// On a device: where the facts are that none of its keys opens.
     Unreadable = 50,
     /// On a device: a draft's first key that the genesis does not wrap.
@@ -122,11 +139,11 @@ pub(crate) enum Table {
     Missed = 62,
     /// The same.
     Mailboxes = 63,
+    /// On a guardian that is behind: the saves that peers have called pending, and for how long.
+    SaidPending = 64,
     /// By hash: a fact that came without its body, though no release names it.
     Stripped = 70,
-    /// On a device: a digest of the handovers with which it last made its older keys again,
-    /// and the last deal for whose handovers it no longer waits.
-    /// On a guardian: the last deal for which it has given its handover.
+    /// On a device: a digest of the handovers with which it last made its older keys again.
     Handovers = 71,
     /// On a device: the challenges as of which it is complete.
     Complete = 72,
@@ -134,8 +151,22 @@ pub(crate) enum Table {
     Stamps = 73,
     /// On a successor's device: how far it has checked the others' copies against the former journal.
     CopiesChecked = 74,
+    /// On a guardian: the last deal for which it has given its handover.
+    HandedOver = 75,
+    /// On a device: the last deal for whose handovers it no longer waits.
+    HandoversAwaited = 76,
     /// On a device: its oldest pending chunk, and in how many wakes that has been the oldest.
     PendingWakes = 77,
+    /// Number 0, in a mailbox: how far a metered member has needed each log's chunks.
+    NeededChunks = 80,
+    /// Number 0, in a mailbox: how far guardians have called each log settled.
+    SaidSettled = 81,
+    /// Number 0, in a mailbox: when each pending large value became whole.
+    Arrivals = 82,
+    /// Number 0, in a mailbox of a service: what it has imported from each relay.
+    Imports = 83,
+    /// Number 0, in a mailbox of a service, by relay: the steps of a copy that is not finished.
+    ImportSteps = 84,
     /// What the orphans of each branch weigh.
     Orphaned = 90,
     /// On a device: how far each log of its earlier seats is known to have no orphan.
@@ -201,8 +232,27 @@ impl Growth {
         let is_in =
             |tables: &[Table]| tables.iter().any(|table| key.get(5) == Some(&(*table as u8)));
         let chain = [
-            Epoch, Beginning, Covers, Shelf, Statement, Tenure, Seated, Waiting, Departed, Spent,
-            Liar, Released, Retired, Yeses, Missed, Mailboxes, Handovers, Stamps,
+            Epoch,
+            Beginning,
+            Covers,
+            Shelf,
+            Statement,
+            Tenure,
+            Seated,
+            Waiting,
+            Departed,
+            Spent,
+            Liar,
+            Released,
+            Retired,
+            Yeses,
+            Missed,
+            Mailboxes,
+            Handovers,
+            Stamps,
+            SaidPending,
+            HandedOver,
+            HandoversAwaited,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),
@@ -448,6 +498,12 @@ impl Rows {
         self.take_growth(number);
         self.has_dropped = true;
         self.delete_range(&RowKey::journal(number), &RowKey::journal(number + 1))
+    }
+
+    /// Has what `write` changes wait for a commit that something else asks for.
+    pub fn with_next_commit(&mut self, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let dirty = self.dirty;
+        write(self).map(|()| self.dirty = dirty)
     }
 
     pub fn commit(&mut self) -> Result<()> {

@@ -42,7 +42,7 @@ mod situation;
 mod status;
 mod succession;
 mod trouble;
-mod upgrade;
+pub(crate) mod upgrade;
 mod upkeep;
 mod wakes;
 

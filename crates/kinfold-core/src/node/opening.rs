@@ -6,7 +6,7 @@ use crate::crypto::Rng;
 use crate::journal::Journal;
 use crate::node::home::binding::{Doubt, Keeper, OldRepair, Standing};
 use crate::node::home::timers::Timers;
-use crate::node::upgrade::{rows_2, rows_3};
+use crate::node::upgrade::{hidden_rows, rows_2, rows_3};
 use crate::node::{Node, Totals, net};
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
 use crate::statement::{Kind, Statement};
@@ -133,15 +133,15 @@ impl Node {
         let lost = if repair { self.with_lost_in_move(lost)? } else { None };
         let key = RowKey::new(0, Table::Version);
         let version = self.home.rows.get::<u32>(&key)?;
+        let raise = |rows: &mut Rows| {
+            hidden_rows::move_in_phone(rows, repair)?;
+            rows.put(&key, &STORE_VERSION)
+        };
         match version {
             Some(STORE_VERSION) => {}
-            None | Some(2) => self.home.rows.put(&key, &STORE_VERSION)?,
-            // It only lacks some kinds of row. The next commit will do, so a full disk still serves reads.
-            Some(3) => {
-                let dirty = self.home.rows.dirty;
-                self.home.rows.put(&key, &STORE_VERSION)?;
-                self.home.rows.dirty = dirty;
-            }
+            None | Some(2) => raise(&mut self.home.rows)?,
+            // The next commit will do, so a full disk still serves reads.
+            Some(3) => self.home.rows.with_next_commit(raise)?,
             Some(1) => {
                 let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
                 return Err(Error::Invalid(advice.into()));

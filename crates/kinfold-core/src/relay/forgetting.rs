@@ -8,7 +8,7 @@ use crate::statement::Slot;
 use crate::sync::Positions;
 use crate::{Head, Result};
 
-const SETTLED: Positions = Positions(b"settled");
+const SETTLED: Positions = Positions(Table::SaidSettled);
 
 /// Forgets the facts that are safe with the guardians, and that every member holds. One that has
 /// been silent for over `silent_s` does not count.

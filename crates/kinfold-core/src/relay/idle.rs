@@ -46,5 +46,5 @@ impl Idle {
 }
 
 fn row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"idle")
+    RowKey::new(0, Table::Idle)
 }

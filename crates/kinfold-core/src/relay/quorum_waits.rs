@@ -106,5 +106,5 @@ impl Start {
 }
 
 fn row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"waits")
+    RowKey::new(0, Table::QuorumWaits)
 }

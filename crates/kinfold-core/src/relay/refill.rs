@@ -221,11 +221,6 @@ impl Gaps {
         self.save(rows)
     }
 
-    /// Whether the row under `key` holds only for the relay that has written it.
-    pub fn has_row(key: &RowKey) -> bool {
-        [row(), placing_row(), lineage_row()].contains(key)
-    }
-
     /// Notes that `phone` has nothing more to give.
     pub fn note_filled(
         &mut self,
@@ -292,13 +287,13 @@ fn load_lineage(rows: &mut Rows) -> Result<(DeviceUse, Lineage)> {
 }
 
 fn row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"gaps")
+    RowKey::new(0, Table::Gaps)
 }
 
 fn placing_row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"placing")
+    RowKey::new(0, Table::Placing)
 }
 
 fn lineage_row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"line")
+    RowKey::new(0, Table::Lineage)
 }

@@ -8,12 +8,12 @@
 
 use super::Positions;
 use crate::journal::{Cut, Gone, Journal, Place};
-use crate::rows::Rows;
+use crate::rows::{Rows, Table};
 use crate::statement::{Kind, Section, Statement};
 use crate::wire::Chunks;
 use crate::{Head, Lane, LogId, Result};
 
-const NEEDED: Positions = Positions(b"needed");
+const NEEDED: Positions = Positions(Table::NeededChunks);
 
 /// The chunks for a peer that holds `theirs` and has `asked` for these, or `None` for all.
 /// `is_metered` is about the sender's own link.

@@ -6,9 +6,9 @@ use crate::limits::HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{LogId, Result};
 
-/// The name of their row.
+/// The table of their row.
 #[derive(Clone, Copy)]
-pub(crate) struct Positions(pub &'static [u8]);
+pub(crate) struct Positions(pub Table);
 
 impl Positions {
     pub fn get(self, rows: &mut Rows) -> Result<Vec<(LogId, u64)>> {
@@ -25,6 +25,6 @@ impl Positions {
     }
 
     fn row(self) -> RowKey {
-        RowKey::new(0, Table::Forgotten).bytes(self.0)
+        RowKey::new(0, self.0)
     }
 }

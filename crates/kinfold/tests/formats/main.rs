@@ -9,6 +9,7 @@
 mod backups;
 mod carry_on;
 mod drafts;
+mod hidden_rows;
 mod moves;
 mod names;
 mod nodes;
@@ -42,6 +43,12 @@ fn releases() -> Vec<(tempfile::TempDir, Value)> {
     let releases: Vec<_> = fs::read_dir(fixtures()).unwrap().map(|e| copy(e.unwrap())).collect();
     assert!(!releases.is_empty());
     releases
+}
+
+fn copy_of(fixture: &Path) -> tempfile::TempDir {
+    let folder = tempfile::tempdir().unwrap();
+    copy_folder(fixture, folder.path());
+    folder
 }
 
 fn copy_folder(from: &Path, to: &Path) {
@@ -111,8 +118,9 @@ fn they_count_what_their_rows_take() {
         let counted = node.counters().held_bytes;
         node.close().unwrap();
         let mut store = FileStore::open(&home.join("data"), 1 << 20).unwrap();
-        // The node's own rows are the first three.
-        let rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
+        // The node's own rows are those of the first three tables, and one more.
+        let mut rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
+        rows.retain(|(key, _)| *key != OWN_JOURNAL);
         let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
         assert_eq!(counted, stored as u64);
     }
@@ -285,7 +293,7 @@ async fn an_upgrade_that_stops_once_it_has_shut_an_earlier_release_out_goes_on()
     }
 }
 
-const OWN_JOURNAL: [u8; 7] = [0, 0, 0, 0, 0, 1, 0];
+const OWN_JOURNAL: [u8; 6] = [0, 0, 0, 0, 0, 47];
 
 /// A backup that is restored without its vault would otherwise guess which journal was its own.
 #[test]

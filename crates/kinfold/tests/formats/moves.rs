@@ -1,19 +1,11 @@
 //! What earlier releases left half done.
 
-use std::path::Path;
-
 use kinfold::store::FileStore;
 use kinfold_core::{Answer, Error, Phase, Role, Scope, Situation, Store, Taken, Time};
 
 use crate::nodes::{NOW, Opening, exchange, open, open_at, open_relay};
 use crate::write::WAIT_S;
-use crate::{copy_folder, fixtures};
-
-fn copy_of(fixture: &Path) -> tempfile::TempDir {
-    let folder = tempfile::tempdir().unwrap();
-    copy_folder(fixture, folder.path());
-    folder
-}
+use crate::{copy_of, fixtures};
 
 /// Each has a draft that has moved out, and the phone that asked for it. That of 0.7.0 has taken
 /// the first page.

@@ -69,7 +69,7 @@ impl Guardian<'_> {
     /// Gives the handovers that 0.6.0 never gave, as far as it can still open those shares. It gives
     /// the last deal's again if that is lost while the new guardians take over.
     pub(super) fn hand_over_again(&mut self, journal: &mut Journal) -> Result<()> {
-        let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::Handovers).number(0));
+        let (mut dealt, row) = (journal.epoch.dealt, journal.key(Table::HandedOver));
         if dealt == 0 {
             return Ok(());
         }

@@ -77,5 +77,5 @@ impl Home {
 }
 
 fn row(journal: &Journal) -> RowKey {
-    journal.key(Table::Yeses).bytes(b"pending")
+    journal.key(Table::SaidPending)
 }

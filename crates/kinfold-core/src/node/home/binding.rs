@@ -678,7 +678,7 @@ impl Keeper {
 
 /// The row that names the journal of the phone's own identity, for a restore without the vault.
 pub(in crate::node) fn own_key() -> RowKey {
-    RowKey::new(0, Table::Totals).next()
+    RowKey::new(0, Table::OwnJournal)
 }
 
 /// Makes the store count as behind any vault.

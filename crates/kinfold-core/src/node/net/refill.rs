@@ -297,5 +297,5 @@ fn ungiven() -> RowKey {
 }
 
 fn empty_until() -> RowKey {
-    ungiven().bytes(b"empty")
+    RowKey::new(0, Table::EmptyUntil)
 }

@@ -14,6 +14,17 @@ use crate::{PeerKey, Result};
 /// A mailbox takes the next prefix each time that it starts again. Each copy has room for this many.
 const PREFIXES: u64 = 1 << 15;
 
+/// The tables under number 0 that a copy takes as they are. The gaps, for one, hold only for the relay that has them.
+const COPIED: [Table; 7] = [
+    Table::Root,
+    Table::Forgotten,
+    Table::Idle,
+    Table::QuorumWaits,
+    Table::NeededChunks,
+    Table::SaidSettled,
+    Table::Arrivals,
+];
+
 impl Import<'_> {
     /// It copies if the service has no mailbox, or lacks facts that this one has let go: the later ones
     /// could not be merged then. What the service holds is taken into the copy. Says whether it has copied.
@@ -58,13 +69,12 @@ impl Import<'_> {
         root.dirty = true;
         root.save(&mut self.rows)?;
         let mut own_rows = Vec::new();
-        for table in [Table::Root, Table::Forgotten].map(|table| RowKey::new(0, table)) {
+        for table in COPIED.map(|table| RowKey::new(0, table)) {
             self.rows.visit(&table, &table.clone().end(), &mut |key, row| {
                 own_rows.push((RowKey::from(key), row.to_vec()));
                 true
             })?;
         }
-        own_rows.retain(|(key, _)| !Gaps::has_row(key));
         let mut would_lose = false;
         let adopted = service.step(id, now, |mailbox, replica| {
             if would_lose {
@@ -128,5 +138,5 @@ fn page(rows: &mut Rows, from: &RowKey, to: &RowKey) -> Result<Vec<(RowKey, Vec<
 }
 
 fn steps_row(from: PeerKey) -> RowKey {
-    RowKey::new(0, Table::Incomplete).bytes(&from.0)
+    RowKey::new(0, Table::ImportSteps).bytes(&from.0)
 }

@@ -14,6 +14,7 @@ use super::refill::Gaps;
 use super::{Mailbox, Mailboxes, forgetting};
 use crate::clock::Clock;
 use crate::journal::Journal;
+use crate::node::upgrade::hidden_rows;
 use crate::rows::{RowKey, Rows, Table};
 use crate::sync::proposed_phones;
 use crate::wire::{Digest, Gap};
@@ -73,6 +74,7 @@ impl Mailboxes {
         let opened = from.mailboxes.opened(id)?;
         let imported = opened.rows.map_err(Error::from).and_then(|store| {
             let mut rows = Rows::new(store);
+            hidden_rows::move_in_mailbox(&mut rows)?;
             let journal = Journal::load(&mut rows, id)?;
             let gaps = Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
             Import { service: self, from, journal, rows, gaps, now }.run()
@@ -171,7 +173,7 @@ impl Record {
     }
 
     fn row() -> RowKey {
-        RowKey::new(0, Table::Forgotten).bytes(b"imports")
+        RowKey::new(0, Table::Imports)
     }
 }
 

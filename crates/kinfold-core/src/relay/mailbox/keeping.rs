@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use super::{Listener, Mailbox, Replica};
 use crate::journal::Journal;
+use crate::node::upgrade::hidden_rows;
 use crate::relay::cache::Cache;
 use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Successor, Tick};
 use crate::relay::commits::{is_passing, unless_passing};
@@ -399,6 +400,7 @@ impl Mailbox {
 
     fn set_rows(&mut self, relay: &Mailboxes, store: Box<dyn Store>) -> Result<()> {
         let mut rows = Rows::new(store);
+        hidden_rows::move_in_mailbox(&mut rows)?;
         let journal = Journal::load(&mut rows, self.id)?;
         if !std::mem::replace(&mut self.is_in_line, true) {
             relay.cache.note_loaded(self.id);

@@ -145,5 +145,5 @@ fn save(rows: &mut Rows, wanted: &[Stretch]) -> Result<()> {
 }
 
 fn row() -> RowKey {
-    RowKey::new(0, Table::Objects).bytes(b"wanted")
+    RowKey::new(0, Table::LostBodies)
 }

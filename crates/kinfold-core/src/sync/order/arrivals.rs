@@ -59,5 +59,5 @@ impl Arrivals {
 }
 
 fn row() -> RowKey {
-    RowKey::new(0, Table::Forgotten).bytes(b"arrivals")
+    RowKey::new(0, Table::Arrivals)
 }

@@ -17,8 +17,8 @@ impl Stage {
                 self.drop_handovers(phone)?;
                 self.node(phone).home.keeper.record_mut(id)?.guardian.handed.clear();
                 self.node(phone).with(id, |node, journal| {
-                    let table = journal.key(Table::Handovers);
-                    node.home.rows.delete_range(&table, &table.clone().end())
+                    let tables = [Table::Handovers, Table::HandedOver, Table::HandoversAwaited];
+                    tables.into_iter().try_for_each(|it| node.home.rows.delete(&journal.key(it)))
                 })?;
                 assert_eq!(self.handovers(phone)?, 0);
             }

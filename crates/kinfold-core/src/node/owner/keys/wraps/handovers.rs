@@ -175,5 +175,5 @@ impl Owner<'_> {
 
 /// The last deal for whose handovers this device no longer waits.
 fn waited_row(journal: &Journal) -> RowKey {
-    journal.key(Table::Handovers).number(1)
+    journal.key(Table::HandoversAwaited)
 }
