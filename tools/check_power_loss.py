@@ -156,11 +156,13 @@ def main() -> None:
     parser.add_argument(
         "--seeds", type=int, default=100, help="how many series of writers to trace"
     )
-    seeds, program = parser.parse_args().seeds, build()
+    parser.add_argument("--first-seed", type=int, default=0)
+    options, program = parser.parse_args(), build()
+    seeds = range(options.first_seed, options.first_seed + options.seeds)
     modules = {"phone": "crash", "depot": "depot_crash", "prepared depot": "depot_crash::prepared"}
     for name, module in modules.items():
         with ProcessPoolExecutor(max_workers=8) as pool:
-            results = list(pool.map(partial(check_in_scratch, program, module), range(seeds)))
+            results = list(pool.map(partial(check_in_scratch, program, module), seeds))
         folders, rounds = map(sum, zip(*results, strict=True))
         print(f"{name}: {folders} power losses in {rounds} rounds, and each left a whole one")
         if rounds == 0:
