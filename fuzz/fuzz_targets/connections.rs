@@ -1,7 +1,7 @@
 //! Records sent to a real relay and a real phone, on loopback, from each side that can send them.
 //!
 //! The first byte of an input picks the side, and the rest is written inside TLS, or else to a
-//! relay's HTTP port.
+//! relay's HTTP port, as a load balancer's PROXY header, or as the answer of a phone's HTTP proxy.
 
 #![no_main]
 
@@ -27,7 +27,7 @@ use kinfold_fuzz::Target;
 use record::{Header, Kind};
 use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use tls::{Credentials, Socket};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Runtime;
 use tokio::time::{sleep, timeout};
@@ -49,6 +49,10 @@ struct Stage {
     phone: Phone,
     /// Where the phone finds `LISTED`.
     listener: TcpListener,
+    /// A relay that expects PROXY headers.
+    balanced: Relay,
+    /// Where the phone finds its proxy, when it has one.
+    proxy: TcpListener,
 }
 
 fn seeds() -> Vec<Vec<u8>> {
@@ -62,7 +66,15 @@ fn seeds() -> Vec<Vec<u8>> {
     ];
     let sides = |script: &Vec<u8>| [0, 1].map(|side| [&[side], &script[..]].concat());
     let get = |path| format!("\x02GET /{path} HTTP/1.1\r\nHost: relay\r\n\r\n").into_bytes();
-    scripts.iter().flat_map(sides).chain(["metrics", "health"].map(get)).collect()
+    let plain: [&[u8]; 5] = [
+        b"\x03PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\n",
+        b"\x03PROXY TCP6 2001:db8::1 2001:db8::2 1 2\r\n",
+        b"\x03\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x01\xc0\0\x02\x02\0\x01\0\x02",
+        b"\x04HTTP/1.1 200 OK\r\n\r\n",
+        b"\x04HTTP/1.1 407 No\r\nProxy-Authenticate: Basic\r\n\r\n",
+    ];
+    let seeds = scripts.iter().flat_map(sides).chain(["metrics", "health"].map(get));
+    seeds.chain(plain.map(Vec::from)).collect()
 }
 
 fn run(input: &[u8]) {
@@ -70,6 +82,8 @@ fn run(input: &[u8]) {
     RUNTIME.block_on(async {
         drop(timeout(EXCHANGE_MAX, stage.send(*side, records)).await);
         stage.phone.disconnect().await.expect("records stopped the phone");
+        stage.phone.set_proxy(None);
+        stage.balanced.counters().await.expect("a header stopped a relay");
         let start = Instant::now();
         while stage.relay.counters().await.expect("records stopped a relay").links > 0 {
             assert!(start.elapsed().as_secs() < 15, "a link outlived its connection");
@@ -87,7 +101,12 @@ impl Stage {
         let mut options = RelayOptions::new(folder.join("relay"));
         options.listen = ([127, 0, 0, 1], 0).into();
         options.metrics = Some(options.listen);
+        let (listen, own) = (options.listen, RelayOptions::new(folder.join("balanced")));
         let relay = Relay::start(options).await.unwrap();
+        let admission = Some(kinfold::Admission::Open);
+        let options = RelayOptions { listen, proxy_protocol: true, admission, ..own };
+        let balanced = Relay::start(options).await.unwrap();
+        let proxy = TcpListener::bind(listen).await.unwrap();
 
         let open = async |name| {
             let mut options = PhoneOptions::new(folder.join(name));
@@ -99,11 +118,11 @@ impl Stage {
         let (owner, phone) = (open("owner").await, open("phone").await);
         owner.create_identity().await.unwrap();
         phone.accept(&owner.invite(Role::Guardian).await.unwrap()).await.unwrap();
-        Self { relay, phone, listener }
+        Self { relay, phone, listener, balanced, proxy }
     }
 
     async fn send(&self, side: u8, records: &[u8]) -> io::Result<()> {
-        match side % 3 {
+        match side % 5 {
             0 => {
                 write(
                     tls::connect(
@@ -120,6 +139,13 @@ impl Stage {
             1 => {
                 self.phone.connect().await.expect("the phone runs");
                 write(accept(&self.listener).await?, records).await
+            }
+            3 => write(TcpStream::connect(self.balanced.address()).await?, records).await,
+            4 => {
+                let proxy = format!("http://{}", self.proxy.local_addr()?);
+                self.phone.set_proxy(Some(proxy.parse().expect("it is a proxy's address")));
+                self.phone.connect().await.expect("the phone runs");
+                write(self.proxy.accept().await?.0, records).await
             }
             // The relay gives no answer to a client that has hung up.
             _ => {
@@ -145,7 +171,7 @@ async fn accept(listener: &TcpListener) -> io::Result<Socket> {
 }
 
 /// Writes `records`, and reads until the peer has taken them all and hung up.
-async fn write(mut socket: Socket, records: &[u8]) -> io::Result<()> {
+async fn write(mut socket: impl AsyncRead + AsyncWrite + Unpin, records: &[u8]) -> io::Result<()> {
     socket.write_all(records).await?;
     socket.shutdown().await?;
     tokio::io::copy(&mut socket, &mut tokio::io::sink()).await.map(drop)

@@ -27,7 +27,7 @@ use settings::Settings;
 use tokio::runtime::Runtime;
 
 /// Each kind of file: its name, and a reader that returns whether it was accepted.
-const FILES: [(&str, Reader); 8] = [
+const FILES: [(&str, Reader); 9] = [
     ("phone.toml", phone),
     ("relay.toml", relay),
     ("relays.toml", relay_list),
@@ -35,8 +35,26 @@ const FILES: [(&str, Reader); 8] = [
     ("scenario.toml", |path, _| generate::Scenario::load(path, &[]).is_ok()),
     ("machines.toml", |path, _| scale::scenario::Scenario::load(path).is_ok()),
     ("script.jsonl", |path, _| Script::load(path).is_ok()),
+    ("relay.key.banned", |path, _| start_relay(RelayOptions::new(path.parent().unwrap()))),
     ("backup", |path, _| kinfold::service::check_backup(path, PeerKey([0; 32])).is_ok()),
 ];
+
+const PROVIDERS: &str = r#"
+[bucket]
+url = "https://bucket.test/mail"
+[urgent_mail.apns]
+key_file = "apns.p8"
+key_id = "ABCDEFGHIJ"
+team_id = "ABCDEFGHIJ"
+topic = "test.app"
+[urgent_mail.fcm]
+key_file = "fcm.json"
+url = "https://fcm.test"
+[urgent_mail.web_push]
+key_file = "vapid.pem"
+contact = "mailto:operator@push.test"
+hosts = ["*.push.test", "push.test:8443"]
+"#;
 
 /// It also gets the number of a scene to play.
 type Reader = fn(&Path, u64) -> bool;
@@ -74,12 +92,13 @@ fn seeds() -> Vec<Vec<u8>> {
     };
     let files = [
         toml::to_string(&phone).unwrap(),
-        toml::to_string(&relay).unwrap(),
+        toml::to_string(&relay).unwrap() + PROVIDERS,
         toml::to_string(&RelayList::sign(1, relays, &self::operator()).unwrap()).unwrap(),
         "ab".repeat(32),
         include_str!("../../scenarios/faults.toml").into(),
         include_str!("../../scenarios/machines/full.toml").into(),
         include_str!("../../scripts/every-step.jsonl").into(),
+        format!("{:064}\n{:064}\n", 1, 2),
     ];
     let backup = [&[FILES.len() as u8 - 1][..], b"kinfold service backup\n\x01", &[0; 44]];
     let mut seeds = vec![backup.concat()];
@@ -128,14 +147,17 @@ fn relay(path: &Path, scene: u64) -> bool {
     let RelayOptions { cache_bytes, connections_max, limits, .. } = loaded;
     play_within(limits.clone(), scene);
     let own = RelayOptions::new(path.parent().unwrap());
-    let listen = ([127, 0, 0, 1], 0).into();
-    let options = RelayOptions { listen, cache_bytes, connections_max, limits, ..own };
-    RUNTIME.block_on(async {
-        if let Ok(relay) = Relay::start(options).await {
-            relay.close().await.expect("its settings stopped the relay");
-        }
-    });
+    start_relay(RelayOptions { cache_bytes, connections_max, limits, ..own });
     true
+}
+
+fn start_relay(options: RelayOptions) -> bool {
+    let options = RelayOptions { listen: ([127, 0, 0, 1], 0).into(), ..options };
+    RUNTIME.block_on(async {
+        let Ok(relay) = Relay::start(options).await else { return false };
+        relay.close().await.expect("a file stopped the relay");
+        true
+    })
 }
 
 fn relay_list(path: &Path, _: u64) -> bool {

@@ -5,7 +5,6 @@
 
 #![no_main]
 
-use std::fs;
 use std::path::Path;
 use std::sync::LazyLock;
 
@@ -16,16 +15,18 @@ use kinfold_core::{
     Config, DiskError, Error, Node, Result, Row, Scope, Store, Time, Vault, VaultContents,
 };
 use kinfold_fuzz::Target;
+use kinfold_fuzz::folders::{copy, releases};
 
 const NOW: Time = Time::at(1_800_000_000);
 
 static FIXTURES: LazyLock<Vec<Fixture>> = LazyLock::new(|| {
-    let all =
-        Path::new(env!("CARGO_MANIFEST_DIR")).join("../crates/kinfold/tests/formats/fixtures");
-    let mut releases: Vec<_> = fs::read_dir(all).unwrap().map(|it| it.unwrap().path()).collect();
-    releases.sort();
+    let releases = releases();
     let homes = releases.iter().flat_map(|it| ["owner", "guardian", "relay"].map(|n| it.join(n)));
-    homes.map(|home| Fixture::read(&home)).collect()
+    // A relay has had no store since 0.6.0. The target `depot` takes those.
+    homes
+        .filter(|home| !home.join("data/mailboxes").exists())
+        .map(|home| Fixture::read(&home))
+        .collect()
 });
 
 kinfold_fuzz::fuzz!(Target { seeds, run });
@@ -64,16 +65,8 @@ fn run(input: &[u8]) {
 }
 
 impl Fixture {
-    /// From a copy, because opening a store may change its files.
     fn read(home: &Path) -> Self {
-        let copy = |name| {
-            let folder = tempfile::tempdir().unwrap();
-            for file in fs::read_dir(home.join(name)).into_iter().flatten().map(|it| it.unwrap()) {
-                fs::copy(file.path(), folder.path().join(file.file_name())).unwrap();
-            }
-            folder
-        };
-        let (data, vault) = (copy("data"), copy("vault"));
+        let (data, vault) = (copy(&home.join("data")), copy(&home.join("vault")));
         let mut store = FileStore::open(data.path(), 1 << 20).unwrap();
         let vault = match FileVault::open(vault.path()).unwrap().load().unwrap() {
             VaultContents::Current(blob) | VaultContents::Copied(blob) => Some(blob),

@@ -1,5 +1,7 @@
 //! Joins a [`Target`] to libFuzzer.
 
+pub mod folders;
+
 use std::path::Path;
 
 use kinfold_core::Hash;

@@ -34,6 +34,8 @@ mod relay;
 mod rendezvous;
 mod roster;
 mod rows;
+#[cfg(any(test, feature = "fuzzing"))]
+mod samples;
 mod sign_in;
 #[cfg(test)]
 mod snapshots;

@@ -82,7 +82,7 @@ pub(crate) fn short_code(hash: &Hash) -> String {
     [0, 1, 2, 3, 4].map(group).join(" ")
 }
 
-fn with_checksum(kind: &str, mut payload: Vec<u8>) -> String {
+pub(crate) fn with_checksum(kind: &str, mut payload: Vec<u8>) -> String {
     payload.extend(checksum(kind, &payload));
     format!("{PREFIX}{kind}-{}", BASE32.encode(&payload))
 }

@@ -42,6 +42,8 @@ use kinfold_core::{DiskError, KeyRange, Row, Store, Visitor, patch};
 
 use self::blocks::{BLOCK_BYTES, readable};
 use self::changes::{Key, Recent};
+#[cfg(feature = "fuzzing")]
+pub use self::depot::fuzzing::PIECES;
 #[cfg(feature = "relay")]
 pub(crate) use self::depot::{
     BinName, Change, OpenBin, Shelf, StoppedFolder, open_noted_mailboxes,

@@ -56,9 +56,7 @@ impl Forger {
 
     /// A frame from a later release: an unknown hint, an envelope from each seat, and an unknown message.
     pub fn later_frame(&self, id: JournalId) -> Vec<u8> {
-        let header = Header { awaits: Awaits::Now, received_bytes: 0, credit_kib: 0 };
-        let mut frame = header.encode().to_vec();
-        Message::For(id).write(&mut frame);
+        let mut frame = frame_of(id, []);
         frame.extend([5, 100, 0]);
         for (seat, device) in self.seats.keys().zip([None, self.devices.get(&0)].iter().cycle()) {
             let envelope = Envelope { topic: Topic(9), device: device.copied(), letter: vec![7] };
@@ -68,6 +66,12 @@ impl Forger {
         Message::For(id).write(&mut frame);
         frame.extend([4, 100, 0]);
         frame
+    }
+
+    /// A frame in which each seat says `body`.
+    pub fn chorus(&self, id: JournalId, epoch: u64, body: &Body) -> Vec<u8> {
+        let say = |seat: &SeatKey| Statement::new(*seat, epoch, 1 << 40, body.clone());
+        frame_of(id, self.seats.keys().map(say).map(Message::Statement))
     }
 
     fn sign_statement(&self, id: JournalId, statement: &mut Statement) {
@@ -102,6 +106,13 @@ impl Forger {
             }
         }
     }
+}
+
+pub(super) fn frame_of(id: JournalId, messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
+    let header = Header { awaits: Awaits::Now, received_bytes: 0, credit_kib: 1024 };
+    let mut frame = header.encode().to_vec();
+    [Message::For(id)].into_iter().chain(messages).for_each(|it| it.write(&mut frame));
+    frame
 }
 
 /// `frame`, confirming `received_bytes`, after `change` has had each message that can be decoded.

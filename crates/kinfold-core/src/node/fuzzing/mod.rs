@@ -4,17 +4,22 @@
 //! and changes nothing else.
 
 mod forger;
+mod look_up;
 mod parcel;
 mod secrets;
+mod seeds;
 mod story;
 mod targets;
 
 use std::sync::LazyLock;
 
+pub use self::look_up::LOOK_UP;
 pub use self::parcel::PARCEL;
 pub use self::secrets::SECRETS;
 pub use self::story::Story;
-pub use self::targets::{BODIES, CHAIN, FRAMES, ROWS, TOKENS, VAULT, play_within};
+pub use self::targets::{
+    BODIES, CHAIN, FRAME_END, FRAMES, ROWS, TOKENS, VAULT, play_within, split,
+};
 
 /// One decoder, with all that stands behind it.
 pub struct Target {
@@ -151,6 +156,11 @@ mod tests {
     #[test]
     fn changed_chains_forge_nothing() {
         mutate(&CHAIN, 200);
+    }
+
+    #[test]
+    fn changed_answers_give_a_look_up_no_false_keys() {
+        mutate(&LOOK_UP, 100);
     }
 
     #[test]

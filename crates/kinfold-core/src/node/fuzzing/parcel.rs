@@ -94,6 +94,13 @@ fn parcel(scene: &Scene) -> Result<(Vec<Vec<u8>>, MoveKey)> {
     Ok((pages, scene.open(&old, false)?.move_key()?))
 }
 
+/// The request and the receipt of that move.
+pub(super) fn tokens(scene: &Scene) -> Result<[String; 2]> {
+    let (disk, request) = asking(scene)?;
+    take(scene, &disk, parcel(scene)?.0.iter())?;
+    Ok([request.to_string(), scene.open(&disk, false)?.move_receipt()?.to_string()])
+}
+
 /// Gives each page, also after one is refused. Says whether the parcel is whole.
 fn take(scene: &Scene, disk: &MemoryDisk, pages: impl Iterator<Item: AsRef<[u8]>>) -> Result<bool> {
     let give = |node: &mut Node, page: &[u8]| allow_refusal(node.move_in(page));

@@ -6,19 +6,22 @@ use std::fmt::{Debug, Display};
 use std::str::FromStr;
 
 use super::story::Scene;
-use super::{Target, story};
+use super::{Target, seeds, story};
 use crate::ids::{decode, encode};
 use crate::limits::{CHUNK_BYTES, Limits, VALUE_BYTES_MAX};
 use crate::memory::MemoryDisk;
+use crate::sign_in::token::Claims;
 use crate::{
-    Acceptance, Card, Chain, Contact, Counters, DiskError, Endpoint, Error, Invitation, Lane,
-    LinkId, MoveRequest, Node, Operation, Output, PeerKey, RecoveryLink, RelayNode, Request,
-    Result, Scope, Time, VaultContents, text,
+    Acceptance, Card, Chain, Contact, Counters, DiskError, Endpoint, Error, Invitation, KeyState,
+    Lane, LinkId, MoveKey, MoveReceipt, MoveRequest, Node, Operation, Output, Pass, PassTerms,
+    PeerKey, PushBudget, RecoveryLink, RelayNode, Request, Result, Scope, Time, Turns,
+    VaultContents, samples, text,
 };
 
 /// Marks the end of a frame in an input. A length would not survive a fuzzer's insertions.
-pub(super) const FRAME_END: &[u8] = b"<end>";
-const TOKEN_KINDS: [&str; 6] = ["card", "invitation", "acceptance", "link", "request", "move"];
+pub const FRAME_END: &[u8] = b"<end>";
+const TOKEN_KINDS: [&str; 9] =
+    ["card", "invitation", "acceptance", "link", "request", "move", "receipt", "unlock", "pass"];
 const LINK: LinkId = LinkId(0);
 
 /// Frames from a peer that holds every key. None may make a node fail, then or after a restart.
@@ -27,7 +30,7 @@ pub const FRAMES: Target = Target {
         let later = [story().forger.later_frame(story().journal)];
         let with_later = |scene: &Scene| vec![[&later, &scene.frames[..]].concat().join(FRAME_END)];
         let plain = for_each_scene(1, |scene| vec![scene.frames.join(FRAME_END)]);
-        [plain, for_each_scene(7, with_later)].concat()
+        [plain, for_each_scene(7, with_later), for_each_scene(41, seeds::with_each_kind)].concat()
     },
     run: |input| {
         if let Some((scene, frames)) = pick_scene(input) {
@@ -39,14 +42,9 @@ pub const FRAMES: Target = Target {
 /// Any plaintext in a fact, as a stolen device could write it. The data must stay readable.
 pub const BODIES: Target = Target {
     seeds: || {
-        let (key, chunks) = (("", "note"), (2u8, 2 * CHUNK_BYTES, vec![(1u8, 1u8), (2, 1)]));
-        let whole = (1u8, "value");
-        let invitation =
-            story().tokens.iter().find_map(|it| text::from_text("invitation", it).ok());
-        let ward = encode(&(("kinfold:wards", "ward"), 1u8, invitation.unwrap_or_default().1));
-        let bodies = [encode(&(key, 0u8)), encode(&(key, whole)), encode(&(key, chunks)), ward];
+        let bodies = seeds::writes();
         let is_device = |scene: &Scene| write_body(scene, &[]).is_ok();
-        for_each_scene(7, |scene| if is_device(scene) { bodies.to_vec() } else { Vec::new() })
+        for_each_scene(7, |scene| if is_device(scene) { bodies.clone() } else { Vec::new() })
     },
     run: |input| {
         if let Some((scene, body)) = pick_scene(input) {
@@ -58,19 +56,17 @@ pub const BODIES: Target = Target {
 /// Pasted text, and any bytes under a good checksum, handed to a phone.
 pub const TOKENS: Target = Target {
     seeds: || {
-        let bytes = story().tokens.iter().flat_map(|token| {
-            let payloads = TOKEN_KINDS.iter().filter_map(|kind| text::from_text(kind, token).ok());
-            payloads.map(|(_, bytes)| bytes).chain([token.clone().into_bytes()])
-        });
-        let keys = format!(r#"{{"p256dh": "B{:A<86}", "auth": "{:A<22}"}}"#, "", "");
-        let web_push = format!(r#"{{"endpoint": "https://push.test/1", "keys": {keys}}}"#);
-        let pushes = [format!("apns:{:064}", 0), "fcm:a".into(), web_push];
-        let bytes: Vec<_> = bytes.chain(pushes.map(String::into_bytes)).collect();
+        let mut bytes = Vec::new();
+        for token in seeds::texts() {
+            let payloads = TOKEN_KINDS.iter().filter_map(|kind| text::from_text(kind, &token).ok());
+            bytes.extend(payloads.map(|(version, rest)| [vec![version], rest].concat()));
+            bytes.push(token.into_bytes());
+        }
         for_each_scene(60, |_| bytes.clone())
     },
     run: |input| {
         if let Some((scene, bytes)) = pick_scene(input).filter(|(scene, _)| scene.has_vault()) {
-            let wrapped = TOKEN_KINDS.map(|kind| text::to_text(kind, bytes));
+            let wrapped = TOKEN_KINDS.map(|kind| text::with_checksum(kind, bytes.into()));
             for text in wrapped.iter().map(String::as_str).chain([&*String::from_utf8_lossy(bytes)])
             {
                 paste(scene, text).expect("a token made the node fail");
@@ -158,7 +154,7 @@ pub(super) fn pick_scene(input: &[u8]) -> Option<(&'static Scene, &[u8])> {
 }
 
 /// The parts of `input` that [`FRAME_END`] divides.
-pub(super) fn split(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub fn split(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let end = input.windows(FRAME_END.len()).position(|window| window == FRAME_END);
         let (part, rest) =
@@ -208,6 +204,10 @@ fn talk_to_relay(
     frames: &[u8],
 ) -> Result<Counters> {
     let mut relay = RelayNode::open(disk.store(), limits.clone(), scene.now)?;
+    let (secret, admitted) = (samples::secret(), vec![story().journal]);
+    let operator = PeerKey(secret.public());
+    relay.mailboxes().require_passes(PassTerms { operator, secret, admitted });
+    relay.wake_phones(PushBudget::default(), Turns::among(operator, &[operator]));
     replay(scene, &mut relay, frames, |_, _| {})?;
     let counters = relay.counters();
     relay.close()?;
@@ -258,6 +258,10 @@ fn write_body(scene: &Scene, body: &[u8]) -> Result<()> {
 fn paste(scene: &Scene, text: &str) -> Result<()> {
     parse::<Contact>(text);
     parse::<Card>(text);
+    drop(text.parse::<KeyState>());
+    if let Ok(claims) = Claims::parse(text) {
+        claims.sign(story().identity, &samples::secret());
+    }
     let hand = |call: &dyn Fn(&mut Node) -> Result<()>| {
         let mut node = scene.open(&scene.disk.to_disk(), false)?;
         allow_refusal(call(&mut node))?;
@@ -265,6 +269,11 @@ fn paste(scene: &Scene, text: &str) -> Result<()> {
     };
     text.parse().iter().try_for_each(|token| hand(&|node| node.set_push_token(token)))?;
     parse::<Invitation>(text).iter().try_for_each(|t| hand(&|node| node.accept(t).map(drop)))?;
+    parse::<Pass>(text).iter().try_for_each(|t| hand(&|node| node.set_pass(t)))?;
+    parse::<MoveReceipt>(text).iter().try_for_each(|t| hand(&|node| node.move_finish(t)))?;
+    if let Ok(key) = text.parse::<MoveKey>() {
+        hand(&|node| node.move_unlock(&key))?;
+    }
     parse::<Acceptance>(text).iter().try_for_each(|t| hand(&|node| node.admit(t)))?;
     parse::<RecoveryLink>(text).iter().try_for_each(|t| hand(&|node| node.recover(t).map(drop)))?;
     parse::<MoveRequest>(text).iter().try_for_each(|request| {

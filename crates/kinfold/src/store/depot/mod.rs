@@ -17,6 +17,8 @@
 mod bin;
 mod cached;
 mod cleaning;
+#[cfg(feature = "fuzzing")]
+pub(super) mod fuzzing;
 mod gathered;
 mod head;
 mod index;
