@@ -57,13 +57,28 @@ The phones' rule about spares had hidden another wrong answer. A mailbox's news 
 
 The cost is that one dead spare turns the flag off for everyone, until it is back or the server leaves it out. A guardian that has wrongly guessed a new relay to be the home now fails its wakes as `Refilling`, for 30 days or until a token names the home.
 
-A relay learns that it is the home only from members. So a stolen device with a changed program can found a mailbox on a relay outside the home. That deceives a server which asks only there, and does not name its app's earlier relays as spares.
+## A mailbox that a thief founds
 
-## A removal over direct links
+A relay learns that it is the home only from members. So a stolen device with a changed program can pass its journal off as new on any relay. A test that replays the founder's first frames there showed it:
+a server that had changed to those relays took the removed key for current.
 
-No rule can make a look-up notice this. In one history all mailboxes are cut off for an hour, and nothing happens. In another, the owner and three guardians meet in that hour and remove a device.
+| Option | Verdict |
+| --- | --- |
+| A mailbox counts only once guardians have vouched for it | It ends every form of this. But no new user could sign in until three guardians had woken, and nobody after a signed list has moved them. |
+| The genesis names the home, or has a date | Earlier geneses have neither, and a wiped home is still open to the thief. |
+| The server's state names the mailboxes at which it found the home, and only a signed list changes them | Chosen. No honest mailbox outside the home is current anyway, so it costs nothing. A server with an account for that identity has such a state. |
+
+Two forms are left: a server with no state, and a home that is empty after a wipe or a signed list. The relay then gets the very bytes that a true founder sends.
+
+## What no look-up can notice
+
+A removal over direct links is the plainest case. In one history all mailboxes are cut off for an hour, and nothing happens. In another, the owner and three guardians meet in that hour and remove a device.
 The mailboxes have received the same bytes in both, and the look-up can reach nobody else. Doubting a mailbox that knows it was down would not cover that, and would stop all sign-ins after a restart.
 A date from the guardians' proofs would be that of a device's challenge, which the thief's device can choose.
+
+Nor does it help to report a removal as done only once a mailbox has it. The key would be accepted for just as long, and no recovery could end while the relays are down.
+A mailbox that was cut off is the same case while the other is silent. Asking for both would let one dead relay stop all sign-ins.
+A mailbox could date its answer by when a quorum of guardians was last level with it. That date would be true, but hours old, and a new identity has none. So no server could refuse by it, and it was not built.
 
 So the answer no longer says that the keys are `current`. It says `from_current_mailbox`, which is all that it knows.
 

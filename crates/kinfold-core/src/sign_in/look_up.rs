@@ -7,12 +7,14 @@ use super::state::Verified;
 use super::{Jwk, KeySet, KeyState, LookedUp};
 use crate::crypto::SigningSecret;
 use crate::wire::Gap;
-use crate::{Cause, Contact, Error, IdentityId, JournalId, Result, Shortfall};
+use crate::{Cause, Contact, Error, IdentityId, JournalId, PeerKey, Result, Shortfall};
 
 /// One look-up of an identity's keys. It needs no store and no vault.
 pub struct LookUp {
     ids: (JournalId, IdentityId),
     earlier: Option<Verified>,
+    /// The journal's mailboxes, if an earlier look-up has found them.
+    home: Vec<PeerKey>,
 }
 
 impl LookUp {
@@ -22,14 +24,15 @@ impl LookUp {
         identity: IdentityId,
         earlier: Option<&KeyState>,
     ) -> Result<Self> {
-        let (ids, earlier) = ((journal, identity), earlier.map(|state| (*state.0).clone()));
+        let home = earlier.map(|state| state.home.clone()).unwrap_or_default();
+        let (ids, earlier) = ((journal, identity), earlier.map(|state| (*state.last).clone()));
         if let Some(other) = earlier.as_ref().filter(|it| (it.journal, it.epoch.identity) != ids) {
             let (journal, identity) = (other.journal, other.epoch.identity);
             return Err(Error::Invalid(format!(
                 "the earlier state is that of identity {identity:.12} in journal {journal:.12}"
             )));
         }
-        Ok(Self { ids, earlier })
+        Ok(Self { ids, earlier, home })
     }
 
     /// The inquiry at one mailbox. Its links must be made with `key`, which is a throwaway one.
@@ -51,7 +54,13 @@ impl LookUp {
             .all(|it| matches!(it.answer, Answer::Whole(None | Some(Gap::Downtime))));
         // No mailbox knows what has gone through a spare.
         let unheard = unheard_spares(inquiries, spares);
+        // Only a signed list moves a home. Elsewhere, a stolen device can pass the journal off as new.
+        let may_be_home = self.home.is_empty() || inquiries.iter().any(Inquiry::has_signed_list);
         let doubt = |inquiry: &Inquiry| {
+            if !may_be_home && !self.home.contains(&inquiry.relay.key) {
+                let why = "an earlier look-up found it on other relays, so give that list";
+                return Some(format!("{} is not this identity's home: {why}", inquiry.relay));
+            }
             let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
             let cause = match inquiry.answer {
                 Answer::Whole(gap)
@@ -89,7 +98,11 @@ impl LookUp {
             // Nothing can follow a deletion.
             from_current_mailbox: doubts.len() < inquiries.len() || epoch.has_ended(),
         };
-        Ok(LookedUp { key_set, state: KeyState(Box::new(last.clone())), doubts })
+        let home = match may_be_home && key_set.from_current_mailbox {
+            true => inquiries.iter().map(|it| it.relay.key).collect(),
+            false => self.home,
+        };
+        Ok(LookedUp { key_set, state: KeyState { last: Box::new(last.clone()), home }, doubts })
     }
 
     fn check_one_chain(&self, inquiries: &[&Inquiry]) -> Result<()> {

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::chain::Beginning;
 use crate::ids::{decode, encode};
 use crate::roster::Epoch;
-use crate::{Error, Hash, IdentityId, JournalId, Result};
+use crate::{Error, Hash, IdentityId, JournalId, PeerKey, Result};
 
 /// The start of the text form, with its version.
 const PREFIX: &str = "kinfold-keys-1.";
@@ -17,7 +17,11 @@ const PREFIX: &str = "kinfold-keys-1.";
 /// The last epoch that a look-up verified. Store its text form where nobody else can change it.
 /// It shows the guardians' phone keys, so do not serve it.
 #[derive(Clone, Debug)]
-pub struct KeyState(pub(super) Box<Verified>);
+pub struct KeyState {
+    pub(super) last: Box<Verified>,
+    /// The mailboxes of the first look-up that found a current one, or of the last under a signed list.
+    pub(super) home: Vec<PeerKey>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Verified {
@@ -60,7 +64,7 @@ fn checksum(bytes: &[u8]) -> [u8; 8] {
 
 impl fmt::Display for KeyState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = encode(&self.0);
+        let mut bytes = encode(&(&self.last, &self.home));
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", BASE64URL_NOPAD.encode(&bytes))
     }
@@ -78,6 +82,7 @@ impl FromStr for KeyState {
             (checksum(bytes) == *sum).then(|| decode(bytes))?
         };
         let state = BASE64URL_NOPAD.decode(body.as_bytes()).ok().and_then(read);
-        state.map(Self).ok_or_else(|| invalid("it is damaged or was cut short".into()))
+        let (last, home) = state.ok_or_else(|| invalid("it is damaged or was cut short".into()))?;
+        Ok(Self { last, home })
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The home is one relay, and some apps list another. Relays restart, and any wake or look-up may miss
 //! either. A removal commits through the relays that the owner reaches. The server asks the home and names
-//! the other relay as a spare. Or it knows only the other. `tests/node/sign_in.rs` holds the code to the rule.
+//! the other relay as a spare. Or it knows only the other, where a thief may pass the journal off as new.
+//! `tests/node/sign_in.rs` holds the code to the rule.
 
 use itertools::iproduct;
 use stateright::{Model, Property};
@@ -24,6 +25,8 @@ enum Rule {
     FillsAny,
     /// A mailbox with no gap excuses a silent spare.
     ExcusesSpares,
+    /// A look-up forgets where an earlier one has found the home.
+    ForgetsHome,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq, Eq)]
@@ -35,6 +38,8 @@ struct State {
     lost: u8,
     /// Of a member that took no part in it.
     member_has_removal: bool,
+    /// The server has a state from a look-up at the home.
+    has_met_home: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
@@ -42,13 +47,17 @@ enum Step {
     Remove(u8),
     Wake(u8),
     Restart(u8),
+    FoundElsewhere,
 }
 
 impl Rule {
     fn is_current(self, state: &State, mailbox: u8, spares: u8, heard: u8) -> bool {
         let is_level = state.holders & heard == 0 || state.holders & mailbox != 0;
         let is_excused = self == Self::ExcusesSpares && state.down & mailbox == 0;
-        heard & mailbox & !state.lost != 0 && is_level && (spares & !heard == 0 || is_excused)
+        let may_be_home = mailbox == HOME || !state.has_met_home || self == Self::ForgetsHome;
+        (may_be_home && heard & mailbox & !state.lost != 0)
+            && is_level
+            && (spares & !heard == 0 || is_excused)
     }
 }
 
@@ -57,12 +66,17 @@ impl Model for Rule {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        vec![State { lost: OTHER, ..State::default() }]
+        Vec::from([false, true].map(|has_met_home| State {
+            lost: OTHER,
+            has_met_home,
+            ..State::default()
+        }))
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
         let steps = [Step::Remove, Step::Wake, Step::Restart];
         actions.extend(iproduct!(steps, [HOME, OTHER, BOTH]).map(|(step, relays)| step(relays)));
+        actions.push(Step::FoundElsewhere);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -71,6 +85,9 @@ impl Model for Rule {
             Step::Remove(_) if state.carriers != 0 => return None,
             Step::Remove(relays) => (next.carriers, next.holders) = (relays, relays),
             Step::Restart(relays) => next.down |= relays,
+            // Against a server that has not, this is a known issue.
+            Step::FoundElsewhere if !state.has_met_home => return None,
+            Step::FoundElsewhere => next.lost &= !OTHER,
             Step::Wake(relays) => {
                 next.member_has_removal |= state.holders & relays != 0;
                 next.holders |= if next.member_has_removal { relays } else { 0 };
@@ -105,6 +122,8 @@ fn no_look_up_vouches_for_a_removed_key() {
 }
 
 #[test]
-fn each_half_of_the_rule_is_needed() {
-    [Rule::FillsAny, Rule::ExcusesSpares].into_iter().for_each(|rule| refute(rule, HAS_REMOVAL));
+fn each_part_of_the_rule_is_needed() {
+    [Rule::FillsAny, Rule::ExcusesSpares, Rule::ForgetsHome]
+        .into_iter()
+        .for_each(|rule| refute(rule, HAS_REMOVAL));
 }

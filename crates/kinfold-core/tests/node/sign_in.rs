@@ -230,8 +230,7 @@ fn known_issue_a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_dire
     remove_second(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
-    let set = look_up(&mut world, None).key_set;
-    assert!(set.keys.len() == 1 || !set.from_current_mailbox, "the removed key is current");
+    assert_doubts_the_removed_key(&look_up(&mut world, None));
 }
 
 #[test]
@@ -421,6 +420,106 @@ fn a_relay_outside_the_home_is_not_current_though_a_device_uses_it() {
     let look_up = begin(&mut world, None);
     let inquiries = OTHERS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
     assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
+}
+
+/// The founder's phone is stolen, and removed at the home. The thief then tells `relays` that the journal is new,
+/// as a changed program can. Returns what a server that had looked up before finds there, with and without its state.
+fn look_up_where_a_thief_has_founded(relays: [usize; 2]) -> [LookedUp; 2] {
+    let mut world = World::unfounded(4, |_| {});
+    let all = world.peers[OWNER].config.relays.clone();
+    for phone in ROSTER {
+        let config = &mut world.peers[phone].config;
+        (config.relays, config.direct) = (all[..2].to_vec(), Direct::Never);
+        world.restart(phone);
+    }
+    world.only(&[]);
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.frames.clear();
+    world.only(&[OWNER]);
+    let mut founding = std::mem::take(&mut world.frames);
+    founding.retain(|(from, to, _)| (*from, *to) == (OWNER, RELAYS[0]));
+    world.only(&ROSTER);
+    let (earlier, stolen) = (look_up(&mut world, None), world.peers[OWNER].key);
+    world.only(&[&GUARDIANS[..], &[SECOND]].concat());
+    let removal = world.propose(SECOND, Operation::RemoveDevice(stolen));
+    world.run_for(60_000);
+    assert!(world.done(SECOND, removal));
+    world.only(&[]);
+    for relay in relays {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+        let relay = world.peers[relay].relay.as_mut().unwrap();
+        relay.link_up(LINK, stolen);
+        // The later frames bring the stamp of the true home.
+        let mut frames = founding.iter();
+        while relay.mailboxes().journal_count() == Ok(0) {
+            let (.., frame) = frames.next().unwrap();
+            relay.handle_frame(LINK, frame).and_then(|()| relay.flush()).unwrap();
+        }
+        relay.link_down(LINK);
+    }
+    [Some(&earlier), None].map(|earlier| {
+        let mut find = |earlier: Option<&LookedUp>| {
+            let look_up = begin(&mut world, earlier);
+            let inquiries = relays.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
+            look_up.finish(&inquiries, None).unwrap()
+        };
+        let first = find(earlier);
+        find(Some(&first))
+    })
+}
+
+#[track_caller]
+fn assert_doubts_the_removed_key(LookedUp { key_set: set, .. }: &LookedUp) {
+    assert!(set.keys.len() == 1 || !set.from_current_mailbox, "the removed key is current");
+}
+
+#[test]
+fn a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere() {
+    let [found, _] = look_up_where_a_thief_has_founded(OTHERS);
+    assert_doubts_the_removed_key(&found);
+    assert!(found.doubts.iter().all(|it| it.contains("other relays")), "{:?}", found.doubts);
+}
+
+#[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_first_look_up_doubts_a_mailbox_that_a_thief_founds_outside_the_home() {
+    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(OTHERS)[1]);
+}
+
+#[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_look_up_doubts_an_empty_home_that_a_thief_is_the_first_to_fill() {
+    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(RELAYS)[0]);
+}
+
+#[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it() {
+    let mut world = World::new(2);
+    world.set_online(RELAYS[0], false);
+    remove_second(&mut world);
+    let look_up = begin(&mut world, None);
+    let silent =
+        look_up.inquiry(Contact { key: world.peers[RELAYS[1]].key, address: None }, &key());
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
+    assert_doubts_the_removed_key(&look_up.finish(&inquiries, None).unwrap());
+}
+
+#[test]
+fn a_look_up_follows_a_signed_list_to_another_home() {
+    let mut world = World::new(2);
+    let mut earlier = None;
+    for (relay, is_signed, is_current) in
+        [(0, false, true), (1, false, false), (1, true, true), (1, false, true)]
+    {
+        let look_up = begin(&mut world, earlier.as_ref());
+        let mut inquiry = inquire(&mut world, &look_up, RELAYS[relay], |_| {});
+        is_signed.then(|| inquiry.note_signed_list());
+        let found = look_up.finish(&[inquiry], Some(&[])).unwrap();
+        assert_eq!(found.key_set.from_current_mailbox, is_current);
+        earlier = Some(LookedUp { state: found.state.to_string().parse().unwrap(), ..found });
+    }
 }
 
 #[test]
