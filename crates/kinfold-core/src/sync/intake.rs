@@ -9,7 +9,7 @@ use crate::fact::Run;
 use crate::journal::{Admission, Branch, Journal, Place, Verdict};
 use crate::limits::{PARKED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::rows::Rows;
-use crate::statement::{Body, Kind, Statement};
+use crate::statement::{Body, Kind, Slot, Statement};
 use crate::wire::Message;
 use crate::{Head, IdentityId, JournalId, Lane, PeerKey, Result};
 
@@ -60,6 +60,8 @@ pub(crate) struct Taken {
     /// A forgotten statement of the phone's own was genuine, but could not be stored.
     pub proves_stale: bool,
     pub refused: u64,
+    /// The slot and version of each genuine receipt that came before its facts.
+    pub early: Vec<(Slot, u64)>,
 }
 
 impl Intake<'_> {
@@ -160,6 +162,9 @@ impl Intake<'_> {
             journal.try_commit(rows)?;
         }
         taken.proves_stale |= forgot && verdict == Verdict::NeedsFacts;
+        taken.early.extend(
+            (verdict == Verdict::NeedsFacts).then(|| (statement.slot(), statement.version)),
+        );
         Ok(if verdict == Verdict::NeedsFacts && self.park(statement) {
             Verdict::Known
         } else {

@@ -311,7 +311,7 @@ impl Net {
                 chunks,
                 has_no_room,
                 has: None,
-                parked: Vec::new(),
+                early: Default::default(),
                 wanted: Vec::new(),
                 has_stored: false,
                 has_missed: false,
@@ -365,11 +365,7 @@ impl Net {
         let is_vain = channel.question().is_some_and(|question| !question.has_stored);
         let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
         state.asked -= 1;
-        let parked = state.session.parked.extract_if(.., |(of, _)| *of == id);
-        let parked = Vec::from_iter(parked.map(|(_, receipt)| (receipt.slot(), receipt.version)));
-        if let Some(question) = channel.question() {
-            question.parked = parked;
-        }
+        state.session.parked.retain(|(of, _)| *of != id);
         let had_turn = channel.has_turn();
         let next = state.session.gift_class(id).map_or(State::Idle, |_| State::Giving);
         let asked = std::mem::replace(&mut channel.state, next);

@@ -1,5 +1,7 @@
 //! Where one journal stands with one peer.
 
+use std::collections::BTreeMap;
+
 use super::pace::Contest;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section, Slot};
@@ -94,8 +96,8 @@ pub(in crate::node) struct Question {
     pub has_no_room: bool,
     /// The peer's facts, if it has named them.
     pub has: Option<Holding>,
-    /// The slot and version of each receipt whose facts had not come when the answer ended.
-    pub parked: Vec<(Slot, u64)>,
+    /// The latest version in each slot of the receipts that came before their facts.
+    pub early: BTreeMap<Slot, u64>,
     /// The lost bodies that the mailbox has asked for amid its answer.
     pub wanted: Vec<crate::wire::Stretch>,
     pub has_stored: bool,

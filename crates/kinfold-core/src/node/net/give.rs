@@ -288,9 +288,7 @@ impl Question {
     /// it does not take this phone's, and no sign of a fork.
     fn is_overtaken(&self, slot: Slot) -> bool {
         let ours = self.items.iter().find(|item| item.slot == slot);
-        ours.is_some_and(|ours| {
-            self.parked.iter().any(|(of, version)| *of == slot && *version > ours.version)
-        })
+        ours.is_some_and(|ours| self.early.get(&slot) > Some(&ours.version))
     }
 
     /// The slots of the statements at these places of its tags, unless others have replaced those since.

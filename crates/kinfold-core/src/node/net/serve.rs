@@ -119,6 +119,10 @@ impl Net {
             if let Some(question) = channel.question() {
                 question.has_stored |= taken.has_stored;
                 question.has_missed |= taken.has_missed;
+                for &(slot, version) in &taken.early {
+                    let latest = question.early.entry(slot).or_default();
+                    *latest = version.max(*latest);
+                }
                 question.is_full |= taken.is_short_of_room;
                 self.fetched_ms = if taken.has_stored_facts { now_ms } else { self.fetched_ms };
             } else if (taken.has_missed || is_parked) && channel.reader.access == Access::Full {

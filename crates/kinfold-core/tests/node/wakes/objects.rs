@@ -114,7 +114,27 @@ fn with_the_bucket_down_only_the_values_in_it_wait_and_no_wake_that_lacks_them_s
 
 #[test]
 fn a_guardian_that_cannot_fetch_the_last_photo_does_not_upload_the_earlier_ones() {
+    assert_no_upload_for_want_of_a_photo(0);
+}
+
+#[test]
+fn a_receipt_that_is_too_long_to_keep_causes_no_upload_either() {
+    assert_no_upload_for_want_of_a_photo(17);
+}
+
+/// Each of the owner's lost folders adds a head to the receipts.
+fn assert_no_upload_for_want_of_a_photo(lost_folders: u8) {
     let (mut world, bucket) = with_photos(1);
+    for number in 0..lost_folders {
+        let folder = world.peers[OWNER].disk.snapshot();
+        world.put(OWNER, "lost", &bytes(number, 70_000));
+        world.peers[OWNER].disk.restore_data(&folder);
+        world.restart(OWNER);
+        world.wake(&[OWNER]);
+        world.put(OWNER, &format!("icon-{number}"), &bytes(number, 70_000));
+        world.wake(&[OWNER]);
+        world.only(&[]);
+    }
     (0..2).for_each(|_| world.wake(&GUARDIANS));
     world.only(&[]);
     upload(&mut world, 1);
