@@ -128,3 +128,31 @@ fn a_wake_does_not_wait_for_the_answer_of_a_mailbox_that_has_been_outrun() {
     assert_eq!(end(&mut world, 2, 5_000), (true, vec![]));
     assert!(world.counters(2).bytes_received - arrived < 10_000, "it waited for the old answer");
 }
+
+#[test]
+fn a_download_leaves_a_slow_mailbox_though_the_phones_uplink_is_slow() {
+    assert_leaves_a_slow_mailbox(false);
+}
+
+#[test]
+#[should_panic(expected = "the film is late")]
+fn known_issue_a_download_leaves_a_slow_mailbox_amid_a_slow_upload() {
+    assert_leaves_a_slow_mailbox(true);
+}
+
+fn assert_leaves_a_slow_mailbox(uploads: bool) {
+    for slow in [RELAY, RELAY + 1] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        world.put(OWNER, "film", &bytes(1, 4 * PHOTO_BYTES));
+        assert_eq!(sync(&mut world, OWNER), []);
+        uploads.then(|| world.put(SECOND, "own", &bytes(2, 4 * PHOTO_BYTES)));
+        world.peers[slow].config.limits.link_window_bytes = 1;
+        world.restart(slow);
+        world.weather.downlinks.extend([RELAY, RELAY + 1].map(|relay| (relay, (100_000, 0))));
+        world.weather.delay_ms = 200;
+        begin(&mut world, SECOND);
+        world.run_for(8_000);
+        assert_eq!(world.get(SECOND, "film", Scope::Latest).unwrap().len(), 1, "the film is late");
+    }
+}
