@@ -98,10 +98,23 @@ Such a device cannot end them in advance either, since it does not know which dr
 | A copy names its original's position, and each device checks each copy once against its former log | Built. It adds about 4 bytes to a copy, and one more reading of the others' writes while the former journal is kept. It also ends what a device has copied with no mark to go by. |
 
 The check runs unasked, so it must not carry a thief's later delete into the successor. It therefore leaves a key alone that has a write beyond the marks.
-If every device that holds the replacement gives up the former journal before such a copy arrives, nobody is left who can check it.
+
+## A copy that arrives when its replacer is gone
+
+That check needs the replacer's former journal. So a stale copy showed for good once the replacer had run `abandon --former`, or was lost. This was taken for incurable, since no device that is left knows of the replacement.
+That was wrong: the replacer's mark is still there. Had it reached the stale device first, the value would have become an orphan. Only the order of two messages made it show.
+
+| Option | Verdict |
+| --- | --- |
+| `abandon --former` waits until every other device has read the mark | It does nothing for a lost device, and one sleeping tablet holds it up. |
+| The stale device checks its own copies when a mark arrives | The value stays if that device is lost too. |
+| Each read compares copies with the marks | Every read in a successor would pay, and a compaction would not know what is hidden. |
+| Any device makes an orphan of a copy that a mark passes over | Built. A mark now follows the copies that it has read, so "replaced" can be told from "copied already". |
+
+Such an orphan is never discarded unasked, so a wrong verdict loses nothing. A copy takes one more byte. A successor's devices read each new write once more, and other identities with a second device look for one row in each flush.
 
 ## The checks
 
-The model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of twelve wrong ways loses a value or brings one back.
+The model `marks.rs` fails without any of five parts of the last rule. The main model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of twelve wrong ways loses a value or brings one back.
 The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
 It does not run a successor online. Tests on the real code do, with a thief who succeeds during a recovery and a failure at each write.
