@@ -41,7 +41,7 @@ While a sweep may still find room, a phone is answered `busy`. It hears `full` o
   ended (seeds 40005663 and 40010633, 2 of 12,000). An exact match now comes first. The first guess was another fault, which is
   real too: one question could both let facts go and call them back. Both now follow from one cut, what the member can spare.
 - Starting again turns each head of each closing into a waiting row, which took a full relay past its bound (seed 40007316).
-  A mailbox that does not fit after starting again is now forgotten whole.
+  A mailbox that does not fit after starting again now [drops its tail](bugs/full-relay-starves-a-sleeper.md), and is forgotten whole if that is too little.
 - A mailbox that had started again looked like an empty one. So the very guardian that it started again for, back after 30 days,
   was told that it was level, and said that it had caught up with none of the facts (seeds 50020475 and 51003322, 2 of about 40,000).
   The mailbox now keeps the heads of what was acknowledged, and names them until they are back. Naming only

@@ -142,7 +142,7 @@ fn they_hold_on_seeds_that_have_failed() {
     let moves =
         [551, 2659, 8_100_293, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
     let edits = [7_310_190, 8_100_150, 8_200_063, 93_000_444].map(|seed| (Kind::Edits, seed));
-    let people = [93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
+    let people = [21_000_054, 93_001_556, 93_002_153].map(|seed| (Kind::People, seed));
     let repairs = [760, 6_200_232].map(|seed| (Kind::Repairs, seed));
     for (kind, seed) in [&narrow[..], &moves, &edits, &repairs, &people, &honest, &others].concat()
     {

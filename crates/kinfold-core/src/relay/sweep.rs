@@ -93,10 +93,13 @@ impl Mailboxes {
                     chunks.map_or(Ok(()), |chunks| note_needed(journal, rows, &chunks))?;
                     forgetting::start_again(journal, rows, now.wall_s)?;
                     members::note_member(journal, member, Some(Cut::default()), now.wall_s);
-                    // Each head of a closing now waits in a row. With no room for those, the
-                    // mailbox goes as a damaged one does.
-                    let fits = self.depot.held_bytes() <= self.limits.reserved_bytes_max();
-                    return fits.then_some(true).ok_or_else(missing);
+                    // Each head of a closing now waits in a row. The tail gives way to those, and
+                    // if that is too little, the mailbox goes as a damaged one does.
+                    let fits = || self.depot.held_bytes() <= self.limits.reserved_bytes_max();
+                    if !fits() {
+                        forgetting::drop_tail(journal, rows)?;
+                    }
+                    return fits().then_some(true).ok_or_else(missing);
                 }
                 if self.is_cramped() {
                     // Only what a quorum holds without it, since it is noted as holding that too.

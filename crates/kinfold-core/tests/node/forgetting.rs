@@ -432,3 +432,30 @@ fn known_issue_a_copy_of_a_phone_catches_up_through_a_small_relay_while_the_orig
     assert!(does_a_copy_catch_up(&[2, 3, 4]));
     assert!(does_a_copy_catch_up(&[2, 3, 4, 6]), "the mailbox starts again each time");
 }
+
+#[test]
+fn a_sleeper_catches_up_through_a_relay_that_has_no_room_to_start_again() {
+    let mut world = small_relay();
+    let awake = [OWNER, 2, 3, 4, 5, 6];
+    world.only(&awake);
+    for n in 0..6 {
+        world.put(OWNER, &format!("note-{n}"), b"milk");
+        world.run();
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+    }
+    world.only(&[]);
+    // All that it holds still fits its reserve, but the rows of the closings' heads would not.
+    let held_bytes = world.counters(RELAY).held_bytes;
+    world.peers[RELAY].config.limits.total_bytes_max = held_bytes * 84 / 100;
+    world.restart(RELAY);
+    for _ in 0..2 {
+        world.only(&[]);
+        world.pass(5 * DAY_S);
+        world.only(&awake);
+    }
+    assert!(world.fact_ids(RELAY).is_empty());
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    world.assert_equal(&ROSTER);
+}
