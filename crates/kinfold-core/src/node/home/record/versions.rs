@@ -1,0 +1,51 @@
+//! What a record knows of the statements that its phone has signed, and of the views that it has shown.
+
+use super::Record;
+use crate::Role;
+use crate::statement::Statement;
+
+/// More statements than one flush signs.
+const SKIPPED_VERSIONS: u64 = 1 << 16;
+const SKIPS_MAX: usize = 16;
+
+impl Record {
+    /// Whether `statement` is by one of this phone's seats and yet never reached this vault.
+    pub fn forgot(&self, statement: &Statement) -> bool {
+        self.seats.contains(&statement.author) && !self.has_used(statement.version)
+    }
+
+    /// Whether `statement` may be one that a crash kept from this vault. A guardian's would still
+    /// count after its seat is lost, against whatever that seat went on to say.
+    pub fn may_be_unsaid(&self, statement: &Statement) -> bool {
+        let lost = self.role == Role::Guardian && self.lost.contains(&statement.author);
+        self.forgot(statement) || (lost && !self.has_used(statement.version))
+    }
+
+    /// Leaves out the versions that a lost data folder may have used just before a crash.
+    pub fn skip_versions(&mut self) {
+        self.skips.drain(..self.skips.len().saturating_sub(SKIPS_MAX - 1));
+        self.skips.push(self.version);
+        self.version = self.version.saturating_add(SKIPPED_VERSIONS);
+    }
+
+    fn has_used(&self, version: u64) -> bool {
+        let skipped =
+            |after: &u64| (1..=SKIPPED_VERSIONS).contains(&version.saturating_sub(*after));
+        version <= self.version && !self.skips.iter().any(skipped)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn skipped_versions_count_as_unused_and_do_not_overflow() {
+        for version in [7, u64::MAX - 1] {
+            let mut record = Record { version, ..Record::new(Role::Guardian) };
+            record.skip_versions();
+            assert!(record.has_used(version));
+            assert!(!record.has_used(version + 1) && !record.has_used(record.version));
+        }
+    }
+}
