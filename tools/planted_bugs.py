@@ -89,9 +89,9 @@ BUGS: dict[str, list[Edit]] = {
     # The vote goes with the data folder.
     "forgotten-vote": [
         Edit(
-            "node/opening.rs",
-            "record.behind = true;",
-            "record.behind = true; record.guardian.vote = None;",
+            "node/home/record/marks.rs",
+            "self.skip_versions();",
+            "self.skip_versions(); self.0.guardian.0.vote = None;",
         )
     ],
     "skip-take-over": [
@@ -150,7 +150,7 @@ BUGS: dict[str, list[Edit]] = {
     # R13: a copy from between the store's sync and the vault's releases what the vault never held.
     "release-unremembered-words": [
         Edit("node/opening.rs", "self.mending().unsay(journal, doubt)?;", "let _ = doubt;"),
-        Edit("node/opening.rs", "record.skip_versions();", ""),
+        Edit("node/home/record/marks.rs", "self.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
     "forget-later-seats": [

@@ -90,7 +90,7 @@ impl Node {
         if may_sign {
             // Without a word of the journal's own, a token's name for the owner would stay.
             if role == Role::Device && self.home.keeper.record(journal.id)?.renamed == (0, 0) {
-                self.home.keeper.record_mut(journal.id)?.renamed = (0, 1);
+                self.home.keeper.record_mut(journal.id)?.confirm_first_name();
             }
             self.restate_card(journal, role, &seat)?;
             if role == Role::Device {
@@ -99,8 +99,10 @@ impl Node {
         }
         let (contacts, digest) = (self.home.contacts(journal)?, self.cards_digest(journal));
         if may_sign || contacts != self.home.keeper.record(journal.id)?.contacts {
-            let record = self.home.keeper.record_mut(journal.id)?;
-            (record.contacts, record.cards) = (contacts, if may_sign { digest } else { 0 });
+            self.home
+                .keeper
+                .record_mut(journal.id)?
+                .follow_cards(contacts, if may_sign { digest } else { 0 });
             // Its note of this journal may be out of date.
             self.home.due.extend(self.home.own_journal().filter(|own| *own != journal.id));
         }
@@ -130,8 +132,8 @@ impl Node {
                 decode(&secret.open(&context, &sealed.iter().find(|(to, _)| *to == seat)?.1)?)
             })
         };
-        if key.is_some() && key.as_ref() != self.home.card_key(journal.id) {
-            self.home.keeper.record_mut(journal.id)?.card_key = key;
+        if let Some(key) = key.filter(|key| Some(key) != self.home.card_key(journal.id)) {
+            self.home.keeper.record_mut(journal.id)?.learn_card_key(key);
         }
         Ok(())
     }
@@ -146,11 +148,7 @@ impl Node {
                 && renamed.0 <= journal.epoch.number
                 && name.len() <= NAME_BYTES_MAX
             {
-                let record = self.home.keeper.record_mut(journal.id)?;
-                if name != record.owner {
-                    record.first_owner.get_or_insert_with(|| record.owner.clone());
-                }
-                (record.renamed, record.owner) = (renamed, name);
+                self.home.keeper.record_mut(journal.id)?.learn_owner(renamed, name);
             }
         }
         Ok(())
@@ -168,9 +166,8 @@ impl Node {
         {
             // It must outrank the first name, which other devices may state meanwhile.
             let count = if record.renamed.0 == epoch.number { record.renamed.1.max(1) } else { 0 };
-            let record = self.home.keeper.record_mut(journal.id)?;
-            (record.renamed, record.owner) =
-                ((epoch.number, count.saturating_add(1)), name.clone());
+            let renamed = (epoch.number, count.saturating_add(1));
+            self.home.keeper.record_mut(journal.id)?.rename_owner(renamed, name.clone());
         }
         Ok(())
     }

@@ -37,15 +37,13 @@ impl Home {
             reported,
             unanswered,
         };
-        self.keeper.record_mut(journal.id)?.device.setting = Some(setting);
+        self.keeper.device_mut(journal.id)?.expect_answers(setting);
         Ok(())
     }
 
     /// Forgets the challenges that this phone made before it was last removed.
     pub(in crate::node) fn expect_no_answers(&mut self, journal: &Journal) -> Result<()> {
-        if let Some(setting) = &mut self.keeper.record_mut(journal.id)?.device.setting {
-            setting.unanswered.clear();
-        }
+        self.keeper.device_mut(journal.id)?.expect_no_answers();
         Ok(())
     }
 
@@ -163,16 +161,6 @@ impl Home {
 }
 
 impl Node {
-    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
-    /// which can be put back.
-    pub(in crate::node) fn outdate_proofs(&mut self, journal: &Journal) -> Result<()> {
-        let device = &mut self.home.keeper.record_mut(journal.id)?.device;
-        if let Some(setting) = &mut device.setting {
-            setting.first_s = device.challenged.steady_s.saturating_add(1);
-        }
-        Ok(())
-    }
-
     /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
     /// A copy of a vault makes that report, and the original may go on.
     pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {

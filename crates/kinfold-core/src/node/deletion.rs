@@ -27,7 +27,7 @@ impl Node {
         if self.heard(id).has_fetched
             && told_s.is_some_and(|at_s| now_s.abs_diff(at_s) >= TELL_EVERY_S)
         {
-            self.home.keeper.record_mut(id)?.told_of_end_s = Some(now_s);
+            self.home.keeper.record_mut(id)?.begin_telling_of_end(now_s);
         }
         self.net.stirred.insert(id);
         Ok(())
@@ -46,17 +46,7 @@ impl Node {
     fn forget_identity(&mut self, journal: &Journal) -> Result<()> {
         let (id, due_s) = (journal.id, self.home.steady_s().wrapping_sub(TELL_EVERY_S));
         let record = self.home.keeper.record_mut(id)?;
-        *record = Record {
-            owner: std::mem::take(&mut record.owner),
-            identity: Some(journal.epoch.identity),
-            home: std::mem::take(&mut record.home),
-            mailboxes: std::mem::take(&mut record.mailboxes),
-            noted: record.noted,
-            chain: journal.root.chain,
-            retired: true,
-            told_of_end_s: Some(due_s),
-            ..Record::new(record.role)
-        };
+        record.forget_identity(journal.epoch.identity, journal.root.chain, due_s);
         if self.home.own_journal() == Some(id) {
             self.home.refuse_all("the identity has been deleted");
             (self.state.reader, self.state.indexing) = Default::default();

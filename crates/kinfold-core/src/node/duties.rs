@@ -1,7 +1,7 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
 use super::home::calm::Dutiful;
-use super::home::record::{Notice, Recall, Record};
+use super::home::record::Notice;
 use super::home::timers::Timer;
 use super::owner::astray_key;
 use super::owner::values::wards::{CONTEXT, Note};
@@ -187,9 +187,10 @@ impl Node {
             && !record.seats.contains(&seat.key)
             && !record.lost.contains(&seat.key)
         {
-            let record = self.home.keeper.record_mut(journal.id)?;
-            record.lost.push(seat.key);
-            (record.recall, record.chain) = (Recall::Stale, journal.root.chain);
+            self.home
+                .keeper
+                .record_mut(journal.id)?
+                .lose_forgotten_seat(seat.key, journal.root.chain);
             self.home.emit(Event::SeatLost(journal.id));
         }
         Ok(())
@@ -224,12 +225,10 @@ impl Node {
         // It took this seat after it was found stale, so all that it showed came before.
         let is_renewed = record.is_stale() && (seated || seat.is_some());
         if seated || is_renewed || role != record.role || record.identity.is_none() {
-            let record: &mut Record = self.home.keeper.record_mut(journal.id)?;
-            (record.role, record.identity) = (role, Some(epoch.identity));
-            let fresh = record.unseated.take_if(|_| seated);
+            let record = self.home.keeper.record_mut(journal.id)?;
+            let fresh = record.follow_roster(role, epoch.identity, seated);
             if seat.is_some() || is_renewed {
-                (record.chain, record.recall) = (journal.root.chain, Recall::Whole);
-                record.lost.clear();
+                record.recall_all(journal.root.chain);
             }
             if role != Role::Device {
                 self.home.due.extend(self.home.own_journal());

@@ -25,11 +25,8 @@ impl Node {
     pub(super) fn begin_draft(&mut self) -> Result<JournalId> {
         let founding = self.home.keeper.new_secret(&mut self.home.rng);
         let id = JournalId::of(founding);
-        let mut record = Record::new(Role::Device);
-        (record.founding, record.device.ready) = (Some(founding), true);
-        record.owner.clone_from(&self.home.config.name);
-        record.card_key = Some(CardKey::of(&self.first_data_key(founding)?));
-        self.add_record(id, record)?;
+        let card_key = CardKey::of(&self.first_data_key(founding)?);
+        self.add_record(id, Record::draft(founding, self.home.config.name.clone(), card_key))?;
         self.new_seat(id)?;
         self.become_own(id)?;
         self.with(id, Self::redraft)?;
@@ -71,9 +68,7 @@ impl Node {
                 );
                 node.owner().keep_key(journal, label, &key)?;
             }
-            let record = node.home.keeper.record_mut(journal.id)?;
-            (record.founding, record.device.wants_challenge) = (None, true);
-            (record.identity, record.genesis) = (Some(identity), Some(Box::new(beginning)));
+            node.home.keeper.record_mut(journal.id)?.found(identity, beginning);
             node.net.note_founded(&mut node.home, journal.id)?;
             Ok(identity)
         })
@@ -103,7 +98,7 @@ impl Node {
             let items = journal.items(&mut self.home.rows, Section::of(0))?;
             let shares = items.iter().filter(|item| item.slot.kind == Kind::KeyShares).count();
             if journal.root.chain > 1 || shares >= journal.epoch.quorum().max(1) {
-                self.home.keeper.record_mut(journal.id)?.genesis = None;
+                self.home.keeper.record_mut(journal.id)?.forget_genesis();
             }
         }
         Ok(())

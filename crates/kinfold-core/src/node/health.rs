@@ -1,6 +1,6 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
-use super::home::record::{DeviceRecord, Moment};
+use super::home::record::{DeviceFields, Moment};
 use super::home::seal_keys::ROUND_BYTES;
 use super::home::timers::Timer;
 use super::{Home, Node};
@@ -42,8 +42,8 @@ impl Node {
             let members = node.guardians(journal)?;
             let (margin, members) = (node.margin(journal, &members)?, members.into_iter());
             let stances = journal.stances(&mut node.home.rows)?;
-            let DeviceRecord { challenged, wants_challenge, ref proved, .. } =
-                node.home.keeper.record(journal.id)?.device;
+            let DeviceFields { challenged, wants_challenge, ref proved, .. } =
+                *node.home.keeper.record(journal.id)?.device;
             let guardians =
                 members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
                     phone: member.phone,
@@ -110,14 +110,14 @@ impl Node {
 impl Home {
     pub(super) fn want_challenge(&mut self, journal: &Journal) -> Result<()> {
         self.note_proofs(journal)?;
-        self.keeper.record_mut(journal.id)?.device.wants_challenge = true;
+        self.keeper.device_mut(journal.id)?.want_challenge();
         self.due.insert(journal.id);
         Ok(())
     }
 
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
-        let DeviceRecord { challenged, wants_challenge, .. } =
-            self.keeper.record(journal.id)?.device;
+        let DeviceFields { challenged, wants_challenge, .. } =
+            *self.keeper.record(journal.id)?.device;
         let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(challenged));
         if left_s > 0 && !wants_challenge && !self.needs_challenge(journal)? {
             // A device that stays online may have no other reason to look again.
@@ -154,8 +154,7 @@ impl Home {
         self.ask_for_seal_keys(journal, &mut nonce)?;
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
         self.keeper.keep_clock();
-        let record = &mut self.keeper.record_mut(journal.id)?.device;
-        (record.challenged, record.wants_challenge) = (now, false);
+        self.keeper.device_mut(journal.id)?.challenge(now);
         Ok(())
     }
 
@@ -317,8 +316,7 @@ impl Home {
         }
         let before = &self.keeper.record(journal.id)?.device;
         if proved != before.proved || lacked != before.lacked {
-            let record = &mut self.keeper.record_mut(journal.id)?.device;
-            (record.proved, record.lacked) = (proved, lacked);
+            self.keeper.device_mut(journal.id)?.check_proofs(proved, lacked);
         }
         Ok(())
     }

@@ -80,10 +80,10 @@ impl Node {
         };
         self.await_seat(id, role, seat.key)?;
         let record = self.home.keeper.record_mut(id)?;
-        record.invited = invited;
+        record.accept_invitation(role, invitation.chain);
         if role != Role::Device && is_device && !is_revoked {
             // Its note waits for a fetch. If that brings its removal, it must revoke the seat itself.
-            record.noted.get_or_insert(0);
+            record.owe_note();
         }
         let consent = self.consent(id, &seat)?;
         let accepted = Accepted::new(id, role, seat, consent, &terms, self.home.keeper.phone());

@@ -214,14 +214,7 @@ impl Node {
             self.owner().renew_notes()?;
             self.home.doubt_second_copies(journal.id)?;
         }
-        let record = self.home.keeper.record_mut(journal.id)?;
-        record.behind = true;
-        record.skip_versions();
-        record.guardian.stance = record.guardian.stance.map(|_| crate::Hash::default());
-        let device = &mut record.device;
-        // Even if nothing seems to be missing: a lost folder may hold facts that the vault never knew.
-        device.stream = device.stream.wrapping_add(1);
-        self.outdate_proofs(journal)?;
+        self.home.keeper.record_mut(journal.id)?.distrust_folder();
         self.redraft(journal)?;
         self.owner().remember_held_part(journal)?;
         self.mending().catch_up(journal)

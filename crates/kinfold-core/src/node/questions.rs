@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Home, Node};
 use crate::journal::Journal;
-use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
 use crate::{
@@ -28,7 +27,8 @@ impl Node {
             let why = "this request is void: there has been a recovery or a guardian change since its link";
             return Err(Error::Refused(why.into()));
         }
-        self.remember(request)?;
+        self.home.due.insert(id);
+        self.home.keeper.guardian_mut(id)?.take_request(request)?;
         self.home.emit(Event::Asked(id));
         Ok(request.id())
     }
@@ -79,12 +79,13 @@ impl Node {
                 (_, true) => node.home.timed_yes(journal),
             };
             if let Motion::Recover(request) = &asked.motion {
-                *node.remember(request)? = answer;
+                node.home.due.insert(request.journal());
+                node.home
+                    .keeper
+                    .guardian_mut(request.journal())?
+                    .answer_request(request, answer)?;
             } else {
-                let answers = &mut node.home.keeper.record_mut(journal.id)?.guardian.answers;
-                answers.retain(|(answered, _)| *answered != question);
-                answers.drain(..answers.len().saturating_sub(APPROVALS_MAX - 1));
-                answers.push((question, yes));
+                node.home.keeper.guardian_mut(journal.id)?.answer_question(question, yes);
             }
             Ok(())
         })
@@ -245,26 +246,6 @@ impl Node {
             (None, Some((_, false))) => Answer::Declined,
             (None, None) => Answer::Open,
         })
-    }
-
-    /// Puts a request in the vault, in place of the oldest one without a yes if there is no room.
-    fn remember(&mut self, request: &Request) -> Result<&mut Answer> {
-        self.home.due.insert(request.journal());
-        let requests = &mut self.home.keeper.record_mut(request.journal())?.guardian.requests;
-        if let Some(index) = requests.iter().position(|(known, _)| known.id() == request.id()) {
-            return Ok(&mut requests[index].1);
-        }
-        if requests.len() >= REQUESTS_MAX {
-            let spare = requests
-                .iter()
-                .position(|(_, answer)| matches!(answer, Answer::Open | Answer::Declined));
-            requests.remove(spare.ok_or_else(|| {
-                Error::Refused(format!(
-                    "this guardian has approved {REQUESTS_MAX} requests already"
-                ))
-            })?);
-        }
-        Ok(&mut requests.push_mut((request.clone(), Answer::Open)).1)
     }
 
     fn check_guardian(&self, id: JournalId) -> Result<()> {

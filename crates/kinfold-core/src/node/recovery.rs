@@ -105,10 +105,7 @@ impl Node {
         self.home.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
         let request = Request::new(link, seat.clone(), self.home.keeper.secret(seat.key)?);
-        let Record { device, invited, .. } = self.home.keeper.record_mut(link.journal)?;
-        device.ready = false;
-        // A seat in the genesis, which an invitation may yet bring, can have no base.
-        device.needs_base |= invited.is_none();
+        self.home.keeper.record_mut(link.journal)?.ask_to_recover();
         let intent = Intent::Recover {
             request: request.clone(),
             threshold: link.threshold,

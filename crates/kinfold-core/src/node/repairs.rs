@@ -15,7 +15,7 @@ impl Node {
     pub(super) fn resume_repairs(&mut self) -> Result<()> {
         for Repair { journal, .. } in self.home.totals.repairs.clone() {
             if self.home.keeper.record(journal).is_ok_and(|record| !record.behind) {
-                self.home.keeper.record_mut(journal)?.behind = true;
+                self.home.keeper.record_mut(journal)?.fall_behind();
             }
         }
         let mut units = OPENING_UNITS;

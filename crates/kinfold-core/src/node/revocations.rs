@@ -51,7 +51,7 @@ impl Node {
         self.net.retry_errands(&mut self.home, journal.id);
         if revoking != before {
             self.home.keeper.keep_clock();
-            self.home.keeper.record_mut(journal.id)?.device.revoking = revoking;
+            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking);
         }
         Ok(())
     }
@@ -79,7 +79,7 @@ impl Node {
         }
         let next = if next < count { next } else { 0 };
         if next != first {
-            self.home.keeper.record_mut(journal.id)?.device.next_note = next;
+            self.home.keeper.device_mut(journal.id)?.send_notes_up_to(next);
         }
         self.net.begin_errands(&mut self.home, round, load);
         Ok(count > 0)
@@ -134,16 +134,13 @@ impl Node {
         Ok(())
     }
 
-    /// A removed phone writes no notes, so the seats that it takes from now on are left alone.
     fn revoke_own_seats(&mut self, id: JournalId) -> Result<()> {
         let record = self.home.keeper.record(id)?;
         if record.noted.is_some() {
             let seats = record.seats.clone();
             let signed = seats.into_iter().map(|seat| self.owner().revocation(id, seat));
             let signed = signed.collect::<Result<Vec<_>>>()?;
-            let record = self.home.keeper.record_mut(id)?;
-            record.revoked.extend(signed);
-            record.noted = None;
+            self.home.keeper.record_mut(id)?.revoke_own_seats(signed);
             self.home.due.insert(id);
         }
         Ok(())
@@ -172,7 +169,7 @@ impl Node {
             kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));
         }
         if kept != record.revoked {
-            self.home.keeper.record_mut(journal.id)?.revoked = kept;
+            self.home.keeper.record_mut(journal.id)?.keep_revocations(kept);
         }
         Ok(())
     }

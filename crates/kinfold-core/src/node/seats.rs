@@ -1,6 +1,6 @@
 //! A phone's own keys and seats, and what every way of taking a seat has in common.
 
-use super::home::record::{DeviceRecord, Record};
+use super::home::record::{CONTACTS_MAX, Record};
 pub(super) use super::recovery::check_not_holder;
 use super::{Home, Node};
 use crate::cards::{CardKey, SeatCard};
@@ -9,9 +9,6 @@ use crate::journal::Journal;
 use crate::limits::NAME_BYTES_MAX;
 use crate::roster::Seat;
 use crate::{Card, Contact, Error, IdentityId, JournalId, PeerKey, Phase, Result, Role, SeatKey};
-
-/// The most contacts that a token can bring.
-const CONTACTS_MAX: usize = 32;
 
 impl Node {
     /// The key with which this phone authenticates its links.
@@ -43,7 +40,7 @@ impl Node {
     pub(super) fn new_seat(&mut self, id: JournalId) -> Result<Seat> {
         self.home.keeper.check_fit_for_seats()?;
         let key = self.home.keeper.new_secret(&mut self.home.rng);
-        self.home.keeper.record_mut(id)?.seats.push(key);
+        self.home.keeper.record_mut(id)?.add_seat(key);
         self.seat(id, key)
     }
 
@@ -111,37 +108,13 @@ impl Node {
         let is_seated = self.with(id, |node, journal| {
             Ok(node.home.keeper.record(id)?.seat_in(&journal.epoch).is_some())
         })?;
-        // Anyone who has seen a token can write another. So a token says whose journal this is only
-        // to a phone that has no key in it yet, and only until the journal itself does.
         let record = self.home.keeper.record_mut(id)?;
-        if record.seats.is_empty() {
-            (record.owner, record.renamed) = (owner.into(), (0, 0));
-        }
-        if card_key.is_some() && !(is_seated && record.card_key.is_some()) {
-            record.card_key.clone_from(card_key);
-        }
-        record.cards = 0;
-        record.identity = record.identity.or(identity);
-        record.contacts.retain(|known| contacts.iter().all(|contact| contact.key != known.key));
-        record.contacts.splice(..0, contacts.iter().cloned());
-        record.contacts.truncate(CONTACTS_MAX);
+        record.learn_from_token(owner, identity, contacts, card_key, is_seated);
         Ok(())
     }
 
     pub(super) fn await_seat(&mut self, id: JournalId, role: Role, seat: SeatKey) -> Result<()> {
-        let record = self.home.keeper.record_mut(id)?;
-        if std::mem::take(&mut record.retired) {
-            record.role = role;
-            // Its saves count as unsafe until they are settled, dismissed or known to be lost.
-            let DeviceRecord { needs_base, written, orphaned, unsure, .. } =
-                std::mem::take(&mut record.device);
-            let (written, orphaned) =
-                if role == Role::Device { (written, orphaned) } else { Default::default() };
-            record.device =
-                DeviceRecord { needs_base, written, orphaned, unsure, ..DeviceRecord::default() };
-        }
-        (record.unseated, record.invited) = (Some(seat), None);
-        record.guardian.notice = None;
+        self.home.keeper.record_mut(id)?.await_seat(role, seat);
         if role == Role::Device {
             self.become_own(id)?;
             self.forget_invitations()?;
@@ -212,7 +185,7 @@ impl Node {
         for id in self.home.journals() {
             let record = self.home.keeper.record(id)?;
             if record.role != Role::Device && record.invited.is_some() {
-                self.home.keeper.record_mut(id)?.invited = None;
+                self.home.keeper.record_mut(id)?.forget_invitation();
             }
         }
         Ok(())
@@ -233,9 +206,7 @@ impl Node {
         let old = self.home.own()?;
         self.seal_own()?;
         self.home.refuse_all(why);
-        let record = self.home.keeper.record_mut(old)?;
-        record.founding = None;
-        record.retire();
+        self.home.keeper.record_mut(old)?.abandon();
         (self.state.reader, self.state.indexing) = Default::default();
         self.home.keeper.own_mut().journal = None;
         self.home.emit(crate::Event::Changed(None));

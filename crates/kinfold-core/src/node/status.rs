@@ -103,7 +103,7 @@ impl Node {
                 if !whole || !node.heard(journal.id).has_drained {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }
-                node.home.keeper.record_mut(journal.id)?.device.needs_base = false;
+                node.home.keeper.device_mut(journal.id)?.do_without_base();
             }
             if device {
                 node.owner().check_readable(journal)?;

@@ -296,8 +296,7 @@ impl Node {
 
     fn drop_successor(&mut self, id: JournalId) -> Result<()> {
         self.leave_own("the successor could not be made")?;
-        // It wrote only copies, so none is a lost save.
-        self.home.keeper.record_mut(id)?.device = Default::default();
+        self.home.keeper.record_mut(id)?.drop_copies();
         self.with(id, |node, journal| {
             match node.home.is_repairing(id) || journal.root.number == 0 {
                 true => Ok(()),

@@ -149,7 +149,7 @@ impl Home {
     /// Makes a journal again while the phone is at work on it.
     pub(super) fn renumber(&mut self, journal: &mut Journal) -> Result<()> {
         if self.keeper.record(journal.id).is_ok() {
-            self.keeper.record_mut(journal.id)?.behind = true;
+            self.keeper.record_mut(journal.id)?.fall_behind();
         }
         // Their transfers go by places, which the repair numbers anew.
         self.want(journal.id, Want::CloseLinks);

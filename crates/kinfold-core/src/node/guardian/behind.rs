@@ -58,16 +58,7 @@ impl Guardian<'_> {
     /// Notes that a holder has got the seat that it waited for.
     pub(in crate::node) fn begin_seat(&mut self, journal: &Journal, fresh: SeatKey) -> Result<()> {
         let is_whole = self.holds_all_vouched(journal)?;
-        let record = self.home.keeper.record_mut(journal.id)?;
-        let guardian = &mut record.guardian;
-        guardian.free_at_s = None;
-        if !is_whole {
-            // The fresh seat has vouched for nothing. The others may still owe closings, which
-            // they can give only if all that they vouched for comes back.
-            guardian.earlier.seats =
-                record.seats.iter().copied().filter(|it| *it != fresh).collect();
-            guardian.earlier.held.append(&mut guardian.held);
-        }
+        self.home.keeper.record_mut(journal.id)?.begin_holders_seat(fresh, is_whole);
         Ok(())
     }
 }

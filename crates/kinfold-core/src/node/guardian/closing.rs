@@ -28,7 +28,7 @@ impl Guardian<'_> {
                 self.close_epoch(journal, &epoch, won)?;
                 owes = self.home.keeper.record(journal.id)?.guardian.next_closing <= number;
             } else if !owes {
-                self.home.keeper.record_mut(journal.id)?.guardian.next_closing = number + 1;
+                self.home.keeper.guardian_mut(journal.id)?.pass_over_epoch(number);
             }
         }
         Ok(())
@@ -86,15 +86,8 @@ impl Guardian<'_> {
         };
         let statement = self.home.say(journal, me.1, epoch.number, body)?;
         let late_closings = self.closings_still_needed(journal)?;
-        let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
-        guardian.held = heads;
-        if !guardian.earlier.seats.contains(&me.1) {
-            // Its earlier seats close only epochs before this one.
-            guardian.earlier = Default::default();
-        }
-        guardian.next_closing = epoch.number + 1;
-        (guardian.closing, guardian.late_closings) = (Some(statement), late_closings);
-        guardian.vote.take_if(|vote| vote.epoch < journal.epoch.number);
+        let guardian = self.home.keeper.guardian_mut(journal.id)?;
+        guardian.close_epoch(statement, heads, late_closings, journal.epoch.number);
         Ok(())
     }
 

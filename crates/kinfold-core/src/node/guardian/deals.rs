@@ -5,7 +5,6 @@ use crate::eligibility::{Aside, Readiness};
 use crate::journal::{Journal, Poll};
 use crate::limits::DEAL_PATIENCE_S;
 use crate::node::Guardian;
-use crate::node::home::record::HeldDeal;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Result, SeatKey};
@@ -95,9 +94,7 @@ impl Guardian<'_> {
             Some(held) => held.until_s,
             None => {
                 let until_s = self.home.end_of_wait(DEAL_PATIENCE_S);
-                let held = &mut self.home.keeper.record_mut(journal.id)?.guardian.held_deals;
-                held.retain(|it| it.epoch == epoch);
-                held.push(HeldDeal { epoch, proposal: name, until_s });
+                self.home.keeper.guardian_mut(journal.id)?.hold_deal(epoch, name, until_s);
                 until_s
             }
         };

@@ -81,7 +81,7 @@ impl Guardian<'_> {
         let seats = &self.home.keeper.record(journal.id)?.seats;
         let others = closings.iter().filter(|closing| !seats.contains(&closing.author)).count();
         if epoch + 1 < journal.epoch.number || others + circle.quorum() > circle.guardians.len() {
-            self.home.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+            self.home.keeper.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
             self.home.keeper.set_grounds(journal.id, None);
         }
         Ok(())

@@ -7,7 +7,7 @@ use crate::journal::{Journal, Kept};
 use crate::limits::GRACE_S;
 use crate::node::Guardian;
 use crate::node::home::heard::Want;
-use crate::node::home::record::{GuardianRecord, Notice, Record};
+use crate::node::home::record::{Notice, Record};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Seat;
 use crate::{Error, JournalId, Result, Role};
@@ -36,7 +36,7 @@ impl Guardian<'_> {
             (None | Some(Notice::Keeps), true) => Notice::Drops,
             (Some(_), true) => Notice::DropsNow,
         };
-        self.home.keeper.record_mut(id)?.guardian.notice = Some(notice);
+        self.home.keeper.guardian_mut(id)?.give_notice(notice);
         self.home.due.insert(id);
         Ok(())
     }
@@ -46,12 +46,8 @@ impl Guardian<'_> {
             return Ok(());
         }
         let record = self.home.keeper.record_mut(journal.id)?;
-        record.retire();
-        (record.unseated, record.contacts) = (None, Vec::new());
-        record.guardian = GuardianRecord::default();
+        record.be_relieved();
         if record.role != Role::Device {
-            // Only the commits stay, so this phone can no longer show the view that it showed.
-            record.behind = true;
             if journal.root.number != 0 {
                 self.keep_only_commits(journal)?;
             }
@@ -160,7 +156,7 @@ impl Guardian<'_> {
         let due_s = (journal.taken_over_count(&mut self.home.rows)? >= journal.epoch.quorum())
             .then(|| free_at_s.unwrap_or(self.home.end_of_wait(GRACE_S)));
         if due_s != free_at_s {
-            self.home.keeper.record_mut(journal.id)?.guardian.free_at_s = due_s;
+            self.home.keeper.guardian_mut(journal.id)?.wait_for_relief(due_s);
         }
         Ok(due_s.is_some_and(|at_s| self.heard.wait_until(self.home, at_s)))
     }

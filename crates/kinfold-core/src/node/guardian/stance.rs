@@ -48,12 +48,12 @@ impl Guardian<'_> {
             resigned_until_s: guardian.notice.map(Notice::until_s),
         };
         if guardian.stance.is_some() || stance != Stance::default() {
-            let hash = Some(Hash::of("kinfold 1 stance", &(me.1, &stance)));
-            if hash != guardian.stance {
+            let hash = Hash::of("kinfold 1 stance", &(me.1, &stance));
+            if Some(hash) != guardian.stance {
                 let is_open = stance.requests.iter().any(|(_, said)| said.is_none());
                 let drops = guardian.notice == Some(Notice::Drops);
                 self.home.say(journal, me.1, 0, Body::Stance(stance))?;
-                self.home.keeper.record_mut(id)?.guardian.stance = hash;
+                self.home.keeper.guardian_mut(id)?.publish_stance(hash);
                 if drops || (is_open && journal.epoch.circle.wait_s > 0) {
                     self.speak_up(id)?;
                 }
@@ -66,7 +66,7 @@ impl Guardian<'_> {
     fn speak_up(&mut self, id: JournalId) -> Result<()> {
         if self.home.keeper.record(id)?.guardian.unheard_until_s.is_some() {
             let until_s = self.home.end_of_wait(MAILBOX_PATIENCE_S);
-            self.home.keeper.record_mut(id)?.guardian.unheard_until_s = Some(until_s);
+            self.home.keeper.guardian_mut(id)?.wait_to_be_heard(Some(until_s));
         }
         self.heard.want(self.home, Want::AskAgain);
         Ok(())
@@ -85,7 +85,7 @@ impl Guardian<'_> {
             self.heard.want(self.home, Want::SharedPeer);
         }
         if unheard != before {
-            self.home.keeper.record_mut(id)?.guardian.unheard_until_s = unheard;
+            self.home.keeper.guardian_mut(id)?.wait_to_be_heard(unheard);
         }
         Ok(unheard.is_none()
             || (self.heard.wait_until(self.home, until_s) && self.heard.has_fetched))
@@ -100,8 +100,7 @@ impl Guardian<'_> {
             && self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
         {
             let timed = self.home.timed_yes(journal);
-            let requests = self.home.keeper.record_mut(journal.id)?.guardian.requests.iter_mut();
-            requests.filter(|asked| is_untimed(asked)).for_each(|(_, answer)| *answer = timed);
+            self.home.keeper.guardian_mut(journal.id)?.time_yeses(is_untimed, timed);
             self.home.due.insert(journal.id);
         }
         Ok(())
@@ -127,8 +126,7 @@ impl Guardian<'_> {
         if let Some(held) =
             journal.heads_to_close(&mut self.home.rows, &owed, &closings, &guardian.held)?
         {
-            let guardian = &mut self.home.keeper.record_mut(journal.id)?.guardian;
-            (guardian.taken_over, guardian.held) = (journal.epoch.dealt, held);
+            self.home.keeper.guardian_mut(journal.id)?.take_over(journal.epoch.dealt, held);
             self.home.vouch_for_handovers(journal)?;
         }
         Ok(())
@@ -169,7 +167,7 @@ impl Guardian<'_> {
             }
         }
         if requests != self.home.keeper.record(journal.id)?.guardian.requests {
-            self.home.keeper.record_mut(journal.id)?.guardian.requests = requests;
+            self.home.keeper.guardian_mut(journal.id)?.age_requests(requests);
         }
         Ok(())
     }

@@ -55,7 +55,7 @@ impl Guardian<'_> {
         });
         if (&approved, vote) != (&before.0, before.1) {
             let statement = self.home.say(journal, seat, number, Body::Vote { approved, vote })?;
-            self.home.keeper.record_mut(journal.id)?.guardian.vote = Some(statement);
+            self.home.keeper.guardian_mut(journal.id)?.cast_vote(statement);
         }
         match decision {
             // What arrives after its closing counts only once the commit exists, wakes from now.

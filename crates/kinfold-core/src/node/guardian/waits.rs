@@ -139,7 +139,7 @@ impl Guardian<'_> {
             asked = (!ids.is_empty()).then(|| Hash::of("kinfold 1 questions", &ids));
         }
         if asked != self.home.keeper.record(journal.id)?.guardian.told {
-            self.home.keeper.record_mut(journal.id)?.guardian.told = asked;
+            self.home.keeper.guardian_mut(journal.id)?.tell_of_questions(asked);
             self.home.emit(Event::Asked(journal.id));
         }
         Ok(())

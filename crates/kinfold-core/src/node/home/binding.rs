@@ -23,7 +23,7 @@ use self::eras::Reached;
 pub(in crate::node) use self::landmarks::Landmarks;
 use self::log::unreadable;
 pub(in crate::node) use self::moving::{Asking, Moving, Packed};
-use super::record::{Grounds, Own, Record};
+use super::record::{DeviceRecord, Grounds, GuardianRecord, Own, Record};
 use super::seal_keys::Given;
 use crate::clock::Clock;
 use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
@@ -537,6 +537,14 @@ impl Keeper {
         self.has_followed = false;
         self.well_noted.remove(&id);
         self.change_record(id)
+    }
+
+    pub fn guardian_mut(&mut self, id: JournalId) -> Result<&mut GuardianRecord> {
+        self.record_mut(id).map(Record::guardian_mut)
+    }
+
+    pub fn device_mut(&mut self, id: JournalId) -> Result<&mut DeviceRecord> {
+        self.record_mut(id).map(Record::device_mut)
     }
 
     fn change_record(&mut self, id: JournalId) -> Result<&mut Record> {

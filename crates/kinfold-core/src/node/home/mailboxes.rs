@@ -22,17 +22,14 @@ impl Home {
         if self.keeper.record(id).is_ok_and(|it| it.home != home)
             && let Ok(record) = self.keeper.record_mut(id)
         {
-            for added in [&mut record.mailboxes, &mut record.reached] {
-                added.retain(|relay| home.has(relay.key) || !record.home.has(relay.key));
-            }
-            record.home = home;
+            record.move_home(home);
         }
     }
 
     pub fn set_home(&mut self, id: JournalId, home: JournalHome) -> Result<()> {
         let home = home.under_list(id, &self.config);
         if home != self.keeper.record(id)?.home {
-            self.keeper.record_mut(id)?.home = home;
+            self.keeper.record_mut(id)?.choose_home(home);
         }
         Ok(())
     }

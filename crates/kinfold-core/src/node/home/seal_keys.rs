@@ -88,9 +88,8 @@ impl Home {
                 && !matches!(first.state, OperationState::Committed(_))
         });
         nonce.0[0] = nonce.0[0] & !KEEP | if is_open { KEEP } else { 0 };
-        let rounds = &mut self.keeper.record_mut(journal.id)?.device.challenges;
-        rounds.insert(0, round(*nonce));
-        rounds.truncate(SEAL_CHALLENGES_MAX + extra_keys(round(*nonce)));
+        let rounds_max = SEAL_CHALLENGES_MAX + extra_keys(round(*nonce));
+        self.keeper.device_mut(journal.id)?.ask_for_seal_keys(round(*nonce), rounds_max);
         Ok(())
     }
 

@@ -141,7 +141,7 @@ impl Home {
             let is_noted = self.keeper.record(journal.id)?.guardian.handed.contains(&dealt);
             let is_awaited = dealt == journal.epoch.dealt && self.awaits_handovers(journal)?;
             if handed.is_quorum && !is_noted {
-                self.keeper.record_mut(journal.id)?.guardian.handed.push(dealt);
+                self.keeper.guardian_mut(journal.id)?.vouch_for_handovers(dealt);
             }
             handed.is_quorum |= is_noted || is_awaited;
             named.push(handed);

@@ -10,8 +10,7 @@ mod model;
 use serde::{Deserialize, Serialize};
 
 use super::Home;
-use super::record::{DeviceRecord, Record};
-use crate::{Hash, Head, Key, LogId};
+use crate::{Head, LogId};
 
 /// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined, and
 /// only the clock tells their writes from a snapshot's. Each takes about 18 bytes, which a delete
@@ -135,35 +134,4 @@ impl Home {
     pub fn imprint(&self, saved_s: u64) -> Imprint {
         Imprint { sitting: Sitting(self.rng.name()), saved_s }
     }
-}
-
-impl Record {
-    /// Notes a `write` of this device, and forgets those that it can no longer lose.
-    pub fn note_write(&mut self, write: Stretch, context: &str, name: &str) {
-        let mut list = std::mem::take(&mut self.device.at_risk);
-        list.retain(|(it, _)| {
-            (it.log == write.log || self.device.saves().any(|tip| tip.log == it.log))
-                && !self.shown.iter().any(|head| head.log == it.log && head.seq >= it.last)
-        });
-        add(&mut list, (write, key_bit(context, name)), SITTINGS_MAX);
-        self.device.at_risk = list;
-    }
-}
-
-impl DeviceRecord {
-    /// Its unsettled writes of `key` up to a position of one of its logs. Of those that an earlier
-    /// release made, it knows no more than that position.
-    pub fn writes_up_to(&self, end @ (log, last): (LogId, u64), key: &Key) -> Vec<Stretch> {
-        let (bit, mut writes) = (key_bit(&key.context, &key.name), vec![Stretch::up_to(end)]);
-        for &(it, keys) in &self.at_risk {
-            if it.log == log && it.first <= last && keys & bit != 0 {
-                writes.push(Stretch { last: last.min(it.last), ..it });
-            }
-        }
-        writes
-    }
-}
-
-fn key_bit(context: &str, name: &str) -> u64 {
-    1 << (Hash::of("kinfold 1 key bit", &(context, name)).short() % u64::from(u64::BITS))
 }

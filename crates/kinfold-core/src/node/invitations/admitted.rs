@@ -135,7 +135,7 @@ impl Home {
                 dates.push((seat.key, self.date_of(journal, &admitted)?));
             }
         }
-        self.keeper.record_mut(journal.id)?.device.invited = dates;
+        self.keeper.device_mut(journal.id)?.date_invitations(dates);
         Ok(())
     }
 
@@ -170,7 +170,8 @@ impl Home {
             return Ok(since);
         }
         let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
-        Ok(*self.keeper.record_mut(journal.id)?.device.dates_since.insert(now))
+        self.keeper.device_mut(journal.id)?.begin_dates(now);
+        Ok(now)
     }
 
     fn date_of(&mut self, journal: &Journal, admitted: &Admitted) -> Result<Moment> {

@@ -37,9 +37,9 @@ impl Guardian {
         let stance = journal.stances(&mut node.home.rows)?.into_iter().find(|(by, _)| *by == me.1);
         Ok(node.home.open_share(journal.id, &deal, me).map(|share| Self {
             share,
-            vote: record.guardian.vote,
+            vote: record.guardian.vote.clone(),
             stance: stance.map(|(_, stance)| stance).unwrap_or_default(),
-            vouched: record.guardian.held,
+            vouched: record.guardian.held.clone(),
             open: record.guardian.next_closing,
         }))
     }

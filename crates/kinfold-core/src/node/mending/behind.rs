@@ -24,7 +24,7 @@ impl Mending<'_> {
         if !has_caught_up {
             return Ok(());
         }
-        self.home.keeper.record_mut(journal.id)?.behind = false;
+        self.home.keeper.record_mut(journal.id)?.catch_up();
         guardian(self.home, self.net, journal.id).forget_pending(journal)?;
         guardian(self.home, self.net, journal.id).restore_vote(journal)?;
         self.home.emit(Event::Settled(journal.id));
@@ -42,7 +42,7 @@ impl Mending<'_> {
             return Ok(false);
         }
         if journal.root.chain > record.chain {
-            self.home.keeper.record_mut(journal.id)?.chain = journal.root.chain;
+            self.home.keeper.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
         }
         Ok(true)
     }
@@ -94,9 +94,8 @@ impl Mending<'_> {
             && missing.iter().all(|head| head.log.lane == Lane::Bulk && waits(head))
             && self.home.parked(journal.id)?.is_empty();
         if (unsure, awaits_large) != (device.unsure, device.awaits_large) {
-            let device = &mut self.home.keeper.record_mut(journal.id)?.device;
             let was_refusing = device.unsure && !device.awaits_large;
-            (device.unsure, device.awaits_large) = (unsure, awaits_large);
+            self.home.keeper.device_mut(journal.id)?.review_missing(unsure, awaits_large);
             self.home.emit(Event::Settled(journal.id));
             if was_refusing {
                 self.home.emit(Event::Changed(None));

@@ -33,7 +33,7 @@ impl Mending<'_> {
         let keys = journal.key(Table::DataKey);
         match self.home.rows.first_bytes(&keys, &keys.clone().end())? {
             Some((_, key)) if !self.home.opens_key(journal.id, &key) => {
-                self.home.keeper.record_mut(journal.id)?.behind = true;
+                self.home.keeper.record_mut(journal.id)?.fall_behind();
                 self.home.make_again(journal)
             }
             _ => Ok(()),

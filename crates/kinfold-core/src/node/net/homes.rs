@@ -5,7 +5,6 @@ use super::outcome::Standing;
 use super::{Net, Topic};
 use crate::node::Home;
 use crate::node::home::mailboxes::MAILBOXES_MAX;
-use crate::token::Certainty;
 use crate::wire::{DeviceUse, Gap};
 use crate::{Cause, JournalId, PeerKey, Result};
 
@@ -20,7 +19,7 @@ impl Net {
                 .any(|it| it.reader.peer == key && is_in_use(it) && it.device == DeviceUse::Seen)
         };
         if guess.confirmed_by(confirms) > guess.certainty {
-            home.keeper.record_mut(id)?.home.certainty = Certainty::Sure;
+            home.keeper.record_mut(id)?.confirm_home();
         }
         self.keep_devices_mailboxes(home, id)
     }
@@ -36,7 +35,7 @@ impl Net {
                 && record.mailboxes.iter().all(|it| it.key != key)
                 && let Some(relay) = home.listed_mailboxes(id).into_iter().find(|it| it.key == key)
             {
-                home.keeper.record_mut(id)?.mailboxes.push(relay);
+                home.keeper.record_mut(id)?.keep_mailbox(relay);
             }
         }
         Ok(())

@@ -63,7 +63,7 @@ impl Net {
             kept.extend((!kept.contains(relay)).then(|| relay.clone()));
         }
         if kept != record.mailboxes {
-            home.keeper.record_mut(id)?.mailboxes = kept;
+            home.keeper.record_mut(id)?.learn_mailboxes(kept);
             self.pick_mailboxes_again(home, id);
         }
         Ok(())
@@ -100,7 +100,7 @@ impl Net {
         }
         if !is_full(&reached) || listed.contains(&relay) {
             reached.push(relay);
-            home.keeper.record_mut(id)?.reached = reached;
+            home.keeper.record_mut(id)?.note_reached(reached);
         }
         Ok(())
     }

@@ -205,7 +205,7 @@ impl Owner<'_> {
         let reach = Reach::of(pass.copied.as_ref(), former, &mut self.home.rows)?;
         let done = work(&mut Copying { owner: self, former, successor, pass, reach });
         let last = pass.tips.keys().map(|(stream, _)| *stream).fold(pass.stream, u32::max);
-        self.home.keeper.record_mut(successor.id)?.device.stream = last;
+        self.home.keeper.device_mut(successor.id)?.turn_to_stream(last);
         self.seal(successor).and(done)
     }
 }
@@ -504,7 +504,7 @@ impl Copying<'_, '_> {
         parents: Vec<Head>,
     ) -> Result<Head> {
         if self.owner.home.keeper.record(self.successor.id)?.device.stream != stream {
-            self.owner.home.keeper.record_mut(self.successor.id)?.device.stream = stream;
+            self.owner.home.keeper.device_mut(self.successor.id)?.turn_to_stream(stream);
         }
         // A parent must be stored, and the last log's run may still wait for its signature.
         if self.pass.last_log.replace(log) != Some(log) {

@@ -169,8 +169,7 @@ impl Owner<'_> {
                 own && journal.closure(&mut self.home.rows, place)?.based >= device.joined.max(1);
         }
         if ready && !self.has_base_in_doubt(journal)? {
-            let record = &mut self.home.keeper.record_mut(journal.id)?.device;
-            (record.ready, record.needs_base, record.wants_challenge) = (true, false, true);
+            self.home.keeper.device_mut(journal.id)?.become_ready();
             self.home.expect_no_answers(journal)?;
             self.home.bind_view(journal)?;
             self.home.emit(crate::Event::Changed(None));
@@ -198,7 +197,7 @@ impl Owner<'_> {
         let written: Vec<_> =
             record.device.written.iter().copied().filter(|head| !done(head)).collect();
         if written != record.device.written {
-            self.home.keeper.record_mut(journal.id)?.device.written = written;
+            self.home.keeper.device_mut(journal.id)?.review_logs(written);
             self.home.emit(crate::Event::Settled(journal.id));
         }
         if acknowledged {

@@ -154,7 +154,7 @@ impl From<Binding> for binding::Binding {
 
 impl From<Record> for record::Record {
     fn from(old: Record) -> Self {
-        Self {
+        Self::inherited(record::RecordFields {
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
@@ -176,16 +176,16 @@ impl From<Record> for record::Record {
             chain: old.chain,
             shown: old.shown,
             behind: old.behind,
-            guardian: with_waits_restarted(old.guardian.into()),
-            device: old.device.into(),
-            ..Self::new(old.role)
-        }
+            guardian: record::GuardianRecord::inherited(with_waits_restarted(old.guardian.into())),
+            device: record::DeviceRecord::inherited(old.device.into()),
+            ..record::RecordFields::new(old.role)
+        })
     }
 }
 
 /// 0.5.0 stored the ends of waits as wall times, and the clock may be wrong at the upgrade. A wait
 /// may grow, and must never shrink.
-fn with_waits_restarted(mut guardian: record::GuardianRecord) -> record::GuardianRecord {
+fn with_waits_restarted(mut guardian: record::GuardianFields) -> record::GuardianFields {
     for (_, answer) in &mut guardian.requests {
         if let crate::Answer::Waiting(until_s) = answer {
             *until_s = UNTIMED;
@@ -196,7 +196,7 @@ fn with_waits_restarted(mut guardian: record::GuardianRecord) -> record::Guardia
     guardian
 }
 
-impl From<GuardianRecord> for record::GuardianRecord {
+impl From<GuardianRecord> for record::GuardianFields {
     fn from(old: GuardianRecord) -> Self {
         Self {
             held: old.held,
@@ -225,7 +225,7 @@ impl From<Answer> for crate::Answer {
     }
 }
 
-impl From<DeviceRecord> for record::DeviceRecord {
+impl From<DeviceRecord> for record::DeviceFields {
     fn from(old: DeviceRecord) -> Self {
         // Steady time starts at the wall time.
         let moment = |wall_s| record::Moment { wall_s, steady_s: wall_s };

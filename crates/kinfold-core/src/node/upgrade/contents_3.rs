@@ -108,7 +108,7 @@ struct DeviceRecord {
 
 impl From<Record> for record::Record {
     fn from(old: Record) -> Self {
-        Self {
+        Self::inherited(record::RecordFields {
             owner: old.owner,
             identity: old.identity,
             contacts: old.contacts,
@@ -131,14 +131,14 @@ impl From<Record> for record::Record {
             chain: old.chain,
             shown: old.shown,
             behind: old.behind,
-            guardian: old.guardian.into(),
-            device: old.device.into(),
-            ..Self::new(old.role)
-        }
+            guardian: record::GuardianRecord::inherited(old.guardian.into()),
+            device: record::DeviceRecord::inherited(old.device.into()),
+            ..record::RecordFields::new(old.role)
+        })
     }
 }
 
-impl From<DeviceRecord> for record::DeviceRecord {
+impl From<DeviceRecord> for record::DeviceFields {
     fn from(old: DeviceRecord) -> Self {
         Self {
             ready: old.ready,

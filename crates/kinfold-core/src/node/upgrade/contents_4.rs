@@ -202,7 +202,7 @@ impl From<Record> for record::Record {
         let is_shared =
             |it: &&Contact| !old.fallbacks.contains(&it.key) && !old.delisted.contains(&it.key);
         let listed = old.also_shared.iter().map(|&key| Contact { key, address: None });
-        Self {
+        Self::inherited(record::RecordFields {
             home: JournalHome::guess(old.mailboxes.iter().filter(is_shared).cloned().chain(listed)),
             owner: old.owner,
             identity: old.identity,
@@ -229,14 +229,14 @@ impl From<Record> for record::Record {
             shown: old.shown,
             behind: old.behind,
             revoked: old.revoked,
-            guardian: old.guardian.into(),
-            device: old.device.into(),
-            ..Self::new(old.role)
-        }
+            guardian: record::GuardianRecord::inherited(old.guardian.into()),
+            device: record::DeviceRecord::inherited(old.device.into()),
+            ..record::RecordFields::new(old.role)
+        })
     }
 }
 
-impl From<GuardianRecord> for record::GuardianRecord {
+impl From<GuardianRecord> for record::GuardianFields {
     fn from(old: GuardianRecord) -> Self {
         Self {
             held: old.held,
@@ -257,7 +257,7 @@ impl From<GuardianRecord> for record::GuardianRecord {
     }
 }
 
-impl From<DeviceRecord> for record::DeviceRecord {
+impl From<DeviceRecord> for record::DeviceFields {
     fn from(old: DeviceRecord) -> Self {
         Self {
             ready: old.ready,

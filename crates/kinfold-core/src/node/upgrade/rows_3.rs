@@ -17,8 +17,10 @@ pub(in crate::node) fn upgrade_waits(home: &mut Home, journal: &Journal) -> Resu
     // Guardians may have approved the end of a wait that is over, so a cancel of it is late.
     let waiting = journal.root.compactions.waiting.iter();
     let over = waiting.filter(|it| it.left_s(home.steady_s()) == 0).map(|it| it.epoch).max();
-    if over.is_some() && home.device(journal).is_some() {
-        home.keeper.record_mut(journal.id)?.device.consenting.signed_up_to = over;
+    if let Some(last) = over
+        && home.device(journal).is_some()
+    {
+        home.keeper.device_mut(journal.id)?.presume_consent(last);
     }
     Ok(())
 }

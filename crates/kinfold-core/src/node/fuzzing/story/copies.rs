@@ -22,7 +22,7 @@ fn copies_of_one_save_show_once_and_what_replaces_the_original_replaces_them() -
         let dismissed: &[(LogId, u64)] = &[(original.log, original.seq)];
         let plain = encode(&("", "note", 1u8, &b"text"[..], 0u8, dismissed, original));
         copies.push(stage.node(OWNER).with(id, |node, journal| {
-            node.home.keeper.record_mut(id)?.device.take_unused_stream();
+            node.home.keeper.device_mut(id)?.take_unused_stream();
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)
         })?);
     }

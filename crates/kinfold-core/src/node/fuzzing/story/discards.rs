@@ -74,7 +74,7 @@ impl Stage {
 
     fn upgrade_owner(&mut self) -> Result<()> {
         let id = self.story.journal;
-        self.node(OWNER).home.keeper.record_mut(id)?.device.has_old_discards = true;
+        self.node(OWNER).home.keeper.device_mut(id)?.forge().has_old_discards = true;
         self.wake_all_but_the_tablet()
     }
 
@@ -110,7 +110,7 @@ fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> R
             let plain = encode(&("", key, 1u8, &b"mine"[..], 0u8));
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.home.keeper.record_mut(id)?.device.has_old_discards = true;
+        node.home.keeper.device_mut(id)?.forge().has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;
@@ -143,7 +143,7 @@ fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()
             };
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.home.keeper.record_mut(id)?.device.has_old_discards = true;
+        node.home.keeper.device_mut(id)?.forge().has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;

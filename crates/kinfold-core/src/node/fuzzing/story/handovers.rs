@@ -15,7 +15,7 @@ impl Stage {
         for phone in 0..NEW_PHONE {
             if self.node(phone).home.keeper.record(id).is_ok() {
                 self.drop_handovers(phone)?;
-                self.node(phone).home.keeper.record_mut(id)?.guardian.handed.clear();
+                self.node(phone).home.keeper.guardian_mut(id)?.forge().handed.clear();
                 self.node(phone).with(id, |node, journal| {
                     let tables = [Table::Handovers, Table::HandedOver, Table::HandoversAwaited];
                     tables.into_iter().try_for_each(|it| node.home.rows.delete(&journal.key(it)))
@@ -193,7 +193,7 @@ fn recovered_without_handovers(have_held_them: bool) -> Result<Stage> {
     let id = stage.story.journal;
     for &guardian in &GUARDIANS[2..] {
         stage.drop_handovers(guardian)?;
-        let noted = &mut stage.node(guardian).home.keeper.record_mut(id)?.guardian.handed;
+        let noted = &mut stage.node(guardian).home.keeper.guardian_mut(id)?.forge().handed;
         noted.retain(|_| have_held_them);
     }
     stage.wipe_relay();
@@ -237,7 +237,7 @@ fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<
     let (id, guardian) = (stage.story.journal, GUARDIANS[2]);
     stage.drop_handovers(guardian)?;
     stage.wipe_relay();
-    stage.node(guardian).home.keeper.record_mut(id)?.guardian.taken_over = 0;
+    stage.node(guardian).home.keeper.guardian_mut(id)?.forge().taken_over = 0;
     for (first, has_taken_over) in [(guardian, false), (GUARDIANS[0], true)] {
         [first, guardian].into_iter().try_for_each(|phone| stage.wake(&[phone, RELAY]))?;
         let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
@@ -253,7 +253,7 @@ fn a_guardian_needs_no_handovers_of_a_deal_with_an_old_closing_but_of_the_next()
     for is_old in [true, false] {
         stage.drop_handovers(guardian)?;
         stage.wipe_relay();
-        stage.node(guardian).home.keeper.record_mut(id)?.guardian.taken_over = 0;
+        stage.node(guardian).home.keeper.guardian_mut(id)?.forge().taken_over = 0;
         if is_old {
             stage.age_a_closing(guardian)?;
         }
@@ -283,7 +283,7 @@ fn a_recovery_waits_for_an_earlier_deals_handovers_that_its_guardians_never_had(
             }
             journal.dirty = true;
             rows.put(&journal.key(Table::Shelf).number(section.0), &shelf)?;
-            node.home.keeper.record_mut(id).map(|it| it.guardian.handed.retain(|it| *it > first))
+            node.home.keeper.guardian_mut(id).map(|it| it.forge().handed.retain(|it| *it > first))
         })?;
     }
     stage.wipe_relay();

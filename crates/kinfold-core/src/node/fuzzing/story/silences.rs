@@ -16,7 +16,7 @@ fn a_silence_outlasts_the_upgrade_unless_no_answer_could_be_checked() -> Result<
         assert_eq!(stage.node(OWNER).health()?.recoverable, Some(true));
         let (id, node) = (stage.story.journal, stage.node(OWNER));
         let lost = node.with(id, |_, journal| Ok(journal.epoch.circle.guardians[0].key))?;
-        let device = &mut node.home.keeper.record_mut(id)?.device;
+        let device = node.home.keeper.device_mut(id)?.forge();
         device.setting = None;
         device.challenged.wall_s += u64::from(!could_check);
         device.challenges.retain(|_| could_check);

@@ -310,7 +310,7 @@ impl Keeper {
         let Moving::Locked { answers, packed, .. } = self.moving().clone() else { return Ok(()) };
         let (unbound, mut bound) = packed.unlock(key)?;
         for (id, mailboxes) in packed.mailboxes {
-            bound.records.entry(id).and_modify(|record| record.mailboxes = mailboxes);
+            bound.records.entry(id).and_modify(|record| record.learn_mailboxes(mailboxes));
         }
         self.arrive(&answers, unbound, &bound, now)
     }

@@ -3,7 +3,6 @@
 //! None of them touches a seat, a key or a closing. So their commit need not look at any other record.
 
 use super::Keeper;
-use crate::node::home::record::advance;
 use crate::node::home::stretches::Stretch;
 use crate::{Head, JournalId, Result};
 
@@ -15,29 +14,24 @@ impl Keeper {
 
     /// Notes the new tip of one of this device's logs.
     pub fn note_written(&mut self, id: JournalId, tip: Head) -> Result<()> {
-        self.change_record(id).map(|record| advance(&mut record.device.written, &[tip]))
+        self.change_record(id).map(|record| record.device_mut().extend_log(tip))
     }
 
     /// Returns the version for a statement that is made with this `chain` of commits.
     pub fn note_statement(&mut self, id: JournalId, chain: u64) -> Result<u64> {
         self.note_binding();
-        let record = self.change_record(id)?;
-        record.chain = chain;
-        // It will not act without the commits that it holds now, so their votes bind no more.
-        record.guardian.vote.take_if(|vote| vote.epoch < chain.saturating_sub(1));
-        record.version = record.version.saturating_add(1);
-        Ok(record.version)
+        self.change_record(id).map(|record| record.speak(chain))
     }
 
     /// Notes the heads that a receipt names.
     pub fn note_held(&mut self, id: JournalId, heads: &[Head]) -> Result<()> {
         self.note_binding();
-        self.change_record(id).map(|record| advance(&mut record.guardian.held, heads))
+        self.change_record(id).map(|record| record.guardian_mut().vouch(heads))
     }
 
     /// Notes a view: its settled heads, and its chain of commits.
     pub fn note_shown(&mut self, id: JournalId, shown: Vec<Head>, chain: u64) -> Result<()> {
         self.note_binding();
-        self.change_record(id).map(|record| (record.shown, record.chain) = (shown, chain))
+        self.change_record(id).map(|record| record.show(shown, chain))
     }
 }

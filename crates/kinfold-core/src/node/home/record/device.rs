@@ -2,11 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::node::home::stretches::Keyed;
-use crate::{Boot, Hash, Head, OperationId, SeatKey};
+use super::{ReadOnly, Record, advance};
+use crate::journal::Opposition;
+use crate::node::home::stretches::{self, Keyed, SITTINGS_MAX, Stretch};
+use crate::{Boot, Hash, Head, Key, LogId, OperationId, SeatKey};
+
+pub(in crate::node) type DeviceRecord = ReadOnly<DeviceFields>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::node) struct DeviceRecord {
+pub(in crate::node) struct DeviceFields {
     /// Whether it has the keys and the earlier facts, so that it may show the data.
     pub ready: bool,
     /// Whether it is ready only once its own base is acknowledged.
@@ -92,15 +96,190 @@ pub(in crate::node) struct Revoking {
     pub day: u64,
 }
 
+/// Its saves.
 impl DeviceRecord {
     /// The last saves of its own that it must hold, or else report as lost.
     pub fn saves(&self) -> impl Iterator<Item = &Head> {
         self.written.iter().chain(&self.orphaned)
     }
 
+    /// Its unsettled writes of `key` up to a position of one of its logs. Of those that an earlier
+    /// release made, it knows no more than that position.
+    pub fn writes_up_to(&self, end @ (log, last): (LogId, u64), key: &Key) -> Vec<Stretch> {
+        let (bit, mut writes) = (key_bit(&key.context, &key.name), vec![Stretch::up_to(end)]);
+        for &(it, keys) in &self.at_risk {
+            if it.log == log && it.first <= last && keys & bit != 0 {
+                writes.push(Stretch { last: last.min(it.last), ..it });
+            }
+        }
+        writes
+    }
+
     /// Moves to logs that follow nothing yet. Those in use follow all that the device has seen.
     pub fn take_unused_stream(&mut self) {
         let is_used = self.written.iter().any(|it| it.log.device_stream() == self.stream);
-        self.stream = self.stream.wrapping_add(is_used.into());
+        self.0.stream = self.stream.wrapping_add(is_used.into());
     }
+
+    /// Its next saves go into the logs of `stream`.
+    pub fn turn_to_stream(&mut self, stream: u32) {
+        self.0.stream = stream;
+    }
+
+    /// It has signed one of its logs up to `tip`.
+    pub fn extend_log(&mut self, tip: Head) {
+        advance(&mut self.0.written, &[tip]);
+    }
+
+    /// A repair has given it back one of its logs up to `head`.
+    pub fn regain(&mut self, head: Head) {
+        self.0.written.retain(|it| it.log != head.log || it.seq > head.seq);
+        self.0.written.push(head);
+    }
+
+    /// It has found which of its tips are settled or missing, and these `heads` are left to remember.
+    pub fn review_logs(&mut self, heads: Vec<Head>) {
+        self.0.written = heads;
+    }
+
+    /// It has saved again what an earlier seat left unsettled up to `tip`.
+    pub fn forget_saved_again(&mut self, tip: Head) {
+        self.0.written.retain(|head| *head != tip);
+    }
+
+    pub fn give_up_log(&mut self, log: LogId) {
+        self.0.written.retain(|head| head.log != log);
+    }
+
+    /// These are the `tips` of its earlier seats' logs in which an orphan stands.
+    pub fn find_orphans(&mut self, tips: Vec<Head>) {
+        self.0.orphaned = tips;
+    }
+
+    pub fn dismiss_old_discards(&mut self) {
+        self.0.has_old_discards = false;
+    }
+
+    /// It has looked for saves of its own that are missing.
+    pub fn review_missing(&mut self, unsure: bool, awaits_large: bool) {
+        (self.0.unsure, self.0.awaits_large) = (unsure, awaits_large);
+    }
+}
+
+/// Becoming ready.
+impl DeviceRecord {
+    /// Its recovery has been committed. It may have been ready in a seat that it was invited to.
+    pub fn win_recovery(&mut self) {
+        (self.0.ready, self.0.needs_base) = (false, true);
+    }
+
+    pub fn become_ready(&mut self) {
+        (self.0.ready, self.0.needs_base) = (true, false);
+        self.want_challenge();
+    }
+
+    /// A phone with a stale vault and no device's seat has fetched all that it may have shown.
+    pub fn do_without_base(&mut self) {
+        self.0.needs_base = false;
+    }
+}
+
+/// Challenges.
+impl DeviceRecord {
+    pub fn want_challenge(&mut self) {
+        self.0.wants_challenge = true;
+    }
+
+    /// It is about to challenge its guardians in this `setting`.
+    pub fn expect_answers(&mut self, setting: Setting) {
+        self.0.setting = Some(setting);
+    }
+
+    /// Its next challenge begins with `round`. It remembers that of `rounds_max` challenges.
+    pub fn ask_for_seal_keys(&mut self, round: u32, rounds_max: usize) {
+        self.0.challenges.insert(0, round);
+        self.0.challenges.truncate(rounds_max);
+    }
+
+    pub fn challenge(&mut self, now: Moment) {
+        (self.0.challenged, self.0.wants_challenge) = (now, false);
+    }
+
+    pub fn check_proofs(&mut self, proved: Vec<(SeatKey, Moment)>, lacked: Vec<(SeatKey, Moment)>) {
+        (self.0.proved, self.0.lacked) = (proved, lacked);
+    }
+
+    pub fn expect_no_answers(&mut self) {
+        if let Some(setting) = &mut self.0.setting {
+            setting.unanswered.clear();
+        }
+    }
+
+    /// Counts no proof so far as fresh. The reports that void proofs are only in the data folder,
+    /// which can be put back.
+    pub(super) fn outdate_proofs(&mut self) {
+        if let Some(setting) = &mut self.0.setting {
+            setting.first_s = self.0.challenged.steady_s.saturating_add(1);
+        }
+    }
+}
+
+/// Objections, consent, revocations and invitations.
+impl DeviceRecord {
+    /// It objects to `id`, and goes on objecting to the `others`.
+    pub fn object(&mut self, id: Hash, others: Vec<Hash>) {
+        self.0.objections = others;
+        self.0.objections.insert(0, id);
+    }
+
+    pub fn forget_cancel(&mut self) {
+        self.0.objections.retain(|it| !Opposition::is_cancel(it));
+    }
+
+    pub fn review_consenting(&mut self, consenting: Consenting) {
+        self.0.consenting = consenting;
+    }
+
+    pub fn withdraw_advance_consent(&mut self) {
+        self.0.consenting.in_advance = None;
+    }
+
+    /// Guardians may have approved the end of each wait up to `last` without asking it.
+    pub fn presume_consent(&mut self, last: u64) {
+        self.0.consenting.signed_up_to = Some(last);
+    }
+
+    pub fn advance_revoking(&mut self, revoking: Revoking) {
+        self.0.revoking = revoking;
+    }
+
+    /// It has sent the revocations in the notes before `next`.
+    pub fn send_notes_up_to(&mut self, next: u64) {
+        self.0.next_note = next;
+    }
+
+    pub fn date_invitations(&mut self, dates: Vec<(SeatKey, Moment)>) {
+        self.0.invited = dates;
+    }
+
+    pub fn begin_dates(&mut self, now: Moment) {
+        self.0.dates_since = Some(now);
+    }
+}
+
+impl Record {
+    /// Notes a `write` of this device, and forgets those that it can no longer lose.
+    pub fn note_write(&mut self, write: Stretch, context: &str, name: &str) {
+        let mut list = std::mem::take(&mut self.0.device.0.at_risk);
+        list.retain(|(it, _)| {
+            (it.log == write.log || self.device.saves().any(|tip| tip.log == it.log))
+                && !self.shown.iter().any(|head| head.log == it.log && head.seq >= it.last)
+        });
+        stretches::add(&mut list, (write, key_bit(context, name)), SITTINGS_MAX);
+        self.0.device.0.at_risk = list;
+    }
+}
+
+fn key_bit(context: &str, name: &str) -> u64 {
+    1 << (Hash::of("kinfold 1 key bit", &(context, name)).short() % u64::from(u64::BITS))
 }

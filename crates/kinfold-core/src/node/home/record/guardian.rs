@@ -4,12 +4,16 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::{ReadOnly, Record, advance};
+use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::Statement;
-use crate::{Answer, Hash, Head, Request, SeatKey};
+use crate::{Answer, Error, Hash, Head, Request, Result, SeatKey};
+
+pub(in crate::node) type GuardianRecord = ReadOnly<GuardianFields>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(in crate::node) struct GuardianRecord {
+pub(in crate::node) struct GuardianFields {
     /// The heads that its receipts and closings name.
     pub held: Vec<Head>,
     pub vote: Option<Statement>,
@@ -77,4 +81,140 @@ pub(in crate::node) struct Grounds {
     pub statements: Vec<Statement>,
     /// The spans of each compaction among those, which are left out there.
     pub spans: Vec<Vec<u8>>,
+}
+
+/// Receipts, votes and closings.
+impl GuardianRecord {
+    /// It gives a receipt for `heads`.
+    pub fn vouch(&mut self, heads: &[Head]) {
+        advance(&mut self.0.held, heads);
+    }
+
+    pub fn cast_vote(&mut self, vote: Statement) {
+        self.0.vote = Some(vote);
+    }
+
+    /// It has signed `closing` for `heads`, while the journal is in epoch `present`.
+    pub fn close_epoch(
+        &mut self,
+        closing: Statement,
+        heads: Vec<Head>,
+        late_closings: Vec<Statement>,
+        present: u64,
+    ) {
+        let it = &mut self.0;
+        it.held = heads;
+        if !it.earlier.seats.contains(&closing.author) {
+            // Its earlier seats close only epochs before this one.
+            it.earlier = EarlierSeats::default();
+        }
+        it.next_closing = closing.epoch + 1;
+        (it.closing, it.late_closings) = (Some(closing), late_closings);
+        it.vote.take_if(|vote| vote.epoch < present);
+    }
+
+    /// It was no guardian in epoch `number`, so it owes no closing.
+    pub fn pass_over_epoch(&mut self, number: u64) {
+        self.0.next_closing = number + 1;
+    }
+
+    /// It takes over from the leavers of the deal that began epoch `dealt`, and vouches for `held`.
+    pub fn take_over(&mut self, dealt: u64, held: Vec<Head>) {
+        (self.0.taken_over, self.0.held) = (dealt, held);
+    }
+
+    /// It holds a quorum of the handovers of the deal that began epoch `dealt`.
+    pub fn vouch_for_handovers(&mut self, dealt: u64) {
+        self.0.handed.push(dealt);
+    }
+
+    /// It holds a proposed deal back until `until_s`, and forgets those of other epochs.
+    pub fn hold_deal(&mut self, epoch: u64, proposal: u64, until_s: u64) {
+        self.0.held_deals.retain(|it| it.epoch == epoch);
+        self.0.held_deals.push(HeldDeal { epoch, proposal, until_s });
+    }
+}
+
+/// Its person's answers, and what it tells the owner.
+impl GuardianRecord {
+    /// Keeps a request, in place of the oldest one without a yes if there is no room. Returns its index.
+    pub fn take_request(&mut self, request: &Request) -> Result<usize> {
+        let requests = &mut self.0.requests;
+        if let Some(index) = requests.iter().position(|(known, _)| known.id() == request.id()) {
+            return Ok(index);
+        }
+        if requests.len() >= REQUESTS_MAX {
+            let spare = requests
+                .iter()
+                .position(|(_, answer)| matches!(answer, Answer::Open | Answer::Declined));
+            requests.remove(spare.ok_or_else(|| {
+                Error::Refused(format!(
+                    "this guardian has approved {REQUESTS_MAX} requests already"
+                ))
+            })?);
+        }
+        requests.push((request.clone(), Answer::Open));
+        Ok(requests.len() - 1)
+    }
+
+    pub fn answer_request(&mut self, request: &Request, answer: Answer) -> Result<()> {
+        self.take_request(request).map(|index| self.0.requests[index].1 = answer)
+    }
+
+    /// Gives each yes that `is_untimed` its `timed` wait.
+    pub fn time_yeses(&mut self, is_untimed: impl Fn(&(Request, Answer)) -> bool, timed: Answer) {
+        let untimed = self.0.requests.iter_mut().filter(|asked| is_untimed(asked));
+        untimed.for_each(|(_, answer)| *answer = timed);
+    }
+
+    /// Time or a generation has passed, and these are the `requests` that are left.
+    pub fn age_requests(&mut self, requests: Vec<(Request, Answer)>) {
+        self.0.requests = requests;
+    }
+
+    /// Answers a guardian change or a compaction.
+    pub fn answer_question(&mut self, question: Hash, yes: bool) {
+        let answers = &mut self.0.answers;
+        answers.retain(|(answered, _)| *answered != question);
+        answers.drain(..answers.len().saturating_sub(APPROVALS_MAX - 1));
+        answers.push((question, yes));
+    }
+
+    /// It tells its app of the questions with this `digest`.
+    pub fn tell_of_questions(&mut self, digest: Option<Hash>) {
+        self.0.told = digest;
+    }
+
+    pub fn publish_stance(&mut self, hash: Hash) {
+        self.0.stance = Some(hash);
+    }
+
+    /// It waits until then for a peer through which the owner hears it. With `None`, it has one.
+    pub fn wait_to_be_heard(&mut self, until_s: Option<u64>) {
+        self.0.unheard_until_s = until_s;
+    }
+
+    pub fn give_notice(&mut self, notice: Notice) {
+        self.0.notice = Some(notice);
+    }
+
+    /// As a leaver, it waits until then for the last of the new set. With `None`, no quorum has the data.
+    pub fn wait_for_relief(&mut self, until_s: Option<u64>) {
+        self.0.free_at_s = until_s;
+    }
+}
+
+impl Record {
+    /// A holder has got the `fresh` seat that it waited for.
+    pub fn begin_holders_seat(&mut self, fresh: SeatKey, holds_all_vouched: bool) {
+        let guardian = &mut self.0.guardian.0;
+        guardian.free_at_s = None;
+        if !holds_all_vouched {
+            // The fresh seat has vouched for nothing. The others may still owe closings, which
+            // they can give only if all that they vouched for comes back.
+            guardian.earlier.seats =
+                self.0.seats.iter().copied().filter(|it| *it != fresh).collect();
+            guardian.earlier.held.append(&mut guardian.held);
+        }
+    }
 }

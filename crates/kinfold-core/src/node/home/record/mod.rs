@@ -1,25 +1,43 @@
 //! What a phone's vault remembers (R13).
+//!
+//! Only this folder can change a record's fields. Each change is a method that says what happened.
 
 mod device;
 mod guardian;
+mod marks;
 mod own;
+mod peers;
 mod seats;
 mod versions;
 
+use std::ops::Deref;
+
 use serde::{Deserialize, Serialize};
 
-pub(in crate::node) use self::device::{Consenting, DeviceRecord, Moment, Revoking, Setting};
-pub(in crate::node) use self::guardian::{EarlierSeats, Grounds, GuardianRecord, HeldDeal, Notice};
+pub(in crate::node) use self::device::{
+    Consenting, DeviceFields, DeviceRecord, Moment, Revoking, Setting,
+};
+pub(in crate::node) use self::guardian::{
+    EarlierSeats, Grounds, GuardianFields, GuardianRecord, Notice,
+};
 pub(in crate::node) use self::own::{Former, Intent, OpenOperation, Own};
+pub(in crate::node) use self::peers::CONTACTS_MAX;
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::node::home::journal_home::JournalHome;
 use crate::statement::Statement;
 use crate::{Contact, Head, IdentityId, Invitation, JournalId, Role, SeatKey};
 
+/// Lends its fields for reading, and never for writing.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(in crate::node) struct ReadOnly<Fields>(Fields);
+
 /// What binds a phone in one journal, and how to find that journal again.
+pub(in crate::node) type Record = ReadOnly<RecordFields>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(in crate::node) struct Record {
+pub(in crate::node) struct RecordFields {
     pub role: Role,
     pub owner: String,
     pub identity: Option<IdentityId>,
@@ -84,7 +102,28 @@ pub(in crate::node) enum Recall {
     StaleAndLeft,
 }
 
-impl Record {
+impl<Fields> ReadOnly<Fields> {
+    /// For the records of earlier releases.
+    pub fn inherited(fields: Fields) -> Self {
+        Self(fields)
+    }
+
+    /// For tests that need a state which only an earlier release could reach.
+    #[cfg(test)]
+    pub fn forge(&mut self) -> &mut Fields {
+        &mut self.0
+    }
+}
+
+impl<Fields> Deref for ReadOnly<Fields> {
+    type Target = Fields;
+
+    fn deref(&self) -> &Fields {
+        &self.0
+    }
+}
+
+impl RecordFields {
     pub fn new(role: Role) -> Self {
         Self {
             role,
@@ -118,6 +157,20 @@ impl Record {
             device: DeviceRecord::default(),
         }
     }
+}
+
+impl Record {
+    pub fn new(role: Role) -> Self {
+        Self(RecordFields::new(role))
+    }
+
+    pub(super) fn guardian_mut(&mut self) -> &mut GuardianRecord {
+        &mut self.0.guardian
+    }
+
+    pub(super) fn device_mut(&mut self) -> &mut DeviceRecord {
+        &mut self.0.device
+    }
 
     pub fn invitation(&self, journal: JournalId, role: Role) -> Invitation {
         Invitation {
@@ -133,18 +186,6 @@ impl Record {
             terms: None,
             claim: None,
         }
-    }
-
-    /// Notes that it is out of the roster, and has no more to do with the journal.
-    pub fn retire(&mut self) {
-        (self.retired, self.seats, self.revoked) = (true, Vec::new(), Vec::new());
-        if self.is_stale() {
-            self.recall = Recall::StaleAndLeft;
-        }
-    }
-
-    pub fn is_deleted(&self) -> bool {
-        self.told_of_end_s.is_some()
     }
 }
 

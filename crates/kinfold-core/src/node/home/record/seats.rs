@@ -1,8 +1,11 @@
 //! How a phone takes and loses its seats in one journal.
 
-use super::{DeviceRecord, GuardianRecord, Recall, Record};
+use super::{DeviceFields, DeviceRecord, GuardianRecord, ReadOnly, Recall, Record, RecordFields};
+use crate::cards::CardKey;
+use crate::chain::Beginning;
 use crate::roster::{Circle, Epoch};
-use crate::{Role, SeatKey};
+use crate::statement::Statement;
+use crate::{IdentityId, Role, SeatKey};
 
 impl Record {
     /// This phone's seat in `epoch`.
@@ -25,12 +28,150 @@ impl Record {
         let lost = self.lost.iter().filter(|_| !self.retired || self.role == Role::Device);
         self.seats.iter().chain(&self.founding).chain(lost)
     }
+}
 
+/// Taking seats.
+impl Record {
+    /// The record of an identity that this phone is about to found.
+    pub fn draft(founding: SeatKey, owner: String, card_key: CardKey) -> Self {
+        Self(RecordFields {
+            owner,
+            card_key: Some(card_key),
+            founding: Some(founding),
+            device: ReadOnly(DeviceFields { ready: true, ..DeviceFields::default() }),
+            ..RecordFields::new(Role::Device)
+        })
+    }
+
+    pub fn found(&mut self, identity: IdentityId, genesis: Beginning) {
+        (self.0.founding, self.0.identity) = (None, Some(identity));
+        self.0.genesis = Some(Box::new(genesis));
+        self.0.device.want_challenge();
+    }
+
+    /// A quorum of guardians holds the genesis.
+    pub fn forget_genesis(&mut self) {
+        self.0.genesis = None;
+    }
+
+    pub fn add_seat(&mut self, seat: SeatKey) {
+        self.0.seats.push(seat);
+    }
+
+    /// It has asked for `seat`. A phone that had left comes back in this `role`.
+    pub fn await_seat(&mut self, role: Role, seat: SeatKey) {
+        if std::mem::take(&mut self.0.retired) {
+            self.0.role = role;
+            // Its saves count as unsafe until they are settled, dismissed or known to be lost.
+            let DeviceFields { needs_base, written, orphaned, unsure, .. } =
+                std::mem::take(&mut self.0.device.0);
+            let (written, orphaned) =
+                if role == Role::Device { (written, orphaned) } else { Default::default() };
+            self.0.device.0 =
+                DeviceFields { needs_base, written, orphaned, unsure, ..DeviceFields::default() };
+        }
+        (self.0.unseated, self.0.invited) = (Some(seat), None);
+        self.0.guardian.0.notice = None;
+    }
+
+    pub fn stop_awaiting_seat(&mut self) {
+        self.0.unseated = None;
+    }
+
+    /// The seat that it awaits answers an invitation that was made with this `chain` of commits.
+    pub fn accept_invitation(&mut self, role: Role, chain: u64) {
+        self.0.invited = Some((role, chain));
+    }
+
+    /// Makes the next acceptance use a new key.
+    pub fn forget_invitation(&mut self) {
+        self.0.invited = None;
+    }
+
+    pub fn ask_to_recover(&mut self) {
+        self.0.device.0.ready = false;
+        // A seat in the genesis, which an invitation may yet bring, can have no base.
+        self.0.device.0.needs_base |= self.invited.is_none();
+    }
+
+    /// Takes what the roster says. Returns the seat that it awaited, if that `has_been_seated`.
+    pub fn follow_roster(
+        &mut self,
+        role: Role,
+        identity: IdentityId,
+        has_been_seated: bool,
+    ) -> Option<SeatKey> {
+        (self.0.role, self.0.identity) = (role, Some(identity));
+        self.0.unseated.take_if(|_| has_been_seated)
+    }
+
+    /// This `chain` of commits gives it a seat of which it remembers everything (R15).
+    pub fn recall_all(&mut self, chain: u64) {
+        (self.0.chain, self.0.recall) = (chain, Recall::Whole);
+        self.0.lost.clear();
+    }
+}
+
+/// Losing seats.
+impl Record {
     /// Gives up every seat: what they said may no longer all be remembered (R15).
     pub fn lose_seats(&mut self) {
-        self.lost.extend(self.seats.drain(..).chain(self.founding.take()));
-        (self.unseated, self.recall) = (None, Recall::Stale);
-        self.guardian = GuardianRecord::default();
-        self.device = DeviceRecord { needs_base: true, ..DeviceRecord::default() };
+        let it = &mut self.0;
+        it.lost.extend(it.seats.drain(..).chain(it.founding.take()));
+        (it.unseated, it.recall) = (None, Recall::Stale);
+        it.guardian = GuardianRecord::default();
+        it.device.0 = DeviceFields { needs_base: true, ..DeviceFields::default() };
+    }
+
+    /// This `chain` of commits shows a `seat` that the phone took after its vault was copied.
+    pub fn lose_forgotten_seat(&mut self, seat: SeatKey, chain: u64) {
+        self.0.lost.push(seat);
+        (self.0.recall, self.0.chain) = (Recall::Stale, chain);
+    }
+
+    /// A newer key has taken the place of `seat`.
+    pub fn erase_seat(&mut self, seat: SeatKey) {
+        self.0.seats.retain(|kept| *kept != seat);
+    }
+
+    /// This `chain` of commits has removed some of a device's seats, and their objections end too.
+    pub fn end_removed_seats(&mut self, removed: &[SeatKey], chain: u64) {
+        self.0.seats.retain(|seat| !removed.contains(seat));
+        self.0.device.0.objections.clear();
+        // Or an earlier roster would show it a seat that it seems to have forgotten.
+        self.0.chain = chain;
+    }
+
+    /// The successor could not be made. It wrote only copies, so none is a lost save.
+    pub fn drop_copies(&mut self) {
+        self.0.device = DeviceRecord::default();
+    }
+}
+
+/// The note of a holder's seats in its own journal, and the revocations that it carries.
+impl Record {
+    /// It has written the note with this `digest`, or deleted it.
+    pub fn write_note(&mut self, digest: Option<u64>) {
+        self.0.noted = digest;
+    }
+
+    /// It owes a note. If it is removed first, it must revoke the seats itself.
+    pub fn owe_note(&mut self) {
+        self.0.noted.get_or_insert(0);
+    }
+
+    /// The note may be gone, or in another journal.
+    pub fn doubt_note(&mut self) {
+        self.0.noted = Some(0);
+    }
+
+    /// A removed phone writes no notes, so the seats that it takes from now on are left alone.
+    pub fn revoke_own_seats(&mut self, revocations: Vec<Statement>) {
+        self.0.revoked.extend(revocations);
+        self.0.noted = None;
+    }
+
+    pub fn keep_revocations(&mut self, revocations: Vec<Statement>) {
+        self.0.revoked = revocations;
     }
 }

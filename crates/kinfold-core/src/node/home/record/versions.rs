@@ -1,8 +1,8 @@
 //! What a record knows of the statements that its phone has signed, and of the views that it has shown.
 
 use super::Record;
-use crate::Role;
 use crate::statement::Statement;
+use crate::{Head, Role};
 
 /// More statements than one flush signs.
 const SKIPPED_VERSIONS: u64 = 1 << 16;
@@ -21,11 +21,31 @@ impl Record {
         self.forgot(statement) || (lost && !self.has_used(statement.version))
     }
 
+    /// Returns the version for a statement that is made with this `chain` of commits.
+    pub fn speak(&mut self, chain: u64) -> u64 {
+        self.rely_on_commits(chain);
+        // It will not act without the commits that it holds now, so their votes bind no more.
+        self.0.guardian.0.vote.take_if(|vote| vote.epoch < chain.saturating_sub(1));
+        self.0.version = self.version.saturating_add(1);
+        self.version
+    }
+
+    /// It shows a view with these settled `heads`, and this `chain` of commits.
+    pub fn show(&mut self, heads: Vec<Head>, chain: u64) {
+        self.0.shown = heads;
+        self.rely_on_commits(chain);
+    }
+
+    /// From now on, a data folder with less than this `chain` of commits is behind.
+    pub fn rely_on_commits(&mut self, chain: u64) {
+        self.0.chain = chain;
+    }
+
     /// Leaves out the versions that a lost data folder may have used just before a crash.
-    pub fn skip_versions(&mut self) {
-        self.skips.drain(..self.skips.len().saturating_sub(SKIPS_MAX - 1));
-        self.skips.push(self.version);
-        self.version = self.version.saturating_add(SKIPPED_VERSIONS);
+    pub(super) fn skip_versions(&mut self) {
+        self.0.skips.drain(..self.0.skips.len().saturating_sub(SKIPS_MAX - 1));
+        self.0.skips.push(self.0.version);
+        self.0.version = self.version.saturating_add(SKIPPED_VERSIONS);
     }
 
     fn has_used(&self, version: u64) -> bool {
@@ -42,7 +62,8 @@ mod tests {
     #[test]
     fn skipped_versions_count_as_unused_and_do_not_overflow() {
         for version in [7, u64::MAX - 1] {
-            let mut record = Record { version, ..Record::new(Role::Guardian) };
+            let mut record = Record::new(Role::Guardian);
+            record.0.version = version;
             record.skip_versions();
             assert!(record.has_used(version));
             assert!(!record.has_used(version + 1) && !record.has_used(record.version));

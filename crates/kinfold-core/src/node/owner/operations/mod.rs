@@ -114,7 +114,7 @@ impl Owner<'_> {
             let state = match check_not_holder(epoch, request.seat.phone()) {
                 Ok(()) => OperationState::Proposed(epoch.state),
                 Err(why) => {
-                    self.home.keeper.record_mut(journal.id)?.unseated = None;
+                    self.home.keeper.record_mut(journal.id)?.stop_awaiting_seat();
                     OperationState::Refused(why)
                 }
             };
@@ -131,9 +131,7 @@ impl Owner<'_> {
         }
         if has_won || epoch.device(request.seat.key).is_some() {
             if !committed {
-                // It may have been ready in a seat that it was invited to.
-                let device = &mut self.home.keeper.record_mut(journal.id)?.device;
-                (device.ready, device.needs_base) = (false, true);
+                self.home.keeper.device_mut(journal.id)?.win_recovery();
             }
             self.home.set_state(id, OperationState::Committed(last.state));
             if self.home.keeper.record(journal.id)?.device.ready {
@@ -148,7 +146,7 @@ impl Owner<'_> {
         } else {
             "the genesis".into()
         };
-        self.home.keeper.record_mut(journal.id)?.unseated = None;
+        self.home.keeper.record_mut(journal.id)?.stop_awaiting_seat();
         self.home.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
         Ok(())
     }
@@ -442,7 +440,7 @@ impl Owner<'_> {
             if journal.epoch.seat(seat).is_none()
                 && journal.was_seated(&mut self.home.rows, seat)?
             {
-                self.home.keeper.record_mut(journal.id)?.seats.retain(|kept| *kept != seat);
+                self.home.keeper.record_mut(journal.id)?.erase_seat(seat);
             }
         }
         Ok(())

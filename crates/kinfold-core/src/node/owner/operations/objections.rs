@@ -29,7 +29,7 @@ impl Owner<'_> {
         }
         self.forget_kept_cancel(journal)?;
         self.object_to_destruction(journal)?;
-        self.home.keeper.record_mut(journal.id)?.device.consenting.in_advance = None;
+        self.home.keeper.device_mut(journal.id)?.withdraw_advance_consent();
         self.home.due.insert(journal.id);
         Ok(self.queue(Intent::CancelCompactions))
     }
@@ -48,8 +48,7 @@ impl Owner<'_> {
 
     /// Call it when the owner cancels again, or asks for a deletion after all.
     pub(in crate::node) fn forget_kept_cancel(&mut self, journal: &Journal) -> Result<()> {
-        let objections = &mut self.home.keeper.record_mut(journal.id)?.device.objections;
-        objections.retain(|it| !Opposition::is_cancel(it));
+        self.home.keeper.device_mut(journal.id)?.forget_cancel();
         Ok(())
     }
 
@@ -97,7 +96,7 @@ impl Owner<'_> {
     pub(in crate::node) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
         let (asked, waits) =
             (self.home.asked(journal)?, journal.names_of_waits(&mut self.home.rows)?);
-        let record = self.home.keeper.record_mut(journal.id)?;
+        let record = self.home.keeper.record(journal.id)?;
         // A store that is behind does not show all that is open.
         let is_open = |old: &Hash| {
             record.behind
@@ -111,8 +110,7 @@ impl Owner<'_> {
         let mut objections = Vec::from_iter(others);
         objections.sort_by_key(|old| (!Opposition::is_cancel(old), !waits.contains(old)));
         objections.truncate(OBJECTIONS_MAX - 1);
-        objections.insert(0, id);
-        record.device.objections = objections;
+        self.home.keeper.device_mut(journal.id)?.object(id, objections);
         self.home.due.insert(journal.id);
         self.home.emit(crate::Event::Asked(journal.id));
         Ok(())

@@ -37,11 +37,7 @@ impl Owner<'_> {
             }
         }
         self.home.forget_admitted(journal)?;
-        let record = self.home.keeper.record_mut(journal.id)?;
-        record.seats.retain(|seat| !removed.contains(seat));
-        record.device.objections.clear();
-        // Or an earlier roster would show it a seat that it seems to have forgotten.
-        record.chain = journal.root.chain;
+        self.home.keeper.record_mut(journal.id)?.end_removed_seats(&removed, journal.root.chain);
         Ok(())
     }
 }

@@ -37,7 +37,7 @@ impl Owner<'_> {
             && self.last_lone_base(journal)?.is_some()
             && let Some(device) = self.home.device(journal)
         {
-            self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
+            self.home.keeper.device_mut(journal.id)?.take_unused_stream();
             self.write_base(journal, &device, base, parents)?;
         }
         let bases = self.lone_bases(journal)?;
@@ -47,7 +47,7 @@ impl Owner<'_> {
         let branch = bases[stuck].branch;
         let log = journal.root.branches[branch].tip.log;
         // Should a peer bring it after all, it comes back as a fact of an earlier log.
-        self.home.keeper.record_mut(journal.id)?.device.written.retain(|head| head.log != log);
+        self.home.keeper.device_mut(journal.id)?.give_up_log(log);
         let rows = journal.key(Table::Segment).index(branch);
         self.home.rows.delete_range(&rows, &rows.clone().end())?;
         self.home.renumber(journal)

@@ -39,7 +39,7 @@ impl Home {
         let mut consenting = self.consenting(id);
         change(&mut consenting);
         if consenting != self.consenting(id) {
-            self.keeper.record_mut(id)?.device.consenting = consenting;
+            self.keeper.device_mut(id)?.review_consenting(consenting);
         }
         Ok(())
     }

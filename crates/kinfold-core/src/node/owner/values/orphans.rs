@@ -24,7 +24,7 @@ impl Owner<'_> {
             return self.forget_awaited(journal);
         }
         // The vault is written too, so that a store with an earlier note is seen to be behind.
-        let written = &self.home.keeper.record_mut(journal.id)?.device.written;
+        let written = &self.home.keeper.device_mut(journal.id)?.written;
         self.home.rows.put(&journal.key(Table::Awaited), &(seat, written))
     }
 
@@ -112,7 +112,7 @@ impl Owner<'_> {
             if saved.is_err() {
                 break;
             }
-            self.home.keeper.record_mut(journal.id)?.device.written.retain(|head| *head != tip);
+            self.home.keeper.device_mut(journal.id)?.forget_saved_again(tip);
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use super::writes::Write;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Owner;
-use crate::node::home::record::{DeviceRecord, advance};
+use crate::node::home::record::{DeviceFields, advance};
 use crate::rows::Table;
 use crate::{Event, Head, Key, Orphan, PeerKey, Result, Scope};
 
@@ -89,14 +89,14 @@ impl Owner<'_> {
                 written.push(branch.tip);
             }
         }
-        self.home.keeper.record_mut(journal.id)?.device.written = written;
+        self.home.keeper.device_mut(journal.id)?.review_logs(written);
         Ok(())
     }
 
     /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need
     /// hold those, so their loss with the data folder would otherwise go unnoticed.
     pub(in crate::node::owner) fn remember_orphans(&mut self, journal: &Journal) -> Result<()> {
-        let DeviceRecord { written, orphaned, .. } = &self.home.keeper.record(journal.id)?.device;
+        let DeviceFields { written, orphaned, .. } = &*self.home.keeper.record(journal.id)?.device;
         let mut tips = journal.not_held(&mut self.home.rows, orphaned)?;
         let known = Vec::from_iter(written.iter().chain(&tips).map(|head| head.log));
         let phone = PeerKey(self.home.keeper.phone().public());
@@ -112,7 +112,7 @@ impl Owner<'_> {
         }
         tips.sort_unstable();
         if tips != self.home.keeper.record(journal.id)?.device.orphaned {
-            self.home.keeper.record_mut(journal.id)?.device.orphaned = tips;
+            self.home.keeper.device_mut(journal.id)?.find_orphans(tips);
         }
         self.store_without_orphans(journal)
     }

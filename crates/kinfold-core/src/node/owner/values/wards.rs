@@ -14,7 +14,7 @@ use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Owner;
-use crate::node::home::record::Record;
+use crate::node::home::record::{Record, RecordFields};
 use crate::statement::{Body, Statement};
 use crate::token::{Inviter, Offer, Terms, earlier};
 use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey};
@@ -57,7 +57,7 @@ impl Owner<'_> {
             let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
-                Ok(_) => self.home.keeper.record_mut(id)?.noted = noted,
+                Ok(_) => self.home.keeper.record_mut(id)?.write_note(noted),
                 Err(error @ Error::Disk(_)) => return Err(error),
                 // It is tried again on the next wake.
                 Err(_) => break,
@@ -77,7 +77,7 @@ impl Owner<'_> {
     pub(in crate::node) fn renew_notes(&mut self) -> Result<()> {
         for id in self.home.journals() {
             if self.home.keeper.record(id)?.noted.is_some() {
-                self.home.keeper.record_mut(id)?.noted = Some(0);
+                self.home.keeper.record_mut(id)?.doubt_note();
             }
         }
         Ok(())
@@ -148,7 +148,7 @@ impl Record {
 }
 
 fn seats_digest(record: &Record) -> Option<u64> {
-    let Record { role, owner, contacts, card_key, seats, .. } = record;
+    let RecordFields { role, owner, contacts, card_key, seats, .. } = &**record;
     let digest = || Hash::of("kinfold 1 ward note", &(role, owner, contacts, card_key, seats));
     (*role != Role::Device && !record.retired).then(|| digest().short() & !MAILBOX_BITS)
 }

@@ -44,9 +44,7 @@ impl Owner<'_> {
             if self.home.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
                 || self.home.has_second_copy(journal.id, head)?
             {
-                let written = &mut self.home.keeper.record_mut(journal.id)?.device.written;
-                written.retain(|it| it.log != head.log || it.seq > head.seq);
-                written.push(*head);
+                self.home.keeper.device_mut(journal.id)?.regain(*head);
             }
         }
         Ok(())

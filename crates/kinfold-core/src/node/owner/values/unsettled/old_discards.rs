@@ -30,7 +30,7 @@ impl Owner<'_> {
             return Ok(());
         }
         match self.dismiss_hidden(journal) {
-            Ok(()) => self.home.keeper.record_mut(journal.id)?.device.has_old_discards = false,
+            Ok(()) => self.home.keeper.device_mut(journal.id)?.dismiss_old_discards(),
             Err(error @ Error::Disk(_)) => return Err(error),
             // A later wake does the rest.
             Err(_) => {}
@@ -50,7 +50,7 @@ impl Owner<'_> {
                 }
                 if !std::mem::replace(&mut has_stream, true) {
                     self.seal(journal)?;
-                    self.home.keeper.record_mut(journal.id)?.device.take_unused_stream();
+                    self.home.keeper.device_mut(journal.id)?.take_unused_stream();
                 }
                 let list = hidden.iter().map(|(_, it)| *it).take(DISMISSED_MAX).collect();
                 let imprint = self.home.imprint(self.home.now.wall_s);
