@@ -2,6 +2,7 @@
 
 use zeroize::Zeroizing;
 
+use super::home::standing::MaySign;
 use super::{Home, Node};
 use crate::cards::{CardKey, Restated, SeatCard};
 use crate::ids::{decode, encode};
@@ -59,7 +60,7 @@ impl Node {
             marks.push(format!("renamed from \"{first}\""));
         }
         let mut others =
-            self.home.keeper.records().iter().filter(|(other, it)| **other != id && !it.retired);
+            self.home.keeper.records().iter().filter(|(other, it)| **other != id && !it.has_left());
         if others.any(|(_, other)| same_name(&other.owner, &record.owner)) {
             marks.extend(record.identity.map(|identity| format!("identity {identity:.12}")));
         }
@@ -71,7 +72,11 @@ impl Node {
 
     /// Keeps the record's card key, owner's name and contacts in line with the journal, and says
     /// what has changed on this phone. It reads no row unless one of those may have changed.
-    pub(super) fn keep_cards(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
+    pub(super) fn keep_cards(
+        &mut self,
+        journal: &mut Journal,
+        may_sign: Option<MaySign>,
+    ) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
         // A phone that is not seated yet keeps what it was handed, which may be newer.
         let seat = record.seat_in(&journal.epoch).and_then(|(_, key)| journal.epoch.seat(key));
@@ -87,7 +92,7 @@ impl Node {
             self.owner().forget_authors(journal);
             self.rename_owner(journal, &seat)?;
         }
-        if may_sign {
+        if may_sign.is_some() {
             // Without a word of the journal's own, a token's name for the owner would stay.
             if role == Role::Device && self.home.keeper.record(journal.id)?.renamed == (0, 0) {
                 self.home.keeper.record_mut(journal.id)?.confirm_first_name();
@@ -98,11 +103,11 @@ impl Node {
             }
         }
         let (contacts, digest) = (self.home.contacts(journal)?, self.cards_digest(journal));
-        if may_sign || contacts != self.home.keeper.record(journal.id)?.contacts {
+        if may_sign.is_some() || contacts != self.home.keeper.record(journal.id)?.contacts {
             self.home
                 .keeper
                 .record_mut(journal.id)?
-                .follow_cards(contacts, if may_sign { digest } else { 0 });
+                .follow_cards(contacts, if may_sign.is_some() { digest } else { 0 });
             // Its note of this journal may be out of date.
             self.home.due.extend(self.home.own_journal().filter(|own| *own != journal.id));
         }

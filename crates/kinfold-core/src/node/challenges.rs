@@ -86,7 +86,7 @@ impl Home {
     /// A device that is behind checks no proof, so for it time stops at its last challenge.
     fn listened_until_s(&self, journal: &Journal) -> Result<u64> {
         let record = self.keeper.record(journal.id)?;
-        Ok(if record.behind { record.device.challenged.steady_s } else { self.steady_s() })
+        Ok(if record.is_behind() { record.device.challenged.steady_s } else { self.steady_s() })
     }
 
     pub(super) fn has_ignored_challenges(

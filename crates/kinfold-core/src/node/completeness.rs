@@ -1,5 +1,6 @@
 //! The calls that say up to when a device lacks nothing. `owner/completeness.rs` has the rule.
 
+use super::home::standing::Standing;
 use crate::node::Node;
 use crate::node::home::record::Moment;
 use crate::{Asked, Completeness, Phase, Result};
@@ -32,10 +33,9 @@ impl Node {
 
     /// Also says whether that leaves out large values.
     fn last_complete(&self) -> Option<(Moment, bool)> {
-        let id = self.home.own_journal().filter(|id| !self.home.is_repairing(*id))?;
+        let id = self.home.own_journal().filter(|id| self.home.standing(*id) == Standing::Sound)?;
         let (record, marks) = (self.home.keeper.record(id).ok()?, self.state.reader.complete?);
-        let is_seated = record.seats.contains(&marks.seat) && !record.retired;
-        if !is_seated || record.behind || !record.device.ready {
+        if !record.seats.contains(&marks.seat) || !record.device.ready {
             return None;
         }
         let lacks_large_values = self.is_metered() && marks.small != marks.whole;

@@ -2,6 +2,7 @@
 
 use super::home::calm::Dutiful;
 use super::home::record::Notice;
+use super::home::standing::{MaySign, Standing};
 use super::home::timers::Timer;
 use super::owner::astray_key;
 use super::owner::values::wards::{CONTEXT, Note};
@@ -62,14 +63,14 @@ impl Node {
 
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.is_repairing(journal.id) {
+        if self.home.standing(journal.id).is_repairing() {
             return Ok(());
         }
         self.drop_released(journal)?;
         if self.home.own_journal() == Some(journal.id) {
             self.owner().replace_stuck_base(journal)?;
         }
-        if self.home.is_repairing(journal.id) || self.home.keeper.record(journal.id).is_err() {
+        if !self.home.standing(journal.id).takes_part() {
             return Ok(());
         }
         if journal.epoch.has_ended() || self.home.keeper.record(journal.id)?.is_deleted() {
@@ -77,7 +78,7 @@ impl Node {
         }
         let record = self.home.keeper.record(journal.id)?;
         // It left, and then its data folder was put back. Nobody would ever tell it to let go again.
-        if record.retired && record.role != Role::Device && journal.fact_count() > 0 {
+        if record.has_let_go() && journal.fact_count() > 0 {
             self.guardian(journal.id).keep_only_commits(journal)?;
         }
         self.unless_calm(journal, |node, journal| {
@@ -93,29 +94,28 @@ impl Node {
         self.mending().catch_up(journal)?;
         self.unless_calm(journal, Self::heed_removal)?;
 
-        if self.home.keeper.record(journal.id)?.behind {
+        if self.home.standing(journal.id) == Standing::Behind {
             self.guard_while_behind(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        if self.home.keeper.record(journal.id)?.behind {
+        if self.home.standing(journal.id) == Standing::Behind {
             return self.act_while_behind(journal);
         }
-        // A phone fetches before it signs: a peer may hold proof that its vault is stale (R15).
-        let may_sign = self.heard(journal.id).has_fetched && !journal.root.halted;
+        let may_sign = self.may_sign(journal);
         self.unless_calm(journal, |node, journal| {
             node.keep_cards(journal, may_sign)?;
-            if may_sign {
-                node.report_lost_seat(journal)?;
-                node.report_behind(journal)?;
+            if let Some(proof) = may_sign {
+                node.report_lost_seat(journal, proof)?;
+                node.report_behind(journal, proof)?;
             }
             Ok(())
         })?;
-        if may_sign {
+        if let Some(proof) = may_sign {
             let mut guardian = self.guardian(journal.id);
-            guardian.report_room(journal)?;
-            guardian.guard(journal)?;
+            guardian.report_room(journal, proof)?;
+            guardian.guard(journal, proof)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
@@ -151,7 +151,7 @@ impl Node {
     /// fresh seat, which has vouched for nothing, hold no deal up, and notice that it has no seat left (R14).
     fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
-        if journal.root.chain < record.chain.max(1) || record.retired {
+        if journal.root.chain < record.chain.max(1) || record.has_left() {
             // Nobody gives the commits back to a phone that never got its seat, but it may resign.
             let drops = record.guardian.notice == Some(Notice::DropsNow);
             return if drops || self.net.is_turned_away(&self.home, journal.id) {
@@ -161,17 +161,17 @@ impl Node {
             };
         }
         let seated = record.seat_in(&journal.epoch).is_some();
-        if self.heard(journal.id).has_fetched && !journal.root.halted {
-            self.guardian(journal.id).confirm_deals(journal)?;
-            self.guardian(journal.id).give_bare_seal_keys(journal)?;
-            self.report_lost_seat(journal)?;
-            self.report_behind(journal)?;
-            self.guardian(journal.id).report_room(journal)?;
+        if let Some(proof) = self.may_sign(journal) {
+            self.guardian(journal.id).confirm_deals(journal, proof)?;
+            self.guardian(journal.id).give_bare_seal_keys(journal, proof)?;
+            self.report_lost_seat(journal, proof)?;
+            self.report_behind(journal, proof)?;
+            self.guardian(journal.id).report_room(journal, proof)?;
 
-            self.owner().object_while_behind(journal)?;
+            self.owner().object_while_behind(journal, proof)?;
         }
         if !seated && self.home.own_journal() == Some(journal.id) {
-            self.owner().serve_owner(journal, false)?;
+            self.owner().serve_owner(journal, None)?;
         }
         self.guardian(journal.id).retire_if_free(journal)
     }
@@ -183,7 +183,7 @@ impl Node {
         let mut seats = journal.epoch.seats().map(|(_, seat)| seat);
         if let Some(seat) = seats.find(|seat| seat.phone().0 == phone)
             && journal.root.chain >= record.chain
-            && !record.retired
+            && !record.has_left()
             && !record.seats.contains(&seat.key)
             && !record.lost.contains(&seat.key)
         {
@@ -196,7 +196,7 @@ impl Node {
         Ok(())
     }
 
-    fn report_lost_seat(&mut self, journal: &mut Journal) -> Result<()> {
+    fn report_lost_seat(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let lost = self.home.keeper.record(journal.id)?.lost.iter();
         if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
             && let Some(version) = self.home.unreported_version(journal, seat)?
@@ -244,18 +244,17 @@ impl Node {
     /// it has vouched for. Only its view waits for more.
     pub(super) fn guard_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
-        if record.retired || record.role == crate::Role::Device {
+        if !record.is_holder() {
             return Ok(());
         }
         self.guardian(journal.id).restore_vote(journal)?;
         journal.try_commit(&mut self.home.rows)?;
         self.mending().catch_up(journal)?;
-        if self.home.keeper.record(journal.id)?.behind
-            && self.heard(journal.id).has_fetched
-            && !journal.root.halted
+        if self.home.standing(journal.id) == Standing::Behind
+            && let Some(proof) = self.may_sign(journal)
             && self.guardian(journal.id).holds_all_vouched(journal)?
         {
-            self.guardian(journal.id).guard(journal)?;
+            self.guardian(journal.id).guard(journal, proof)?;
             self.guardian(journal.id).keep_grounds(journal)?;
             self.mending().catch_up(journal)?;
         }

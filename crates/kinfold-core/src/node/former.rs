@@ -46,7 +46,7 @@ impl Node {
             let record = node.home.keeper.record(id)?;
             let own = Vec::from_iter(record.device.saves().filter(|it| !copied.has(it)).copied());
             // Until it has asked its peers, one of them may have a save or its copy.
-            let is_sure = has_all_marks && !record.behind && !record.device.unsure;
+            let is_sure = has_all_marks && !record.is_behind() && !record.device.unsure;
             // What others save later may be a thief's, so nobody waits for that.
             let is_owed = |log| owes_all || own.iter().any(|it| it.log == log);
             status.pending_facts += count_uncopied(former, &copied, is_owed).max(owes_all.into());

@@ -2,6 +2,7 @@
 
 use super::home::record::{DeviceFields, Moment};
 use super::home::seal_keys::ROUND_BYTES;
+use super::home::standing::MaySign;
 use super::home::timers::Timer;
 use super::{Home, Node};
 use crate::ids::encode;
@@ -115,7 +116,7 @@ impl Home {
         Ok(())
     }
 
-    pub(super) fn challenge_when_due(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(super) fn challenge_when_due(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let DeviceFields { challenged, wants_challenge, .. } =
             *self.keeper.record(journal.id)?.device;
         let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(challenged));
@@ -271,7 +272,7 @@ impl Home {
             journal.statement(&mut self.rows, Slot::new(0, Kind::Challenge, device.seat.key, 0))?;
         let record = self.keeper.record(journal.id)?;
         let Some(Body::Challenge { nonce, facts }) =
-            challenge.filter(|_| !record.behind).map(|c| c.body)
+            challenge.filter(|_| !record.is_behind()).map(|c| c.body)
         else {
             return Ok(());
         };

@@ -15,7 +15,7 @@ impl Node {
     /// An invitation to a seat in this phone's identity. Several people may use the same one, for 30 days.
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
         let id = self.home.own()?;
-        self.with(id, |node, journal| node.keep_cards(journal, false))?;
+        self.with(id, |node, journal| node.keep_cards(journal, None))?;
         let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         self.home.keep_home(id);
@@ -69,7 +69,7 @@ impl Node {
             .filter(|own| *own != id)
             .map(|own| self.home.keeper.record(own));
         let own = own.transpose()?;
-        let is_revoked = own.is_some_and(|own| own.retired);
+        let is_revoked = own.is_some_and(|own| own.has_left());
         let is_device = own.is_some_and(|own| own.device.ready && own.founding.is_none());
         // A phone that has abandoned the identity since no longer has that seat's key.
         let unseated = record.unseated.filter(|key| record.seats.contains(key));
@@ -98,7 +98,7 @@ impl Node {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
         // A device that 0.5.0 seated has no key to the cards before this.
-        self.with(accepted.journal, |node, journal| node.keep_cards(journal, false))?;
+        self.with(accepted.journal, |node, journal| node.keep_cards(journal, None))?;
         if !accepted.is_genuine(terms)
             || *name != self.home.first_card(accepted.journal, &accepted.seat).name
         {

@@ -142,7 +142,7 @@ impl Node {
     fn handle(&mut self, link: LinkId, id: JournalId, messages: Vec<Message>) -> Result<()> {
         let asks = messages.iter().any(|message| matches!(message, Message::Ask(_)));
         let is_held = self.home.keeper.record(id).is_ok_and(|record| record.founding.is_none());
-        if !is_held || self.home.is_repairing(id) {
+        if !is_held || self.home.standing(id).is_repairing() {
             // No commits that it might be given would change that.
             let denied = asks.then_some(Message::Denied { chain: u64::MAX });
             denied.into_iter().for_each(|denied| self.net.send(link, id, &denied));

@@ -49,6 +49,7 @@ mod wakes;
 use self::cache::Cache;
 use self::guardian::Guardian;
 use self::home::heard::Heard;
+use self::home::standing::MaySign;
 use self::home::timers::Timer;
 use self::home::{Home, Totals};
 use self::mending::Mending;
@@ -91,6 +92,10 @@ impl Node {
 
     fn mending(&mut self) -> Mending<'_> {
         Mending { home: &mut self.home, state: &mut self.state, net: &self.net }
+    }
+
+    fn may_sign(&self, journal: &Journal) -> Option<MaySign> {
+        self.home.may_sign(journal, &self.heard(journal.id))
     }
 
     fn heard(&self, id: JournalId) -> Heard {

@@ -183,7 +183,7 @@ impl Node {
             return self.home.check_not_moving();
         }
         // A seat that was resigned before this phone fetched anything has vouched for nothing.
-        let is_void = |it: &Record| it.chain == 0 && it.guardian.notice.is_some();
+        let is_void = |it: &Record| it.chain == 0 && it.has_resigned();
         let has_seats =
             self.home.keeper.records().values().any(|it| !it.seats.is_empty() && !is_void(it));
         if has_seats || self.home.own_journal().is_some() {

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::crypto::Rng;
 use crate::journal::Journal;
-use crate::node::home::binding::{Doubt, Keeper, OldRepair, Standing};
+use crate::node::home::binding::{Alignment, Doubt, Keeper, OldRepair};
 use crate::node::home::timers::Timers;
 use crate::node::upgrade::{hidden_rows, rows_2, rows_3};
 use crate::node::{Node, Totals, net};
@@ -36,46 +36,46 @@ impl Node {
             return node.open_frozen(repair).map(|()| node);
         }
         let is_migrated = node.open_store(repair)?;
-        let (mut standing, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
-        if standing == Standing::VaultStale
+        let (mut alignment, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
+        if alignment == Alignment::VaultStale
             && is_migrated
             && rows_2::is_another_phones_store(&mut node.home)?
         {
-            standing = Standing::StoreBehind;
+            alignment = Alignment::StoreBehind;
         }
-        if standing == Standing::StoreWithoutSeats && node.shows_seats_lost()? {
-            standing = Standing::VaultStale;
+        if alignment == Alignment::StoreWithoutSeats && node.shows_seats_lost()? {
+            alignment = Alignment::VaultStale;
         }
         if is_migrated
-            && standing != Standing::InStep
+            && alignment != Alignment::InStep
             && node.home.keeper.old_repair() == OldRepair::Ended
         {
             // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
             node.mending().begin_repairs(None)?;
         }
-        if standing == Standing::VaultStale {
+        if alignment == Alignment::VaultStale {
             node.home.keeper.begin_search();
             node.lose_all_seats()?;
             node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
         }
         for id in node.home.journals() {
-            let mut is_doubtful = standing != Standing::InStep;
+            let mut is_doubtful = alignment != Alignment::InStep;
             if node.home.keeper.has_old_binding() {
                 // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
-                is_doubtful |= node.home.is_repairing(id)
+                is_doubtful |= node.home.standing(id).is_repairing()
                     || node.with(id, |node, it| rows_3::has_other_genesis(&node.home, it))?;
-                if !node.home.is_repairing(id) {
+                if !node.home.standing(id).is_repairing() {
                     node.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.home, it))?;
                 }
             }
-            if node.home.keeper.is_upgrading() && !node.home.is_repairing(id) {
+            if node.home.keeper.is_upgrading() && !node.home.standing(id).is_repairing() {
                 node.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;
             }
             if is_doubtful {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
             }
         }
-        if repair || standing != Standing::InStep || !node.home.totals.repairs.is_empty() {
+        if repair || alignment != Alignment::InStep || !node.home.totals.repairs.is_empty() {
             node.home.keeper.bind_afresh();
             node.resume_repairs()?;
             node.commit()?;
@@ -85,7 +85,9 @@ impl Node {
         }
         node.drop_unfinished_successor()?;
         // Before its user saves anything, if a kill has interrupted that.
-        if let Some(own) = node.home.own_journal().filter(|own| !node.home.is_repairing(*own)) {
+        if let Some(own) =
+            node.home.own_journal().filter(|own| !node.home.standing(*own).is_repairing())
+        {
             node.mend(own)?;
         }
         node.settle_in()?;
@@ -205,7 +207,11 @@ impl Node {
         }
         self.mending().unsay(journal, doubt)?;
         self.mending().shed_foreign_keys(journal)?;
-        if self.home.is_repairing(journal.id) { Ok(()) } else { self.fall_behind(journal) }
+        if self.home.standing(journal.id).is_repairing() {
+            Ok(())
+        } else {
+            self.fall_behind(journal)
+        }
     }
 
     /// The data folder may hold less than the vault remembers of this journal.

@@ -38,7 +38,7 @@ impl Node {
         let mut questions = Vec::new();
         for id in self.home.journals() {
             let record = self.home.keeper.record(id)?;
-            if !record.retired && record.role != Role::Friend {
+            if !record.has_left() && record.role != Role::Friend {
                 questions.extend(self.with(id, |node, journal| node.questions_in(journal))?);
             }
         }

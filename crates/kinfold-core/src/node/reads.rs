@@ -76,13 +76,13 @@ impl Node {
             let record = node.home.keeper.record(journal.id)?;
             let shown =
                 record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
-            let own = record.device.written.iter().any(|head| head.log == save.log);
+            let own = record.has_written(save.log);
             // It may have called the save acknowledged, and must not take that back.
             if record.is_stale() {
                 let phase = node.net.phase(&node.home, journal)?;
                 return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
-            if record.behind {
+            if record.is_behind() {
                 // A position proves nothing: the save may be from an identity that was abandoned.
                 let is_known = record.shown.contains(save)
                     || journal.find(&mut node.home.rows, save)?.is_some();

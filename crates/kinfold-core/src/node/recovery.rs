@@ -85,7 +85,7 @@ impl Node {
             })?;
         }
         // A device that lost only its data folder gets everything back without a recovery.
-        let refetches = |r: &Record| r.behind && r.device.ready && !r.seats.is_empty();
+        let refetches = |r: &Record| r.is_behind() && r.device.ready && !r.seats.is_empty();
         if self.home.keeper.record(link.journal).is_ok_and(refetches)
             && !self.with(link.journal, |node, journal| {
                 node.net.only_awaits_seat(&node.home, journal)

@@ -2,8 +2,9 @@
 
 use super::Node;
 use super::home::calm::Dutiful;
+use super::home::standing::Repair;
 use super::mending::parked::STEP;
-use super::mending::repair::{Repair, STEP_WORK};
+use super::mending::repair::STEP_WORK;
 use crate::journal::Work;
 use crate::{Error, JournalId, Result};
 
@@ -14,7 +15,7 @@ impl Node {
     /// Keeps a phone from acting on the journals that are being mended, and mends what it quickly can.
     pub(super) fn resume_repairs(&mut self) -> Result<()> {
         for Repair { journal, .. } in self.home.totals.repairs.clone() {
-            if self.home.keeper.record(journal).is_ok_and(|record| !record.behind) {
+            if self.home.keeper.record(journal).is_ok_and(|record| !record.is_behind()) {
                 self.home.keeper.record_mut(journal)?.fall_behind();
             }
         }
@@ -54,7 +55,7 @@ impl Node {
                 }
                 Ok(())
             })?;
-            if !self.home.is_repairing(id) && self.home.keeper.record(id).is_ok() {
+            if !self.home.standing(id).is_repairing() && self.home.keeper.record(id).is_ok() {
                 self.mend(id)?;
             }
         }
@@ -69,7 +70,7 @@ impl Node {
         }
         if self.net.is_calm(id) {
             debug_assert!(self.home.parked(id)?.is_empty(), "a calm journal has parked rows");
-        } else if !self.home.is_repairing(id) {
+        } else if !self.home.standing(id).is_repairing() {
             self.offer_all_parked(id)?;
         }
         self.with(id, |node, journal| {
@@ -89,7 +90,7 @@ impl Node {
 
     /// Looks after the saves that only this device may have.
     fn tend_own_saves(&mut self, id: JournalId) -> Result<()> {
-        if self.home.own_journal() != Some(id) || self.home.is_repairing(id) {
+        if self.home.own_journal() != Some(id) || self.home.standing(id).is_repairing() {
             return Ok(());
         }
         self.with(id, |node, journal| {

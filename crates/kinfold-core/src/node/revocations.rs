@@ -97,14 +97,14 @@ impl Node {
             return Ok(());
         }
         let own = self.home.own_journal().map(|own| self.home.keeper.record(own)).transpose()?;
-        if own.is_some_and(|own| own.retired && !own.is_deleted()) {
+        if own.is_some_and(|own| own.has_left() && !own.is_deleted()) {
             self.revoke_own_seats(journal.id)?;
             self.keep_revocations(journal)?;
         }
         let record = self.home.keeper.record(journal.id)?;
         let stays = journal.root.chain < record.chain.max(1)
             || record.unseated.is_some()
-            || record.guardian.notice.is_some();
+            || record.has_resigned();
         if !stays && record.role == Role::Guardian && self.is_revoked_in(journal)? {
             self.resign(journal.id)?;
         }
@@ -150,7 +150,7 @@ impl Node {
     /// A stolen phone's yes would otherwise count again, until they are next delivered.
     fn keep_revocations(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
-        if record.retired || journal.root.chain == 0 {
+        if record.has_left() || journal.root.chain == 0 {
             return Ok(());
         }
         let mut kept = Vec::new();

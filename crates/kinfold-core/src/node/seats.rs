@@ -83,7 +83,7 @@ impl Node {
                 ));
             }
             if record.founding.is_some()
-                || (!record.retired && (record.role == Role::Device) != (role == Role::Device))
+                || (!record.has_left() && (record.role == Role::Device) != (role == Role::Device))
             {
                 return Err(Error::Refused(
                     "a phone cannot be both a device and a holder of one identity".into(),
@@ -128,7 +128,8 @@ impl Node {
     pub(super) fn add_record(&mut self, id: JournalId, record: Record) -> Result<&mut Record> {
         self.home.check_not_moving()?;
         let (records, most) = (self.home.keeper.records(), self.home.config.limits.journals_max);
-        if !records.contains_key(&id) && records.values().filter(|r| !r.retired).count() >= most {
+        if !records.contains_key(&id) && records.values().filter(|r| !r.has_left()).count() >= most
+        {
             return Err(Error::Refused(format!(
                 "this phone already holds its limit of {most} journals"
             )));

@@ -45,7 +45,7 @@ impl Node {
             let Lacked { pending, missing, lost_tips } = node.owner().count_lacked(journal)?;
             let (record, epoch) = (node.home.keeper.record(journal.id)?, &journal.epoch);
             // Until it has asked its peers, one of them may have these.
-            let lost_facts = if record.device.unsure || record.behind { 0 } else { missing };
+            let lost_facts = if record.device.unsure || record.is_behind() { 0 } else { missing };
             Ok(Status {
                 journal: journal.id,
                 identity: match journal.root.chain {
@@ -93,7 +93,7 @@ impl Node {
             let (phase, device) =
                 (node.net.phase(&node.home, journal)?, node.home.device(journal).is_some());
             if !matches!(phase, Phase::Draft | Phase::Active | Phase::Halted)
-                || node.home.keeper.record(journal.id)?.behind
+                || node.home.keeper.record(journal.id)?.is_behind()
             {
                 return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
@@ -253,12 +253,12 @@ impl Home {
         Ok(match seat {
             _ if record.is_deleted() || journal.epoch.has_ended() => Phase::Deleted,
             _ if record.recall == Recall::Stale && record.unseated.is_none() => Phase::SeatLost,
-            _ if record.retired => Phase::Removed,
+            _ if record.has_left() => Phase::Removed,
             Some((_, seat)) if journal.is_revoked(seat) => {
                 record.unseated.map_or(Phase::Removed, |_| Phase::Invited)
             }
             _ if recovering => Phase::Recovering,
-            _ if record.behind && !self.only_awaits_seat(journal, is_turned_away)? => {
+            _ if record.is_behind() && !self.only_awaits_seat(journal, is_turned_away)? => {
                 Phase::CatchingUp
             }
             // Its duties have yet to note the new seat.

@@ -167,7 +167,9 @@ impl Node {
             && let Some(own) = self.cache.get(tended)
             && self.home.checked_against_marks(own)?.is_some()
             && let heard = self.heard(tended)
-            && (heard.has_fetched && !heard.is_fetching && !self.home.is_repairing(tended))
+            && (heard.has_fetched
+                && !heard.is_fetching
+                && !self.home.standing(tended).is_repairing())
         {
             if_readable(self.with(tended, |node, own| node.owner().apply_marks(own)))?;
         }
@@ -195,7 +197,8 @@ impl Node {
 
     /// Holds what the other devices have copied or set aside against the former journal.
     fn review_copies(&mut self, former: JournalId, own: JournalId) -> Result<()> {
-        if self.heard(own).is_fetching || [former, own].iter().any(|it| self.home.is_repairing(*it))
+        if self.heard(own).is_fetching
+            || [former, own].iter().any(|it| self.home.standing(*it).is_repairing())
         {
             return Ok(());
         }
@@ -211,16 +214,17 @@ impl Node {
 
     /// It may have been set aside before it had said its no.
     fn object_in_former(&mut self, id: JournalId) -> Result<()> {
-        if self.home.is_repairing(id) {
+        if self.home.standing(id).is_repairing() {
             return Ok(());
         }
-        self.with(id, |node, former| match node.net.phase(&node.home, former)? {
-            // It fetches before it signs (R15).
-            Phase::Active if node.heard(id).has_fetched => {
-                node.owner().review_consenting(former)?;
-                node.owner().publish_objections(former)
+        self.with(id, |node, former| {
+            match (node.net.phase(&node.home, former)?, node.may_sign(former)) {
+                (Phase::Active, Some(proof)) => {
+                    node.owner().review_consenting(former)?;
+                    node.owner().publish_objections(former, proof)
+                }
+                _ => node.owner().note_objecting(former),
             }
-            _ => node.owner().note_objecting(former),
         })
     }
 
@@ -258,7 +262,7 @@ impl Node {
         let own = self.home.keeper.own_mut();
         (own.journal, own.open) = (Some(former.journal), former.open);
         let record = self.home.keeper.record(former.journal)?;
-        if record.retired || record.is_stale() {
+        if record.has_left() || record.is_stale() {
             self.home.refuse_all("this phone no longer has its seat in that identity");
         }
         self.home.due.insert(former.journal);
@@ -298,7 +302,7 @@ impl Node {
         self.leave_own("the successor could not be made")?;
         self.home.keeper.record_mut(id)?.drop_copies();
         self.with(id, |node, journal| {
-            match node.home.is_repairing(id) || journal.root.number == 0 {
+            match node.home.standing(id).is_repairing() || journal.root.number == 0 {
                 true => Ok(()),
                 false => node.guardian(id).keep_only_commits(journal),
             }
@@ -352,7 +356,7 @@ impl Node {
 
     /// Opens what it can of the journal that is to be copied, and fails if that may not be all.
     fn review_former(&mut self, journal: &mut Journal, may_lack: bool) -> Result<()> {
-        if self.home.is_repairing(journal.id) {
+        if self.home.standing(journal.id).is_repairing() {
             return Err(Error::Busy(Busy::CatchingUp));
         }
         if self.home.own_journal() == Some(journal.id) {
@@ -366,7 +370,7 @@ impl Node {
         }
         let record = self.home.keeper.record(journal.id)?;
         let (is_behind, mut known) =
-            (record.behind || !record.device.ready, Vec::from_iter(record.device.saves().copied()));
+            (!record.has_its_data(), Vec::from_iter(record.device.saves().copied()));
         known.extend(&journal.root.local.waiting);
         known.extend(self.heard(journal.id).lacking.iter().map(|(head, _)| head));
         for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {

@@ -2,6 +2,7 @@
 
 use super::Node;
 use super::home::record::Intent;
+use super::home::standing::MaySign;
 use crate::journal::Journal;
 use crate::statement::{Body, Kind, Slot, Stance};
 use crate::{Member, PeerKey, Result, Role, SeatKey, Trouble};
@@ -54,13 +55,13 @@ impl Node {
 
     /// Says that this guardian has fetched all that a peer has and is still behind, or that it no
     /// longer is. It cannot know whether the rest exists anywhere, so it names what it needs.
-    pub(super) fn report_behind(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(super) fn report_behind(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
-        if record.behind && !self.heard(journal.id).has_drained {
+        if record.is_behind() && !self.heard(journal.id).has_drained {
             return Ok(());
         }
-        let needs = record.behind.then(|| [&record.guardian.held[..], &record.shown].concat());
+        let needs = record.is_behind().then(|| [&record.guardian.held[..], &record.shown].concat());
         let said = journal.statement(&mut self.home.rows, behind_slot(seat))?.map(|said| said.body);
         if said.unwrap_or(Body::Behind(None)) != Body::Behind(needs.clone()) {
             self.home.say(journal, seat, 0, Body::Behind(needs))?;
@@ -85,7 +86,7 @@ impl Node {
             return Ok(Some(Trouble::SeatLost));
         }
         // A phone that has left gets only some statements, and each alone can mislead.
-        if self.home.keeper.record(journal.id)?.retired {
+        if self.home.keeper.record(journal.id)?.has_left() {
             return Ok(None);
         }
         if stance.is_some_and(|stance| stance.bad_share) {

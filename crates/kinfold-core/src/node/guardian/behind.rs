@@ -17,7 +17,7 @@ impl Home {
     /// decides, so that each wake asks a relay that streams the journal for the same.
     pub(in crate::node) fn is_awaited_while_behind(&mut self, journal: &Journal) -> Result<bool> {
         let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
-        if !record.behind || record.guardian_in(&epoch.circle).is_none() {
+        if !record.is_behind() || record.guardian_in(&epoch.circle).is_none() {
             return Ok(false);
         }
         let has_said_yes = record.guardian.requests.iter().any(|(request, answer)| {

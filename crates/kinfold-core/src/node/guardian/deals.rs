@@ -5,6 +5,7 @@ use crate::eligibility::{Aside, Readiness};
 use crate::journal::{Journal, Poll};
 use crate::limits::DEAL_PATIENCE_S;
 use crate::node::Guardian;
+use crate::node::home::standing::MaySign;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Result, SeatKey};
@@ -60,7 +61,11 @@ impl Guardian<'_> {
     }
 
     /// Answers the challenges that it cannot meet with their seal keys alone.
-    pub(in crate::node) fn give_bare_seal_keys(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn give_bare_seal_keys(
+        &mut self,
+        journal: &mut Journal,
+        _: MaySign,
+    ) -> Result<()> {
         let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let Some((_, seat)) = me else { return Ok(()) };
         for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Challenge)? {

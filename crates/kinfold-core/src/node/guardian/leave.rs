@@ -28,7 +28,7 @@ impl Guardian<'_> {
             let why = "a device cannot resign; another device can remove it";
             return Err(Error::Refused(why.into()));
         }
-        if record.retired {
+        if record.has_left() {
             return self.home.keeper.record_mut(id).map(Record::retire);
         }
         let notice = match (record.guardian.notice, drops) {
@@ -42,7 +42,7 @@ impl Guardian<'_> {
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.keeper.record(journal.id)?.retired || !self.is_free(journal)? {
+        if self.home.keeper.record(journal.id)?.has_left() || !self.is_free(journal)? {
             return Ok(());
         }
         let record = self.home.keeper.record_mut(journal.id)?;
@@ -126,7 +126,7 @@ impl Guardian<'_> {
         }
         let seats_it = |it: &Proposal| matches!(it.change(), Some(Change::Deal { circle, .. }) if circle.guardians.iter().any(is_own));
         // Unless it is behind, it holds each change that it has confirmed in this epoch.
-        let is_current = journal.root.chain >= record.chain.max(1) + u64::from(record.behind)
+        let is_current = journal.root.chain >= record.chain.max(1) + u64::from(record.is_behind())
             && self.heard.has_drained;
         Ok(!is_current || journal.poll(&mut self.home.rows)?.proposals.values().any(seats_it))
     }

@@ -13,11 +13,12 @@ mod stance;
 mod vote;
 mod waits;
 
+use crate::Result;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Heard;
-use crate::{Result, Role};
+use crate::node::home::standing::MaySign;
 
 /// A phone as a guardian or friend, for the length of one call.
 pub(super) struct Guardian<'a> {
@@ -36,15 +37,15 @@ impl Dutiful for Guardian<'_> {
 }
 
 impl Guardian<'_> {
-    /// A guardian's duties. It has fetched, and holds all that it has vouched for.
-    pub(super) fn guard(&mut self, journal: &mut Journal) -> Result<()> {
+    /// A guardian's duties. It holds all that it has vouched for.
+    pub(super) fn guard(&mut self, journal: &mut Journal, proof: MaySign) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
-        if journal.root.chain == 0 || record.retired || record.role == Role::Device {
+        if journal.root.chain == 0 || !record.is_holder() {
             return Ok(());
         }
         let mut decided = None;
         self.unless_calm(journal, |guardian, journal| {
-            guardian.agree(journal)?;
+            guardian.agree(journal, proof)?;
             if !journal.epoch.has_ended() {
                 guardian.tell_of_second_question(journal)?;
                 decided = guardian.decided(journal)?;
@@ -57,20 +58,20 @@ impl Guardian<'_> {
         }
         self.give_receipts(journal, decided.as_ref())?;
         if !self.home.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
-            self.give_bare_seal_keys(journal)?;
+            self.give_bare_seal_keys(journal, proof)?;
         }
         Ok(())
     }
 
     /// Its part in agreement. Each step can complete a commit, after which there is more to do.
-    fn agree(&mut self, journal: &mut Journal) -> Result<()> {
+    fn agree(&mut self, journal: &mut Journal, proof: MaySign) -> Result<()> {
         loop {
             let chain = journal.root.chain;
             self.close_past_epochs(journal)?;
             self.hand_over_again(journal)?;
             self.publish_stance(journal)?;
             self.publish_waits(journal)?;
-            self.confirm_deals(journal)?;
+            self.confirm_deals(journal, proof)?;
             self.vote(journal)?;
             journal.try_commit(&mut self.home.rows)?;
             if journal.epoch.has_ended() || journal.root.chain == chain {

@@ -31,7 +31,7 @@ impl Guardian<'_> {
     ) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
         if positions.is_empty()
-            || !record.behind
+            || !record.is_behind()
             || record.guardian_in(&journal.epoch.circle).is_none()
         {
             return Ok(());

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Guardian;
 use crate::journal::Journal;
 use crate::node::Home;
+use crate::node::home::standing::MaySign;
 use crate::statement::{Letter, Topic};
 use crate::{Result, Role, SeatKey};
 
@@ -26,7 +27,7 @@ impl Home {
 
 impl Guardian<'_> {
     /// Says that it is full, or takes that back once it holds what its peers offer.
-    pub(in crate::node) fn report_room(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn report_room(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let seat = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let doubted = &mut self.home.upkeep.may_not_fit;
         if self.heard.offers_fit == Some(true) {

@@ -5,6 +5,7 @@ use crate::journal::{Journal, Poll};
 use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
 use crate::node::home::heard::Step;
+use crate::node::home::standing::MaySign;
 use crate::proposal::{Change, ProposalId};
 use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
@@ -67,7 +68,11 @@ impl Guardian<'_> {
 
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
     /// A newcomer that has resigned says that it is not, and so does a guardian whose share does not open.
-    pub(in crate::node) fn confirm_deals(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn confirm_deals(
+        &mut self,
+        journal: &mut Journal,
+        _: MaySign,
+    ) -> Result<()> {
         if !journal.has_recent(Kind::Proposal) {
             return Ok(());
         }

@@ -91,7 +91,7 @@ pub(in crate::node) struct Search {
 
 /// How the store and the vault stand to each other.
 #[derive(Clone, Copy, PartialEq)]
-pub(in crate::node) enum Standing {
+pub(in crate::node) enum Alignment {
     InStep,
     StoreBehind,
     VaultStale,
@@ -283,11 +283,11 @@ impl Keeper {
     }
 
     /// Compares the store with the vault, and completes a change that a crash cut in two.
-    pub fn compare(&mut self, rows: &mut Rows) -> Result<(Standing, Doubts)> {
+    pub fn compare(&mut self, rows: &mut Rows) -> Result<(Alignment, Doubts)> {
         // Another vault's store says nothing about this vault, however many changes it has seen.
         let Some(Binding { before, after, parts: Some(parts) }) = self.read_binding(rows)? else {
             self.had_no_binding = true;
-            return Ok((Standing::StoreBehind, Doubts::new()));
+            return Ok((Alignment::StoreBehind, Doubts::new()));
         };
         let Parts { records, own, doubts, reached } = parts;
         self.reached.add(reached);
@@ -299,20 +299,20 @@ impl Keeper {
             // The commit that a killed process left in the page cache may not be on disk yet.
             rows.put(&RowKey::new(0, Table::Version), &crate::rows::STORE_VERSION)?;
             rows.commit()?;
-            return self.store_bound(rows).map(|()| (Standing::InStep, Doubts::new()));
+            return self.store_bound(rows).map(|()| (Alignment::InStep, Doubts::new()));
         }
         let is_held = |id, seat| self.record(id).is_ok_and(|it| it.seats.contains(seat));
         let has_no_seats = self.has_old_binding()
             && records.iter().all(|(_, it)| it.seats.is_empty())
             && records.iter().any(|(id, it)| it.lost.iter().any(|seat| is_held(*id, seat)));
         Ok(match after == self.bound.stamp {
-            true => (Standing::InStep, Doubts::new()),
+            true => (Alignment::InStep, Doubts::new()),
             false if self.reached.is_past(self.bound.stamp.count) => match has_no_seats {
-                true => (Standing::StoreWithoutSeats, Doubts::new()),
-                false => (Standing::VaultStale, Doubts::new()),
+                true => (Alignment::StoreWithoutSeats, Doubts::new()),
+                false => (Alignment::VaultStale, Doubts::new()),
             },
-            false if after == self.stamp_loaded => (Standing::StoreBehind, Doubts::new()),
-            false => (Standing::StoreBehind, doubts),
+            false if after == self.stamp_loaded => (Alignment::StoreBehind, Doubts::new()),
+            false => (Alignment::StoreBehind, doubts),
         })
     }
 
@@ -637,8 +637,8 @@ impl Keeper {
         self.has_followed = true;
         let (before, closings) = (counts(self), self.note_closings());
         let Bound { records, grounds, .. } = &mut self.bound;
-        grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
-        self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.retired));
+        grounds.retain(|id, _| records.get(id).is_some_and(|it| !it.has_left()));
+        self.unbound.seal_keys.retain(|id, _| records.get(id).is_some_and(|it| !it.has_left()));
         let mut named: Vec<_> = records.values().flat_map(Record::keys).collect();
         named.sort_unstable();
         self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());

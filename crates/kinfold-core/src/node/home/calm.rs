@@ -4,6 +4,7 @@
 //! but facts, receipts and peers' answers has come since. Most duties cannot have work then.
 
 use super::Home;
+use super::standing::Standing;
 use crate::ids::encode;
 use crate::journal::{Journal, News};
 use crate::rows::Dirty;
@@ -63,12 +64,12 @@ impl Home {
             }
         };
         is_done
-            && !(record.behind || record.retired || record.is_stale() || root.halted)
+            && self.standing(journal.id) == Standing::Sound
+            && !(record.is_stale() || root.halted)
             && record.chain <= root.chain
             && record.unseated.is_none()
             && record.lost.is_empty()
             && root.compactions.waiting.is_empty()
-            && !self.is_repairing(journal.id)
     }
 
     /// All that a duty with work would change.

@@ -9,6 +9,7 @@ pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;
 pub(super) mod shares;
+pub(super) mod standing;
 pub(super) mod stretches;
 pub(super) mod timers;
 
@@ -18,8 +19,8 @@ use serde::{Deserialize, Serialize};
 
 use self::binding::Keeper;
 use self::heard::Want;
+use self::standing::Repair;
 use self::timers::{Timer, Timers};
-use super::mending::repair;
 use super::upkeep;
 use crate::crypto::Rng;
 use crate::rows::Rows;
@@ -62,7 +63,7 @@ pub(super) struct Totals {
     pub scrub_from: Vec<u8>,
     /// The store's files may still have bytes of facts that are gone.
     pub is_untidy: bool,
-    pub repairs: Vec<repair::Repair>,
+    pub repairs: Vec<Repair>,
 }
 
 impl Home {

@@ -78,7 +78,7 @@ impl Home {
         if contents.logs != before {
             self.rows.put(&journal_key(id), &contents)?;
         }
-        if (contents.was_doubted || has_drained) && !self.keeper.record(id)?.behind {
+        if (contents.was_doubted || has_drained) && !self.keeper.record(id)?.is_behind() {
             self.write_lacking_copies(journal, contents)?;
         }
         // A crash costs only doing this again.

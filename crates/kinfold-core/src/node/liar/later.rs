@@ -26,8 +26,8 @@ impl Letter for Greeting {
 pub fn greet(node: &mut Node, journal: JournalId, text: &str) -> Result<bool> {
     node.with(journal, |node, journal| {
         let record = node.home.keeper.record(journal.id)?;
-        let may_sign = !record.behind && node.heard(journal.id).has_fetched;
-        let Some((_, seat)) = record.seat_in(&journal.epoch).filter(|_| may_sign) else {
+        let has_caught_up = !record.is_behind() && node.heard(journal.id).has_fetched;
+        let Some((_, seat)) = record.seat_in(&journal.epoch).filter(|_| has_caught_up) else {
             return Ok(false);
         };
         node.home.say(journal, seat, 0, Greeting(text.into()).body()).map(|_| true)

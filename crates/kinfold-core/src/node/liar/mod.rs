@@ -38,7 +38,7 @@ impl Liar {
     pub fn turn(node: &mut Node, journal: JournalId, seed: [u8; 32]) -> Result<Option<Self>> {
         node.with(journal, |node, journal| {
             let record = node.home.keeper.record(journal.id)?.clone();
-            let seat = record.seat_in(&journal.epoch).filter(|_| !record.behind);
+            let seat = record.seat_in(&journal.epoch).filter(|_| !record.is_behind());
             let Some((role, seat)) = seat else {
                 return Ok(None);
             };

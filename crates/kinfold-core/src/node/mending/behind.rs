@@ -8,7 +8,7 @@ use crate::{Event, Head, Lane, Result, Role};
 impl Mending<'_> {
     /// Ends "catching up" once the store holds all that the vault remembers (R14).
     pub(in crate::node) fn catch_up(&mut self, journal: &mut Journal) -> Result<()> {
-        let was_behind = self.home.keeper.record(journal.id)?.behind;
+        let was_behind = self.home.keeper.record(journal.id)?.is_behind();
         let has_caught_up = was_behind && self.holds_all_remembered(journal)?;
         if self.home.own_journal() == Some(journal.id) {
             // Its operations, its keys and its saves all rest on the commits that it holds.
@@ -113,7 +113,7 @@ impl Home {
         }
         let record = self.keeper.record(journal.id)?;
         // A device looks up its own saves by their logs, until it has shown all of a log.
-        let own = |log| record.device.written.iter().any(|head| head.log == log);
+        let own = |log| record.has_written(log);
         let shown = journal.heads_keeping(&mut self.rows, &journal.root.settled, own)?;
         if (&record.shown, record.chain) != (&shown, journal.root.chain) {
             self.keeper.note_shown(journal.id, shown, journal.root.chain)?;

@@ -8,7 +8,7 @@ use crate::journal::{Journal, Work};
 use crate::node::home::record::Record;
 use crate::node::{Home, Mending, owner};
 use crate::rows::{Dirty, RowKey, Table};
-use crate::{JournalId, Result, Role};
+use crate::{JournalId, Result};
 
 /// One step, after which a phone commits. A repair needs little more free room than its bytes.
 pub(in crate::node) const STEP: Work = Work { units: 2_000, bytes: 1 << 20 };
@@ -58,7 +58,8 @@ impl Mending<'_> {
         work: &mut Work,
     ) -> Result<bool> {
         self.erase_parked(journal)?;
-        let is_behind = self.home.keeper.record(journal.id).map_or(true, |record| record.behind);
+        let is_behind =
+            self.home.keeper.record(journal.id).map_or(true, |record| record.is_behind());
         let state = |it: &Journal| Some((it.root.chain, it.fact_count(), is_behind));
         loop {
             let before = state(journal);
@@ -95,7 +96,7 @@ impl Mending<'_> {
     /// A phone that keeps only a journal's commits keeps no other parked row of it.
     pub(in crate::node) fn erase_parked(&mut self, journal: &Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id);
-        let has_let_go = |it: &Record| it.is_deleted() || (it.retired && it.role != Role::Device);
+        let has_let_go = |it: &Record| it.is_deleted() || it.has_let_go();
         if !journal.epoch.has_ended() && !record.is_ok_and(has_let_go) {
             return Ok(());
         }
@@ -133,7 +134,7 @@ impl Mending<'_> {
                 (RowKey::new(old, table), matches!(table, Table::DataKey | Table::WrapKey));
             let mut from = start.clone();
             // Its notes are overtaken by whatever it does after the repair.
-            while (is_key || self.home.is_repairing(journal.id))
+            while (is_key || self.home.standing(journal.id).is_repairing())
                 && let Some((key, value)) =
                     self.home.rows.first_bytes(&from, &start.clone().end())?
             {

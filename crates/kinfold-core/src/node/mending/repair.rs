@@ -7,11 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use super::parked::STEP;
 use crate::ids::decode;
 use crate::journal::{Journal, Segment};
+use crate::node::home::standing::Repair;
 use crate::node::{Home, Mending, Totals};
 use crate::rows::{RowKey, Table};
 use crate::statement::Statement;
@@ -20,20 +19,7 @@ use crate::{DiskError, Error, JournalId, KeyRange, Result};
 /// The time of one step, between which a phone answers calls and frames.
 pub(in crate::node) const STEP_WORK: u64 = STEP.units;
 
-/// A journal that is being made again.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::node) struct Repair {
-    pub journal: JournalId,
-    /// The prefix of the rows that it had, if 0.6.0 began the repair. They are parked first.
-    old: Option<u64>,
-}
-
 impl Home {
-    /// Whether the journal is still being made again from its own rows.
-    pub(in crate::node) fn is_repairing(&self, id: JournalId) -> bool {
-        self.totals.repairs.iter().any(|repair| repair.journal == id)
-    }
-
     /// Has a journal made again though none of its rows was damaged.
     pub(in crate::node) fn make_again(&mut self, journal: &mut Journal) -> Result<()> {
         if journal.root.number != 0 {
@@ -48,7 +34,7 @@ impl Home {
     }
 
     fn list_repair(&mut self, journal: JournalId) {
-        if !self.is_repairing(journal) {
+        if !self.standing(journal).is_repairing() {
             self.totals.repairs.push(Repair { journal, old: None });
         }
     }
@@ -89,7 +75,7 @@ impl Mending<'_> {
         self.home.totals.numbers = numbers.copied().fold(self.home.totals.numbers, u64::max);
         let mut known: BTreeSet<_> = sound.values().copied().collect();
         // One that was being mended has a sound summary, and may have no other rows left.
-        known.retain(|id| !self.home.keeper.record(*id).is_ok_and(|record| record.behind));
+        known.retain(|id| !self.home.keeper.record(*id).is_ok_and(|record| record.is_behind()));
         let emptied = self.home.journals().into_iter().filter(|id| !known.contains(id));
         let emptied = Vec::from_iter(emptied.filter(|id| !hit.contains(id)));
         for number in unnamed {

@@ -342,7 +342,7 @@ impl Net {
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
         let may_use_reserve = journal.root.waiting > 0
             || journal.based() < journal.epoch.removal
-            || home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+            || home.keeper.record(journal.id).is_ok_and(|record| record.is_behind());
         let terms = quota.fact_terms(journal, &home.rows);
         let room_bytes = match may_use_reserve {
             true => terms.disk_bytes,

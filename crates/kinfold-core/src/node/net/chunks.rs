@@ -90,7 +90,7 @@ impl Net {
         let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
         Ok((record.role != Role::Friend && self.phase(home, journal)? == Phase::Active)
             || home.is_late_to_check(journal)
-            || (!record.behind && record.device.ready && record.device.unsure)
-            || (!record.behind && leavers.any(|seat| record.seats.contains(&seat.key))))
+            || record.lacks_only_own_saves()
+            || (!record.is_behind() && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
 }

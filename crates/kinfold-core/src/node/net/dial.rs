@@ -353,8 +353,7 @@ impl Net {
     fn phones(&mut self, home: &mut Home, journal: &Journal) -> Result<Vec<Contact>> {
         let poll = journal.poll(&mut home.rows)?;
         let record = home.keeper.record(journal.id)?;
-        let mut seats: Vec<_> =
-            record.guardian.requests.iter().map(|(request, _)| &request.seat).collect();
+        let mut seats: Vec<_> = record.requested_seats().collect();
         seats.extend(journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free));
         for proposal in poll.proposals.values() {
             match &proposal.motion {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use super::channel::{Channel, State};
-use super::outcome::{Findings, Judgement, Standing, judge};
+use super::outcome::{Findings, Judgement, PeerState, judge};
 use super::{Net, Topic};
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
@@ -28,7 +28,7 @@ pub(in crate::node) struct TopicEvidence {
     /// It is behind, but had only an unused acceptance or a revoked seat when a peer last spoke.
     awaits_seat: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
-    pub(super) parted: Option<(PeerKey, Standing)>,
+    pub(super) parted: Option<(PeerKey, PeerState)>,
 }
 
 impl TopicEvidence {
@@ -127,7 +127,7 @@ impl Net {
         link: LinkId,
         message: &Message,
     ) {
-        let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.behind);
+        let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.is_behind());
         let awaits_seat = is_behind
             && (is_revoked(home, journal) || self.only_awaits_seat(home, journal) == Ok(true));
         if let Some(topic) = self.topics.get_mut(&journal.id) {
@@ -197,15 +197,15 @@ impl Net {
         for id in journals {
             let Some(topic) = self.topics.get(&id) else { continue };
             let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
-            let standing = self.standing(home, id, topic, channel);
+            let state = self.state(home, id, topic, channel);
             let has_a_say = self.has_a_say(home, id, channel);
             let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
             if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
                 self.await_lost(home, id);
             }
-            was_cut |= standing == Some(Standing::Working);
-            if let Some(standing) = standing.filter(|it| it.is_enough() && has_a_say) {
-                self.topics.entry(id).or_default().evidence.parted = Some((peer, standing));
+            was_cut |= state == Some(PeerState::Working);
+            if let Some(state) = state.filter(|it| it.is_enough() && has_a_say) {
+                self.topics.entry(id).or_default().evidence.parted = Some((peer, state));
             }
         }
         if let Some(state) = self.peers.get_mut(&peer).filter(|_| has_answered) {
@@ -214,7 +214,7 @@ impl Net {
     }
 
     fn findings(&self, home: &Home, id: JournalId) -> Findings {
-        if home.is_repairing(id) {
+        if home.standing(id).is_repairing() {
             return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
         }
         let Some(topic) = self.topics.get(&id) else { return Findings::default() };
@@ -223,44 +223,44 @@ impl Net {
         let lacks = topic.evidence.lacks(self.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
         let has_waited = self.has_waited_for_all(home, id);
-        let lag = |standing, may_have_more: bool| match standing {
-            Standing::Working if has_waited && !may_have_more => Standing::Lagging,
-            standing => standing,
+        let lag = |state, may_have_more: bool| match state {
+            PeerState::Working if has_waited && !may_have_more => PeerState::Lagging,
+            state => state,
         };
         for channel in &topic.channels {
-            let standing = self.standing(home, id, topic, channel);
-            peers.extend(standing.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
+            let state = self.state(home, id, topic, channel);
+            peers.extend(state.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
         }
         for peer in &topic.wanted {
-            // One that may read only the commits has no standing, and is not waited for either.
+            // One that may read only the commits has no state, and is not waited for either.
             let mut readers = topic.channels.iter().map(|channel| &channel.reader);
             let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
             if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
-                peers.push((*peer, lag(self.standing_unmet(home, *peer), false)));
+                peers.push((*peer, lag(self.state_unmet(home, *peer), false)));
             }
         }
-        peers.retain(|(peer, standing)| match standing {
+        peers.retain(|(peer, state)| match state {
             _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
-            Standing::Working | Standing::Lagging => true,
+            PeerState::Working | PeerState::Lagging => true,
             // Other members do not look for the journal on any other relay.
             _ if self.is_relay_of(home, id, *peer) => false,
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
-            standing => *standing != Standing::Failed(Cause::Unreachable),
+            state => *state != PeerState::Failed(Cause::Unreachable),
         });
         self.keep_home_peers(home, (id, topic), &mut peers);
         if home.own_journal() == Some(id) || home.is_former(id) {
             // A guardian may look for a cancel or an objection in any one mailbox of the home.
             if home.says_no_in(id)
-                && !home.home_of(id).all(|mailbox| peers.contains(&(mailbox, Standing::Level)))
+                && !home.home_of(id).all(|mailbox| peers.contains(&(mailbox, PeerState::Level)))
             {
-                peers.retain(|(_, standing)| *standing != Standing::Level);
+                peers.retain(|(_, state)| *state != PeerState::Level);
             }
             lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
         }
         lacks.extend(is_full.then_some((None, Cause::Full)));
         let has_work = home.due.contains(&id) || self.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
-        let is_behind = home.keeper.record(id).is_ok_and(|record| record.behind)
+        let is_behind = home.keeper.record(id).is_ok_and(|record| record.is_behind())
             && !topic.evidence.awaits_seat
             && !self.is_turned_away(home, id);
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| it.is_enough()) {
@@ -270,60 +270,60 @@ impl Net {
     }
 
     /// `None` for a peer that may not write the journal, and so says nothing about it.
-    fn standing(
+    fn state(
         &self,
         home: &Home,
         id: JournalId,
         topic: &Topic,
         channel: &Channel,
-    ) -> Option<Standing> {
+    ) -> Option<PeerState> {
         let (link, peer) = (self.links.get(&channel.link)?, channel.reader.peer);
         let access = channel.reader.access;
         if access == Access::Commits || (access == Access::None && !topic.wanted.contains(&peer)) {
             return None;
         }
         if link.frame_ms.is_none() {
-            return Some(self.standing_unmet(home, peer));
+            return Some(self.state_unmet(home, peer));
         }
-        let level = self.standing_of_equal(home, id, topic, channel);
+        let level = self.state_of_equal(home, id, topic, channel);
         let is_invited = self.is_only_invited(home, id);
         Some(match channel.trouble {
-            _ if channel.is_at_work() => Standing::Working,
-            Some(Cause::Busy) => Standing::Failed(Cause::Busy),
-            _ if channel.due.is_some() || !link.session.is_idle() => Standing::Working,
+            _ if channel.is_at_work() => PeerState::Working,
+            Some(Cause::Busy) => PeerState::Failed(Cause::Busy),
+            _ if channel.due.is_some() || !link.session.is_idle() => PeerState::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if is_invited && self.denies_with_reason(home, id, channel) => {
                 level
             }
             Some(Cause::Denied) if is_invited && self.is_invited_to_nothing(home, id, topic) => {
                 if level.is_enough() {
-                    Standing::Waived(Cause::Denied)
+                    PeerState::Waived(Cause::Denied)
                 } else {
                     level
                 }
             }
-            Some(Cause::Full) if channel.is_disk_full => Standing::Failed(Cause::DiskFull),
-            Some(cause) => Standing::Failed(cause),
+            Some(Cause::Full) if channel.is_disk_full => PeerState::Failed(Cause::DiskFull),
+            Some(cause) => PeerState::Failed(cause),
             None => level,
         })
     }
 
-    /// The standing of a peer that has said nothing on any link that is up.
-    fn standing_unmet(&self, home: &Home, key: PeerKey) -> Standing {
+    /// The state of a peer that has said nothing on any link that is up.
+    fn state_unmet(&self, home: &Home, key: PeerKey) -> PeerState {
         let Some(peer) = self.peers.get(&key) else {
-            return Standing::Failed(Cause::Unreachable);
+            return PeerState::Failed(Cause::Unreachable);
         };
         let PeerEvidence { failures, has_answered, was_cut, fault } = peer.evidence;
         match fault.unwrap_or(Cause::Unreachable) {
-            Cause::Unreachable if failures <= u32::from(was_cut) => Standing::Working,
-            cause if peer.round.put_off_ms.is_some() => Standing::Redialling(cause),
+            Cause::Unreachable if failures <= u32::from(was_cut) => PeerState::Working,
+            cause if peer.round.put_off_ms.is_some() => PeerState::Redialling(cause),
             // A relay is always up, so one that has answered will be back. Any gets a second dial.
             cause @ (Cause::Unreachable | Cause::Busy)
                 if self.is_mailbox(home, key) && (has_answered || failures < 2) =>
             {
-                Standing::Redialling(cause)
+                PeerState::Redialling(cause)
             }
-            cause => Standing::Failed(cause),
+            cause => PeerState::Failed(cause),
         }
     }
 

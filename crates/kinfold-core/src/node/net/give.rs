@@ -279,7 +279,7 @@ impl Net {
         id: JournalId,
         log: crate::LogId,
     ) -> bool {
-        home.keeper.record(id).is_ok_and(|it| it.device.written.iter().any(|head| head.log == log))
+        home.keeper.record(id).is_ok_and(|it| it.has_written(log))
     }
 }
 

@@ -1,7 +1,7 @@
 //! Only the mailboxes of a journal's [home](crate::node::home::journal_home) say that a phone has caught up.
 
 use super::channel::Channel;
-use super::outcome::Standing;
+use super::outcome::PeerState;
 use super::{Net, Topic};
 use crate::node::Home;
 use crate::node::home::mailboxes::MAILBOXES_MAX;
@@ -46,15 +46,15 @@ impl Net {
         &self,
         home: &Home,
         (id, topic): (JournalId, &Topic),
-        peers: &mut Vec<(PeerKey, Standing)>,
+        peers: &mut Vec<(PeerKey, PeerState)>,
     ) {
-        peers.retain_mut(|(peer, standing)| {
+        peers.retain_mut(|(peer, state)| {
             let channel = topic.channels.iter().find(|it| it.reader.peer == *peer);
-            let holds_all = standing.is_enough() || *standing == Standing::Failed(Cause::Refilling);
+            let holds_all = state.is_enough() || *state == PeerState::Failed(Cause::Refilling);
             if !holds_all || channel.is_none_or(|it| self.has_a_say(home, id, it)) {
                 return true;
             }
-            *standing = Standing::Failed(Cause::NotHome);
+            *state = PeerState::Failed(Cause::NotHome);
             home.home_of(id).any(|guess| guess == *peer)
         });
     }

@@ -160,7 +160,7 @@ impl Net {
 
     /// Whether it has, or awaits, a seat in a journal that is founded.
     fn has_part(&self, home: &Home, id: JournalId) -> bool {
-        home.keeper.record(id).is_ok_and(|record| !record.retired && record.founding.is_none())
+        home.keeper.record(id).is_ok_and(|record| !record.has_left() && record.founding.is_none())
     }
 
     /// A phone that has left a journal serves only its commits.

@@ -11,7 +11,7 @@ use crate::{Cause, Contact, JournalId, Outcome, PeerKey, Shortfall};
 #[derive(Default)]
 pub(super) struct Findings {
     /// Each peer that it has tried, or that came by itself.
-    pub peers: Vec<(PeerKey, Standing)>,
+    pub peers: Vec<(PeerKey, PeerState)>,
     /// Why facts that are known to exist are not here, and who has them. No other peer excuses this.
     pub lacks: Vec<(Option<PeerKey>, Cause)>,
     /// The peers that are named even if they are excused.
@@ -20,7 +20,7 @@ pub(super) struct Findings {
 
 /// Where a journal stands with one peer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Standing {
+pub(super) enum PeerState {
     /// It answered a comparison in this wake, and since then each side has taken what it lacked.
     Level,
     /// The same, but it is not known to be current. That has lasted for so long that it is only reported.
@@ -45,7 +45,7 @@ pub(in crate::node) struct Judgement {
     pub level: Vec<Contact>,
 }
 
-impl Standing {
+impl PeerState {
     /// Whether one such peer lets a journal be caught up.
     pub fn is_enough(self) -> bool {
         matches!(self, Self::Level | Self::Waived(_))
@@ -61,23 +61,23 @@ pub(super) fn judge(
     let (mut shortfalls, mut excused) = (Reasons::default(), Reasons::default());
     let (mut is_over, mut level) = (is_idle, BTreeMap::new());
     for (id, Findings { peers, mut lacks, mailboxes }) in journals {
-        let is_level = peers.iter().any(|(_, standing)| standing.is_enough());
+        let is_level = peers.iter().any(|(_, state)| state.is_enough());
         if peers.is_empty() && lacks.is_empty() {
             lacks.push((None, Cause::Unreachable));
         }
-        for (peer, standing) in peers {
+        for (peer, state) in peers {
             if mailboxes.contains(&peer) {
-                *level.entry(peer).or_insert(true) &= standing == Standing::Level;
+                *level.entry(peer).or_insert(true) &= state == PeerState::Level;
             }
             let is_needed = !is_level || lacks.iter().any(|(holder, _)| *holder == Some(peer));
-            let (cause, goes_on) = match standing {
-                Standing::Level => continue,
-                Standing::Working | Standing::Lagging => (Cause::OutOfTime, true),
-                Standing::Redialling(cause) => (cause, is_needed),
-                Standing::Failed(cause) | Standing::Waived(cause) => (cause, false),
+            let (cause, goes_on) = match state {
+                PeerState::Level => continue,
+                PeerState::Working | PeerState::Lagging => (Cause::OutOfTime, true),
+                PeerState::Redialling(cause) => (cause, is_needed),
+                PeerState::Failed(cause) | PeerState::Waived(cause) => (cause, false),
             };
             is_over &= !goes_on;
-            if !is_level || standing == Standing::Working {
+            if !is_level || state == PeerState::Working {
                 shortfalls.add(cause, Some(peer), id);
             } else if mailboxes.contains(&peer) {
                 excused.add(cause, Some(peer), id);
@@ -118,13 +118,13 @@ impl Reasons {
 
 #[cfg(test)]
 mod tests {
-    use super::Standing::{Failed, Lagging, Level, Redialling, Working};
+    use super::PeerState::{Failed, Lagging, Level, Redialling, Working};
     use super::*;
     use crate::Cause::{Busy, Full, Metered, OutOfTime, Unreachable};
 
     /// Whether an idle wake is over, and its causes, if the first peer has facts that `lacks`.
-    fn judged(standings: &[Standing], lacks: Option<Cause>) -> (bool, Vec<Cause>) {
-        let peers = (0..).zip(standings).map(|(index, it)| (PeerKey([index; 32]), *it)).collect();
+    fn judged(states: &[PeerState], lacks: Option<Cause>) -> (bool, Vec<Cause>) {
+        let peers = (0..).zip(states).map(|(index, it)| (PeerKey([index; 32]), *it)).collect();
         let lacks = Vec::from_iter(lacks.map(|cause| (Some(PeerKey([0; 32])), cause)));
         let journals = [(JournalId::default(), Findings { peers, lacks, mailboxes: Vec::new() })];
         let Judgement { outcome, .. } =

@@ -19,7 +19,7 @@
 use std::collections::BTreeMap;
 
 use super::channel::{Channel, State};
-use super::outcome::Standing;
+use super::outcome::PeerState;
 use super::{Net, Topic};
 use crate::journal::{Cut, Journal};
 use crate::limits::{GRACE_S, HEADS_MAX};
@@ -66,23 +66,23 @@ impl Net {
 
     /// Where a journal stands with a peer that holds what this phone does. A gap that has lasted for 30 days
     /// fails no holder's wake, or a ward with no quorum left would fail them for good.
-    pub(super) fn standing_of_equal(
+    pub(super) fn state_of_equal(
         &self,
         home: &Home,
         id: JournalId,
         topic: &Topic,
         channel: &Channel,
-    ) -> Standing {
+    ) -> PeerState {
         let is_device = home.own_journal() == Some(id) && !self.is_only_invited(home, id);
         if self.is_current(home, id, topic, channel) {
             match home.keeper.record(id).is_ok_and(|it| it.home.rests_on_guess(channel.device)) {
-                true => Standing::Waived(Cause::NotHome),
-                false => Standing::Level,
+                true => PeerState::Waived(Cause::NotHome),
+                false => PeerState::Level,
             }
         } else if !is_device && self.is_current_by(home, (id, topic), channel, |it| it.recent_gap) {
-            Standing::Waived(Cause::Refilling)
+            PeerState::Waived(Cause::Refilling)
         } else {
-            Standing::Failed(Cause::Refilling)
+            PeerState::Failed(Cause::Refilling)
         }
     }
 
@@ -146,8 +146,7 @@ impl Net {
         let Ok(record) = home.keeper.record(id) else { return false };
         let is_gone = self.are_all_empty(home, id, topic)
             && topic.channels.iter().any(|it| it.has_long_been_empty);
-        (record.seats.len() == 1 && record.chain == 0)
-            && (record.guardian.notice.is_some() || is_gone)
+        (record.seats.len() == 1 && record.chain == 0) && (record.has_resigned() || is_gone)
     }
 
     /// Call it after each denial. It times for how long an invited phone has found all mailboxes empty.
@@ -283,12 +282,7 @@ impl Net {
     }
 
     fn speaks_for_guardians(&self, home: &Home, Journal { id, epoch, .. }: &Journal) -> bool {
-        home.keeper.record(*id).is_ok_and(|record| {
-            record.guardian_in(&epoch.circle).is_some()
-                && !record.behind
-                && record.guardian.taken_over >= epoch.dealt
-                && record.guardian.next_closing <= epoch.number
-        })
+        home.keeper.record(*id).is_ok_and(|record| record.is_up_to_date_guardian(epoch))
     }
 }
 

@@ -96,7 +96,7 @@ impl Net {
                 identity: record.identity,
                 access_max,
                 is_from_relay,
-                is_behind: record.behind,
+                is_behind: record.is_behind(),
                 forgot: &|statement: &Statement| record.forgot(statement),
             }),
         };

@@ -20,6 +20,7 @@ use crate::journal::Journal;
 use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Heard;
 use crate::node::home::heard::Want;
+use crate::node::home::standing::MaySign;
 use crate::roster::Device;
 use crate::{Error, JournalId, Result};
 
@@ -77,17 +78,21 @@ impl Dutiful for Owner<'_> {
 
 impl Owner<'_> {
     /// A device's duties. It holds all that its vault remembers.
-    pub(super) fn serve_owner(&mut self, journal: &mut Journal, may_sign: bool) -> Result<()> {
+    pub(super) fn serve_owner(
+        &mut self,
+        journal: &mut Journal,
+        may_sign: Option<MaySign>,
+    ) -> Result<()> {
         self.end_removed_seats(journal)?;
         self.review_completeness(journal)?;
         if let Some(device) = self.home.device(journal) {
-            if may_sign {
+            if let Some(proof) = may_sign {
                 self.sign_base(journal, &device)?;
                 let awaits_handovers = self.reader(journal).awaits_handovers;
                 let record = &self.home.keeper.record(journal.id)?.device;
                 if !record.ready && (record.needs_base || awaits_handovers) {
                     // The guardians who acknowledge its base give their proofs in the same wake.
-                    self.home.challenge_when_due(journal)?;
+                    self.home.challenge_when_due(journal, proof)?;
                 }
             }
             self.note_request(journal, &device)?;
@@ -97,22 +102,22 @@ impl Owner<'_> {
             if self.home.keeper.record(journal.id)?.device.ready {
                 self.tell_if_readable(journal)?;
                 self.warn_of_space(journal);
-                if may_sign {
+                if let Some(proof) = may_sign {
                     // Before a fetch its seat may be a removed one, whose notes revoke what they name.
                     self.note_wards(journal)?;
                     self.repeat_stuck_deletes(journal, &device)?;
                     self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;
                     self.remember_orphans(journal)?;
-                    self.home.challenge_when_due(journal)?;
+                    self.home.challenge_when_due(journal, proof)?;
                     self.reclaim_space(journal, &device)?;
                 }
             }
         }
         self.unless_calm(journal, |owner, journal| {
             owner.advance_operations(journal, may_sign)?;
-            if may_sign {
-                owner.publish_objections(journal)?;
+            if let Some(proof) = may_sign {
+                owner.publish_objections(journal, proof)?;
                 owner.publish_consent(journal)?;
             }
             owner.tell_of_question(journal)
@@ -186,7 +191,7 @@ impl Owner<'_> {
         let shown = |log, seq| record.shown.iter().any(|head| head.log == log && head.seq >= seq);
         let acknowledged = journal.root.settled.places().any(|place| {
             let log = journal.root.branches[place.branch].tip.log;
-            record.device.written.iter().any(|head| head.log == log) && !shown(log, place.seq)
+            record.has_written(log) && !shown(log, place.seq)
         });
         // A tip that 0.7.0 has lowered has no hash, and may stand for a lost save beyond it.
         let done = |head: &crate::Head| {

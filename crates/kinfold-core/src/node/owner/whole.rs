@@ -25,7 +25,7 @@ impl Owner<'_> {
         };
         let record = self.home.keeper.record(journal.id)?;
         if self.home.phase(journal, self.heard.is_turned_away)? != Phase::Recovering
-            || record.behind
+            || record.is_behind()
             || record.is_stale()
         {
             return Ok(None);

@@ -168,14 +168,14 @@ impl From<Record> for record::Record {
             },
             lost: old.lost,
             founding: old.founding,
-            retired: old.retired,
+            retired: old.retired.into(),
             // No note has this digest, so each is written again, with its revocations.
             noted: old.noted.then_some(0),
             version: old.version,
             skips: old.skips,
             chain: old.chain,
             shown: old.shown,
-            behind: old.behind,
+            behind: old.behind.into(),
             guardian: record::GuardianRecord::inherited(with_waits_restarted(old.guardian.into())),
             device: record::DeviceRecord::inherited(old.device.into()),
             ..record::RecordFields::new(old.role)

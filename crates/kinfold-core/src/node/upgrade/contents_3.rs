@@ -122,7 +122,7 @@ impl From<Record> for record::Record {
             lost: old.lost,
             recall: old.recall,
             founding: old.founding,
-            retired: old.retired,
+            retired: old.retired.into(),
             told_of_end_s: old.told_of_end_s,
             noted: old.noted,
             renamed: old.renamed,
@@ -130,7 +130,7 @@ impl From<Record> for record::Record {
             skips: old.skips,
             chain: old.chain,
             shown: old.shown,
-            behind: old.behind,
+            behind: old.behind.into(),
             guardian: record::GuardianRecord::inherited(old.guardian.into()),
             device: record::DeviceRecord::inherited(old.device.into()),
             ..record::RecordFields::new(old.role)

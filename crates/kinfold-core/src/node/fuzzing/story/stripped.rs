@@ -69,7 +69,11 @@ fn a_guardian_vouches_for_no_stripped_rival_and_fetches_its_body() -> Result<()>
     let stripped = Run { bodies: vec![gap.clone()], ..rival.clone() };
     assert_eq!(stage.offer(LATE, &stripped)?, Verdict::Stored);
     let id = stage.story.journal;
-    stage.node(LATE).with(id, |node, journal| node.guardian(journal.id).guard(journal))?;
+    stage.node(LATE).with(id, |node, journal| {
+        let fetched = crate::node::Heard { has_fetched: true, ..node.heard(id) };
+        let proof = node.home.may_sign(journal, &fetched).expect("the journal is sound");
+        node.guardian(id).guard(journal, proof)
+    })?;
     assert_eq!(stage.look(save)?, Some((gap, false)));
 
     stage.rounds(2)?;

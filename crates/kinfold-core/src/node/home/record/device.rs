@@ -268,6 +268,15 @@ impl DeviceRecord {
 }
 
 impl Record {
+    pub fn has_written(&self, log: LogId) -> bool {
+        self.device.written.iter().any(|head| head.log == log)
+    }
+
+    /// Whether it has its data, but for saves of its own that a peer may have.
+    pub fn lacks_only_own_saves(&self) -> bool {
+        self.has_its_data() && self.device.unsure
+    }
+
     /// Notes a `write` of this device, and forgets those that it can no longer lose.
     pub fn note_write(&mut self, write: Stretch, context: &str, name: &str) {
         let mut list = std::mem::take(&mut self.0.device.0.at_risk);

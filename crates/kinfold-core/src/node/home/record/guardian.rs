@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::{ReadOnly, Record, advance};
 use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
 use crate::proposal::ProposalId;
+use crate::roster::{Epoch, Seat};
 use crate::statement::Statement;
 use crate::{Answer, Error, Hash, Head, Request, Result, SeatKey};
 
@@ -205,6 +206,23 @@ impl GuardianRecord {
 }
 
 impl Record {
+    pub fn has_resigned(&self) -> bool {
+        self.guardian.notice.is_some()
+    }
+
+    /// The seats that the requests to recover ask for, of those that this guardian keeps.
+    pub fn requested_seats(&self) -> impl Iterator<Item = &Seat> {
+        self.guardian.requests.iter().map(|(request, _)| &request.seat)
+    }
+
+    /// Whether it guards `epoch`, has taken it over, has not closed it, and holds all that it vouched for.
+    pub fn is_up_to_date_guardian(&self, epoch: &Epoch) -> bool {
+        self.guardian_in(&epoch.circle).is_some()
+            && !self.is_behind()
+            && self.guardian.taken_over >= epoch.dealt
+            && self.guardian.next_closing <= epoch.number
+    }
+
     /// A holder has got the `fresh` seat that it waited for.
     pub fn begin_holders_seat(&mut self, fresh: SeatKey, holds_all_vouched: bool) {
         let guardian = &mut self.0.guardian.0;

@@ -1,16 +1,55 @@
 //! Whether a phone has left a journal, and whether it holds all that it remembers.
 
+use serde::{Deserialize, Serialize};
+
 use super::{GuardianRecord, Recall, Record, RecordFields};
 use crate::{Hash, IdentityId, Role};
 
+/// A flag that only this folder can read. [`Standing`](crate::node::home::standing::Standing) says
+/// what the marks allow.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(in crate::node) struct Mark(pub(super) bool);
+
+impl From<bool> for Mark {
+    fn from(is_set: bool) -> Self {
+        Self(is_set)
+    }
+}
+
 impl Record {
+    /// Whether the data folder holds less than this record says. That goes on during a repair.
+    pub fn is_behind(&self) -> bool {
+        self.behind.0
+    }
+
+    /// Whether it is out of the roster. A holder that has dropped the data is behind as well.
+    pub fn has_left(&self) -> bool {
+        self.retired.0
+    }
+
+    /// Whether it was a holder, and keeps only the commits.
+    pub fn has_let_go(&self) -> bool {
+        self.has_left() && self.role != Role::Device
+    }
+
+    /// Whether it holds the journal for another person, or is about to.
+    pub fn is_holder(&self) -> bool {
+        !self.has_left() && self.role != Role::Device
+    }
+
+    /// Whether it has been ready as a device, and still holds all that it has shown.
+    pub fn has_its_data(&self) -> bool {
+        self.device.ready && !self.is_behind()
+    }
+
     pub fn is_deleted(&self) -> bool {
         self.told_of_end_s.is_some()
     }
 
     /// The data folder no longer holds all that this record says (R14).
     pub fn fall_behind(&mut self) {
-        self.0.behind = true;
+        self.0.behind = Mark(true);
     }
 
     /// The data folder is not the vault's latest, and the latest may have gone further than the vault.
@@ -24,12 +63,12 @@ impl Record {
     }
 
     pub fn catch_up(&mut self) {
-        self.0.behind = false;
+        self.0.behind = Mark(false);
     }
 
     /// Notes that it is out of the roster, and has no more to do with the journal.
     pub fn retire(&mut self) {
-        (self.0.retired, self.0.seats, self.0.revoked) = (true, Vec::new(), Vec::new());
+        (self.0.retired, self.0.seats, self.0.revoked) = (Mark(true), Vec::new(), Vec::new());
         if self.is_stale() {
             self.0.recall = Recall::StaleAndLeft;
         }
@@ -61,7 +100,7 @@ impl Record {
             mailboxes: std::mem::take(&mut self.0.mailboxes),
             noted: self.noted,
             chain,
-            retired: true,
+            retired: Mark(true),
             told_of_end_s: Some(told_s),
             ..RecordFields::new(self.role)
         };

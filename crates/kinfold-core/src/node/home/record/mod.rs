@@ -20,6 +20,7 @@ pub(in crate::node) use self::device::{
 pub(in crate::node) use self::guardian::{
     EarlierSeats, Grounds, GuardianFields, GuardianRecord, Notice,
 };
+use self::marks::Mark;
 pub(in crate::node) use self::own::{Former, Intent, OpenOperation, Own};
 pub(in crate::node) use self::peers::CONTACTS_MAX;
 use crate::cards::CardKey;
@@ -65,7 +66,7 @@ pub(in crate::node) struct RecordFields {
     /// The genesis that it has signed, until a quorum of guardians is known to hold it.
     pub genesis: Option<Box<Beginning>>,
     /// It has left the roster and only serves the commits.
-    pub retired: bool,
+    pub retired: Mark,
     /// Set once the identity has been deleted: when this phone last began to tell the mailboxes so.
     pub told_of_end_s: Option<u64>,
     /// A digest of what the owner's own journal notes about this phone's seats in this one.
@@ -84,7 +85,7 @@ pub(in crate::node) struct RecordFields {
     /// The settled heads that it last showed.
     pub shown: Vec<Head>,
     /// The data folder holds less than this record says (R14).
-    pub behind: bool,
+    pub behind: Mark,
     /// The revocations of holders that have not left, which no lost data folder may undo.
     pub revoked: Vec<Statement>,
 
@@ -142,7 +143,7 @@ impl RecordFields {
             recall: Recall::Whole,
             founding: None,
             genesis: None,
-            retired: false,
+            retired: Mark::default(),
             told_of_end_s: None,
             noted: None,
             renamed: (0, 0),
@@ -151,7 +152,7 @@ impl RecordFields {
             skips: Vec::new(),
             chain: 0,
             shown: Vec::new(),
-            behind: false,
+            behind: Mark::default(),
             revoked: Vec::new(),
             guardian: GuardianRecord::default(),
             device: DeviceRecord::default(),

@@ -25,7 +25,7 @@ impl Record {
 
     /// The keys that the vault keeps for it. A holder that has dropped the data needs no lost one.
     pub fn keys(&self) -> impl Iterator<Item = &SeatKey> {
-        let lost = self.lost.iter().filter(|_| !self.retired || self.role == Role::Device);
+        let lost = self.lost.iter().filter(|_| !self.has_let_go());
         self.seats.iter().chain(&self.founding).chain(lost)
     }
 }
@@ -60,7 +60,7 @@ impl Record {
 
     /// It has asked for `seat`. A phone that had left comes back in this `role`.
     pub fn await_seat(&mut self, role: Role, seat: SeatKey) {
-        if std::mem::take(&mut self.0.retired) {
+        if std::mem::take(&mut self.0.retired.0) {
             self.0.role = role;
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
             let DeviceFields { needs_base, written, orphaned, unsure, .. } =

@@ -9,6 +9,7 @@ mod stuck_base;
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::home::standing::MaySign;
 use crate::node::seats::check_not_holder;
 use crate::node::{Home, Owner};
 use crate::proposal::{Change, Motion, Proposal};
@@ -47,7 +48,7 @@ impl Owner<'_> {
     pub(super) fn advance_operations(
         &mut self,
         journal: &mut Journal,
-        may_sign: bool,
+        may_sign: Option<MaySign>,
     ) -> Result<()> {
         self.home.dates_since(journal)?;
         self.put_urgent_first();
@@ -64,7 +65,7 @@ impl Owner<'_> {
                 return Ok(());
             }
         }
-        if may_sign { self.end_cancelled_change(journal) } else { Ok(()) }
+        if may_sign.is_some() { self.end_cancelled_change(journal) } else { Ok(()) }
     }
 
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
@@ -156,7 +157,7 @@ impl Owner<'_> {
         journal: &mut Journal,
         operation: &OpenOperation,
         device: Option<Device>,
-        may_sign: bool,
+        may_sign: Option<MaySign>,
     ) -> Result<()> {
         let id = operation.id;
         if let Some(number) = self.won_in(journal, operation)? {
@@ -220,7 +221,7 @@ impl Owner<'_> {
         }
         let proposer = device.seat.key;
         let poll = journal.poll(&mut self.home.rows)?;
-        if may_sign && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
+        if may_sign.is_some() && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
             self.home.due.insert(journal.id);
             return Ok(());
         }
@@ -230,7 +231,7 @@ impl Owner<'_> {
         // Guardians are not asked about an outdated one, so it is made again.
         let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
         let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
-        if !may_sign || made || proposals_left == 0 {
+        if may_sign.is_none() || made || proposals_left == 0 {
             return Ok(());
         }
         if matches!(intent, Intent::CancelCompactions) {

@@ -6,6 +6,7 @@
 use crate::journal::{Check, Journal, Opposition, Waiting};
 use crate::limits::{OPERATIONS_MAX, REQUESTS_MAX};
 use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
 use crate::proposal::Proposal;
 use crate::statement::{Body, Kind, Slot};
@@ -99,7 +100,7 @@ impl Owner<'_> {
         let record = self.home.keeper.record(journal.id)?;
         // A store that is behind does not show all that is open.
         let is_open = |old: &Hash| {
-            record.behind
+            record.is_behind()
                 || Opposition::is_cancel(old)
                 || waits.contains(old)
                 || *old == Waiting::id_in(journal.epoch.number + 1)
@@ -171,7 +172,11 @@ impl Owner<'_> {
 
     /// Says what this device objects to, if that has changed. It vouches for no fact, so a device
     /// that is catching up does it too.
-    pub(in crate::node) fn publish_objections(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn publish_objections(
+        &mut self,
+        journal: &mut Journal,
+        _: MaySign,
+    ) -> Result<()> {
         self.note_objecting(journal)?;
         let Some(device) = self.home.device(journal) else { return Ok(()) };
         let (named, seat) = (self.own_objections(journal)?, device.seat.key);

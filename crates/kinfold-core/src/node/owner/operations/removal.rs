@@ -11,7 +11,7 @@ use crate::node::home::record::Intent;
 impl Owner<'_> {
     pub(in crate::node) fn end_removed_seats(&mut self, journal: &mut Journal) -> Result<()> {
         let record = self.home.keeper.record(journal.id)?;
-        if record.behind || record.seats.len() < 2 {
+        if record.is_behind() || record.seats.len() < 2 {
             return Ok(());
         }
         let Some(device) = self.home.device(journal) else { return Ok(()) };
@@ -33,7 +33,7 @@ impl Owner<'_> {
                 Intent::Recover { .. } | Intent::Rotate | Intent::CancelCompactions
             ) && operation.proposed.is_none_or(|(_, seat)| removed.contains(&seat))
             {
-                self.advance_change(journal, &operation, None, false)?;
+                self.advance_change(journal, &operation, None, None)?;
             }
         }
         self.home.forget_admitted(journal)?;

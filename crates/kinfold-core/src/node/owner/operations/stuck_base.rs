@@ -120,7 +120,7 @@ impl Owner<'_> {
     fn lone_bases(&mut self, journal: &Journal) -> Result<Vec<Place>> {
         let Some(device) = self.home.device(journal) else { return Ok(Vec::new()) };
         let record = self.home.keeper.record(journal.id)?;
-        if record.device.ready || record.behind || journal.root.halted {
+        if record.device.ready || record.is_behind() || journal.root.halted {
             return Ok(Vec::new());
         }
         let mut own =

@@ -7,6 +7,7 @@ use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Want;
 use crate::node::home::record::Intent;
+use crate::node::home::standing::MaySign;
 use crate::node::{DAY_S, Home, Owner};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
 use crate::roster::Device;
@@ -142,12 +143,16 @@ impl Owner<'_> {
     }
 
     /// What a device does about the waits while it is catching up.
-    pub(in crate::node) fn object_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn object_while_behind(
+        &mut self,
+        journal: &mut Journal,
+        proof: MaySign,
+    ) -> Result<()> {
         self.heard.time_compactions(self.home, journal)?;
         if self.home.is_late_to_check(journal) {
             self.heard.want(self.home, Want::FetchClosed);
         }
-        self.publish_objections(journal)
+        self.publish_objections(journal, proof)
     }
 
     fn must_cancel(

@@ -6,6 +6,7 @@
 use crate::consent::{Consent, Signed};
 use crate::journal::{Check, Journal, Waiting};
 use crate::node::home::record::{Consenting, Intent};
+use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
 use crate::statement::Letter;
 use crate::{JournalId, OperationId, OperationState, Result};
@@ -64,11 +65,11 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
         id: OperationId,
-        may_sign: bool,
+        may_sign: Option<MaySign>,
     ) -> Result<bool> {
         let is_final = self.home.consenting(journal.id).final_operation == Some(id);
         let Some(deletion) = journal.deletion().filter(|_| is_final) else { return Ok(false) };
-        if may_sign {
+        if may_sign.is_some() {
             self.home.change_consenting(journal.id, |it| it.in_advance = Some(deletion.epoch))?;
             let prior = journal.winner(&mut self.home.rows, deletion.epoch - 1)?.prior;
             self.home.set_state(id, OperationState::Done(prior));

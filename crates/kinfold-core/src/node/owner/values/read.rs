@@ -46,8 +46,8 @@ impl Owner<'_> {
         );
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
-        if !readable || !record.device.ready || record.behind || record.is_stale() {
-            let is_ready = record.device.ready && !record.behind;
+        if !readable || !record.has_its_data() || record.is_stale() {
+            let is_ready = record.has_its_data();
             self.reader(journal).has_refused |= is_ready;
             return Err(self.home.inactive(journal, phase, self.heard.is_metered)?);
         }

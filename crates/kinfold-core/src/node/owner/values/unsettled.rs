@@ -128,7 +128,7 @@ impl Owner<'_> {
         }
         self.index_waiting(journal)?;
         let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
-        if self.home.keeper.record(journal.id)?.retired {
+        if self.home.keeper.record(journal.id)?.has_left() {
             return Ok(count);
         }
         for (branch, seqs) in self.orphaned_facts(journal)? {

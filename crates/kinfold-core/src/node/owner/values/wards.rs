@@ -17,7 +17,7 @@ use crate::node::Owner;
 use crate::node::home::record::{Record, RecordFields};
 use crate::statement::{Body, Statement};
 use crate::token::{Inviter, Offer, Terms, earlier};
-use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, Role, SeatKey};
+use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, SeatKey};
 
 pub(in crate::node) const CONTEXT: &str = "kinfold:wards";
 /// The bits of a note's digest that stand for its mailboxes. The others stand for its seats.
@@ -150,5 +150,5 @@ impl Record {
 fn seats_digest(record: &Record) -> Option<u64> {
     let RecordFields { role, owner, contacts, card_key, seats, .. } = &**record;
     let digest = || Hash::of("kinfold 1 ward note", &(role, owner, contacts, card_key, seats));
-    (*role != Role::Device && !record.retired).then(|| digest().short() & !MAILBOX_BITS)
+    record.is_holder().then(|| digest().short() & !MAILBOX_BITS)
 }

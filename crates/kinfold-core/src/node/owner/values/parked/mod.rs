@@ -71,7 +71,7 @@ impl Owner<'_> {
     /// phone that has caught up has neither shown nor vouched for other phones' runs. Its own stay
     /// until it has no orphan left among them.
     pub(in crate::node) fn drop_parked_runs(&mut self, journal: &Journal) -> Result<()> {
-        if self.home.keeper.record(journal.id).map_or(true, |record| record.behind) {
+        if self.home.keeper.record(journal.id).map_or(true, |record| record.is_behind()) {
             return Ok(());
         }
         let is_cleared = self.own_catalog(journal)?.is_some_and(|catalog| catalog.is_cleared());

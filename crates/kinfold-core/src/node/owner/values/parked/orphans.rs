@@ -198,11 +198,10 @@ impl Owner<'_> {
     /// The catalog, once this device has caught up and asked its peers for what it lacks. Until it has
     /// orphans or has drained a peer it needs no map, so a full disk still serves reads.
     pub(super) fn own_catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
-        let has_asked =
-            self.home.keeper.record(journal.id).is_ok_and(|it| !it.behind && !it.device.unsure);
+        let has_asked = self.home.keeper.record(journal.id).is_ok_and(|it| !it.device.unsure);
         if has_asked
             && self.home.own_journal() == Some(journal.id)
-            && !self.home.is_repairing(journal.id)
+            && self.home.standing(journal.id).has_caught_up()
             && let Some(catalog) = self.catalog(journal)?
         {
             for branch in catalog.branches.iter().filter(|_| !catalog.is_listed) {
