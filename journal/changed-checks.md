@@ -5,7 +5,7 @@ A model that wrote none of these changes read them, without running them, at com
 | Test or checker | Change | Verdict and reason |
 | --- | --- | --- |
 | `disk/depot_crash.rs`, and through it `tools/check_power_loss.py` | The writer reports a round after `tidy`, which is the old `sync`. | **Weaker without good reason.** A relay now confirms uploads after the new `sync` alone, and no kill or power loss is tried after that. In `write_round`, call `tidy` first and end with `sync`. |
-| `node/quiet.rs` | A new storm wipes a device and a guardian. It leaves that guardian out of the comparison if the owner sees `DataLost`. | As strict for the old storms, which cannot reach the exemption. The new storm takes the product's word: it does not check that a fact is really gone, so a false `DataLost` would pass. |
+| `node/convergence.rs` | A new storm wipes a device and a guardian. It leaves that guardian out of the comparison if the owner sees `DataLost`. | As strict for the old storms, which cannot reach the exemption. The new storm takes the product's word: it does not check that a fact is really gone, so a false `DataLost` would pass. |
 | `hostile/check/words.rs` | A closing need not name what its guardian vouched for of a seat that ended before its epoch. It must now name, not just hold, what a quorum of the last epoch's closings name. | Weaker in the first part, rightly. Such a receipt acknowledges nothing from that epoch on, and naming it settled a thief's write (P63). The second part is stricter, and covers every fact that was acknowledged earlier. |
 | `hostile/moving.rs` | A new phone whose vault was put back may make another request. | Weaker, rightly. Repeating the old request cost every seat. No other fault is excused, and the first request's parcel must still open. |
 | `hostile/check/wakes.rs`, `hostile/trial.rs` | A relay's restart no longer excuses a false "caught up". | Stricter. |
@@ -38,7 +38,7 @@ A model that wrote none of these changes read them, without running them, at com
 | The snapshot of messages | The protocol's version is 4. | As strict. No other byte differs. |
 | `cli/bounds.rs`, `destination/mod.rs`, `agreement/`, `node/deletion.rs`, `disk/import.rs`, `formats/nodes.rs`, `fuzzing/secrets.rs`, the fuzz target for settings, `benches/ten_years.rs`, `bindings/build`, `bindings/run` | New signatures, visibility and shared functions. | As strict. No input or assertion differs. |
 
-Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. [what-the-simulator-missed.md](what-the-simulator-missed.md) has the later changes to `quiet.rs` and to `fleet hostile`.
+Since then, the writer in `depot_crash.rs` ends with a bare `sync`, as its row asks. [what-the-simulator-missed.md](what-the-simulator-missed.md) has the later changes to `convergence.rs` and to `fleet hostile`.
 
 ## The expected failure of a stripped rival (L3)
 
@@ -75,7 +75,7 @@ A model that wrote none of these changes read them, and ran the tests that it ma
 | `node/wakes.rs`, `sockets/passes.rs` | A mailbox that is being filled is named as `Refilling`. | Stricter. Each demands the exact causes, and the second also what the relay holds. |
 | `hostile/check/wakes.rs` | What a relay showed before it was emptied is still owed. | Stricter. |
 | `node/agreement/changes.rs` | The known issue is a plain test. Asking again is tried after a meeting with two guardians. | Stricter. With three the first recovery now ends, and the test checks that it has not. |
-| `node/quiet.rs`, `hostile/calm.rs`, `check/durable.rs`, `check/shows.rs`, `trial.rs` | Fewer excuses, and new checks. | Stricter. |
+| `node/convergence.rs`, `hostile/calm.rs`, `check/durable.rs`, `check/shows.rs`, `trial.rs` | Fewer excuses, and new checks. | Stricter. |
 | `hostile/deletion.rs` | Three months in place of up to eight, with no phone switched off in them. | Stricter in time, and rightly weaker in faults: time switched off counts for no wait (P70). Reboots before the calm stay. |
 | `relay/tests.rs`, `tests/hostile.rs` | A hook for a new test, and a shared function. | As strict. |
 
@@ -127,7 +127,7 @@ A model that wrote none of these changes read them. They are those from daa0dbc 
 | `upkeep.rs`, `a_long_repair_goes_on…` | It expects one more fact, the marker of the loss. | As strict. The counts are still exact. |
 | `commands/pipes.rs` | Ages of 0 and 3 s became 100 ms and 3 s. | As strict. A failed `get` now ends 100 ms later, so both mean its end. Age 0 is a new case. |
 | `sockets/waits.rs` | The guardian stays online until its yes is timed. | The old one was wrong, since it raced with R12. Both bounds are the same, and the lower one has gained a round trip of slack. |
-| `out_of_reach.rs` | Without a mailbox, a deletion ends 7 days late, and not 30. | **Weaker for a cancel, since R17 is.** The 30 days were never released, and were not shown wrong. The test holds the new rule to the day, and also with one silent mailbox of two. |
+| `unheard_cancels.rs` | Without a mailbox, a deletion ends 7 days late, and not 30. | **Weaker for a cancel, since R17 is.** The 30 days were never released, and were not shown wrong. The test holds the new rule to the day, and also with one silent mailbox of two. |
 | `wakes/vouching.rs`, unused acceptances | Their wakes fail until the founder's first, or for 30 days. | The old ones were wrong: they demanded "caught up" of a phone that may have a seat. The causes and days are exact. |
 | `wakes/vouching.rs`, moved journals | Only the phone's own operator retires a relay, and the case of a phone with no operator was dropped. | The first is stricter. **The second is tried again.** |
 | `models/objections.rs` | An old key is heard until `HEARD_SEATS_MAX` later seats, and not one. | The old bound lost cancels. The new one is checked, and the model has lost its excuse. |

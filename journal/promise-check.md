@@ -258,7 +258,7 @@ nothing had warned the owner. [failed-guardians.md](failed-guardians.md) has the
 
 It was seen once, and every new wake heals it, which is why the simulators had not shown it. So the
 sync code was read for each way in which something is dropped with no later comparison armed. That
-found three, and a seeded search the fourth. Each has a test in `tests/node/quiet.rs` that failed before its fix.
+found three, and a seeded search the fourth. Each has a test in `tests/node/convergence.rs` that failed before its fix.
 
 | Fault | Fix |
 | --- | --- |

@@ -236,7 +236,7 @@ Left:
 | A streamed value is there after its vault failed | The manual says that a failed save may have been kept, and the test requires it whole. Kept. |
 | A peer that asks without reading | The bound moved into `sync/session.rs`, and **its test was lost. Restored.** |
 | The test of posted pushes takes several batches | As strict. The retry must still repeat the first batch, and the three pushes are counted over all of them. |
-| The node tests on the one cluster | No assertion changed, and a node's other errors still panic. `quiet.rs` draws delays where it drew an order, which still lets frames of different links pass each other. |
+| The node tests on the one cluster | No assertion changed, and a node's other errors still panic. `convergence.rs` draws delays where it drew an order, which still lets frames of different links pass each other. |
 | An agreement amid backlogs sees its `busy` 3.8 s later | As strict. The rotation still has 200 ms, and the backlog must now stay held up for longer. |
 | In `moves` seeds, a spare that plays another phone counts as put back | Right: its disk is replaced. Only spares are marked. |
 | `wakes` does not judge an upload if its own read finds the mailbox rotten | Right: that read is what emptied it. Only damage is excused, and the wake is not counted as checked. |

@@ -24,7 +24,7 @@ reopens at once, and keeps offline phones open. The tests' delays, shared queues
 - **The simulators:** 200 hostile seeds of all six kinds gave the same totals before and after. Two traces and the histories of four scripts were the same byte for byte.
 - **The node tests:** no assertion changed. Each test's frames were hashed, with their senders, receivers and times, on the old pump and on the cluster. The old pump's
   links were kept from advancing the phones' seeds for this. 274 of 289 tests gave the same hash, and the other 15 within 7% as many frames.
-- **One workload differs on purpose.** The storms of `quiet.rs` picked a random frame among those on their way. Now each frame gets a random delay.
+- **One workload differs on purpose.** The storms of `convergence.rs` picked a random frame among those on their way. Now each frame gets a random delay.
 
 ## What the new storms found
 

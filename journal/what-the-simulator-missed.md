@@ -23,7 +23,7 @@ what they replaced on any device, and the orphans of their keys.
 | `deletion.rs` | Up to 8 months. | 3 months, in which no phone is switched off. The first check was wrong to count a month that ended in a reboot (P70). Reboots still strike in the month before. |
 | `trial.rs`, read errors | Counted as "no view". | A value that is listed must read. |
 | `trial.rs`, pending saves | Any fault excused all of a phone's. | A save is excused only if no sound, active phone holds it. An edit that is gone must be reported as lost. |
-| `tests/node/quiet.rs` | Left out a guardian whenever the owner saw `DataLost`. | A fact that it held when it was wiped must be on no phone. |
+| `tests/node/convergence.rs` | Left out a guardian whenever the owner saw `DataLost`. | A fact that it held when it was wiped must be on no phone. |
 
 ## Faults of the new checks
 

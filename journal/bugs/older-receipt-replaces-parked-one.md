@@ -1,6 +1,6 @@
 # A phone stayed without a receipt, and said that it had caught up
 
-Found by the storms of `tests/node/quiet.rs`, once they wiped both a device and a guardian.
+Found by the storms of `tests/node/convergence.rs`, once they wiped both a device and a guardian.
 
 **How it showed.** A guardian that stayed online held less than its mailbox for good, and its wake had no shortfall.
 

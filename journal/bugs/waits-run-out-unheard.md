@@ -27,7 +27,7 @@ to a later question. One question after the end is enough, so a wake that begins
 **Model check.** `in_each_order_of_outages_a_deletion_ends_unless_a_mailbox_got_a_cancel` plays production nodes through each order of two outages or returns and a cancel, with links that end and links that fall
 silent. Without the first row it finds the bug.
 
-**Tests.** `tests/node/out_of_reach.rs`. Each of the rules has one that fails without it.
+**Tests.** `tests/node/unheard_cancels.rs`. Each of the rules has one that fails without it.
 
 **Cost.** One more round trip in the wake in which a wait ends or a request is passed on. A yes that is given offline is timed from the next wake, unless another guardian has passed the request on.
 While one of a journal's relays is dead, or of a guardian's own app, that guardian approves releases and deletions 7 days late.

@@ -25,7 +25,7 @@ The replacements are in `tools/cases/space/`. The five cured cases of the known 
 | `after_a_theft_the_wait_starts_again…`, `a_devices_own_cancelling…`, `cancels/leaving.rs` | The journal is over three fifths full, and the guardians say yes to any release. The days are the same. |
 | `a_device_whose_seat_another_has_ended_need_not_object` | Devices no longer cancel the deletion. It must not end, and the question must show the lost seat. |
 | `it_outlasts_two_recoveries_in_a_row` | Weaker in one way: that cancel is no longer kept, so a second yes could overrule it. The value must stay without one, and the question must name the device. |
-| The three `known_issue_` tests of lost cancels, and six more of `out_of_reach.rs` | They are named for what holds now. What they assert is the same. |
+| The three `known_issue_` tests of lost cancels, and six more of `unheard_cancels.rs` | They are named for what holds now. What they assert is the same. |
 | `journal/tests/models/objections.rs` | It checked the 64 kept seats and the word of old keys, which are gone. It now checks consents and objections in every order of five changes of seats. |
 | `a_guardian_that_resigns_keeps_the_data…`, `a_newcomer_that_resigns…` | Stricter: the data stays for years, until a replacement or a later commit. |
 | `a_notice_starts_only_when_it_is_passed_on`, the notice in `setting_the_clocks…`, `a_thief_who_has_the_note_deleted…`, the walks of `phases/` | No notice runs out. They use `resign_and_drop` where the data must go. |

@@ -10,7 +10,7 @@ Several of these tests had not been edited at all. The product passes each stric
 
 | Check | What it had stopped showing | Now |
 | --- | --- | --- |
-| Six tests in `cancels.rs`, three helpers or tests in `out_of_reach.rs`, `a_cancel_by_an_old_key_holds…` and `an_objection_holds_although_a_thiefs_rotation…` | That guardians hear a sleeping device's no. | They say a second yes, and the no must still hold. Six of the tests fail if a guardian ignores objections. |
+| Six tests in `cancels.rs`, three helpers or tests in `unheard_cancels.rs`, `a_cancel_by_an_old_key_holds…` and `an_objection_holds_although_a_thiefs_rotation…` | That guardians hear a sleeping device's no. | They say a second yes, and the no must still hold. Six of the tests fail if a guardian ignores objections. |
 | `no_release_passes_a_recovery_that_is_in_its_waiting_period` | Anything: its lone device no longer proposes a release. | It has two devices. It fails if guardians do not wait for the recovery. |
 | `setting_the_clocks_ends_no_leavers_wait_and_no_compaction` | That a clock ends no compaction. The second device slept until the wait was over. | That device also wakes an hour before. |
 | `after_a_theft_the_wait_starts_again…` | That the wait lasts. The yeses came before the device had a reason to ask. | It has that reason a day earlier. |

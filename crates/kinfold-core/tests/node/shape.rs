@@ -7,11 +7,18 @@ use std::{fs, io};
 const FORBIDDEN: [(&str, &[&str]); 6] = [
     ("mending", &["Node", "upgrade"]),
     ("upgrade", &["Node", "Net", "Guardian", "Owner", "Mending"]),
-    ("home", &["Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner"]),
+    (
+        "home",
+        &["Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner", "mending"],
+    ),
     ("net", &["Node", "Guardian", "Owner", "Mending", "guardian", "owner", "mending", "upgrade"]),
     ("guardian", &["Node", "Net", "Owner", "Mending", "net", "owner", "mending", "upgrade"]),
     ("owner", &["Node", "Net", "Guardian", "Mending", "net", "guardian", "mending", "upgrade"]),
 ];
+
+/// Each folder, with the roles whose part of the record it must neither read nor change.
+const FOREIGN_RECORDS: [(&str, &[&str]); 3] =
+    [("net", &["guardian", "device"]), ("guardian", &["device"]), ("owner", &["guardian"])];
 
 /// The names in each path of `source` that starts at `node` or `super`.
 fn imported(source: &str) -> Vec<&str> {
@@ -27,23 +34,53 @@ fn imported(source: &str) -> Vec<&str> {
     paths.flat_map(|path| path.split(|it: char| !it.is_alphanumeric() && it != '_')).collect()
 }
 
-/// Returns how many files it has read.
-fn check(path: &Path, forbidden: &[&str]) -> io::Result<usize> {
+/// Gives `check` each file under `path` with its text, and returns how many there are.
+fn visit(path: &Path, check: &impl Fn(&Path, &str)) -> io::Result<usize> {
     if path.is_dir() {
-        return fs::read_dir(path)?.map(|entry| check(&entry?.path(), forbidden)).sum();
+        return fs::read_dir(path)?.map(|entry| visit(&entry?.path(), check)).sum();
     }
-    for name in imported(&fs::read_to_string(path)?) {
-        assert!(!forbidden.contains(&name), "{} imports {name}", path.display());
-    }
+    check(path, &fs::read_to_string(path)?);
     Ok(1)
+}
+
+fn check_folder(folder: &str, check: impl Fn(&Path, &str)) {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/node").join(folder);
+    assert!(visit(&path, &check).is_ok_and(|count| count > 0), "{folder} cannot be read");
 }
 
 #[test]
 fn only_node_connects_the_parts_of_a_phone() {
-    let node = Path::new(env!("CARGO_MANIFEST_DIR")).join("src/node");
     for (folder, forbidden) in FORBIDDEN {
-        assert!(check(&node.join(folder), forbidden).unwrap() > 0);
+        check_folder(folder, |path, source| {
+            for name in imported(source) {
+                assert!(!forbidden.contains(&name), "{} imports {name}", path.display());
+            }
+        });
     }
+}
+
+#[test]
+fn no_part_of_a_phone_reaches_into_the_record_of_another_role() {
+    for (folder, roles) in FOREIGN_RECORDS {
+        check_folder(folder, |path, source| {
+            let source = String::from_iter(source.split_whitespace());
+            let forms = [".ROLE.", ".ROLE_mut(", "record.ROLE;", "?.ROLE;"];
+            for reach in roles.iter().flat_map(|role| forms.map(|it| it.replace("ROLE", role))) {
+                assert!(!source.contains(&reach), "{} has {reach}", path.display());
+            }
+        });
+    }
+}
+
+#[test]
+fn mending_signs_only_through_a_role() {
+    check_folder("mending", |path, source| {
+        assert!(
+            !source.contains(".say(") && !source.contains(".sign("),
+            "{} signs",
+            path.display()
+        );
+    });
 }
 
 #[test]

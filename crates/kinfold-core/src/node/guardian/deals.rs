@@ -13,7 +13,7 @@ use crate::{Result, SeatKey};
 impl Guardian<'_> {
     /// Whether proposal `id` is a deal that still waits for a guardian's word. Its week begins with
     /// the first call. No deal is eligible without its newcomers, so only those who stay count here.
-    pub(super) fn awaits_readiness(
+    pub(super) fn put_off_for_readiness(
         &mut self,
         journal: &Journal,
         poll: &Poll,
@@ -32,7 +32,7 @@ impl Guardian<'_> {
             has_silence,
             is_accepted: poll.support(id).is_accepted,
         };
-        let is_week_over = readiness.has_silence && self.has_held_for_a_week(journal, id)?;
+        let is_week_over = readiness.has_silence && self.wait_a_week(journal, id)?;
         Ok(!readiness.allows_approval(is_week_over))
     }
 
@@ -92,7 +92,7 @@ impl Guardian<'_> {
     }
 
     /// It must have fetched since, as a word may have come in the week's last hour.
-    fn has_held_for_a_week(&mut self, journal: &Journal, id: ProposalId) -> Result<bool> {
+    fn wait_a_week(&mut self, journal: &Journal, id: ProposalId) -> Result<bool> {
         let (epoch, name) = (journal.epoch.number, id.hash.short());
         let held = &self.home.keeper.record(journal.id)?.guardian.held_deals;
         let until_s = match held.iter().find(|it| (it.epoch, it.proposal) == (epoch, name)) {

@@ -42,7 +42,7 @@ impl Guardian<'_> {
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.keeper.record(journal.id)?.has_left() || !self.is_free(journal)? {
+        if self.home.keeper.record(journal.id)?.has_left() || !self.wait_to_be_free(journal)? {
             return Ok(());
         }
         let record = self.home.keeper.record_mut(journal.id)?;
@@ -73,7 +73,7 @@ impl Guardian<'_> {
     }
 
     /// Whether this phone has no seat or has given it up, and nobody counts on its keys or facts.
-    fn is_free(&mut self, journal: &Journal) -> Result<bool> {
+    fn wait_to_be_free(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
         let notice = record.guardian.notice;
         if notice.is_some_and(|it| it != Notice::Keeps) {
@@ -88,7 +88,7 @@ impl Guardian<'_> {
         if stays && notice.is_none() {
             return Ok(false);
         }
-        let is_relieved = !self.has_been_replaced(journal)? || self.is_relieved(journal)?;
+        let is_relieved = !self.has_been_replaced(journal)? || self.wait_for_relief(journal)?;
         Ok(is_relieved && !(stays && self.may_be_guardian(journal)?))
     }
 
@@ -147,7 +147,7 @@ impl Guardian<'_> {
     }
 
     /// Whether all of the new guardians hold the data, or a quorum has for 30 days.
-    fn is_relieved(&mut self, journal: &Journal) -> Result<bool> {
+    fn wait_for_relief(&mut self, journal: &Journal) -> Result<bool> {
         if journal.root.leavers_free {
             return Ok(true);
         }

@@ -74,7 +74,7 @@ impl Guardian<'_> {
 
     /// Whether a peer has answered through which this guardian's news reaches the owner. A spare or a
     /// relay of its own app will do only after some patience, so that lost mailboxes stop nothing.
-    pub(super) fn is_heard(&mut self, id: JournalId) -> Result<bool> {
+    pub(super) fn wait_to_be_heard(&mut self, id: JournalId) -> Result<bool> {
         if !self.heard.has_fetched {
             return Ok(false);
         }
@@ -96,7 +96,7 @@ impl Guardian<'_> {
         let is_untimed = |(request, answer): &(Request, Answer)| {
             *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
         };
-        if (journal.epoch.circle.wait_s > 0 && self.is_heard(journal.id)?)
+        if (journal.epoch.circle.wait_s > 0 && self.wait_to_be_heard(journal.id)?)
             && self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
         {
             let timed = self.home.timed_yes(journal);

@@ -149,7 +149,7 @@ impl Guardian<'_> {
                         && approved.len() < APPROVALS_MAX / 2
                 }
             };
-            if !self.awaits_readiness(journal, poll, *id)?
+            if !self.put_off_for_readiness(journal, poll, *id)?
                 && wanted
                 && approved.len() < APPROVALS_MAX
                 && !approved.contains(id)

@@ -60,7 +60,7 @@ impl Guardian<'_> {
     pub(super) fn publish_waits(&mut self, journal: &mut Journal) -> Result<()> {
         self.heard.time_compactions(self.home, journal)?;
         // It starts to count as soon as a yes is final.
-        self.awaits_recovery(journal)?;
+        self.put_off_for_recovery(journal)?;
         let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let (now_s, epoch, dealt) =
             (self.home.steady_s(), journal.epoch.number, journal.epoch.dealt);
@@ -126,7 +126,7 @@ impl Guardian<'_> {
             // An objection stands across epochs, so a thief cannot outrun it by rotating.
             || journal.opposition(&mut self.home.rows)?.objects
             || poll.proposals.values().filter_map(Proposal::change).any(cancels)
-            || self.awaits_recovery(journal)?)
+            || self.put_off_for_recovery(journal)?)
     }
 
     /// Tells its app when a wait is over that can end only with its person's yes.
@@ -147,7 +147,7 @@ impl Guardian<'_> {
 
     /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30
     /// days. One that is older may be to a request that was given up, and cannot be withdrawn.
-    fn awaits_recovery(&mut self, journal: &Journal) -> Result<bool> {
+    fn put_off_for_recovery(&mut self, journal: &Journal) -> Result<bool> {
         let requests = self.home.keeper.record(journal.id)?.guardian.requests.iter();
         let open = requests.filter(|(request, _)| request.generation >= journal.epoch.generation);
         if open.clone().any(|(_, answer)| matches!(answer, Answer::Waiting(_))) {

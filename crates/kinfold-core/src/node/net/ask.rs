@@ -28,7 +28,7 @@ impl Net {
     pub(in crate::node) fn ask_due(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
         let (id, now_ms, hurry) = (journal.id, home.now.monotonic_ms, self.hurry);
         let (digest, follows) = (journal.digest(), self.follows(home, id));
-        let is_overdue = self.is_upload_overdue(home, journal)?;
+        let is_overdue = self.count_upload_wake(home, journal)?;
         home.timers.cancel(Timer::Ask(id));
         for link in self.links_of(id) {
             let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));

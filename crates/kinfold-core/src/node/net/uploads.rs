@@ -34,7 +34,7 @@ pub(in crate::node) struct Meanwhile {
 impl Net {
     /// Counts this wake, and returns whether it is one in which no mailbox waits for another's turn.
     /// Only an acknowledgement restarts the count, so nothing that a mailbox says or does puts that off.
-    pub(super) fn is_upload_overdue(&mut self, home: &mut Home, journal: &Journal) -> Result<bool> {
+    pub(super) fn count_upload_wake(&mut self, home: &mut Home, journal: &Journal) -> Result<bool> {
         let Some(tip) = self.pending(home, journal, Lane::Bulk).next() else { return Ok(false) };
         let oldest = Place { seq: journal.root.settled.get(tip.branch) + 1, ..tip };
         let wake_ms = self.wake_began_ms.unwrap_or(0);

@@ -255,7 +255,7 @@ impl Owner<'_> {
         if (needs_yes
             && rotates
             && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows))
-            || matches!(&intent, Intent::Deal(circle) if self.awaits_seal_keys(journal, circle)?)
+            || matches!(&intent, Intent::Deal(circle) if self.put_off_for_seal_keys(journal, circle)?)
         {
             return Ok(());
         }

@@ -12,7 +12,11 @@ impl Owner<'_> {
     /// Whether a deal waits for a seal key, without which old copies of a guardian's vault would open
     /// its share. It passes over those who have given none for a week or have lost their seats,
     /// but never over a quorum.
-    pub(super) fn awaits_seal_keys(&mut self, journal: &Journal, circle: &Circle) -> Result<bool> {
+    pub(super) fn put_off_for_seal_keys(
+        &mut self,
+        journal: &Journal,
+        circle: &Circle,
+    ) -> Result<bool> {
         let mut passed_over = 0;
         for seat in journal.stayers(circle) {
             if self.home.newest_seal_key(journal, seat)?.is_some() {
@@ -70,7 +74,7 @@ impl Owner<'_> {
             return Ok(false);
         }
         let most_s = if self.home.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
-        if !self.has_stalled(operation.nonce, most_s) {
+        if !self.wait_out_stall(operation.nonce, most_s) {
             return Ok(false);
         }
         let why = format!("{} did not confirm the new seat in time", names.join(" and "));
@@ -114,7 +118,7 @@ impl Owner<'_> {
     }
 
     /// Whether the operation with `nonce` has waited for `most_s`.
-    fn has_stalled(&mut self, nonce: u64, most_s: u64) -> bool {
+    fn wait_out_stall(&mut self, nonce: u64, most_s: u64) -> bool {
         let since_s = match self.home.keeper.own().stalled {
             Some((timed, since_s)) if timed == nonce => since_s,
             _ => {

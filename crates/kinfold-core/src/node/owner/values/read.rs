@@ -53,7 +53,7 @@ impl Owner<'_> {
         }
         self.open_all(journal)?;
         // Facts that wait for their key only leave it as far back as one that has not fetched them.
-        if !self.has_indexed_all_shown(journal)? {
+        if !self.confirm_index_whole(journal)? {
             self.reader(journal).has_refused = true;
             let why = "this phone was removed before it had the keys to some saves, so it can give \
                        its data only as stale";
@@ -99,7 +99,7 @@ impl Owner<'_> {
     }
 
     /// Whether the index has been whole at some time since it was made, or the data folder put back.
-    fn has_indexed_all_shown(&mut self, journal: &Journal) -> Result<bool> {
+    fn confirm_index_whole(&mut self, journal: &Journal) -> Result<bool> {
         let row = journal.key(Table::IndexShown);
         if !self.reader(journal).has_all_shown {
             if self.home.rows.get::<()>(&row)?.is_none() {
