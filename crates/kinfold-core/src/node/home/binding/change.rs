@@ -55,7 +55,12 @@ impl Keeper {
     /// What has changed since the vault last got its records.
     pub(super) fn take_change(&mut self, has_own: bool) -> Change {
         let records = std::mem::take(&mut self.unchanged).into_iter().filter_map(|(id, old)| {
-            let new = encode_record(self.bound.records.get(&id)?);
+            let record = self.bound.records.get(&id)?;
+            debug_assert!(
+                decode(&old).is_none_or(|old| record.follows(&old)),
+                "the vault has gone back"
+            );
+            let new = encode_record(record);
             let patch = patch::make(&old, &new).map(|it| Difference::Patch(it.into()));
             Some((id, patch.unwrap_or(Difference::Whole(new.into()))))
         });

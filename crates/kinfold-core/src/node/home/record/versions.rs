@@ -21,6 +21,20 @@ impl Record {
         self.forgot(statement) || (lost && !self.has_used(statement.version))
     }
 
+    /// Whether its version, its chain and its vote have only risen since it was `old` (R13). A vote
+    /// may go once its epoch has a commit, or its seat signs no more.
+    pub fn follows(&self, old: &Self) -> bool {
+        let keeps_vote = old.guardian.vote.as_ref().is_none_or(|vote| {
+            self.guardian
+                .vote
+                .as_ref()
+                .is_some_and(|it| it.epoch >= vote.epoch && it.version >= vote.version)
+                || vote.epoch < self.chain.saturating_sub(1)
+                || !self.seats.contains(&vote.author)
+        });
+        self.is_deleted() || (self.version >= old.version && self.chain >= old.chain && keeps_vote)
+    }
+
     /// Returns the version for a statement that is made with this `chain` of commits.
     pub fn speak(&mut self, chain: u64) -> u64 {
         self.rely_on_commits(chain);
@@ -58,6 +72,29 @@ impl Record {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::SeatKey;
+    use crate::crypto::{Rng, SigningSecret};
+    use crate::statement::Body;
+
+    #[test]
+    fn a_record_follows_another_only_if_its_version_chain_and_vote_have_not_fallen() {
+        let seat = SeatKey(SigningSecret::generate(&mut Rng::new([0; 32])).public());
+        let mut old = Record::new(Role::Guardian);
+        old.add_seat(seat);
+        let body = Body::Vote { approved: Vec::new(), vote: crate::agreement::Vote::NONE };
+        let vote = Statement::new(seat, 1, old.speak(2), body);
+        old.guardian_mut().cast_vote(vote);
+        let follows = |change: fn(&mut Record)| {
+            let mut new = old.clone();
+            change(&mut new);
+            new.follows(&old)
+        };
+        assert!(follows(|it| _ = it.speak(2)) && follows(|it| _ = it.speak(3)));
+        assert!(follows(Record::lose_seats));
+        assert!(!follows(|it| it.0.version = 0));
+        assert!(!follows(|it| it.rely_on_commits(1)));
+        assert!(!follows(|it| it.0.guardian.0.vote = None));
+    }
 
     #[test]
     fn skipped_versions_count_as_unused_and_do_not_overflow() {
