@@ -154,7 +154,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
     "forget-later-seats": [
-        Edit("node/home/binding.rs", "self.unbound.search.days_left > 0", "false")
+        Edit("node/home/binding/unbound.rs", "self.unbound.search.days_left > 0", "false")
     ],
     # R13: the store does not get back the commits that a power loss took.
     "log-not-redone": [

@@ -9,7 +9,9 @@ pub(in crate::node) mod eras;
 pub(in crate::node) mod landmarks;
 mod log;
 pub(in crate::node) mod moving;
+mod records;
 mod routine;
+mod unbound;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,25 +20,22 @@ use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 use zeroize::{Zeroize, Zeroizing};
 
-use self::change::{Change, Encoded, decode_all, remember};
+use self::change::{Change, Encoded, decode_all};
 use self::eras::Reached;
 pub(in crate::node) use self::landmarks::Landmarks;
 use self::log::unreadable;
 pub(in crate::node) use self::moving::{Asking, Moving, Packed};
-use super::record::{DeviceRecord, Grounds, GuardianRecord, Own, Record};
-use super::seal_keys::Given;
+pub(in crate::node) use self::unbound::{OldRepair, Search, Unbound};
+use super::record::{Grounds, Own, Record};
 use crate::clock::Clock;
-use crate::crypto::{DataKey, Erased, Rng, SigningSecret};
+use crate::crypto::{Erased, Rng};
 use crate::ids::{decode, encode, encode_into, encoded_bytes};
-use crate::node::DAY_S;
 use crate::node::upgrade::{contents_2, contents_3, contents_4};
 use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::{Counters, EntryKind, Error, JournalId, Result, SeatKey, Time, Vault, VaultContents};
+use crate::{Counters, EntryKind, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
 const VAULT_VERSION: u32 = 5;
-/// On how many days a phone with a stale vault asks for the seats that it has forgotten.
-const SEARCH_DAYS: u8 = 30;
 /// Earlier releases did not note what a change signed. It is taken to be this many statements.
 const OLD_CHANGE_STATEMENTS: u64 = 8;
 
@@ -82,13 +81,6 @@ pub(in crate::node) struct Keeper {
     is_spent: bool,
 }
 
-/// What is left of a search. It counts days with an answer, so no sleep or wrong clock ends it.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(in crate::node) struct Search {
-    pub days_left: u8,
-    pub answered_day: u64,
-}
-
 /// How the store and the vault stand to each other.
 #[derive(Clone, Copy, PartialEq)]
 pub(in crate::node) enum Alignment {
@@ -104,30 +96,6 @@ pub(in crate::node) enum Alignment {
 /// If the store is behind, nothing shows whether that change ever reached the vault.
 pub(in crate::node) type Doubt = (Vec<SeatKey>, u64);
 type Doubts = BTreeMap<JournalId, Doubt>;
-
-/// What the store has no copy of: the secrets, and what is true of the phone whatever its store.
-#[derive(Serialize, Deserialize)]
-pub(in crate::node) struct Unbound {
-    pub phone: SigningSecret,
-    /// Encrypts the data keys in the store, which may be backed up.
-    pub local: DataKey,
-    pub seats: BTreeMap<SeatKey, SigningSecret>,
-    /// The seal keys that it has given as a guardian, oldest first.
-    pub seal_keys: BTreeMap<JournalId, Vec<Given>>,
-    pub repair: OldRepair,
-    pub search: Search,
-    /// `None` until it is first set.
-    pub clock: Option<Clock>,
-    pub moving: Moving,
-    /// The move requests that it has given up. A parcel may have been sealed to any of them.
-    pub withdrawn: Vec<Asking>,
-    pub landmarks: BTreeMap<JournalId, Landmarks>,
-    /// The identity that its data folder was restored from, before a parcel took that folder's place.
-    pub restored: Option<crate::IdentityId>,
-    /// The requests for which it has taken a whole parcel, each with the old phone. That phone may
-    /// have erased its keys for the receipt.
-    pub receipted: Vec<(crate::MoveRequest, crate::PeerKey)>,
-}
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::node) struct Bound {
@@ -159,14 +127,6 @@ pub(in crate::node) struct Binding {
     pub after: Stamp,
     /// `None` if another vault wrote them.
     pub parts: Option<Parts>,
-}
-
-/// How far 0.5.0 came with its last repair. It cut out damaged rows before it noted which were gone.
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-pub(in crate::node) enum OldRepair {
-    Never,
-    Begun,
-    Ended,
 }
 
 impl Parts {
@@ -202,29 +162,6 @@ impl Bound {
     fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
         self.grounds.remove(&id);
         self.grounds.extend(grounds.map(|grounds| (id, grounds)));
-    }
-}
-
-impl Unbound {
-    fn new(rng: &mut Rng) -> Self {
-        Self::of(SigningSecret::generate(rng), DataKey::generate(rng))
-    }
-
-    pub(in crate::node) fn of(phone: SigningSecret, local: DataKey) -> Self {
-        Self {
-            phone,
-            local,
-            seats: BTreeMap::new(),
-            seal_keys: BTreeMap::new(),
-            repair: OldRepair::Never,
-            search: Search::default(),
-            clock: None,
-            moving: Moving::No,
-            withdrawn: Vec::new(),
-            landmarks: BTreeMap::new(),
-            restored: None,
-            receipted: Vec::new(),
-        }
     }
 }
 
@@ -422,23 +359,6 @@ impl Keeper {
         self.unbound_changed || self.clock_changed || self.own_changed || !self.changed.is_empty()
     }
 
-    pub fn clock(&self) -> Clock {
-        self.unbound.clock.unwrap_or_default()
-    }
-
-    /// Moves the clock on. The first reading of a boot is stored before anything that rests on it,
-    /// because a second try might count the reboot for more.
-    pub fn set_time(&mut self, now: Time) {
-        let clock = self.unbound.clock;
-        self.unbound_changed |= clock.is_none_or(|it| !it.is_same_boot(now.boot));
-        self.unbound.clock = Some(clock.map_or(Clock::start(now), |clock| clock.at(now)));
-    }
-
-    /// Has the clock stored, if a reboot would lose much of a wait that is running.
-    pub fn keep_clock(&mut self) {
-        self.clock_changed |= self.clock().is_well_past(self.clock_stored);
-    }
-
     /// Whether the store's last change is from before 0.7.0, and so may not show whose it is.
     pub fn has_old_binding(&self) -> bool {
         self.binding_version < 4
@@ -454,133 +374,6 @@ impl Keeper {
         self.had_no_binding
     }
 
-    pub fn old_repair(&self) -> OldRepair {
-        self.unbound.repair
-    }
-
-    /// Whether this vault was lately found stale, so that seats may exist which it does not name.
-    pub fn is_searching(&self) -> bool {
-        self.unbound.search.days_left > 0
-    }
-
-    /// Whether it was ever found stale, so that it may have forgotten whole journals.
-    pub fn was_stale(&self) -> bool {
-        self.is_searching() || self.unbound.search.answered_day > 0
-    }
-
-    pub fn begin_search(&mut self) {
-        self.note_requests_copied();
-        self.unbound.search = Search { days_left: SEARCH_DAYS, answered_day: 0 };
-        self.unbound_changed = true;
-    }
-
-    /// Notes that a peer has answered in full.
-    pub fn count_search(&mut self, steady_s: u64) {
-        let Search { days_left, answered_day } = self.unbound.search;
-        if answered_day != steady_s / DAY_S {
-            self.unbound.search =
-                Search { days_left: days_left.saturating_sub(1), answered_day: steady_s / DAY_S };
-            self.unbound_changed = true;
-        }
-    }
-
-    pub fn phone(&self) -> &SigningSecret {
-        &self.unbound.phone
-    }
-
-    pub fn local_key(&self) -> &DataKey {
-        &self.unbound.local
-    }
-
-    /// The key of a seat. Only those in a record's `seats` may sign.
-    pub fn secret(&self, seat: SeatKey) -> Result<&SigningSecret> {
-        let secret = self.unbound.seats.get(&seat);
-        secret.ok_or_else(|| Error::Refused("this phone no longer has that seat".into()))
-    }
-
-    /// Fails if an old copy of the vault could pass for it, and sign for a new seat twice (R15).
-    pub fn check_fit_for_seats(&mut self) -> Result<()> {
-        let why = "the vault's file system uses inodes again, and tells neither a file's birth time \
-                   nor its generation, so an old copy of the vault could sign: keep the home on \
-                   another file system";
-        if self.vault.tells_copies()? { Ok(()) } else { Err(Error::Refused(why.into())) }
-    }
-
-    /// Makes a key. It is erased once no record names it.
-    pub fn new_secret(&mut self, rng: &mut Rng) -> SeatKey {
-        let secret = SigningSecret::generate(rng);
-        let key = SeatKey(secret.public());
-        self.unbound.seats.insert(key, secret);
-        self.unbound_changed = true;
-        key
-    }
-
-    pub fn seal_keys(&self, id: JournalId) -> &[Given] {
-        self.unbound.seal_keys.get(&id).map_or(&[], Vec::as_slice)
-    }
-
-    pub fn set_seal_keys(&mut self, id: JournalId, keys: Vec<Given>) {
-        self.unbound.seal_keys.insert(id, keys);
-        self.unbound_changed = true;
-    }
-
-    pub fn records(&self) -> &BTreeMap<JournalId, Record> {
-        &self.bound.records
-    }
-
-    pub fn record(&self, id: JournalId) -> Result<&Record> {
-        self.bound.records.get(&id).ok_or_else(|| unknown(id))
-    }
-
-    pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
-        self.note_binding();
-        self.has_followed = false;
-        self.well_noted.remove(&id);
-        self.change_record(id)
-    }
-
-    pub fn guardian_mut(&mut self, id: JournalId) -> Result<&mut GuardianRecord> {
-        self.record_mut(id).map(Record::guardian_mut)
-    }
-
-    pub fn device_mut(&mut self, id: JournalId) -> Result<&mut DeviceRecord> {
-        self.record_mut(id).map(Record::device_mut)
-    }
-
-    fn change_record(&mut self, id: JournalId) -> Result<&mut Record> {
-        self.record(id)?;
-        remember(&mut self.unchanged, &self.bound.records, id);
-        let record = self.bound.records.get_mut(&id).ok_or_else(|| unknown(id))?;
-        self.changed.entry(id).or_insert(record.version);
-        Ok(record)
-    }
-
-    pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
-        (self.next_entry, self.has_followed) = (None, false);
-        remember(&mut self.unchanged, &self.bound.records, id);
-        let record = self.bound.records.entry(id).or_insert(new);
-        self.changed.entry(id).or_insert(record.version);
-        self.well_noted.remove(&id);
-        record
-    }
-
-    pub fn grounds(&self, id: JournalId) -> Option<&Grounds> {
-        self.bound.grounds.get(&id)
-    }
-
-    pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
-        let version = self.bound.records.get(&id).map_or(0, |record| record.version);
-        self.changed.entry(id).or_insert(version);
-        self.note_binding();
-        self.has_followed = false;
-        self.new_grounds.insert(id);
-        self.bound.set_grounds(id, grounds);
-    }
-
-    pub fn own(&self) -> &Own {
-        &self.bound.own
-    }
-
     /// Has the next commit bind a store that is not in step, and name the phone's own journal in it.
     pub fn bind_afresh(&mut self) {
         (self.own_changed, self.own_named) = (true, None);
@@ -591,12 +384,6 @@ impl Keeper {
     /// Has the next change name the phone's own journal, or say that it has none.
     pub fn name_own(&mut self) {
         self.must_name_own = true;
-    }
-
-    pub fn own_mut(&mut self) -> &mut Own {
-        self.own_changed = true;
-        self.note_binding();
-        &mut self.bound.own
     }
 
     fn with(vault: Box<dyn Vault>, unbound: Unbound, bound: Bound, stored: Vec<u8>) -> Self {
@@ -711,8 +498,4 @@ fn binding_key(version: u32) -> RowKey {
 /// Where 0.5.0 put its last change. It counts until this release has made one.
 fn binding_key_2() -> RowKey {
     RowKey::new(0, Table::Binding)
-}
-
-fn unknown(id: JournalId) -> Error {
-    Error::NotFound(format!("this phone does not hold journal {id:.16}"))
 }
