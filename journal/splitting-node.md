@@ -14,4 +14,4 @@ The core's 917 unit and node tests passed unchanged. [roles-and-the-network.md](
 **What it cost.** Fields that were private to one file are now visible in `node/`, since `Node`'s methods left that file. Widening them by the compiler's
 errors once made the fields of the public `Upload` public. Only the lint for missing docs showed it.
 
-**What is left.** `mending/` is still `impl Node`, since it needs the journal cache. `Home` calls `upgrade/` and holds the list of repairs. The record's fields are public.
+**What came after.** `mending/` got a type of its own, and [the record's fields got an owner](owners-of-the-record.md).
