@@ -178,7 +178,7 @@ impl Mailboxes {
         self.recheck(now);
         self.save_notes(now.monotonic_ms, now)?;
         unless_passing(self.sweep(now))?;
-        self.tend_objects();
+        self.tend_objects(now);
         self.tend_cells(now)?;
         unless_passing(self.commits.watch(self.depot.tidy().map_err(Into::into))).map(drop)
     }

@@ -6,6 +6,7 @@ use super::{Caller, Listener, Mailbox, Replica};
 use crate::journal::{Journal, News, Place};
 use crate::limits::{PUSH_BYTES_MAX, SMALL_FACTS_MAX};
 use crate::relay::Mailboxes;
+use crate::relay::objects::Refill;
 use crate::relay::refill::Gaps;
 use crate::rows::Rows;
 use crate::statement::{Item, Kind};
@@ -91,7 +92,11 @@ impl Mailbox {
         Replica { journal, rows, .. }: &mut Replica,
         now: Time,
     ) -> Result<()> {
+        // Only an answer asks a member for lost bodies, and news alone has no level member ask.
+        let wants_bodies = Refill::is_open(rows)?;
+        wants_bodies.then(|| self.have_all_compare());
         let has_gaps = journal.root.chain == 0
+            || wants_bodies
             || Gaps::load(rows, relay, self.as_read()?, now)?.to_tell() != Default::default();
         let had_gaps = std::mem::replace(&mut self.has_told_gaps, has_gaps);
         let pushes = if has_gaps || had_gaps { None } else { self.told.pushes(journal, rows)? };

@@ -10,7 +10,7 @@ mod reading;
 mod refill;
 mod upload;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -74,6 +74,8 @@ pub(super) struct Objects {
     upload_bytes: Arc<AtomicUsize>,
     /// The mailboxes that have left facts out of an answer while the bucket was out of reach.
     short: Mutex<BTreeSet<JournalId>>,
+    /// When each member's turn to refill a mailbox ends.
+    turns: Mutex<BTreeMap<JournalId, u64>>,
 }
 
 impl Objects {
@@ -196,16 +198,29 @@ impl Mailboxes {
         }
     }
 
+    /// The same once a turn has ended. A member that is level would not ask by itself.
+    fn note_turn(&self, id: JournalId, ends_ms: u64) {
+        let mut turns = lock(&self.objects.turns);
+        if turns.len() < self.limits.channels_max {
+            turns.insert(id, ends_ms);
+        }
+    }
+
     pub(super) fn wants_hauls(&self) -> bool {
-        self.objects.bucket_if_up().is_some() && (self.haul_count() > 0 || self.misses_bucket())
+        self.objects.bucket_if_up().is_some()
+            && (self.haul_count() > 0
+                || self.misses_bucket()
+                || !lock(&self.objects.turns).is_empty())
     }
 
     /// Call it with each tending.
-    pub(super) fn tend_objects(&self) {
+    pub(super) fn tend_objects(&self, now: Time) {
         let is_up = self.objects.bucket_if_up().is_some();
         lock(&self.objects.queue).tick(is_up);
         if is_up {
-            let short = std::mem::take(&mut *lock(&self.objects.short));
+            let mut short = std::mem::take(&mut *lock(&self.objects.short));
+            let has_ended = |_: &JournalId, ends_ms: &mut u64| *ends_ms <= now.monotonic_ms;
+            short.extend(lock(&self.objects.turns).extract_if(.., has_ended).map(|(id, _)| id));
             short.into_iter().for_each(|id| self.have_compared(id));
         }
     }

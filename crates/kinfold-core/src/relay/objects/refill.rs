@@ -14,14 +14,22 @@ use crate::{LogId, Result};
 
 /// Another member is asked once the last one has sent nothing for this long.
 const TURN_MS: u64 = 10_000;
+/// After this many turns in a row that have brought nothing, it waits for a member to ask by itself.
+const VAIN_TURNS_MAX: u8 = 3;
 
 /// One member at a time is asked, or five who wake together would each send it all.
 #[derive(Default)]
 pub(in crate::relay) struct Refill {
     turn_ends_ms: u64,
+    vain_turns: u8,
 }
 
 impl Refill {
+    /// Whether any bodies are to be asked for.
+    pub fn is_open(rows: &mut Rows) -> Result<bool> {
+        Ok(!wanted(rows)?.is_empty())
+    }
+
     /// Asks a member for the lost bodies that its question shows it to hold, unless it is metered
     /// or has its own upload to make.
     pub fn ask(
@@ -43,7 +51,8 @@ impl Refill {
             _ => wanted.clear(),
         }
         if !wanted.is_empty() {
-            self.turn_ends_ms = now_ms + TURN_MS;
+            self.vain_turns = self.vain_turns.saturating_add(1);
+            self.extend_turn(journal, caller);
             caller.session.send(journal.id, &Message::Wanted(wanted));
         }
         Ok(())
@@ -76,7 +85,8 @@ impl Refill {
                     it.first <= it.last.seq
                 });
                 save(rows, &wanted)?;
-                self.turn_ends_ms = caller.now.monotonic_ms + TURN_MS;
+                self.vain_turns = 0;
+                self.extend_turn(journal, caller);
                 caller.relay.objects.stir(journal.id, run.weight_bytes());
                 has_taken = true;
             }
@@ -85,6 +95,13 @@ impl Refill {
             caller.relay.note_short(journal.id);
         }
         Ok(has_taken)
+    }
+
+    fn extend_turn(&mut self, journal: &Journal, caller: &Caller) {
+        self.turn_ends_ms = caller.now.monotonic_ms + TURN_MS;
+        if self.vain_turns < VAIN_TURNS_MAX {
+            caller.relay.note_turn(journal.id, self.turn_ends_ms);
+        }
     }
 }
 

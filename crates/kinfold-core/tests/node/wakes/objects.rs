@@ -168,6 +168,44 @@ fn a_removal_that_waits_for_the_bucket_blames_no_metered_link() {
 }
 
 #[test]
+fn a_removal_that_fetches_from_an_unmetered_phone_blames_no_metered_link() {
+    for frames in 0..12 {
+        let (mut world, bucket) = with_bucket(Keep::Always);
+        let third = world.enlist(OWNER, Role::Device, &[NEW])[0];
+        world.propose(OWNER, Operation::AddDevice(third));
+        world.only(&[&ROSTER[..], &[NEW]].concat());
+        world.run_for(60_000);
+        world.only(&[]);
+        upload(&mut world, 0);
+        world.wake(&[2, 5, 6]);
+        bucket.state().is_down = true;
+        world.wake(&[SECOND]);
+        let removal = world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+        (0..5).for_each(|_| world.wake(&[SECOND, 2, 5, 6, NEW]));
+        world.only(&[]);
+        world.kill(RELAY);
+        for phone in [NEW, SECOND, 5, 6] {
+            world.peers[phone].config.direct = Config::default().direct;
+            world.restart(phone);
+        }
+        // No closing names this one.
+        world.only(&[NEW, 5, 6]);
+        world.put(NEW, "later", &bytes(1, PHOTO_BYTES));
+        world.run_for(20_000);
+        world.only(&[5, 6]);
+        (world.weather.delay_ms, world.cut_after) = (20, Some(frames));
+        super::begin(&mut world, SECOND);
+        for _ in 0..2_000 {
+            world.run_for(10);
+            let (_, left) = super::end(&mut world, SECOND, 0);
+            assert!(left.iter().all(|(cause, _)| *cause != Cause::Metered), "cut after {frames}");
+        }
+        assert!(world.done(SECOND, removal));
+        assert_eq!(world.get(SECOND, "later", Scope::Latest).unwrap().len(), 1);
+    }
+}
+
+#[test]
 fn a_read_that_hangs_holds_up_no_note_on_its_link() {
     let (mut world, bucket) = with_photos(1);
     bucket.state().hung = Some(Vec::new());
@@ -217,6 +255,46 @@ fn a_bucket_that_has_lost_everything_is_refilled_in_one_wake() {
     bucket.state().objects.clear();
     assert_eq!((sync(&mut world, 2), sync(&mut world, OWNER)), (MISSING.into(), vec![]));
     assert_fetches_photos(&mut world, 3);
+}
+
+#[test]
+fn a_level_member_that_stays_connected_refills_a_lost_object() {
+    let (mut world, bucket) = with_photos(1);
+    assert_refilled_by_a_listener(&mut world, &bucket);
+}
+
+#[test]
+fn a_level_member_on_another_relay_of_a_service_refills_a_lost_object() {
+    let (mut world, _, bucket) = service_with_bucket();
+    upload(&mut world, 0);
+    assert_refilled_by_a_listener(&mut world, &bucket);
+}
+
+fn assert_refilled_by_a_listener(world: &mut World, bucket: &MemoryBucket) {
+    world.only(&[OWNER]);
+    world.run_for(60_000);
+    bucket.state().objects.clear();
+    world.set_online(SECOND, true);
+    world.run_for(60_000);
+    assert!(world.get(SECOND, "photo-0", Scope::Latest).unwrap() == [bytes(0, PHOTO_BYTES)]);
+}
+
+#[test]
+fn a_level_member_refills_a_lost_object_once_anothers_turn_has_run_out() {
+    let (mut world, bucket) = with_photos(1);
+    (0..2).for_each(|_| world.wake(&[2, OWNER]));
+    world.only(&[]);
+    bucket.state().objects.clear();
+    assert_eq!(sync(&mut world, SECOND), MISSING);
+    rest(&mut world);
+    world.frames.clear();
+    world.set_online(2, true);
+    while uploaded_bytes(&world) < 50_000 {
+        world.run_frames(1);
+    }
+    world.only(&[OWNER, SECOND]);
+    world.run_for(60_000);
+    assert!(world.get(SECOND, "photo-0", Scope::Latest).unwrap() == [bytes(0, PHOTO_BYTES)]);
 }
 
 #[test]
