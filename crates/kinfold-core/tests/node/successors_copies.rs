@@ -514,6 +514,8 @@ fn copy_late(has_mark: bool, is_compacted: bool, abandons: bool) {
     for phone in [OWNER, SECOND] {
         let values = ["pin", "secret"].map(|key| world.settled(phone, key).concat());
         assert_eq!(values, [&b"new"[..], b""], "a replaced value is back");
+        // Without the fresh device's mark, that device is the first to check, and it knows.
+        assert!(has_mark || orphans(&mut world, phone).iter().all(|it| it.key.name != "secret"));
     }
 }
 
