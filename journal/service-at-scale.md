@@ -152,3 +152,11 @@ The script packs 15 days into the hour, so most rosters change and only a sevent
 - Round 2 reported one guardian that was told "caught up" and lacked backlog. That was [most likely the check's own mistake](changed-checks/storm-count.md). It did not recur in 33,480 later returns, but none of those ran out of time.
 - Two runs of four cells filled their hosts' disks with earlier runs' files. One ended in set-up. In the other, 56 of 63 hosts ended, and the audit reported 41,325 violations.
   All that it listed were facts that no quorum held, as is to be expected with so few hosts left to ask. The disks were not checked. Its first three steps had 94%, 96% and 95% on time.
+
+## The tail after a failover
+
+The 25,000 online phones of `site-loss.toml` and their servers take 19 cores, and one machine has no links between sites to fill. So these need more machines:
+
+1. What do the saves wait for that are confirmed long after commits have resumed: a photo, a full link, or a relay's `busy`?
+2. Commits stand still for a few seconds about 8 s after they have resumed, while the primary still sends its log. Does vacuum write that log?
+3. Does the tail of round 4 come back if three relays share a machine, as they did then?
