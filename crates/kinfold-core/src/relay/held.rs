@@ -8,12 +8,9 @@ use std::sync::Arc;
 
 use super::checkout::{Outcome, Stake, Tick};
 use super::{CELL_WAIT_MS, Inbox, Mailboxes};
-use crate::sync::{Aside, Session};
+use crate::sync::{Aside, Session, UNREACHED_MS};
 use crate::wire::Message;
 use crate::{Counters, JournalId};
-
-/// What `busy` names while a cell is out of reach. A phone doubles it and adds jitter, up to 2 s in all.
-const UNREACHED_MS: u32 = 64;
 
 #[derive(Default)]
 pub(super) struct Held {
@@ -63,6 +60,11 @@ impl Cause {
             may_lose.then(|| message.write(&mut cause.encoded));
         }
         cause
+    }
+
+    /// Whether the answer shows if the journal still has a backlog. That to goods does not.
+    pub fn reviews_backlog(&self) -> bool {
+        self.has_question || self.is_final
     }
 
     pub fn messages(&self) -> Vec<Message> {

@@ -44,6 +44,8 @@ pub(crate) const UNHURRIED_MS: u64 = 1_000;
 pub(crate) const BUSY_MS: u32 = 500;
 /// The same for a phone that a relay has sent off with a crowd. It adds up to twice as much.
 pub(crate) const CROWD_MS: u32 = 30_000;
+/// What `busy` names while a cell is out of reach. A phone doubles it and adds jitter, up to 2 s in all.
+pub(crate) const UNREACHED_MS: u32 = 64;
 /// At its limit, a node gives a link's place to another peer once it has been idle for this long.
 pub(crate) const SPARE_AFTER_MS: u64 = 5_000;
 

@@ -206,6 +206,26 @@ fn saves_resume_within_30_s_of_a_site_s_loss_in_the_same_wake() {
 }
 
 #[test]
+fn notes_that_a_failover_held_up_do_not_wait_for_the_answer_about_a_photo() {
+    let (mut world, service) = founded(1);
+    world.only(&[OWNER]);
+    service.set_hung(0, true);
+    world.put(OWNER, "photo", &bytes(1, 300_000));
+    world.run_for(10_000);
+    let notes = ["one", "two"].map(|key| world.put(OWNER, key, b"hello"));
+    world.run_for(10_000);
+    service.set_hung(0, false);
+    world.frames.clear();
+    let end_us = world.now_us() + 5_000_000;
+    while !world.frames.iter().any(|(.., frame)| tap::describe(frame).contains("done")) {
+        assert!(world.now_us() < end_us);
+        world.run_for(1);
+    }
+    let stored = stored(&world, &service);
+    assert!(notes.iter().all(|note| stored.contains(&note.fact)));
+}
+
+#[test]
 fn a_site_that_is_cut_off_sends_even_idle_phones_to_another() {
     let (mut world, service) = founded(1);
     let links = |world: &World| [1, 4].map(|relay| world.counters(PHONES + relay).links);

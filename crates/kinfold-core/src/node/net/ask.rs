@@ -274,6 +274,7 @@ impl Net {
         link: LinkId,
         is_check: bool,
     ) -> Result<()> {
+        self.give_refused(home, journal, link)?;
         let (id, now_ms, chunks) =
             (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);

@@ -7,10 +7,13 @@ use crate::journal::{Cut, Journal, Place};
 use crate::node::Home;
 use crate::statement::{Body, Kind, Slot};
 use crate::sync::{
-    Access, Awaited, BEAT_MS, Transfer, UNHURRIED_MS, chunks_to_send, is_recovering,
+    Access, Awaited, BEAT_MS, Transfer, UNHURRIED_MS, UNREACHED_MS, chunks_to_send, is_recovering,
 };
 use crate::wire::{Awaits, Digest, Done};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
+
+/// Saves go with this many questions in a row to a cell that is out of reach. That takes about a minute.
+const RESENDS_MAX: u32 = 40;
 
 impl Net {
     /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
@@ -34,6 +37,24 @@ impl Net {
             && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {
             pending.write_page(journal, &mut home.rows, state.session.writer(journal.id))?;
+        }
+        Ok(())
+    }
+
+    /// The same again if the mailbox's cell was out of reach, since its relay has dropped them. Otherwise they would
+    /// wait for the answer, which a crowded relay refuses to a device that also has a photo.
+    pub(super) fn give_refused(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+    ) -> Result<()> {
+        if let Some(Channel { effort, is_mailbox: true, .. }) = self.channel(journal.id, link)
+            && (effort.refused_for_ms == UNREACHED_MS
+                && (1..=RESENDS_MAX).contains(&effort.refusals))
+            && home.own_journal() == Some(journal.id)
+        {
+            self.give_pending(home, journal, link)?;
         }
         Ok(())
     }

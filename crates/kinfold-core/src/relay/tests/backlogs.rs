@@ -1,4 +1,4 @@
-//! The short cuts by which a relay serves a returning guardian.
+//! The short cuts by which a relay serves a returning guardian, and how it takes a backlog in a crowd.
 
 use super::*;
 
@@ -24,6 +24,22 @@ fn serve(mailboxes: &Arc<Mailboxes>, call: &mut Call) -> usize {
         visit.take_frames(now).iter().for_each(|frame| call.receive(frame, 0).unwrap());
     }
     waits
+}
+
+#[test]
+fn a_device_that_was_refused_its_backlog_gets_in_line_though_it_saves_meanwhile() {
+    let (mailboxes, now) =
+        (open(&MemoryDisk::default()).0, Time { monotonic_ms: 1_300, ..Time::at(NOW_S) });
+    let mut band = found(&mailboxes, 1);
+    let device = PeerKey(band.save(|_| 100).phone.public());
+    let mut visit = Visit::new(&mailboxes, (device, DialRank(0)), None, now);
+    for mut call in [band.wake(0, 0), band.save(|_| 1), band.wake(0, 0)] {
+        (1_000..=now.monotonic_ms).for_each(|at_ms| mailboxes.gate.note_wait(at_ms, 900));
+        call.take_frames(0).iter().for_each(|frame| visit.receive(frame, now));
+        visit.work(now, Blocking::Allowed).unwrap();
+        visit.take_frames(now);
+        assert_eq!(mailboxes.counters().busy_sent, 1);
+    }
 }
 
 #[test]

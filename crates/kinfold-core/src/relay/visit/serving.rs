@@ -281,7 +281,8 @@ impl Visit {
             work(mailbox, &mut Caller { relay, now, inbox, session, counters, takes_backlog });
         match session.is_sending(id) || counters.busy_sent > busy_before {
             true => self.backlogs.insert(id),
-            false => self.backlogs.remove(&id),
+            // A note must not cost its journal's photo the way into the line.
+            false => cause.reviews_backlog() && self.backlogs.remove(&id),
         };
         let said = session.take_aside(id);
         let Err(error) = served else {
