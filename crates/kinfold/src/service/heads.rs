@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use itertools::Itertools;
 use kinfold_core::{Cell, DiskError, HeadVersion, JournalId, Opened, Term};
+use tokio::time::timeout;
 use tokio_postgres::Row;
 
 use super::draft::{CellDraft, Numbers, damaged};
@@ -14,13 +15,18 @@ use super::partitions::partition_of;
 use super::postgres::Shared;
 use super::reads::or_unserved;
 use super::session::{DEADLINE, column};
-use crate::Result;
+use super::together::Together;
+use crate::{Error, Result};
 
 /// How long a read waits for a partition that is between two cells, and how often it tries.
 const MOVE_WAIT: Duration = Duration::from_secs(1);
 const MOVE_POLL: Duration = Duration::from_millis(20);
 /// The slabs of so many heads are worth a second round trip, which need not go to the primary.
 const BATCH_HEADS_MIN: usize = 4;
+/// Links that each want one head of a cell share this many queries at a time. After a failover thousands do at once.
+pub const LONE_HEAD_READERS: usize = 3;
+
+pub type LoneHeads = Together<JournalId, Result<(Vec<Row>, Term)>>;
 
 /// A row of the type `found_head`.
 pub struct Found<'a> {
@@ -121,14 +127,16 @@ impl Shared {
     ) -> Vec<Option<Result<Opened>>> {
         let names = Vec::from_iter(ids.iter().map(|id| id.0));
         let all = self.by_cell(&names, async |cell, indexes| {
-            let wanted = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));
-            let known = match is_first_try {
-                true if indexes.len() >= BATCH_HEADS_MIN => None,
-                true => Some(self.known_slabs(indexes.iter().map(|index| ids[*index]))),
-                false => Some(Vec::new()),
+            let wanted = Vec::from_iter(indexes.iter().map(|index| ids[*index]));
+            let (rows, term) = match wanted[..] {
+                _ if !is_first_try => self.read_heads(cell, &wanted, Some(Vec::new())).await?,
+                [id] => self.read_lone_head(cell, id).await?,
+                _ => {
+                    let known = (wanted.len() < BATCH_HEADS_MIN)
+                        .then(|| self.known_slabs(wanted.iter().copied()));
+                    self.read_heads(cell, &wanted, known).await?
+                }
             };
-            let (rows, term) =
-                self.cell(cell).read("select * from heads_1($1, $2)", &[&wanted, &known]).await?;
             let mut heads: Vec<_> = rows.iter().map(|row| self.found(row)).try_collect()?;
             let (names, places): (Vec<_>, Vec<_>) =
                 heads.iter_mut().flat_map(Found::lacking).unzip();
@@ -143,5 +151,27 @@ impl Shared {
             Ok(opened.collect())
         });
         all.await.into_iter().map(|opened| opened?.transpose()).collect()
+    }
+
+    /// Its slabs come from the primary however many share the query, so that no save waits behind a backlog.
+    async fn read_lone_head(&self, cell: Cell, id: JournalId) -> Result<(Vec<Row>, Term)> {
+        let read = self.lone_heads[usize::from(cell)].ask(id, async |ids| {
+            match self.read_heads(cell, &ids, Some(self.known_slabs(ids.iter().copied()))).await {
+                Ok((rows, term)) => rows.into_iter().map(|row| Ok((vec![row], term))).collect(),
+                Err(error) => vec![Err(error); ids.len()],
+            }
+        });
+        let answer = timeout(self.cell(cell).copies.deadline, read).await.ok().flatten();
+        answer.unwrap_or_else(|| Err(Error::Io("a read of heads has run out of time".into())))
+    }
+
+    async fn read_heads(
+        &self,
+        cell: Cell,
+        ids: &[JournalId],
+        known_slabs: Option<Vec<u8>>,
+    ) -> Result<(Vec<Row>, Term)> {
+        let ids = Vec::from_iter(ids.iter().map(|id| &id.0[..]));
+        self.cell(cell).read("select * from heads_1($1, $2)", &[&ids, &known_slabs]).await
     }
 }

@@ -23,6 +23,7 @@ mod readers;
 mod reads;
 mod schema;
 mod session;
+mod together;
 mod watch;
 
 pub use self::lists::{Followed, List};

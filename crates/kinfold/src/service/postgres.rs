@@ -19,6 +19,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use super::ServiceOptions;
 use super::cell::CellLine;
 use super::copies::Copies;
+use super::heads::{LONE_HEAD_READERS, LoneHeads};
 use super::leaves::{LeafName, Leaves};
 use super::meter::Meter;
 use super::partitions::{PARTITIONS, Partitions, Place, partition_of};
@@ -47,6 +48,8 @@ pub(super) struct Shared {
     pub site: String,
     pub takes_duties: AtomicBool,
     pub cells: Vec<CellLine>,
+    /// One for each cell.
+    pub lone_heads: Vec<LoneHeads>,
     pub partitions: RwLock<Partitions>,
     pub leaves: Leaves,
     pub meter: Meter,
@@ -77,6 +80,7 @@ impl Postgres {
             site: options.site.clone(),
             takes_duties: false.into(),
             partitions: Partitions::new(copies.len()).into(),
+            lone_heads: copies.iter().map(|_| LoneHeads::new(LONE_HEAD_READERS)).collect(),
             cells: copies.into_iter().map(|copies| CellLine::new(copies, writer, &meter)).collect(),
             meter,
             leaves: Leaves::new(leaf_cache_bytes),
