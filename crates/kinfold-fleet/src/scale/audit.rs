@@ -56,12 +56,14 @@ pub fn total(host: &Host) {
     let mut phases = BTreeMap::<usize, PhaseFigures>::new();
     let (ledger, me) = (host.post.ledger(), host.layout.me);
     for (place, batches) in ledger.batches.iter().filter(|&(&it, _)| host.layout.host(it) == me) {
+        let has_photos =
+            ledger.batches_of(place.person).any(|it| it.bytes > host.scenario().value_bytes);
         for batch in batches {
             let figures = phases.entry(batch.phase).or_default();
             let keeps_roster = ledger.keeps_roster(place.person);
             total_batch(figures, batch, keeps_roster);
             if keeps_roster && !host.machine.relays.is_empty() {
-                total_upload(figures, batch, host.scenario());
+                total_upload(figures, batch, host.scenario(), has_photos);
             }
         }
     }
@@ -124,7 +126,7 @@ fn total_batch(figures: &mut PhaseFigures, batch: &Batch, keeps_roster: bool) {
 }
 
 /// Times a load's save until the relays had confirmed it, or it was acknowledged.
-fn total_upload(figures: &mut PhaseFigures, batch: &Batch, scenario: &Scenario) {
+fn total_upload(figures: &mut PhaseFigures, batch: &Batch, scenario: &Scenario, has_photos: bool) {
     if !matches!(scenario.phase(batch.phase), Some(Phase::Load(_) | Phase::Storm(_))) {
         return;
     }
@@ -137,6 +139,9 @@ fn total_upload(figures: &mut PhaseFigures, batch: &Batch, scenario: &Scenario) 
         let in_wake = end_ms.is_some_and(|end_ms| end_ms <= batch.wake_end_ms);
         let wait_ms = if in_wake { wait_ms } else { Histogram::NEVER };
         figures.trace(Wait::UploadOnline, batch.at_ms, wait_ms, scenario.tick_s);
+        if !has_photos {
+            figures.waits.entry(Wait::OnlineNoPhotos).or_default().record(wait_ms, 1);
+        }
     }
 }
 

@@ -113,6 +113,7 @@ pub enum Count {
 pub enum Wait {
     Upload,
     UploadOnline,
+    OnlineNoPhotos,
     PhotoUpload,
     Acknowledgement,
     Floor,
