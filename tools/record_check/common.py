@@ -50,7 +50,7 @@ FEATURES = {
 CONTEXTS = ["", "", "", "c"]
 QUOTA = 2 << 20
 # A calm lets a week pass after this many rounds, if a guardian change waits for one who cannot answer.
-WEEK_ROUNDS = 20
+WEEK_ROUNDS = 6
 PHONE_MIB_MAX, RELAY_MIB_MAX = 96, 256
 
 
