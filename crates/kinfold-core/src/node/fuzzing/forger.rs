@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
 use crate::fact::Run;
+use crate::samples::each_message;
 use crate::statement::{Body, Envelope, Statement, Topic};
 use crate::wire::{Awaits, Header, Message, short_name};
 use crate::{Hash, Head, JournalId, Node, SeatKey};
@@ -109,9 +110,19 @@ impl Forger {
 }
 
 pub(super) fn frame_of(id: JournalId, messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
+    frame([Message::For(id)].into_iter().chain(messages))
+}
+
+/// A frame for each kind of message about journal `id`, and one for each about no journal.
+pub(super) fn frame_of_each_kind(id: JournalId) -> impl Iterator<Item = Vec<u8>> {
+    let general = each_message().into_iter().map(|message| frame([message]));
+    each_message().into_iter().map(move |message| frame_of(id, [message])).chain(general)
+}
+
+fn frame(messages: impl IntoIterator<Item = Message>) -> Vec<u8> {
     let header = Header { awaits: Awaits::Now, received_bytes: 0, credit_kib: 1024 };
     let mut frame = header.encode().to_vec();
-    [Message::For(id)].into_iter().chain(messages).for_each(|it| it.write(&mut frame));
+    messages.into_iter().for_each(|it| it.write(&mut frame));
     frame
 }
 

@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use super::forger::frame_of;
+use super::forger::{frame_of, frame_of_each_kind};
 use super::{FRAME_END, Target, split, story};
 use crate::wire::Message;
 use crate::{Contact, KeyState, LookUp, LookedUp, Next, PeerKey, Result, samples};
@@ -12,7 +12,7 @@ use crate::{Contact, KeyState, LookUp, LookedUp, Next, PeerKey, Result, samples}
 /// Whatever a relay sends, the keys are those of a true epoch, and of none before the earlier one.
 pub const LOOK_UP: Target = Target {
     seeds: || {
-        let others = samples::each_message().into_iter().map(|it| frame_of(story().journal, [it]));
+        let others = frame_of_each_kind(story().journal);
         let seeds = others.zip(0..).flat_map(|(other, verified)| {
             let (other, commits) = (vec![other], COMMITS.clone());
             [[&other[..], &commits].concat(), [commits, other].concat()]

@@ -1,6 +1,6 @@
 //! Valid inputs of the kinds that the story never makes, and that a fuzzer would seldom hit on.
 
-use super::forger::frame_of;
+use super::forger::frame_of_each_kind;
 use super::story;
 use super::story::Scene;
 use super::targets::FRAME_END;
@@ -29,7 +29,7 @@ pub(super) fn with_each_kind(scene: &Scene) -> Vec<Vec<u8>> {
         letter(6, encode(&vec![HEAD])),
     ];
     let bodies = samples::each_body().into_iter().chain(letters);
-    let messages = samples::each_message().into_iter().map(|message| frame_of(id, [message]));
+    let messages = frame_of_each_kind(id);
     let frames = messages.chain(bodies.map(|body| story().forger.chorus(id, epoch, &body)));
     let (first, rest) = scene.frames.split_at(1);
     frames.map(|frame| [first, &[frame], rest].concat().join(FRAME_END)).collect()
