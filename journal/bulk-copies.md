@@ -40,4 +40,8 @@ What remains is flat. Sockets and waking other threads take a quarter, and hashe
 
 A relay waits 40 ms at most for more chunks, so a phone under about 30 Mbit/s still gets a commit for each frame. Each commit still lists all of the mailbox's leaves.
 
+At first it also waited for a phone whose own `window_bytes` was full, and which was waiting for the relay. With 128 KiB, that held an upload to 3 MB/s.
+It now stops waiting if the phone urges a confirmation of under 256 KiB. With the limits of `promise_check --narrow`, on a busy machine, 40 MB then reached
+six phones in 7, 9 and 17 s, against 17, 15 and 17 s before, and 12, 16 and 13 s for 0.7.0.
+
 The aims were set beside a figure of 34 and 130 for 0.7.0, from a busy machine. On an idle one 0.7.0 gives 86 and 227, so the busy machine had overstated both the cost and what these changes gain.

@@ -345,3 +345,29 @@ fn an_unasked_mailbox_goes_though_its_machine_restarts_twice_a_day() {
     }
     assert_eq!(mailboxes.journal_count(), Ok(0));
 }
+
+#[test]
+fn a_relay_waits_for_more_chunks_unless_their_sender_waits_for_it() {
+    use crate::fact::{FactBody, Run};
+    use crate::samples;
+    use crate::wire::{Awaits, Header, Message};
+    let (relay, now) = (open_with(&MemoryDisk::default(), Limits::relay()).0, Time::at(NOW_S));
+    let frame = |awaits, message: Message| {
+        let mut frame = Header { awaits, received_bytes: 0, credit_kib: 0 }.encode().to_vec();
+        [Message::For(samples::JOURNAL), message].iter().for_each(|it| it.write(&mut frame));
+        frame
+    };
+    for awaits in [Awaits::Soon, Awaits::Now] {
+        let mut visit = Visit::new(&relay, (PeerKey([1; 32]), DialRank(0)), None, now);
+        // A fast link earns more credit.
+        for _ in 0..32 {
+            visit.receive(&frame(Awaits::Now, Message::Filler(vec![0; 60_000])), now);
+            visit.work(now, Blocking::Allowed).unwrap();
+            visit.take_frames(now);
+        }
+        let bodies = vec![FactBody::Held(vec![0; crate::limits::CHUNK_BYTES]); 2];
+        let run = Run { bodies, parents: Vec::new(), base: None, ..samples::run() };
+        visit.receive(&frame(awaits, Message::Run(run)), now);
+        assert_eq!(visit.gather_chunks(), awaits == Awaits::Soon);
+    }
+}

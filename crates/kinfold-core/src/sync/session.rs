@@ -488,6 +488,12 @@ impl Session {
         self.receiving.credit_bytes
     }
 
+    /// Whether the peer urges a confirmation of less than the least credit, as when its own window is full.
+    pub fn is_peer_held_up(&self) -> bool {
+        let Receiving { arrived, told, is_urged, .. } = self.receiving;
+        is_urged && arrived < told + CREDIT_BYTES_MIN as u64
+    }
+
     /// How much backlog may be unconfirmed.
     pub fn credit_bytes(&self) -> usize {
         self.sending.credit_bytes.min(self.sending.credit_bytes_max).max(1)

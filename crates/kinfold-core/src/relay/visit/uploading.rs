@@ -85,6 +85,7 @@ impl Visit {
         // A shorter run ends a value, and a sender that is out of credit sends no more.
         weights.iter().all(|bytes| *bytes >= RUN_BYTES_FULL)
             && weights.iter().sum::<usize>() < BYTES_FULL.min(self.session.given_credit_bytes() / 4)
+            && !self.session.is_peer_held_up()
     }
 
     /// Other journals' batches pass the chunks that wait, and the same journal's stay behind them.
