@@ -11,7 +11,11 @@ use kinfold_fleet::sites::{Plan, Server, State};
 
 use self::story::{Family, Hands, Objects};
 use crate::cluster::Cluster;
+use crate::crowd::Crowd;
 use crate::support::{PROGRAM, Rig, until};
+
+/// Leaves out the crowd's rows.
+const OF_FAMILY: &str = "WHERE substr(name, 1, 32) IN (TABLE family)";
 
 /// Where SeaweedFS's own file server shows a journal's objects.
 fn folder_url(rig: &Rig, journal: JournalId) -> String {
@@ -39,7 +43,8 @@ impl Hands for Rig {
     }
 
     async fn held_bytes(&self) -> u64 {
-        self.sql(0, "SELECT sum(held_bytes) FROM kinfold.heads").unwrap().parse().unwrap()
+        let sql = format!("SELECT sum(held_bytes) FROM kinfold.heads {OF_FAMILY}");
+        self.sql(0, &sql).unwrap().parse().unwrap()
     }
 
     fn lose(&self, journal: JournalId, object: &str) {
@@ -58,11 +63,13 @@ impl Hands for Rig {
 fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_object() {
     let rig = Rig::start(Plan::new(1, 3));
     wrong_settings_are_named(&rig);
-    tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let mut cluster = Cluster::start(0).await;
-        cluster.contacts = vec![rig.contact().unwrap()];
-        let family = Family::found(&cluster).await;
-
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let mut cluster = runtime.block_on(Cluster::start(0));
+    cluster.contacts = vec![rig.contact().unwrap()];
+    let family = runtime.block_on(Family::found(&cluster));
+    rig.sql(0, "CREATE TABLE family AS SELECT name FROM kinfold.heads").unwrap();
+    let crowd = Crowd::start(&rig.dir.path().join("crowd"), rig.contact().unwrap());
+    runtime.block_on(async {
         // The swap that names an object is the first to delete a leaf.
         refuse(&rig, "DELETE ON kinfold.leaves");
         family.upload(0, 200_000).await;
@@ -78,10 +85,11 @@ fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_objec
         family.catch_up(5, &[]).await;
 
         family.outlast_an_outage_and_a_loss(&rig).await;
-        let sql = "SELECT count(*) < 4 FROM kinfold.leaves";
-        until("the photos to leave the cell", || (rig.sql(0, sql).unwrap() == "t").then_some(()));
+        let sql = format!("SELECT count(*) < 4 FROM kinfold.leaves {OF_FAMILY}");
+        until("the photos to leave the cell", || (rig.sql(0, &sql).unwrap() == "t").then_some(()));
         family.delete(&cluster, &rig).await;
     });
+    crowd.finish(rig.dir.path());
 }
 
 fn wrong_settings_are_named(rig: &Rig) {

@@ -181,6 +181,24 @@ fn while_one_cell_hangs_the_same_links_serve_the_other() {
 
 #[test]
 #[ignore = "needs ./test-service"]
+fn every_mailbox_moves_to_another_cell() {
+    let rig = Rig::start(Plan::new(2, 3));
+    let mut drill = Drill::start(&rig);
+    for (from, to) in [(0, "cell1"), (1, "cell0")] {
+        let used = "SELECT DISTINCT kinfold.partition_of(name) FROM kinfold.heads";
+        drill.survive(&format!("partitions move to {to}"), |crowd| {
+            crowd.save_photos();
+            for partition in rig.sql(from, used).unwrap().lines() {
+                rig.operate(&["move", partition, "--to", to]).unwrap();
+            }
+        });
+        assert_eq!(rig.sql(from, used).unwrap(), "");
+    }
+    drill.finish();
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
 fn one_copy_or_all_are_put_back() {
     let rig = Rig::start(Plan::new(1, 3));
     let (mut drill, mut witness) = (Drill::start(&rig), witness_through(&rig, &[0, 1, 2]));

@@ -440,15 +440,31 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
 
 #[test]
 fn uploads_that_await_their_commit_count_against_a_services_limit() {
+    upload_two_films_to_a_small_service([0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "over its limit")]
+fn known_issue_uploads_to_two_relays_at_once_keep_to_a_services_limit() {
+    upload_two_films_to_a_small_service([0, 1]);
+}
+
+fn upload_two_films_to_a_small_service(relays: [usize; 2]) {
     const TOTAL_BYTES: u64 = 400_000;
-    let (mut world, service) = crate::service::founded(1);
+    let ((mut world, service), owners) = (crate::service::founded(1), [OWNER, SPARE[0]]);
+    world.found(owners[1], &[], &GUARDIANS, 0);
+    world.only(&[&ROSTER[..], &owners[1..]].concat());
     world.only(&[]);
     for relay in PHONES..PHONES + crate::service::RELAYS {
         world.peers[relay].config.limits.total_bytes_max = TOTAL_BYTES;
         world.restart(relay);
     }
-    world.put(OWNER, "film", &bytes(1, 2_000_000));
-    world.only(&[OWNER]);
+    for (owner, relay) in owners.into_iter().zip(relays) {
+        world.peers[owner].prefers = Some(PHONES + relay);
+        world.put(owner, "film", &bytes(1, 2_000_000));
+    }
+    world.only(&owners);
     let held_bytes = service.held_bytes();
-    assert!((TOTAL_BYTES / 2..=TOTAL_BYTES).contains(&held_bytes), "it holds {held_bytes} bytes");
+    assert!(held_bytes >= TOTAL_BYTES / 2, "it holds only {held_bytes} bytes");
+    assert!(held_bytes <= TOTAL_BYTES, "{held_bytes} bytes are over its limit");
 }
