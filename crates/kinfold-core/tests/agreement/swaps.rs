@@ -1,7 +1,8 @@
 //! A model check of the swap and the barrier: two relays, one mailbox, and a cell that fails over.
 //!
 //! A commit can be read on the primary before a second site has it, and a failover may then drop it. The
-//! replaced primary goes on serving reads and taking writes, which reach no second site.
+//! replaced primary goes on serving reads and taking writes, which reach no second site. A primary that
+//! crashes before it has flushed a commit drops that in the same way, and begins a new term too.
 
 use kinfold_core::{SwapOutcome, Term};
 use stateright::{Model, Property};
@@ -40,6 +41,8 @@ enum Flaw {
     TellsOfAnyRead,
     /// The same for one that a commit has found, though its barrier has not ended.
     TellsBeforeBarrier,
+    /// A lost swap's head is read after the barrier was written.
+    ReadsAfterBarrier,
 }
 
 struct Swaps(Option<Flaw>);
@@ -124,8 +127,12 @@ impl Swaps {
             if is_change { Flaw::NoBarrierAfterChange } else { Flaw::NoBarrierAfterCheck };
         if is_answered && !self.has(skipped) {
             (server + 1 == state.servers.len()).then_some(())?;
-            state.second_site = state.servers[server];
+            // Later commits may be in one site only.
+            let (Ok(passed) | Err(passed)) = swapped;
+            state.second_site = std::cmp::max_by_key(passed, state.second_site, |it| it.count);
         }
+        let late = self.has(Flaw::ReadsAfterBarrier).then(|| state.servers[server]);
+        let swapped = swapped.map_err(|found| late.unwrap_or(found));
         let found = swapped.err().filter(|_| is_answered || self.has(Flaw::TellsBeforeBarrier));
         state.shown |= found.map_or(0, |head| head.facts);
         relay.cache = found.map(|head| (head, server, true));
@@ -233,6 +240,7 @@ fn each_rule_of_the_swap_and_the_barrier_is_needed() {
         UnknownIsKept,
         TellsOfAnyRead,
         TellsBeforeBarrier,
+        ReadsAfterBarrier,
     ] {
         refute(Swaps(Some(flaw)), KEPT);
     }

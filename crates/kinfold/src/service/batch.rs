@@ -85,16 +85,11 @@ impl Shared {
             &batch.checked_generations,
             &batch.checked_tags,
         ];
-        // The commit's locks are free by then, and most commits that it has lost to have ended.
-        let read: Query =
-            ("select * from heads_1(current_setting('kinfold.lost')::bytea[], $1)", &[&known]);
+        let read: Query = ("select * from lost_heads_1($1, $2)", &[&cell.writer, &known]);
         let (rows, term) =
             self.wait(cell.write(&link, sql, values, bytes, Some(read))).map_err(unavailable)?;
         let lost = rows.iter().skip(1).map(|row| self.found(row).map(|head| (head.id, head)));
         let mut lost = lost.collect::<Result<BTreeMap<_, _>, _>>().map_err(unavailable)?;
-        let changed =
-            planned.iter().filter(|swap| swap.from != swap.to && !lost.contains_key(&swap.id));
-        cell.outbox.add(changed.map(|swap| (swap.id, swap.to.count)));
         let won =
             planned.iter().filter(|swap| !lost.contains_key(&swap.id)).flat_map(|swap| &swap.taken);
         let growth_bytes: i64 = won.map(|taken| taken.edit.growth_bytes).sum();

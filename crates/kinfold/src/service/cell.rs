@@ -11,7 +11,6 @@ use tokio_util::sync::CancellationToken;
 
 use super::copies::Copies;
 use super::meter::{CellMeter, Meter};
-use super::news::Outbox;
 use super::primary::Primary;
 use super::readers::Readers;
 use super::session::{Query, Values};
@@ -21,7 +20,7 @@ use crate::{Error, Result};
 /// A commit has one more deadline's time for each so many bytes.
 const BYTES_PER_DEADLINE: usize = 8 << 20;
 
-pub const BARRIER: &str = "select barrier_1($1, $2, 0, 0)";
+pub const EMPTY_COMMIT: &str = "select end_commit_1($1, $2, 0, 0)";
 
 pub struct CellLine {
     pub copies: Copies,
@@ -31,7 +30,6 @@ pub struct CellLine {
     pub writer: i64,
     pub confirmed: AtomicI64,
     pub seen: Mutex<Seen>,
-    pub outbox: Outbox,
     /// Those that could confirm a commit, when the primary was last inspected.
     pub standbys: AtomicI64,
     pub(super) meter: CellMeter,
@@ -48,8 +46,8 @@ pub struct Link {
 impl CellLine {
     pub fn new(copies: Copies, writer: i64, meter: &Meter) -> Self {
         let link = RwLock::new(Err(Error::Io(format!("cell {} has yet to answer", copies.cell))));
-        let (confirmed, seen, outbox, standbys) = Default::default();
-        Self { meter: meter.of(&copies), copies, link, writer, confirmed, seen, outbox, standbys }
+        let (confirmed, seen, standbys) = Default::default();
+        Self { meter: meter.of(&copies), copies, link, writer, confirmed, seen, standbys }
     }
 
     pub fn link(&self) -> Result<Arc<Link>> {
@@ -88,16 +86,16 @@ impl CellLine {
         Some(link.unless_failed(read).await.ok()?.0)
     }
 
-    /// Calls a function that ends in a barrier, and returns once that is in two sites. Its first two values are
-    /// the writer and the commit's number, and `values` are the rest, of about `bytes` in all. The rows of `then` follow
-    /// its own, and what that has read is in two sites too.
+    /// Calls a function that ends in `end_commit_1`, and returns once a barrier after it is in two sites. Its first two
+    /// values are the writer and the commit's number, and `values` are the rest, of about `bytes` in all. A `read` must end
+    /// in that barrier. Its rows follow the function's own.
     pub async fn write(
         &self,
         link: &Link,
         sql: &'static str,
         values: Values<'_>,
         bytes: usize,
-        then: Option<Query<'_>>,
+        read: Option<Query<'_>>,
     ) -> Result<(Vec<Row>, Term)> {
         self.with_writer(link, async |primary| {
             let number = self.confirmed.load(SeqCst) + 1;
@@ -105,9 +103,8 @@ impl CellLine {
             primary.session.socket.deadline +=
                 self.copies.deadline * (bytes / BYTES_PER_DEADLINE) as u32;
             let values = [first, values].concat();
-            let rows = primary
-                .write(&Vec::from_iter([(sql, &values[..])].into_iter().chain(then)))
-                .await?;
+            let barrier: Query = ("select from barrier_1($1)", &[&self.writer]);
+            let rows = primary.write((sql, &values), read.unwrap_or(barrier)).await?;
             self.confirmed.store(number, SeqCst);
             Ok((rows, primary.term))
         })
@@ -116,7 +113,8 @@ impl CellLine {
 
     /// The same for a small call that returns one row.
     pub async fn call(&self, sql: &'static str, values: Values<'_>) -> Result<Row> {
-        self.write(&*self.link()?, sql, values, 0, None).await?.0.pop().ok_or(Error::Closed)
+        let (rows, _) = self.write(&*self.link()?, sql, values, 0, None).await?;
+        rows.into_iter().next().ok_or(Error::Closed)
     }
 
     /// An error of `work` ends the link, and so the wait of all who come after it.

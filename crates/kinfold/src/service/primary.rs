@@ -16,9 +16,10 @@ use crate::{Error, Result};
 const FLUSHED: &str =
     "select pg_current_wal_flush_lsn(), max(flush_lsn) from pg_stat_get_wal_senders()
     where pid = any($1) and sync_state in ('sync', 'quorum')";
-/// The same, but it waits a moment for the standby. A busy primary has mostly flushed other relays' commits too, and
-/// a second question would cost a round trip.
-const SOON_FLUSHED: &str = "select * from flushed_1($1)";
+/// The same with the place of the session's last barrier. A busy primary has mostly flushed later commits too.
+const BARRIER_FLUSHED: &str =
+    "select current_setting('kinfold.barrier')::pg_lsn, max(flush_lsn) from pg_stat_get_wal_senders()
+    where pid = any($1) and sync_state in ('sync', 'quorum')";
 
 /// Each setting, the value that is refused, and why.
 const UNSAFE_SETTINGS: [(&str, &str, &str); 5] = [
@@ -79,12 +80,12 @@ impl Primary {
         self.senders.len() as i64
     }
 
-    /// Runs statements, each as a transaction, and [confirms](Self::confirm) what they have written and read, mostly in
-    /// one round trip. Returns the rows of all.
-    pub async fn write(&mut self, statements: &[Query<'_>]) -> Result<Vec<Row>> {
+    /// Runs `commit`, and then a statement that ends in a `barrier`, each as a transaction. Returns the rows of both once a
+    /// standby in another site has flushed that barrier, which mostly takes one round trip.
+    pub async fn write(&mut self, commit: Query<'_>, barrier: Query<'_>) -> Result<Vec<Row>> {
         let due = Instant::now() + self.session.socket.deadline;
-        let (ask, mut prepared): (Query, _) = ((SOON_FLUSHED, &[&self.senders]), Vec::new());
-        for (sql, values) in statements.iter().chain([&ask]) {
+        let (ask, mut prepared): (Query, _) = ((BARRIER_FLUSHED, &[&self.senders]), Vec::new());
+        for (sql, values) in [commit, barrier, ask] {
             prepared.push((self.session.prepare(sql).await?, values));
         }
         let Session { client, socket, .. } = &mut self.session;
@@ -96,7 +97,7 @@ impl Primary {
         self.await_standby(rows.pop().ok_or(Error::Closed)?, due).await.map(|()| rows)
     }
 
-    /// Returns once a standby in another site has flushed all that the primary has committed. A commit's own
+    /// Returns once a standby in another site has flushed all that the primary has. A commit's own
     /// result does not show that: one whose wait was cancelled succeeds too.
     pub async fn confirm(&mut self) -> Result<()> {
         let due = Instant::now() + self.session.socket.deadline;

@@ -1,4 +1,4 @@
-//! The task that finds a cell's primary, keeps checking it, and carries its news.
+//! The task that finds a cell's primary, keeps checking it, and hears its news.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use kinfold_core::Cell;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout};
 
-use super::cell::{BARRIER, CellLine, Link};
+use super::cell::{CellLine, EMPTY_COMMIT, Link};
 use super::partitions::{Claim, PARTITIONS};
 use super::postgres::Shared;
 use super::primary::Primary;
@@ -21,8 +21,8 @@ use crate::{Error, Result};
 /// How often a relay writes a barrier of its own accord, and reads the cell's own row.
 const BEAT: Duration = Duration::from_secs(1);
 
-/// The lease is a lock of this session, so the server ends a session that has stopped beating. News need not
-/// be durable.
+/// The lease is a lock of this session, so the server ends a session that has stopped beating. What it
+/// writes need not be durable.
 const LISTEN: &str =
     "set idle_session_timeout = '5s'; set synchronous_commit = off; listen kinfold";
 
@@ -34,7 +34,7 @@ pub struct Seen {
     pub admitted_stamp: i64,
     pub held_bytes: i64,
     pub mailboxes: i64,
-    relays: i64,
+    pub relays: i64,
     /// How many it serves.
     pub partitions: i64,
     /// The log that the slowest standby has yet to flush.
@@ -95,7 +95,7 @@ impl Watch<'_> {
         cell.standbys.store(primary.standbys(), Relaxed);
         let readers = Readers::new(cell.copies.all.len(), primary.index, nearest);
         let link = Arc::new(Link::new(primary, readers));
-        cell.write(&link, BARRIER, &[], 0, None).await?;
+        cell.write(&link, EMPTY_COMMIT, &[], 0, None).await?;
         listening.script(LISTEN).await?;
         self.look(&mut listening, false).await?;
         Ok((link, listening))
@@ -130,7 +130,7 @@ impl Watch<'_> {
             let inspect = async |it: &mut Primary| it.inspect().await.map(|()| it.standbys());
             self.cell.standbys.store(self.cell.with_writer(link, inspect).await?, Relaxed);
             if confirmed == self.cell.confirmed.load(SeqCst) {
-                self.cell.write(link, BARRIER, &[], 0, None).await?;
+                self.cell.write(link, EMPTY_COMMIT, &[], 0, None).await?;
             }
         }
     }
@@ -142,30 +142,12 @@ impl Watch<'_> {
             Some(heads) => store.hear(Some(&heads)),
             None => call.notify_one(),
         });
-        let (mut look_at, mut tell_at) = (Instant::now() + BEAT, Instant::now());
         loop {
-            let has_news = async {
-                sleep_until(tell_at).await;
-                self.cell.outbox.bell.notified().await;
-            };
-            let wait = async {
-                Ok(tokio::select! {
-                    () = has_news => true,
-                    () = sleep_until(look_at) => false,
-                    () = called.notified() => false,
-                })
-            };
-            let Seen { relays, has_lease, .. } = *self.cell.seen.lock();
-            if session.socket.run(wait).await? {
-                let sql = "select from unnest($1::text[]) payload, pg_notify('kinfold', payload)";
-                session.rows(sql, &[&self.cell.outbox.take_payloads()]).await?;
-                tell_at = Instant::now() + news::gap(relays as u32);
-            } else {
-                schema::refuse_newer(&mut session).await?;
-                let has_lease = self.tend_lease(&mut session, has_lease).await?;
-                self.look(&mut session, has_lease).await?;
-                look_at = Instant::now() + BEAT;
-            }
+            session.socket.run(async { Ok(timeout(BEAT, called.notified()).await.ok()) }).await?;
+            schema::refuse_newer(&mut session).await?;
+            let has_lease = self.cell.seen.lock().has_lease;
+            let has_lease = self.tend_lease(&mut session, has_lease).await?;
+            self.look(&mut session, has_lease).await?;
         }
     }
 

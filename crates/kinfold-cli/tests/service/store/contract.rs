@@ -222,6 +222,22 @@ fn records_and_lists_are_shared(stores: &[Postgres; 2]) {
 fn a_commit_is_news_to_the_other(stores: &[Postgres; 2]) {
     let (tell, news) = mpsc::channel();
     stores[1].on_news(move |heads| drop(tell.send(heads.map(Vec::from))));
-    assert!(Mailbox::open(&stores[0], journal(6)).unwrap().put(b"row", b"").unwrap());
-    until("news", || news.try_iter().flatten().flatten().find(|head| *head == (journal(6), 1)));
+    // More than one message has room for.
+    let ids = Vec::from_iter((200..450).map(journal));
+    let swaps = ids.iter().map(|id| {
+        let mut mailbox = Mailbox::open(&stores[0], *id).unwrap();
+        mailbox.rows().put(b"row", b"").and_then(|()| mailbox.rows().commit()).unwrap();
+        Swap { id: *id, from: mailbox.opened.version, edit: mailbox.opened.draft.take() }
+    });
+    stores[0].commit(0, swaps.collect()).unwrap();
+    let mut first = Mailbox::open(&stores[0], ids[0]).unwrap();
+    assert!(first.put(b"row", b"more").unwrap());
+    first.forget();
+    assert!(first.swap().unwrap());
+    let told = ids.iter().map(|id| (*id, 1)).chain([(ids[0], 2), (ids[0], 0)]);
+    let (told, mut heard) = (Vec::from_iter(told), Vec::new());
+    until("news", || {
+        heard.extend(news.try_iter().flatten().flatten());
+        heard.ends_with(&told).then_some(())
+    });
 }

@@ -108,30 +108,26 @@ create table admitted (name bytea primary key);
 -- The next three numbers are the locks of migrations, of the lease and of the operator's commands.
 create function fence() returns bigint language sql immutable return 7741532114::bigint;
 
--- Every statement whose answer a phone may hear ends with this write, which only a true primary can get to a
--- second site.
-create function barrier_1(writer bigint, commit_number bigint, new_bytes bigint, new_mailboxes bigint)
+-- Every statement whose answer a phone may hear ends with this. Its transaction waits for no disk, so its locks are free
+-- and its news leaves at once. The relay relies on none of it until `barrier_1`, which follows, is in two sites.
+create function end_commit_1(writer bigint, commit_number bigint, new_bytes bigint, new_mailboxes bigint)
 returns void language plpgsql as $$
 begin
     update writers set commits = greatest(commits, commit_number), held_bytes = held_bytes + new_bytes,
-        mailboxes = mailboxes + new_mailboxes, seen = now()
+        mailboxes = mailboxes + new_mailboxes
     where id = writer;
     if not found then
         raise 'this relay has no row in the table `writers`';
     end if;
+    perform set_config('synchronous_commit', 'off', true);
 end $$;
 
--- How far the primary has flushed its log, and how far the best of these standbys has once it has caught up with
--- that, or after about 10 ms.
-create function flushed_1(senders integer[], out by_primary pg_lsn, out by_standby pg_lsn) language plpgsql as $$
+-- A write that only a true primary can get to a second site. It leaves a place in the log in the setting
+-- `kinfold.barrier`. A copy that has flushed so far has that write, and all that the session has written or read before.
+create function barrier_1(writer bigint) returns void language plpgsql as $$
 begin
-    by_primary := pg_current_wal_flush_lsn();
-    for turn in 1..10 loop
-        select max(flush_lsn) into by_standby from pg_stat_get_wal_senders()
-        where pid = any(senders) and sync_state in ('sync', 'quorum');
-        exit when by_standby >= by_primary;
-        perform pg_sleep(0.001);
-    end loop;
+    update writers set seen = now() where id = writer returning id into strict writer;
+    perform set_config('kinfold.barrier', pg_current_wal_insert_lsn()::text, false);
 end $$;
 
 -- A head as a relay reads it. With no generation, this cell does not serve it. `pages` has each of its slabs, or
@@ -153,11 +149,13 @@ $$;
 
 -- A group commit. It swaps each head that still has its tag in `befores`, and only compares the checked ones. The
 -- journals that have another tag or generation, or that this cell does not serve, are left in the setting
--- `kinfold.lost` for the next statement. Journals come in order, so two commits cannot deadlock. A tag of 0 stands for
+-- `kinfold.lost` for `lost_heads_1`. Journals come in order, so two commits cannot deadlock. A tag of 0 stands for
 -- no head. With a list of slabs, the tail replaces the old one. With none, it goes in front.
 --
 -- A swap also loses if another commit is changing its head. A wait for that one would hold up the whole batch, and
 -- then all relays would commit in turn. A row with no `xmax` has no lock, which spares the usual swap a second look.
+--
+-- The relays are told each changed head's id and count. A message has room for 99 of those.
 create function commit_1(
     writer bigint, commit_number bigint,
     ids bytea[], generations bigint[], befores bigint[], afters bigint[], growths bigint[], wipes boolean[],
@@ -169,6 +167,8 @@ create function commit_1(
 declare
     swap record;
     lost bytea[] := '{}';
+    news bytea := '';
+    new_count bigint;
     new_bytes bigint := 0;
     new_mailboxes bigint := 0;
 begin
@@ -185,14 +185,15 @@ begin
             found := false;
         elsif swap.before = 0 then
             insert into heads values (1, swap.after, swap.growth, swap.id, coalesce(swap.slabs, ''), swap.tail)
-            on conflict do nothing;
+            on conflict do nothing returning count into new_count;
             new_mailboxes := new_mailboxes + found::integer;
         else
             update heads set count = count + 1, tag = swap.after, held_bytes = held_bytes + swap.growth,
                 slabs = coalesce(swap.slabs, slabs),
                 tail = case when swap.slabs is null then swap.tail || tail else swap.tail end
             where name = swap.id and tag = swap.before
-                and (xmax = 0 or exists(select from heads where name = swap.id for update skip locked));
+                and (xmax = 0 or exists(select from heads where name = swap.id for update skip locked))
+            returning count into new_count;
         end if;
         if not found then
             lost := array_append(lost, swap.id);
@@ -202,11 +203,16 @@ begin
         if swap.after = 0 then
             delete from heads where name = swap.id;
             new_mailboxes := new_mailboxes - 1;
+            new_count := 0;
         end if;
+        news := news || swap.id || int8send(new_count);
         if swap.wipes then
             delete from slabs where name between swap.id and swap.id || '\xffffffffffffffff'::bytea;
             delete from leaves where name between swap.id and swap.id || '\xffffffffffffffff'::bytea;
         end if;
+    end loop;
+    for at in 1..length(news) by 99 * 40 loop
+        perform pg_notify('kinfold', encode(substr(news, at, 99 * 40), 'hex'));
     end loop;
     if cardinality(slab_names) > 0 then
         insert into slabs select * from (select unnest(slab_names) as name, unnest(slab_pages)) it
@@ -235,7 +241,18 @@ begin
                 or it.generation is distinct from (select generation from served where number = partition_of(it.id))
         );
     end if;
-    perform set_config('kinfold.lost', lost::text, false), barrier_1(writer, commit_number, new_bytes, new_mailboxes);
+    perform set_config('kinfold.lost', lost::text, false), end_commit_1(writer, commit_number, new_bytes, new_mailboxes);
+end $$;
+
+-- The heads that the session's last group commit has lost to, and then its barrier.
+create function lost_heads_1(writer bigint, known bytea) returns setof found_head language plpgsql as $$
+declare
+    lost bytea[] := current_setting('kinfold.lost');
+begin
+    if cardinality(lost) > 0 then
+        return query select * from heads_1(lost, known);
+    end if;
+    perform barrier_1(writer);
 end $$;
 
 -- Swaps each phone's record if it is still as in `befores`, and says whether it was. Phones come in order.
@@ -258,7 +275,7 @@ begin
             delete from records where name = swap.phone;
         end if;
     end loop;
-    perform barrier_1(writer, commit_number, 0, 0);
+    perform end_commit_1(writer, commit_number, 0, 0);
     return won;
 end $$;
 
@@ -278,7 +295,7 @@ begin
             and (select true from served where number = partition_of(name))
         order by 1 limit page
     ) it;
-    perform barrier_1(writer, commit_number, 0, 0);
+    perform end_commit_1(writer, commit_number, 0, 0);
 end $$;
 
 -- Adds journals to the banned or the admitted ones, or takes them off, and says whether that changed anything. It
@@ -301,6 +318,6 @@ begin
     if changes > 0 then
         execute format('update cell set %I = fresh()', list || '_stamp');
     end if;
-    perform barrier_1(writer, commit_number, 0, 0);
+    perform end_commit_1(writer, commit_number, 0, 0);
     return changes > 0;
 end $$;
