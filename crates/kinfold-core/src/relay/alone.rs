@@ -78,7 +78,7 @@ impl Cells for Alone {
 
     fn commit(&self, _: Cell, swaps: Vec<Swap>) -> Result<Committed, DiskError> {
         let swapped = swaps.iter().map(|_| Swapped::Won(HeadVersion::default())).collect();
-        self.sync().map(|()| Committed { term: Term::default(), swapped })
+        self.sync().map(|()| Committed { term: Term::default(), swapped, relays: 1 })
     }
 
     fn seats(

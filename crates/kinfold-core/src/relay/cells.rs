@@ -91,6 +91,8 @@ pub struct Committed {
     pub term: Term,
     /// One for each swap, in order.
     pub swapped: Vec<Swapped>,
+    /// How many relays have lately used the cell. Each then takes only its share of the commits.
+    pub relays: u64,
 }
 
 /// What has become of a [`Swap`].

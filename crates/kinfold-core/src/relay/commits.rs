@@ -19,6 +19,8 @@ const PROBE_MS: u64 = 250;
 /// relay lets work gather for this long between the commits of one cell.
 const BURST_COMMITS: u64 = 8;
 const PACE_MS: u64 = 10;
+/// With many relays it waits this long for each, since each commit's news wakes them all.
+const RELAY_PACE_MS: u64 = 2;
 /// After a commit of several mailboxes it waits for longer.
 const MAILBOX_PACE_MS: u64 = 5;
 const PACE_MS_MAX: u64 = 50;
@@ -98,12 +100,14 @@ impl Commits {
 
 impl Queue {
     /// Counts a commit against the pace.
-    fn pace(&mut self, swapped: &[Swapped]) {
+    fn pace(&mut self, answer: Option<&Committed>) {
+        let (swapped, relays) = answer.map_or((&[][..], 0), |it| (&it.swapped, it.relays));
         let lost = swapped.iter().filter(|it| matches!(it, Swapped::Lost(_))).count();
         let change = lost as i64 * LIVELY_SHARE - swapped.len() as i64;
         self.liveliness = (self.liveliness + change).clamp(-LIVELY_MAILBOXES, LIVELY_MAILBOXES);
         let mailboxes = if self.liveliness > 0 { 0 } else { swapped.len() as u64 };
-        self.paced_ms += (mailboxes * MAILBOX_PACE_MS).clamp(PACE_MS, PACE_MS_MAX);
+        let pace_ms = (mailboxes * MAILBOX_PACE_MS).max(relays * RELAY_PACE_MS);
+        self.paced_ms += pace_ms.clamp(PACE_MS, PACE_MS_MAX);
     }
 
     fn is_needed(&self) -> bool {
@@ -280,7 +284,7 @@ impl Mailboxes {
     pub(super) fn end_round(&self, Round { cell, joined, began_at, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
         let before = self.commits.with(cell, |queue| {
-            queue.pace(answer.as_ref().map_or(&[], |it| &it.swapped));
+            queue.pace(answer.as_ref());
             queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
             std::mem::replace(&mut queue.failed_ms, failed_ms)
         });

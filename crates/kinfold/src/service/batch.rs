@@ -105,7 +105,8 @@ impl Shared {
                     Swapped::Won(to)
                 }
             });
-        Ok(Committed { term, swapped: swapped.collect() })
+        let swapped = swapped.collect();
+        Ok(Committed { term, swapped, relays: cell.seen.lock().relays as u64 })
     }
 }
 

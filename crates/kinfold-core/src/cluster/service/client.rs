@@ -106,7 +106,7 @@ impl Cells for Client {
             (id, None) => Swapped::Lost(self.opened(&state, id).ok().filter(|it| it.cell == cell)),
         });
         let swapped = swapped.collect();
-        lands.is_none().then_some(Committed { term, swapped }).ok_or_else(silence)
+        lands.is_none().then_some(Committed { term, swapped, relays: 1 }).ok_or_else(silence)
     }
 
     fn seats(
