@@ -82,6 +82,32 @@ class Data(OnePhone):
             self.assertEqual((version.bytes, await self.owner.read(version)), (size, value))
         self.assertEqual(await self.owner.contexts(), ["größe"])
 
+    async def test_listings_are_read_as_uniffi_writes_them(self) -> None:
+        await self.owner.put(NOTE, b"")
+        [real] = await self.owner.get(NOTE, Scope.LATEST)
+        versions = [
+            kinfold.Version(
+                save=real.save,
+                bytes=1 << 40,
+                state=state,
+                device=real.device,
+                device_name=name,
+                saved_s=saved_s,
+                may_be_outdated=not name,
+            )
+            for state, name, saved_s in itertools.product(
+                SaveState, ("", "Zoë"), (None, 0, 1 << 33)
+            )
+        ]
+        entries = [
+            kinfold.Entry(key=Key(name="🙂", context="größe"), versions=versions, more=True),
+            kinfold.Entry(key=Key(name=""), versions=[], more=False),
+        ]
+        converter = sys.modules[Key.__module__]._UniffiFfiConverterSequenceTypeEntry
+        # From 1 MiB up, a result is not copied before it is read.
+        for listing in ([], entries, entries * 500):
+            self.assertEqual(converter.lift(converter.lower(listing)), listing)
+
     async def test_a_buffer_of_wide_items_or_of_rows_is_saved_as_its_bytes(self) -> None:
         for value in (array.array("i", [1, 2, 3]), memoryview(b"abcdef").cast("B", (2, 3))):
             await self.owner.put(NOTE, value)  # type: ignore[arg-type]

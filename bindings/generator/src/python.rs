@@ -7,8 +7,31 @@ use crate::pattern;
 
 const INTERFACE: &str = "# Public interface members begin here.";
 
+/// The records that listings.py decodes by hand, with the converter of each field.
+const LISTED: [(&str, &str); 3] = [
+    ("Entry", "key=TypeKey versions=SequenceTypeVersion more=Boolean"),
+    ("Key", "name=String context=String"),
+    (
+        "Version",
+        "save=TypeSaveId bytes=UInt64 state=TypeSaveState device=TypePeerKey device_name=String \
+         saved_s=OptionalUInt64 may_be_outdated=Boolean",
+    ),
+];
+
 pub fn amend(code: &str) -> String {
-    quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))))
+    let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
+    quicken_listings(&code)
+}
+
+/// Appends quicker readers, and fails if the records are no longer what those expect.
+fn quicken_listings(code: &str) -> String {
+    for (record, fields) in LISTED {
+        let read = |field: &str| field.replace('=', "=_UniffiFfiConverter") + r"\.read\(buf\),\s+";
+        let reader =
+            format!(r"return {record}\(\s+{}\)", String::from_iter(fields.split(' ').map(read)));
+        assert!(pattern(&reader).is_match(code), "{record} has changed, so change listings.py");
+    }
+    [code, "\n\n", include_str!("listings.py")].concat()
 }
 
 /// UniFFI takes any buffer for bytes, but counts its items, which may be wider.
