@@ -1,8 +1,8 @@
 //! Ten years of one identity on the production core, with one line of CSV for each year.
 //!
-//! `cargo bench -p kinfold-core --bench ten_years [-- YEARS [NEWCOMERS]]`. A machine's speed drifts,
-//! so the last line is a second identity's first year, which took turns with the last year day by
-//! day. `tools/plot_years.py` draws the lines.
+//! `cargo bench -p kinfold-core --bench ten_years [-- YEARS [NEWCOMERS]] [one-device]`. A machine's
+//! speed drifts, so the last line is a second identity's first year, which took turns with the last
+//! year day by day. `tools/plot_years.py` draws the lines.
 
 #![allow(clippy::unwrap_used)]
 
@@ -30,6 +30,7 @@ fn main() {
         wakes_a_day: 4,
         newcomers: numbers.next().unwrap_or(1),
         quota_bytes: Limits::phone().journal_bytes_max,
+        has_one_device: std::env::args().any(|word| word == "one-device"),
     };
     let (mut life, mut young) = (Life::new(workload), Life::new(workload));
     for year in 1..=years {
@@ -62,6 +63,7 @@ fn columns(figures: &Figures) -> Vec<(String, u64)> {
         ("disk_bytes", disk_bytes),
         ("recovery_bytes", recovery_bytes),
         ("recovery_ms", recovery_ms),
+        ("times_told", figures.times_told),
         ("median_overwrite_us", figures.overwrite_us.percentile(50)),
     ];
     let mut columns = Vec::from(whole.map(|(name, value)| (name.to_owned(), value)));

@@ -2,7 +2,8 @@
 //!
 //! Two devices, five guardians and one relay. No two phones are ever online together, and each
 //! wake starts its app afresh. Of every 20 operations, 15 are rotations, 3 are guardian
-//! changes, one recovers after both devices are lost, and the next adds a second device.
+//! changes, one recovers after both devices are lost, and the next adds a second device. An owner
+//! of one device keeps it, and rotates in place of those two.
 
 // The nodes run on virtual time. The real clock only measures them.
 #![allow(clippy::disallowed_methods)]
@@ -19,6 +20,8 @@ const DAY_S: u64 = 24 * 3600;
 const OPERATIONS_A_YEAR: u64 = 175;
 /// A new phone's first copy of the journal is no ordinary wake. A metered one may take a week.
 const NEW_DAYS: u64 = 8;
+/// An owner of one device takes this long to read the code of a release to her guardians.
+const ASKING_DAYS: u64 = 7;
 /// The keys that the saves which add none write again and again.
 const HOT_KEYS: u64 = 100;
 /// The table that holds a journal's runs, in the sixth byte of a row's key.
@@ -37,6 +40,7 @@ pub struct Workload {
     /// How many of every 3 guardian changes replace the oldest guardian. The rest only deal anew.
     pub newcomers: u64,
     pub quota_bytes: u64,
+    pub has_one_device: bool,
 }
 
 /// What a stretch of days cost. Wakes are those of phones that are neither new nor metered.
@@ -54,6 +58,8 @@ pub struct Figures {
     /// What the new device of the last recovery sent and received.
     pub recovery_bytes: u64,
     pub recovery_ms: u64,
+    /// How often the owner was told to ask her guardians for a release.
+    pub times_told: u64,
 }
 
 #[derive(Debug, Default)]
@@ -79,6 +85,8 @@ pub struct Life {
     /// The operation under way, and the guardians once it is done.
     open: Option<(OperationId, Vec<usize>)>,
     operations: u64,
+    /// The day since which the owner's status has shown the code of a release.
+    told_day: Option<u64>,
     /// The seed and length of each live value.
     values: BTreeMap<String, (u64, usize)>,
     live_bytes: usize,
@@ -97,17 +105,21 @@ struct Phone {
 
 impl Life {
     pub fn new(workload: Workload) -> Self {
-        let world = World::with_limits(1, |limits| limits.journal_bytes_max = workload.quota_bytes);
+        let mut world =
+            World::unfounded(1, |limits| limits.journal_bytes_max = workload.quota_bytes);
+        let devices = if workload.has_one_device { vec![OWNER] } else { vec![OWNER, SECOND] };
+        world.journal = world.found(OWNER, &devices[1..], &GUARDIANS, 0);
         let phone = |index| (index, Phone { since_day: 0, metered: [3, 5].contains(&index) });
         let mut life = Self {
             world,
             workload,
             day: 0,
-            devices: vec![OWNER, SECOND],
+            phones: devices.iter().copied().chain(GUARDIANS).map(phone).collect(),
+            devices,
             guardians: GUARDIANS.to_vec(),
-            phones: ROSTER.map(phone).into(),
             open: None,
             operations: 0,
+            told_day: None,
             values: BTreeMap::new(),
             live_bytes: 0,
             saves: 0,
@@ -125,7 +137,8 @@ impl Life {
     }
 
     /// It panics if a save or an operation is refused, or if a guardian is asked to shorten a wait.
-    /// They do say yes to releases, since a recovery comes during each wait.
+    /// They do say yes to releases, since a recovery comes during each wait. With one device, they
+    /// do so only once the owner has been told to ask them.
     pub fn live_a_day(&mut self) {
         for wake in 0..self.workload.wakes_a_day {
             self.operate();
@@ -133,6 +146,9 @@ impl Life {
             self.wake_all();
             self.world.pass(DAY_S / self.workload.wakes_a_day);
         }
+        let is_told = self.world.status(self.devices[0]).release_code.is_some();
+        self.figures.times_told += u64::from(is_told && self.told_day.is_none());
+        self.told_day = is_told.then(|| self.told_day.unwrap_or(self.day));
         self.day += 1;
     }
 
@@ -210,6 +226,7 @@ impl Life {
         self.operations += 1;
         let (owner, mut guardians) = (self.devices[0], self.guardians.clone());
         let operation = match self.operations % 20 {
+            0 | 1 if self.workload.has_one_device => Operation::Rotate,
             0 => return self.recover(),
             1 if self.devices.len() == 1 => {
                 let phone = self.new_phone(false);
@@ -285,13 +302,16 @@ impl Life {
     fn wake(&mut self, index: usize) {
         let Phone { since_day, metered } = self.phones[&index];
         let is_metered = metered && self.day % 7 != index as u64 % 7;
+        let may_release = !self.workload.has_one_device
+            || self.told_day.is_some_and(|day| self.day >= day + ASKING_DAYS);
         let (start, world) = (Instant::now(), &mut self.world);
         world.restart(index);
         world.peers[index].node.as_mut().unwrap().set_metered(is_metered);
         world.only(&[index]);
         for question in world.call(index, Node::questions).unwrap() {
             assert!(!matches!(question.subject, Subject::Compaction(_)), "day {}", self.day);
-            if question.answer == Answer::Open && self.guardians.contains(&index) {
+            let is_asked = may_release || !matches!(question.subject, Subject::Release { .. });
+            if is_asked && question.answer == Answer::Open && self.guardians.contains(&index) {
                 world.call(index, |node| node.answer(question.journal, question.id, true)).unwrap();
                 world.run();
             }
@@ -304,7 +324,7 @@ impl Life {
         assert_eq!(world.peers[index].failures, []);
 
         let (is_new, figures) = (self.is_new(index), &mut self.figures);
-        if self.devices == [index] && self.day == since_day {
+        if self.devices == [index] && self.day == since_day && since_day > 0 {
             figures.recovery_bytes += bytes;
             figures.recovery_ms += elapsed.as_millis() as u64;
         }

@@ -16,6 +16,7 @@ fn later_months_cost_what_the_first_did_and_a_recovery_restores_it_all() {
         newcomers: 1,
         // As many large values as the default quota takes of the benchmark's.
         quota_bytes: 268 * LARGE_BYTES as u64,
+        has_one_device: false,
     });
     let [first, second] = [(); 2].map(|()| {
         (0..DAYS).for_each(|_| life.live_a_day());
