@@ -45,6 +45,7 @@ pub async fn run(friends: u64) {
         println!("  {name:<26}{short:>12}{long:>12}{change:>+8.1}%");
     };
     compare("resident, KiB", |usage| usage.resident_kib.into());
+    compare("of that data, KiB", |usage| usage.data_kib.into());
     compare("start-up, microseconds", |usage| usage.open_us);
     compare("wake, microseconds", |usage| usage.wake_us);
     compare("wake, bytes", |usage| usage.wake_bytes.into());
@@ -83,10 +84,14 @@ async fn build(friends: u64, history: History) -> Cluster {
     let files = fs::read_dir(cluster.home("guardian-0/data")).unwrap();
     let stored_bytes: u64 = files.map(|file| file.unwrap().metadata().unwrap().len()).sum();
     println!("  written in {written_s} s; a guardian's store is {} MiB", stored_bytes >> 20);
-    println!("  online throughout: {} KiB resident", online.resident_kib);
     println!(
-        "  fetching it all in one wake: {} KiB resident, {} ms",
+        "  online throughout: {} KiB resident, {} of data",
+        online.resident_kib, online.data_kib
+    );
+    println!(
+        "  fetching it all in one wake: {} KiB resident, {} of data, {} ms",
         late.resident_kib,
+        late.data_kib,
         late.wake_us / 1000
     );
     cluster

@@ -23,6 +23,8 @@ pub struct Usage {
     pub facts_stored: u64,
     /// The most that was ever resident, the program's own code included.
     pub resident_kib: u64,
+    /// The same without the pages of the program's files, which the kernel can drop.
+    pub data_kib: u64,
 }
 
 pub struct Process(Child);
@@ -61,12 +63,14 @@ pub async fn run(home: &str, relay: &str) {
     let facts_stored = phone.counters().await.unwrap().facts_stored;
     phone.close().await.unwrap();
     let wake_bytes = traffic.sent_bytes + traffic.received_bytes;
-    let usage = Usage { open_us, wake_us, wake_bytes, facts_stored, resident_kib: resident_kib() };
+    let resident_kib = status_kib("VmHWM:");
+    let data_kib = resident_kib - status_kib("RssFile:");
+    let usage = Usage { open_us, wake_us, wake_bytes, facts_stored, resident_kib, data_kib };
     println!("{}", serde_json::to_string(&usage).unwrap());
 }
 
-fn resident_kib() -> u64 {
+fn status_kib(name: &str) -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse().unwrap()
+    let size = status.lines().find_map(|line| line.strip_prefix(name)).unwrap();
+    size.trim_end_matches("kB").trim().parse().unwrap()
 }
