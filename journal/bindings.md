@@ -97,4 +97,6 @@ Timing `put`, `get`, `list`, `import` and `sync` through each interface left two
 | Gap | Tried | Result |
 | --- | --- | --- |
 | Python lists six to ten times slower. | Reading each string in one call and not four | No gain: 62 to 66 ms of CPU for 5,000 keys, against 62 to 70. Three quarters of the time is the interpreter's, with a flat profile. Not kept. |
+| | One loop that decodes whole entries (`bindings/generator/src/listings.py`). The generator fails if those records change. | Kept: 21 to 34 ms against 52 to 74, in three runs in turns. Of the rest, Python's collector takes a quarter, and only fewer objects would help. |
+| The program's `list` of one key took 13 to 20 ms, and its `get` 4 to 7. | A profile, and three runs on a quiet machine | There is no gap: 5 to 8 ms against 5 to 9. The figure was the median of five calls on a busy machine. The wrong guess was that `list` paid for asking the phone's status. |
 | A small call through the program takes 4 ms more. | Building only the options of the command that is run | Kept. Building them all took about 1 ms under `strace`. The gain was not timed by itself, and most of the gap remains. |
