@@ -169,7 +169,7 @@ fn a_removal_that_waits_for_the_bucket_blames_no_metered_link() {
 
 #[test]
 fn a_removal_that_fetches_from_an_unmetered_phone_blames_no_metered_link() {
-    for frames in 0..12 {
+    for (leaver, frames) in itertools::iproduct!([5, 6], 4..9) {
         let (mut world, bucket) = with_bucket(Keep::Always);
         let third = world.enlist(OWNER, Role::Device, &[NEW])[0];
         world.propose(OWNER, Operation::AddDevice(third));
@@ -195,7 +195,11 @@ fn a_removal_that_fetches_from_an_unmetered_phone_blames_no_metered_link() {
         world.only(&[5, 6]);
         (world.weather.delay_ms, world.cut_after) = (20, Some(frames));
         super::begin(&mut world, SECOND);
-        for _ in 0..2_000 {
+        for step in 0..2_000 {
+            // By now one of them has the turn, which the other had before the cut.
+            if step == 25 {
+                world.set_online(leaver, false);
+            }
             world.run_for(10);
             let (_, left) = super::end(&mut world, SECOND, 0);
             assert!(left.iter().all(|(cause, _)| *cause != Cause::Metered), "cut after {frames}");
