@@ -86,13 +86,14 @@ BUGS: dict[str, list[Edit]] = {
     "acknowledge-at-two": [
         Edit("journal/settle.rs", "quorum().checked_sub(1)?", "quorum().checked_sub(2)?")
     ],
-    # The vote goes with the data folder.
+    # The vote goes with the data folder. The vault's own check is off, so a checker must catch it.
     "forgotten-vote": [
         Edit(
             "node/home/record/marks.rs",
             "self.skip_versions();",
             "self.skip_versions(); self.0.guardian.0.vote = None;",
-        )
+        ),
+        Edit("node/home/record/versions.rs", "&& keeps_vote", ""),
     ],
     "skip-take-over": [
         Edit(
