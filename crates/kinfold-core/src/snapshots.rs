@@ -90,7 +90,13 @@ fn tokens() {
     ];
     insta::assert_snapshot!(tokens.map(ToString::to_string).join("\n"));
 
-    // The same tokens as 0.5.0 and 0.7.0 wrote them.
+    // The same tokens as 0.8.0 wrote them.
+    let old = include_str!("snapshots/tokens-3.txt");
+    assert_eq!((old.parse(), old.parse()), (Ok(invitation.clone()), Ok(acceptance.clone())));
+    assert_eq!((old.parse(), old.parse()), (Ok(link()), Ok(request())));
+    assert_eq!(old.parse::<Card>().unwrap().name, "Ann");
+
+    // And as 0.5.0 and 0.7.0 wrote them.
     for old in [include_str!("snapshots/tokens-1.txt"), include_str!("snapshots/tokens-2.txt")] {
         assert_eq!(old.parse(), Ok(Invitation { terms: None, ..invitation.clone() }));
         let read: Acceptance = old.parse().unwrap();

@@ -18,8 +18,11 @@ mod pipes;
 mod pushes;
 mod recovering;
 mod relays;
+#[path = "../releases/mod.rs"]
+mod releases;
 mod saving;
 mod sign_in;
 mod stuck;
 mod succession;
 mod support;
+mod upgrades;

@@ -5,12 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
-use kinfold::vault::FileVault;
-use kinfold::{Vault, VaultContents};
-use kinfold_cli::cluster::{Cluster, Lifetime};
 use kinfold_fleet::sites::{Plan, Server};
 use serde_json::{Value, json};
 
+use crate::releases::{install, unpack};
 use crate::support::{PROGRAM, Rig, until};
 
 const PHONES: [&str; 7] = ["ann", "tablet", "bo", "cy", "di", "ed", "flo"];
@@ -38,30 +36,14 @@ fn import(rig: &Rig, relay: &Path, words: &[&str]) -> Result<Value, String> {
         .ok_or(String::from_utf8_lossy(&output.stderr).into())
 }
 
-/// As an upgrade finds a phone: its vault is no copy, and its relays' names lead to the service.
-fn install(home: &Path, address: &str) {
-    let mut vault = FileVault::open(&home.join("vault")).unwrap();
-    if let VaultContents::Copied(blob) = vault.load().unwrap() {
-        vault.store(&blob).unwrap();
-    }
-    let settings = fs::read_to_string(home.join("phone.toml")).unwrap();
-    let settings = settings.replace("127.0.0.1:27440", address).replace("127.0.0.1:27441", address);
-    fs::write(home.join("phone.toml"), settings).unwrap();
-}
-
 #[test]
 #[ignore = "needs ./test-service"]
 fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
-    let old = tempfile::tempdir().unwrap();
-    let fixture = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/service/import/0.7.0.tar.gz");
-    assert!(
-        Command::new("tar").args(["-xzf", fixture]).current_dir(&old).status().unwrap().success()
-    );
+    let (old, phones) = unpack("service/import/0.7.0");
     let relays = ["relay-0", "relay-1"].map(|name| old.path().join(name));
     let keys = relays.each_ref().map(|relay| relay.join("relay.key"));
     let relay_settings = serde_json::from_value(json!({ "old_key_files": keys })).unwrap();
     let rig = Rig::start(Plan { relay_settings, ..Plan::new(1, 1) });
-    let phones = Cluster::open(Path::new(PROGRAM), old.path(), Lifetime::Attached).unwrap();
     PHONES.iter().for_each(|name| install(&phones.home(name), &rig.layout().door(0).to_string()));
 
     assert!(import(&rig, &relays[0], &[]).unwrap_err().contains("--copy final"));

@@ -14,6 +14,8 @@ mod import;
 mod keys;
 mod launcher;
 mod pushes;
+#[path = "../releases/mod.rs"]
+mod releases;
 mod store;
 mod support;
 mod upgrades;

@@ -5,8 +5,10 @@ use std::process::Command;
 use kinfold::RelayOptions;
 use kinfold::service::{Migration, ServiceOperator};
 use kinfold_fleet::sites::{Plan, Server};
+use serde_json::json;
 
 use crate::drill::Drill;
+use crate::releases::{RELEASES, assert_refills, unpack};
 use crate::support::{Rig, output, until};
 
 /// It takes longer than a request may, and changes the tables that every commit writes.
@@ -80,4 +82,24 @@ fn older_relays_and_backups_outlast_a_migration_unless_it_breaks_them() {
     until("the older relays to stop using the cell", || (rig.total("cell_up") == 0).then_some(()));
     let log = std::fs::read_to_string(rig.folder(Server::Relay(0)).join("log")).unwrap();
     assert!(log.contains("upgrade the program"), "{log}");
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn the_cell_and_the_backup_of_each_release_serve_a_journal_from_its_bucket() {
+    for (release, is_backup) in RELEASES.iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (_folder, mut phones) = unpack(release);
+        let (key_file, old) = (phones.home("relay/relay.key"), phones.home("service"));
+        let settings = json!({ "key_file": key_file, "bucket": { "folder": old.join("bucket") } });
+        let relay_settings = serde_json::from_value(settings).unwrap();
+        let rig = Rig::start(Plan { relay_settings, bucket: false, ..Plan::new(1, 0) });
+        if is_backup {
+            rig.operate(&["restore", old.join("backup").to_str().unwrap()]).unwrap();
+        } else {
+            let dump = std::fs::read_to_string(old.join("cell.sql")).unwrap();
+            rig.sql(0, &format!("SET ROLE kinfold;\n{dump}")).unwrap();
+        }
+        rig.set_relays(1).unwrap();
+        assert_refills(&mut phones, &rig.layout().door(0).to_string());
+    }
 }

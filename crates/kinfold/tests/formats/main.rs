@@ -13,6 +13,7 @@ mod hidden_rows;
 mod moves;
 mod names;
 mod nodes;
+mod vault_log;
 mod write;
 
 use std::collections::BTreeSet;

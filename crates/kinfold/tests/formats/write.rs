@@ -108,6 +108,8 @@ fn write_the_fixture_of_this_release() {
     assert_eq!(expected["owner"]["epoch"], json!([5, 5]));
     phones.into_iter().for_each(|node| node.close().unwrap());
     relay.close().unwrap();
+    // It is a megabyte of zeros, which each start makes again.
+    fs::remove_file(folder.path().join("relay/data/mailboxes/reserve")).unwrap();
     copy_folder(folder.path(), &target);
     fs::write(target.join("shown.json"), format!("{expected:#}\n")).unwrap();
 }

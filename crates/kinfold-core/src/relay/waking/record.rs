@@ -275,3 +275,43 @@ impl Record {
         mend(&mut self.quiet_ms);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Never change these bytes: a relay may hold such a record, and would forget its token.
+    #[test]
+    fn a_record_of_version_1_is_read() {
+        let question = Question { journal: 7, id: 8 };
+        let needs = [
+            Need::Question(question),
+            Need::Agreement,
+            Need::Receipt { journal: 7 },
+            Need::Receipts,
+            Need::Acknowledgement,
+        ];
+        let kinds = [Kind::Silent, Kind::Question(question), Kind::Reminder];
+        let token = Some(PushToken::Fcm { token: "ab".into() });
+        let record = Record {
+            registered: Some(Registered {
+                serial: 2,
+                token,
+                first_ms: 3,
+                last_ms: 4,
+                is_member: true,
+            }),
+            turns: Some(Turns::ALL),
+            wants: needs.map(|need| Want { need, noted_ms: 5, due_ms: 6 }).into(),
+            sent: kinds.map(|kind| Sent { kind, at_ms: 9, left_ms: 10 }).into(),
+            unanswered_ms: Some(11),
+            is_showing: true,
+            failures: 12,
+            quiet_ms: 13,
+            planner: 14,
+        };
+        let stored = "01 01020101026162030401 010001 05 0007080506 010506 02070506 030506 040506 \
+                      03 00090a 010708090a 02090a 010b 01 0c 0d 0e";
+        assert_eq!(Record::read(&hex::decode(stored.replace(' ', "")).unwrap()), record);
+    }
+}
