@@ -122,11 +122,6 @@ impl Proposal {
         self.question().unwrap_or_else(|| self.id().hash)
     }
 
-    /// Whether it is a compaction as 0.1.0 made them, which no recovery is sure to cancel.
-    pub fn is_outdated(&self) -> bool {
-        matches!(self.change(), Some(Change::Compact(compaction)) if compaction.terms < Compaction::UNASKED)
-    }
-
     /// Names this proposal to the proposer of one that lost to it.
     pub fn describe(&self, key: Option<&CardKey>) -> String {
         let what = match &self.motion {

@@ -1,7 +1,6 @@
 //! What people pass by hand. Each has a text form with a checksum.
 
 mod claim;
-pub(crate) mod earlier;
 mod home;
 mod terms;
 
@@ -16,6 +15,7 @@ pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
+use crate::node::upgrade::tokens as earlier;
 use crate::roster::Seat;
 use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, text};
 

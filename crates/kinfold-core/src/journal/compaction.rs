@@ -27,7 +27,7 @@ use crate::{DiskError, FactId, Hash, Head, Lane, Result};
 pub(crate) struct Compactions {
     pub waiting: Vec<Waiting>,
     /// The epochs of those that have been released.
-    pub(super) released: Vec<u64>,
+    pub released: Vec<u64>,
     /// The phone whose steady time this counts in. A data folder can outlive its vault.
     pub timed_by: Option<u64>,
     pub plan: Plan,
@@ -301,7 +301,7 @@ impl Journal {
         Ok(())
     }
 
-    pub(super) fn note_release_of(&mut self, rows: &mut Rows, epoch: u64) -> Result<()> {
+    pub(crate) fn note_release_of(&mut self, rows: &mut Rows, epoch: u64) -> Result<()> {
         let compaction = self.compaction(rows, epoch)?;
         self.note_released(rows, &compaction)
     }

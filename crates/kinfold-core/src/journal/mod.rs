@@ -10,7 +10,6 @@ mod commits;
 mod compaction;
 mod cut;
 mod deletion;
-mod layout_2;
 mod letters;
 mod liars;
 mod logs;
@@ -39,7 +38,7 @@ use serde::{Deserialize, Serialize};
 pub(crate) use self::annex::{Annex, Member};
 pub use self::away::ObjectName;
 pub(crate) use self::away::{Away, Load, Usage};
-pub(crate) use self::compaction::{Check, Opposition, Spans, Waiting};
+pub(crate) use self::compaction::{Check, Compactions, Opposition, Spans, Waiting};
 pub(crate) use self::cut::{Cut, Folded, Place};
 pub(crate) use self::logs::{Branch, Lineage, Segment};
 pub(crate) use self::poll::Poll;
@@ -105,7 +104,7 @@ pub(crate) struct Root {
     /// Whether every current guardian has taken over from the last deal's leavers.
     pub leavers_free: bool,
     pub halted: bool,
-    pub compactions: compaction::Compactions,
+    pub compactions: Compactions,
     /// When something new last arrived from one of the owner's devices.
     pub owner_active_s: Option<u64>,
     pub local: Local,
@@ -307,7 +306,7 @@ impl Journal {
             && epoch.dealt <= epoch.number
     }
 
-    fn root_key(id: JournalId) -> RowKey {
+    pub(crate) fn root_key(id: JournalId) -> RowKey {
         RowKey::new(0, Table::Root).bytes(&id.0)
     }
 

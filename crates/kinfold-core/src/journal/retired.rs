@@ -61,7 +61,7 @@ impl Journal {
     }
 
     /// Retires what is below a base for `epoch`.
-    pub(super) fn retire(&mut self, rows: &mut Rows, epoch: u64, ancestors: &Cut) -> Result<()> {
+    pub(crate) fn retire(&mut self, rows: &mut Rows, epoch: u64, ancestors: &Cut) -> Result<()> {
         let (gone, retired) = (Gone::by(&self.epoch_at(rows, epoch)?), &mut self.retired);
         let before = (retired.steps.len(), retired.gone.removal);
         for place in ancestors.places() {

@@ -53,9 +53,9 @@ pub(crate) struct Admission {
 pub(crate) struct Room {
     pub recoveries: u64,
     /// The epoch that the last recovery began, or 0.
-    pub(super) since: u64,
-    pub(super) base_bytes: u64,
-    pub(super) save_bytes: u64,
+    pub since: u64,
+    pub base_bytes: u64,
+    pub save_bytes: u64,
 }
 
 /// Who starts a branch.

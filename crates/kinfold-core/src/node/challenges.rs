@@ -5,7 +5,6 @@ use super::home::record::{Moment, Setting};
 use super::{DAY_S, Home, Node};
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
-use crate::rows::{RowKey, Table};
 use crate::statement::{Kind, Slot};
 use crate::{Result, SeatKey};
 
@@ -95,15 +94,6 @@ impl Home {
         seat: SeatKey,
     ) -> Result<bool> {
         Ok(self.unanswered_s(journal, seat)? > ANSWER_WITHIN_S)
-    }
-
-    /// What 0.6.0 kept in a row. Answers to a challenge of 0.5.0 cannot be checked, so the row counts only
-    /// if some guardian has met the last one.
-    fn unanswered_before_upgrade(&mut self, journal: &Journal) -> Result<Vec<(SeatKey, u64)>> {
-        let device = &self.keeper.record(journal.id)?.device;
-        let counts = device.proved.iter().any(|(_, at)| *at == device.challenged);
-        let row = self.rows.get(&RowKey::new(0, Table::Unanswered))?;
-        Ok(row.filter(|_| counts).unwrap_or_default())
     }
 
     /// Whether the last challenge was made from another seat, or for the shares of another deal.

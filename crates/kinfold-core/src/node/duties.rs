@@ -4,7 +4,6 @@ use super::home::calm::Dutiful;
 use super::home::record::Notice;
 use super::home::standing::{MaySign, Standing};
 use super::home::timers::Timer;
-use super::owner::astray_key;
 use super::owner::values::wards::{CONTEXT, Note};
 
 use super::{Home, Node};
@@ -50,7 +49,8 @@ impl Node {
             return Ok(false);
         }
         if self.home.own_journal() == Some(id) {
-            for row in [astray_key(id), RowKey::new(0, Table::ParkedWrites).bytes(&id.0)] {
+            for row in [RowKey::of_astray_key(id), RowKey::new(0, Table::ParkedWrites).bytes(&id.0)]
+            {
                 if self.home.rows.first_bytes(&row, &row.clone().end())?.is_some() {
                     return Ok(false);
                 }

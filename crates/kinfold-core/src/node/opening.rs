@@ -4,11 +4,10 @@ use std::collections::BTreeSet;
 
 use crate::crypto::Rng;
 use crate::journal::Journal;
-use crate::node::home::binding::{Alignment, Doubt, Keeper, OldRepair};
+use crate::node::home::binding::{Alignment, Doubt, Keeper};
 use crate::node::home::timers::Timers;
-use crate::node::upgrade::{hidden_rows, rows_2, rows_3};
 use crate::node::{Node, Totals, net};
-use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
+use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Statement};
 use crate::{Config, Counters, Error, JournalId, Result, Store, Time, Vault};
 
@@ -36,42 +35,15 @@ impl Node {
             return node.open_frozen(repair).map(|()| node);
         }
         let is_migrated = node.open_store(repair)?;
-        let (mut alignment, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
-        if alignment == Alignment::VaultStale
-            && is_migrated
-            && rows_2::is_another_phones_store(&mut node.home)?
-        {
-            alignment = Alignment::StoreBehind;
-        }
-        if alignment == Alignment::StoreWithoutSeats && node.shows_seats_lost()? {
-            alignment = Alignment::VaultStale;
-        }
-        if is_migrated
-            && alignment != Alignment::InStep
-            && node.home.keeper.old_repair() == OldRepair::Ended
-        {
-            // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
-            node.mending().begin_repairs(None)?;
-        }
+        let (alignment, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
+        let alignment = node.realign_old_store(alignment, is_migrated)?;
         if alignment == Alignment::VaultStale {
             node.home.keeper.begin_search();
             node.lose_all_seats()?;
             node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
         }
         for id in node.home.journals() {
-            let mut is_doubtful = alignment != Alignment::InStep;
-            if node.home.keeper.has_old_binding() {
-                // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
-                is_doubtful |= node.home.standing(id).is_repairing()
-                    || node.with(id, |node, it| rows_3::has_other_genesis(&node.home, it))?;
-                if !node.home.standing(id).is_repairing() {
-                    node.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.home, it))?;
-                }
-            }
-            if node.home.keeper.is_upgrading() && !node.home.standing(id).is_repairing() {
-                node.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;
-            }
-            if is_doubtful {
+            if node.upgrade_journal(id)? || alignment != Alignment::InStep {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
             }
         }
@@ -91,9 +63,8 @@ impl Node {
             node.mend(own)?;
         }
         node.settle_in()?;
-        // The index of 0.5.0 showed the names of keys, so its bytes do not wait for a wake.
-        while is_migrated && node.home.totals.is_untidy {
-            node.tidy()?;
+        if is_migrated {
+            node.erase_old_index()?;
         }
         Ok(node)
     }
@@ -128,37 +99,17 @@ impl Node {
         }
     }
 
-    /// Says whether the store was 0.5.0's.
+    /// Says whether the store had layout 2.
     pub(super) fn open_store(&mut self, repair: bool) -> Result<bool> {
         let lost = if repair { self.home.rows.salvage()? } else { Some(Vec::new()) };
         let repair = repair || self.is_incomplete()?;
         let lost = if repair { self.with_lost_in_move(lost)? } else { None };
-        let key = RowKey::new(0, Table::Version);
-        let version = self.home.rows.get::<u32>(&key)?;
-        let raise = |rows: &mut Rows| {
-            hidden_rows::move_in_phone(rows, repair)?;
-            rows.put(&key, &STORE_VERSION)
-        };
-        match version {
-            Some(STORE_VERSION) => {}
-            None | Some(2) => raise(&mut self.home.rows)?,
-            // The next commit will do, so a full disk still serves reads.
-            Some(3) => self.home.rows.with_next_commit(raise)?,
-            Some(1) => {
-                let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
-                return Err(Error::Invalid(advice.into()));
-            }
-            Some(other) => {
-                return Err(Error::Invalid(format!("store format {other} needs a newer Kinfold")));
-            }
-        }
+        let is_old = self.raise_version(repair)?;
         self.home.totals = Totals { scrubbed_s: self.home.now.wall_s, ..Totals::default() };
-        let is_old = version == Some(2);
-        if repair || (is_old && self.home.keeper.old_repair() == OldRepair::Begun) {
-            // Today's code cannot read 0.5.0's summaries.
-            self.mending().begin_repairs(lost.as_deref().filter(|_| !is_old))?;
-        } else if is_old {
-            rows_2::migrate(&mut self.home)?;
+        if is_old {
+            self.convert_old_store(repair)?;
+        } else if repair {
+            self.mending().begin_repairs(lost.as_deref())?;
         } else if let Some(totals) = self.home.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
             (self.home.totals, self.totals_stored) = (totals.clone(), totals);
             self.mending().park_old_repairs()?;
@@ -173,7 +124,7 @@ impl Node {
 
     /// Whether the store has a statement that this vault has forgotten, or a report that one of its
     /// seats is lost.
-    fn shows_seats_lost(&mut self) -> Result<bool> {
+    pub(in crate::node) fn shows_seats_lost(&mut self) -> Result<bool> {
         for id in self.home.journals() {
             for number in self.with(id, |node, journal| node.mending().prefixes(journal))? {
                 let (record, table) =

@@ -20,7 +20,6 @@ mod inbox;
 mod line;
 mod mailbox;
 mod members;
-mod migrate;
 mod news;
 mod node;
 mod notes;
@@ -75,7 +74,7 @@ const SWEEP_LINKS: usize = 32;
 /// After an [`Error::Disk`](crate::Error::Disk), drop it with its visits and open it again.
 pub struct Mailboxes {
     limits: Limits,
-    depot: Box<dyn Cells>,
+    pub(crate) depot: Box<dyn Cells>,
     gate: Arc<Gate>,
     line: Arc<line::Line>,
     cache: cache::Cache,
@@ -235,7 +234,7 @@ impl Mailboxes {
         self.depot.leads(self.depot.cell_of(id))
     }
 
-    fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {
+    pub(crate) fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {
         self.depot.open(&[id]).pop().unwrap_or(Err(DiskError::Replaced))
     }
 

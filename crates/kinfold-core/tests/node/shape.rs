@@ -6,10 +6,13 @@ use std::{fs, io};
 /// Each folder of `node/`, with the types and modules that it must not import.
 const FORBIDDEN: [(&str, &[&str]); 6] = [
     ("mending", &["Node", "upgrade"]),
-    ("upgrade", &["Node", "Net", "Guardian", "Owner", "Mending"]),
+    ("upgrade", &["Node", "Net", "Guardian", "net", "guardian"]),
     (
         "home",
-        &["Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner", "mending"],
+        &[
+            "Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner", "mending",
+            "upgrade",
+        ],
     ),
     ("net", &["Node", "Guardian", "Owner", "Mending", "guardian", "owner", "mending", "upgrade"]),
     ("guardian", &["Node", "Net", "Owner", "Mending", "net", "owner", "mending", "upgrade"]),
@@ -81,6 +84,65 @@ fn mending_signs_only_through_a_role() {
             path.display()
         );
     });
+}
+
+/// The file of each stray that is left, and why it stays there.
+const KNOWN_STRAYS: [(&str, &str); 9] = [
+    ("clock.rs", "it starts every clock"),
+    ("node/guardian/key_shares.rs", "it gives today's lost handovers too"),
+    ("node/home/journal_home.rs", "a token that names no home needs it too"),
+    ("node/home/record/mod.rs", "it opens the record's private fields to the conversions"),
+    ("node/home/record/mod.rs", "and to their tests"),
+    ("node/invitations.rs", "an error's text"),
+    ("node/moving.rs", "an error's text"),
+    ("store/depot/snapshot.rs", "it only writes today's file"),
+    ("store/mod.rs", "it opens every store"),
+];
+
+/// The code, modules and functions in `source` that are about an earlier release: they, or the first
+/// sentences of their docs, name one. Other comments may say where a stored value comes from.
+fn strays(source: &str) -> Vec<String> {
+    let names_release = |text: &String| {
+        (1..8).any(|minor| text.contains(&format!(" 0.{minor}.0")))
+            || text.contains("arlier release")
+    };
+    let (mut texts, mut doc) = (Vec::new(), String::new());
+    for line in source.lines().map(str::trim).take_while(|line| *line != "mod tests {") {
+        if let Some(text) = line.strip_prefix("///").or(line.strip_prefix("//!")) {
+            doc += text;
+        } else if !line.starts_with("//") && !line.starts_with("#[") {
+            let doc = std::mem::take(&mut doc);
+            let is_checked = line.is_empty() || line.split(' ').any(|word| word == "fn");
+            texts.extend(doc.split(". ").next().filter(|_| is_checked).map(String::from));
+            texts.push(line.into());
+        }
+    }
+    texts.into_iter().filter(names_release).collect()
+}
+
+#[test]
+fn what_is_about_an_earlier_release_is_in_an_upgrade_folder() {
+    let check = |path: &Path, source: &str| {
+        let inner = path.to_string_lossy();
+        let inner = inner.rsplit("/src/").next().unwrap_or_default();
+        let is_test =
+            ["tests", "fuzzing", "model.rs", "snapshots"].iter().any(|it| inner.contains(it));
+        if !is_test && !["node/upgrade", "store/upgrade"].iter().any(|it| inner.starts_with(it)) {
+            let known = KNOWN_STRAYS.iter().filter(|(file, _)| *file == inner).count();
+            assert_eq!(strays(source).len(), known, "{inner} has {:?}", strays(source));
+        }
+    };
+    for member in fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("..")).unwrap() {
+        assert!(visit(&member.unwrap().path().join("src"), &check).unwrap() > 0);
+    }
+}
+
+#[test]
+fn a_stray_is_seen_in_a_module_a_function_and_a_message() {
+    assert_eq!(strays("//! The files\n//! of 0.5.0.\n\nuse std::fs;").len(), 1);
+    assert_eq!(strays("/// What earlier releases kept.\n#[inline]\npub fn old() {}").len(), 1);
+    assert_eq!(strays("let why = \"open it with 0.7.0\";").len(), 1);
+    assert!(strays("/// Saves of 0.5.0 have none.\npub saved_s: Option<u64>,").is_empty());
 }
 
 #[test]

@@ -10,12 +10,11 @@ use parking_lot::Mutex;
 
 use super::Notice;
 use super::events::Notices;
-use super::fence::Fenced;
 use crate::drive::Drive;
 use crate::driver::Start;
 use crate::folder::{At, Folder, check_name, folder_in_home};
 use crate::net::Credentials;
-use crate::store::FileStore;
+use crate::store::{Fenced, FileStore};
 use crate::vault::FileVault;
 use crate::{Hook, RelayList, Result};
 

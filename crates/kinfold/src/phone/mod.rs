@@ -2,7 +2,6 @@
 
 mod data;
 mod events;
-mod fence;
 mod home;
 mod moving;
 mod options;

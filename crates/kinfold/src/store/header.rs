@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::blocks::{Address, BLOCK_BYTES, Blocks, readable};
-use super::import::Import;
 use super::page::encode;
+use super::upgrade::Import;
 
 const MAGIC: &[u8; 8] = b"KFSTORE\n";
 /// The version of the files' layout.

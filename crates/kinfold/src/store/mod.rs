@@ -22,7 +22,6 @@ mod changes;
 #[cfg(feature = "relay")]
 mod depot;
 mod header;
-mod import;
 mod log;
 mod log_file;
 mod merge;
@@ -30,9 +29,9 @@ mod page;
 mod salvage;
 mod sectors;
 mod space;
-mod sqlite;
 mod tidy;
 mod tree;
+mod upgrade;
 
 use std::ops::Bound;
 use std::path::Path;
@@ -50,13 +49,14 @@ pub(crate) use self::depot::{
 };
 #[cfg(feature = "relay")]
 pub use self::depot::{FileDepot, open_mailboxes};
-use self::import::Import;
 use self::log::Log;
 use self::merge::{Edit, Leaves};
 pub(crate) use self::page::{encode, put_bytes, take_bytes};
 use self::sectors::Sectors;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};
+pub(crate) use self::upgrade::Fenced;
+use self::upgrade::Import;
 use crate::folder::{At, Folder, unless_full};
 
 const TREE: &str = "store-tree";
@@ -154,24 +154,6 @@ impl FileStore {
             }
             opened => readable(opened).map(|_| store),
         }
-    }
-
-    /// Puts an empty tree in place of an unfinished copy.
-    fn start_afresh(&mut self) -> Result<(), DiskError> {
-        // The old tree goes first, since its room may be needed.
-        self.folder.remove(TREE).and_then(|()| salvage::forget(&self.folder))?;
-        create(&self.folder, &self.sectors)?;
-        let state;
-        (self.tree, self.log, self.recent, state) =
-            read(&self.folder, &self.sectors, self.cache_bytes, false)?;
-        self.is_marked = true;
-        state
-    }
-
-    /// Whether `dir` has a store, of today or of 0.5.0.
-    fn exists(dir: &Path) -> Result<bool, DiskError> {
-        let mut names = [TREE, sqlite::DATABASE, sqlite::FINISHED].into_iter();
-        names.try_fold(false, |found, name| Ok(found || dir.join(name).try_exists().at(dir)?))
     }
 
     /// Deletes a store that is closed. The tree goes first, and without it the rest means nothing.

@@ -30,14 +30,11 @@ use super::record::{Grounds, Own, Record};
 use crate::clock::Clock;
 use crate::crypto::{Erased, Rng};
 use crate::ids::{decode, encode, encode_into, encoded_bytes};
-use crate::node::upgrade::{contents_2, contents_3, contents_4};
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, EntryKind, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
-const VAULT_VERSION: u32 = 5;
-/// Earlier releases did not note what a change signed. It is taken to be this many statements.
-const OLD_CHANGE_STATEMENTS: u64 = 8;
+pub(in crate::node) const VAULT_VERSION: u32 = 5;
 
 /// The vault in memory.
 pub(in crate::node) struct Keeper {
@@ -71,7 +68,7 @@ pub(in crate::node) struct Keeper {
     /// The next change names the own journal, even if there is none.
     must_name_own: bool,
     /// The format of the store's copy of the last change.
-    binding_version: u32,
+    pub binding_version: u32,
     /// The store had no copy of its last change when it was opened.
     had_no_binding: bool,
     unbound_changed: bool,
@@ -130,21 +127,6 @@ pub(in crate::node) struct Binding {
 }
 
 impl Parts {
-    pub(in crate::node) fn of_earlier_release(
-        records: Vec<(JournalId, impl Into<Record>)>,
-        own: impl Into<Own>,
-    ) -> Self {
-        let records: Vec<(_, Record)> =
-            records.into_iter().map(|(id, record)| (id, record.into())).collect();
-        // A closing before the last one is of an epoch that has a commit, which must not be lost.
-        let before = |it: &Record| {
-            let closed = it.guardian.closing.as_ref().map_or(0, |closing| closing.version);
-            it.version.saturating_sub(OLD_CHANGE_STATEMENTS).max(closed.saturating_sub(1))
-        };
-        let versions = records.iter().map(|(_, record)| before(record)).collect();
-        Self::whole(records, own.into(), versions, Reached::default())
-    }
-
     /// `versions` has each record's version before the change.
     pub(in crate::node) fn whole(
         records: Vec<(JournalId, Record)>,
@@ -263,15 +245,14 @@ impl Keeper {
                 let plain = self.local_key().decrypt(&encode(&after), &cipher).map(Erased);
                 let parts = plain.and_then(|plain| match version {
                     VAULT_VERSION => self.read_parts(&plain.0, before),
-                    4 => contents_4::read_parts(&plain.0),
-                    _ => contents_3::read_parts(&plain.0),
+                    _ => Parts::read_earlier(version, &plain.0),
                 });
                 return Ok(Some(Binding { before, after, parts }));
             }
         }
-        let old = rows.get::<contents_2::Binding>(&binding_key_2())?;
+        let old = Binding::read_2(rows)?;
         self.binding_version = if old.is_some() { 2 } else { VAULT_VERSION };
-        Ok(old.map(Binding::from))
+        Ok(old)
     }
 
     fn read_parts(&self, bytes: &[u8], before: Stamp) -> Option<Parts> {
@@ -357,16 +338,6 @@ impl Keeper {
     /// Whether the vault waits for a commit.
     pub fn is_changed(&self) -> bool {
         self.unbound_changed || self.clock_changed || self.own_changed || !self.changed.is_empty()
-    }
-
-    /// Whether the store's last change is from before 0.7.0, and so may not show whose it is.
-    pub fn has_old_binding(&self) -> bool {
-        self.binding_version < 4
-    }
-
-    /// Whether the store's last change is from an earlier release.
-    pub fn is_upgrading(&self) -> bool {
-        self.binding_version < VAULT_VERSION
     }
 
     /// Whether the store could not say what its last change signed, as after damage to that row.
@@ -478,24 +449,18 @@ pub(in crate::node) fn own_key() -> RowKey {
 
 /// Makes the store count as behind any vault.
 fn unbind(rows: &mut Rows) -> Result<()> {
-    rows.delete_range(&binding_key_2(), &binding_key_2().end())
+    let table = RowKey::new(0, Table::Binding);
+    rows.delete_range(&table, &table.clone().end())
 }
 
 /// Reads what follows the version, in a vault of this release or an earlier one.
 fn read_contents(version: u32, bytes: &[u8]) -> Option<(Unbound, Bound)> {
     match version {
-        1 | 2 => contents_2::read(version, bytes),
-        3 => contents_3::read(bytes),
-        4 => contents_4::read(bytes),
+        1..VAULT_VERSION => Unbound::read_earlier(version, bytes),
         _ => decode(bytes),
     }
 }
 
 fn binding_key(version: u32) -> RowKey {
-    binding_key_2().bytes(&[version as u8])
-}
-
-/// Where 0.5.0 put its last change. It counts until this release has made one.
-fn binding_key_2() -> RowKey {
-    RowKey::new(0, Table::Binding)
+    RowKey::new(0, Table::Binding).bytes(&[version as u8])
 }

@@ -67,11 +67,6 @@ impl Stretch {
         Self { log, first: seq, last: seq, which }
     }
 
-    /// What a position means in a list of 0.7.0. Its author knew of no write with an imprint.
-    pub fn up_to((log, last): (LogId, u64)) -> Self {
-        Self { log, first: 0, last, which: Which::Bare }
-    }
-
     /// This, and the writes of any sitting that are before it by both position and clock.
     pub fn and_before(&self) -> Self {
         let which = Which::Imprinted { sitting: None, from_s: 0, span_s: 0 };

@@ -164,16 +164,6 @@ impl Home {
         Ok(())
     }
 
-    /// The date that stands in for those that earlier releases did not keep. The first call sets it.
-    pub(in crate::node) fn dates_since(&mut self, journal: &Journal) -> Result<Moment> {
-        if let Some(since) = self.keeper.record(journal.id)?.device.dates_since {
-            return Ok(since);
-        }
-        let now = Moment { wall_s: self.now.wall_s, steady_s: self.steady_s() };
-        self.keeper.device_mut(journal.id)?.begin_dates(now);
-        Ok(now)
-    }
-
     fn date_of(&mut self, journal: &Journal, admitted: &Admitted) -> Result<Moment> {
         admitted.terms.as_ref().map_or_else(|| self.dates_since(journal), |(_, date)| Ok(*date))
     }

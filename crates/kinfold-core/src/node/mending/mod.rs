@@ -3,7 +3,7 @@
 mod behind;
 pub(super) mod parked;
 pub(super) mod repair;
-mod unsaid;
+pub(in crate::node) mod unsaid;
 
 use super::{Home, Net, OwnerState};
 

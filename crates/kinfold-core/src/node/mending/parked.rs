@@ -102,7 +102,7 @@ impl Mending<'_> {
         }
         self.home.rows.has_dropped |= self.home.drop_second_copies(journal.id, None)?;
         self.home.forget_parked_writes(journal.id)?;
-        let astray = owner::astray_key(journal.id);
+        let astray = RowKey::of_astray_key(journal.id);
         if self.home.rows.first_bytes(&astray, &astray.clone().next())?.is_some() {
             self.home.rows.delete(&astray)?;
         }

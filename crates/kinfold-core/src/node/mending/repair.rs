@@ -33,7 +33,7 @@ impl Home {
         self.renew_second_copies(journal.id)
     }
 
-    fn list_repair(&mut self, journal: JournalId) {
+    pub(in crate::node) fn list_repair(&mut self, journal: JournalId) {
         if !self.standing(journal).is_repairing() {
             self.totals.repairs.push(Repair { journal, old: None });
         }
@@ -97,15 +97,6 @@ impl Mending<'_> {
         self.home.totals.repairs.clear();
         hit.into_iter().chain(emptied).for_each(|id| self.home.list_repair(id));
         self.home.rows.put(&key, &self.home.totals)
-    }
-
-    /// Parks the rows that a repair of 0.6.0 had yet to take in.
-    pub(in crate::node) fn park_old_repairs(&mut self) -> Result<()> {
-        for Repair { journal, old } in std::mem::take(&mut self.home.totals.repairs) {
-            old.map(|old| self.home.park(journal, old)).transpose()?;
-            self.home.list_repair(journal);
-        }
-        Ok(())
     }
 
     /// The journals that summaries name, by their prefixes.

@@ -72,7 +72,7 @@ impl Mending<'_> {
         let (record, rows) = (self.home.keeper.record(journal.id)?, &mut self.home.rows);
         // 0.6.0 may have gone on from such a genesis, and saved under its key.
         let has_gone_on = self.home.keeper.has_old_binding() && record.identity.is_some();
-        let astray = has_gone_on.then(|| owner::astray_key(journal.id));
+        let astray = has_gone_on.then(|| RowKey::of_astray_key(journal.id));
         let (landmarks, is_unbound) =
             (self.home.keeper.landmarks(journal.id), self.home.keeper.had_no_binding());
         let (mut sieve, mut has_cut) =
@@ -97,23 +97,6 @@ impl Mending<'_> {
             has_cut |= retain(rows, number, Table::Statement, |it| !sieve.is_unsaid(&it))?;
         }
         if has_cut { self.home.make_again(journal) } else { Ok(()) }
-    }
-
-    /// An earlier release noted neither what a change signed nor any closing but the last. So in its
-    /// folder, the closings before the vault's are trusted if nothing that it vouches for is missing.
-    fn built_on(&mut self, journal: &Journal) -> Result<u64> {
-        let guardian = &self.home.keeper.record(journal.id)?.guardian;
-        let closed = guardian.closing.as_ref().filter(|_| self.home.keeper.has_old_binding());
-        let Some(epoch) = closed.map(|closing| closing.epoch) else { return Ok(0) };
-        let mut lacking = journal.not_held(&mut self.home.rows, &guardian.held)?;
-        // A repair has yet to take these in.
-        for number in self.home.parked(journal.id)? {
-            retain(&mut self.home.rows, number, Table::Segment, |it: Segment| {
-                lacking.retain(|head| !it.index.ids.contains(&head.fact));
-                true
-            })?;
-        }
-        Ok(if lacking.is_empty() { epoch } else { 0 })
     }
 }
 
@@ -145,7 +128,7 @@ fn drop_other_genesis(
 }
 
 /// Deletes the rows of a table for which `keeps` fails, and says whether there were any.
-fn retain<T: serde::de::DeserializeOwned>(
+pub(in crate::node) fn retain<T: serde::de::DeserializeOwned>(
     rows: &mut Rows,
     number: u64,
     table: Table,

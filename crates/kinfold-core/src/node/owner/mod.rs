@@ -2,14 +2,14 @@
 
 mod completeness;
 pub(super) mod copying;
-mod keys;
+pub(in crate::node) mod keys;
 pub(super) mod operations;
 pub(super) mod space;
 pub(super) mod values;
 mod whole;
 
 pub(super) use self::completeness::Marks;
-pub(super) use self::values::astray::{astray_key, is_drafted};
+pub(super) use self::values::body::is_drafted;
 pub(super) use self::values::indexing::Indexing;
 pub(super) use self::values::reader::Reader;
 pub(super) use self::values::upload::Spools;

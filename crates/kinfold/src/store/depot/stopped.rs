@@ -1,6 +1,5 @@
 //! Reading the data folder of a relay that has stopped, without changing a byte of it.
 
-use std::fs;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -8,11 +7,12 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Error, Mailboxes, Result, Stint};
 use tempfile::TempDir;
 
-use super::migrate::FOLDER;
+use super::opening::FOLDER;
 use super::{FileDepot, open_mailboxes, stint};
 use crate::folder::{At, Folder};
 use crate::store::FileStore;
 use crate::store::sectors::Sectors;
+use crate::store::upgrade::relay::copy_old_store;
 
 const CACHE_BYTES: usize = 64 << 20;
 
@@ -30,15 +30,8 @@ impl StoppedFolder {
     pub fn open(data: &Path, note: &Path, is_final: bool) -> Result<Self> {
         let _scratch = tempfile::tempdir().at(&std::env::temp_dir())?;
         if FileStore::exists(data)? {
-            // Opening the store of 0.5.0 rewrites it.
             let _old = Some(Folder::open_to_read(data)?);
-            for entry in fs::read_dir(data).at(data)? {
-                let entry = entry.at(data)?;
-                if entry.path().is_file() {
-                    let copy = _scratch.path().join(entry.file_name());
-                    fs::copy(entry.path(), &copy).at(&copy)?;
-                }
-            }
+            copy_old_store(data, _scratch.path())?;
             let mailboxes = open_mailboxes(_scratch.path(), Limits::relay(), CACHE_BYTES, 1)?;
             return Ok(Self { mailboxes, is_copy: false, _old, _scratch });
         }

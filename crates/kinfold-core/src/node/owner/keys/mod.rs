@@ -1,7 +1,6 @@
 //! A device's data keys: combining the guardians' shares, and dealing a new group.
 
 mod late_peppers;
-pub(in crate::node) mod stray;
 mod wraps;
 
 use std::collections::BTreeMap;
@@ -289,7 +288,7 @@ impl Owner<'_> {
         self.keep_data_key(journal, number, &kept).map(|()| true)
     }
 
-    pub(super) fn stored_key(
+    pub(in crate::node) fn stored_key(
         &mut self,
         journal: &Journal,
         row: &RowKey,
@@ -302,7 +301,7 @@ impl Owner<'_> {
         Ok(Some(key.with(peppers.unwrap_or_default())))
     }
 
-    pub(super) fn store_key(
+    pub(in crate::node) fn store_key(
         &mut self,
         journal: &Journal,
         row: &RowKey,
@@ -313,7 +312,7 @@ impl Owner<'_> {
     }
 }
 
-pub(super) fn key_row(journal: &Journal, label: Label) -> RowKey {
+pub(in crate::node) fn key_row(journal: &Journal, label: Label) -> RowKey {
     match label {
         Label::Data(epoch) => journal.key(Table::DataKey).number(epoch + 1),
         Label::Wrap(dealt) => journal.key(Table::WrapKey).number(dealt),

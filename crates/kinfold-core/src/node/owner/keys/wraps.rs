@@ -57,7 +57,7 @@ impl Owner<'_> {
     }
 
     /// What the deal of epoch `dealt` wraps, if `key` opens it.
-    pub(in crate::node::owner) fn unwrap_deal(
+    pub(in crate::node) fn unwrap_deal(
         &mut self,
         journal: &Journal,
         dealt: u64,

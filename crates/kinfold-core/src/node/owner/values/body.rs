@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::index::check_key;
 use crate::crypto::DataKey;
 use crate::fact::FactBody;
+use crate::fact::Run;
 use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
@@ -16,7 +17,7 @@ use crate::{Head, JournalId, Key, LogId, Result};
 
 /// The start of a body, in the clear. The ciphertext follows.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(in crate::node::owner) struct Envelope {
+pub(in crate::node) struct Envelope {
     /// 0 is the founder's own key, and `e + 1` is that of epoch `e`.
     pub key_number: u64,
     /// Whether the plaintext is a piece of a value rather than a [`Mutation`].
@@ -25,7 +26,7 @@ pub(in crate::node::owner) struct Envelope {
 
 /// A put or a delete.
 #[derive(Deserialize)]
-pub(in crate::node::owner) struct Mutation<'a> {
+pub(in crate::node) struct Mutation<'a> {
     pub context: &'a str,
     pub name: &'a str,
     #[serde(borrow)]
@@ -62,7 +63,7 @@ const IMPRINTED: u8 = 126;
 pub(in crate::node::owner) const UNDATED: u64 = u64::MAX;
 
 /// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
-pub(in crate::node::owner) const DISMISSED_MAX: usize = 64;
+pub(in crate::node) const DISMISSED_MAX: usize = 64;
 /// More stretches than a list of that many logs needs.
 const STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
 
@@ -197,7 +198,7 @@ pub(super) fn decode_end(rest: &[u8]) -> Option<End> {
 
 impl Owner<'_> {
     /// The plaintext of the fact at `place`, unless it was dropped or does not open.
-    pub(in crate::node::owner) fn plaintext(
+    pub(in crate::node) fn plaintext(
         &mut self,
         journal: &Journal,
         place: Place,
@@ -227,4 +228,10 @@ impl Owner<'_> {
             plain => plain,
         })
     }
+}
+
+/// Whether all of `run` is under the founder's own key.
+pub(in crate::node) fn is_drafted(run: &Run) -> bool {
+    let mut envelopes = run.bodies.iter().filter_map(|body| Envelope::split(body.bytes()));
+    envelopes.all(|(envelope, _)| envelope.key_number == 0)
 }

@@ -99,11 +99,7 @@ impl Owner<'_> {
         Ok((self.ancestors(journal, place)?, save.fact))
     }
 
-    pub(in crate::node::owner) fn ancestors(
-        &mut self,
-        journal: &Journal,
-        place: Place,
-    ) -> Result<u64> {
+    pub(in crate::node) fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
         Ok(journal.count(&journal.closure(&mut self.home.rows, place)?.ancestors))
     }
 }

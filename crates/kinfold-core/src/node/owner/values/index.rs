@@ -93,7 +93,7 @@ impl Owner<'_> {
     }
 
     /// The writes of `key` in `scope` that no other replaces, in order, and then its orphans.
-    pub(in crate::node::owner) fn current(
+    pub(in crate::node) fn current(
         &mut self,
         journal: &Journal,
         key: &Key,
@@ -130,7 +130,7 @@ impl Owner<'_> {
 
     /// The facts that are settled, or that settle once the current devices' saves are acknowledged.
     /// Those of a seat that has left are live only if a current device has built on them.
-    pub(in crate::node::owner) fn live(&mut self, journal: &Journal) -> Result<Cut> {
+    pub(in crate::node) fn live(&mut self, journal: &Journal) -> Result<Cut> {
         let mut live = self.followed(journal)?;
         for (tip, _) in journal.live_branches() {
             live.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);

@@ -88,7 +88,7 @@ impl Owner<'_> {
     }
 
     /// Has every fact opened again, because the keys have changed.
-    pub(in crate::node::owner) fn forget_index(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn forget_index(&mut self, journal: &mut Journal) -> Result<()> {
         for table in
             [Table::Newest, Table::Older, Table::Spill, Table::Unreadable, Table::WithoutOrphans]
         {

@@ -1,6 +1,5 @@
 //! A device's writes, index and reads.
 
-pub(in crate::node) mod astray;
 pub(in crate::node) mod body;
 mod conditional;
 mod history;

@@ -124,10 +124,7 @@ impl Owner<'_> {
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
-    pub(in crate::node::owner) fn sees_newer_writes(
-        &mut self,
-        journal: &mut Journal,
-    ) -> Result<bool> {
+    pub(in crate::node) fn sees_newer_writes(&mut self, journal: &mut Journal) -> Result<bool> {
         let Some(device) = self.home.device(journal) else { return Ok(false) };
         if !self.heard.has_drained || journal.root.local.keys <= journal.root.chain {
             return Ok(false);

@@ -6,7 +6,7 @@ use super::writes::{Keys, Write};
 use crate::journal::{Journal, Place};
 use crate::limits::LISTED_VERSIONS_MAX;
 use crate::node::Owner;
-use crate::node::owner::keys::stray::KeyCheck;
+use crate::node::owner::values::reader::KeyCheck;
 use crate::rows::{Rows, Table};
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, Scope, Version};
 

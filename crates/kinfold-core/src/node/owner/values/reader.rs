@@ -7,7 +7,6 @@ use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::node::Owner;
-use crate::node::owner::keys::stray::KeyCheck;
 use crate::rows::missing;
 use crate::{FactId, Hash, Head, PeerKey, Result};
 
@@ -24,7 +23,7 @@ pub(in crate::node) struct Reader {
     pub(in crate::node::owner) parked: ParkedCache,
     /// The data keys that were used last, by their numbers.
     pub(in crate::node::owner) keys: Vec<(u64, DataKey)>,
-    pub(in crate::node::owner) key_check: KeyCheck,
+    pub key_check: KeyCheck,
     /// A digest of the key shares whose peppers were last tried, and of the facts that did not open.
     pub(in crate::node::owner) peppers_tried: Option<Hash>,
     /// Whether the last duties left a fact waiting for handovers.
@@ -54,6 +53,18 @@ pub(in crate::node::owner) struct Opened {
     pub first: Place,
     pub bodies: Vec<FactBody>,
     ids: Vec<FactId>,
+}
+
+/// How far the check has come since the phone was opened.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(in crate::node) enum KeyCheck {
+    #[default]
+    Due,
+    /// Every key that it counts is stored. The key that opens the genesis is still to come.
+    Counted,
+    /// Saves under a stray key wait to be made again.
+    Stray,
+    Done,
 }
 
 impl Reader {
@@ -103,7 +114,7 @@ impl Owner<'_> {
         Ok(None)
     }
 
-    pub(in crate::node::owner) fn reader(&mut self, journal: &Journal) -> &mut Reader {
+    pub(in crate::node) fn reader(&mut self, journal: &Journal) -> &mut Reader {
         if self.state.reader.number != journal.root.number {
             self.state.reader = Reader { number: journal.root.number, ..Reader::default() };
         }

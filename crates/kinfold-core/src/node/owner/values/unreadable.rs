@@ -28,7 +28,7 @@ impl Owner<'_> {
         Ok(settled.sum())
     }
 
-    pub(in crate::node::owner) fn unreadable(&mut self, journal: &Journal) -> Result<Unreadable> {
+    pub(in crate::node) fn unreadable(&mut self, journal: &Journal) -> Result<Unreadable> {
         Ok(self.home.rows.get(&journal.key(Table::Unreadable))?.unwrap_or_default())
     }
 

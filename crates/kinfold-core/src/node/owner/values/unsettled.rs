@@ -3,8 +3,6 @@
 //! No guardian will acknowledge an orphan, so a recovery would not restore it. It stays until its
 //! key is written again, and the owner chooses whether that keeps it or discards it.
 
-mod old_discards;
-
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -138,7 +136,10 @@ impl Owner<'_> {
     }
 
     /// Each branch of a seat that has left, with the positions in it that are not live.
-    fn orphaned_facts(&mut self, journal: &Journal) -> Result<Vec<(usize, RangeInclusive<u64>)>> {
+    pub(in crate::node) fn orphaned_facts(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Vec<(usize, RangeInclusive<u64>)>> {
         let mut facts = unsettled_of_the_departed(journal);
         if !facts.is_empty() {
             let live = self.live(journal)?;
@@ -282,7 +283,11 @@ impl Owner<'_> {
     }
 
     /// The app's key that the fact at `place` writes, if any.
-    fn key_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Key>> {
+    pub(in crate::node) fn key_at(
+        &mut self,
+        journal: &Journal,
+        place: Place,
+    ) -> Result<Option<Key>> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
         Ok(key.filter(|Key { context, name }| {

@@ -10,13 +10,13 @@ use super::body::Value;
 use super::write::Lost;
 use super::writes::{Keys, Write, visit_older};
 use crate::crypto::Signature;
-use crate::ids::{decode, encode};
+use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Owner;
 use crate::node::home::record::{Record, RecordFields};
 use crate::statement::{Body, Statement};
-use crate::token::{Inviter, Offer, Terms, earlier};
+use crate::token::{Inviter, Offer, Terms};
 use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, SeatKey};
 
 pub(in crate::node) const CONTEXT: &str = "kinfold:wards";
@@ -125,18 +125,6 @@ impl Owner<'_> {
             Err(Error::NotFound(_)) => Ok(None),
             Err(error) => Err(error),
         }
-    }
-}
-
-impl Note {
-    /// Earlier releases noted invitations of their own versions, and 0.5.0 no revocations.
-    pub(in crate::node) fn read(bytes: &[u8]) -> Option<Self> {
-        let of_version = |version| {
-            let (invitation, rest) = earlier::take_invitation(version, bytes)?;
-            let revocations = if version > 1 { decode(&rest)? } else { Vec::new() };
-            Some(Self { invitation, revocations })
-        };
-        decode(bytes).or_else(|| of_version(2)).or_else(|| of_version(1))
     }
 }
 

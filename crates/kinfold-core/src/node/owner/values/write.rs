@@ -245,7 +245,7 @@ impl Owner<'_> {
     }
 
     /// The journal's room after a save of `bytes`.
-    pub(in crate::node::owner) fn check_room(
+    pub(in crate::node) fn check_room(
         &self,
         journal: &Journal,
         bytes: u64,

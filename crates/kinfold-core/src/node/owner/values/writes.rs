@@ -10,7 +10,7 @@ use super::body::{DISMISSED_MAX, Dismissed, decode_end, encode_end};
 use crate::ids::encode_into;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::JOURNAL_BRANCHES_MAX;
-use crate::node::home::stretches::{Imprint, Sitting, Stretch, Which};
+use crate::node::home::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::copying::origin::Origin;
 use crate::packed::{Cursor, Loader};
 use crate::proposal::Span;
@@ -106,28 +106,14 @@ impl Write {
         Ok(self.lists(other) && self.follows_end_of_log(journal, rows, other.log)?)
     }
 
-    /// Whether it dismisses `other` on behalf of a write of 0.6.0 that is in `view`.
-    pub fn dismisses_within(
+    /// Whether it comes after the end of that log's seat, or descends from a later log of that seat.
+    /// Only then does its list count, so that it dismisses no write yet to come.
+    pub(in crate::node) fn follows_end_of_log(
         &self,
         journal: &Journal,
         rows: &mut Rows,
-        other: &Stretch,
-        view: &Cut,
+        log: LogId,
     ) -> Result<bool> {
-        for listed in self.dismissed.iter().flatten() {
-            if let Which::Behind(edit) = listed.which
-                && (Stretch { which: Which::Bare, ..*listed }).covers(other)
-                && journal.find(rows, &edit)?.is_some_and(|place| view.has(place))
-            {
-                return self.follows_end_of_log(journal, rows, other.log);
-            }
-        }
-        Ok(false)
-    }
-
-    /// Whether it comes after the end of that log's seat, or descends from a later log of that seat.
-    /// Only then does its list count, so that it dismisses no write yet to come.
-    fn follows_end_of_log(&self, journal: &Journal, rows: &mut Rows, log: LogId) -> Result<bool> {
         let ancestors = journal.closure(rows, self.place)?.ancestors;
         let mut logs = ancestors.places().map(|it| journal.root.branches[it.branch].tip.log);
         Ok(logs.any(|it| it.seat == log.seat && it.device_stream() > log.device_stream())

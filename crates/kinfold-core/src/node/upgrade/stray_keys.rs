@@ -4,33 +4,22 @@
 //! of the one that the genesis wraps. No recovery could open what was saved under it, so the device
 //! saves that again. And 0.6.0 could count keys of an earlier identity as held, and store none.
 
-use super::key_row;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
 use crate::node::home::shares::{Label, Wrapped};
+use crate::node::owner::keys::key_row;
 use crate::node::owner::values::body::{Envelope, Mutation};
 use crate::node::owner::values::index::check_key;
+use crate::node::owner::values::reader::KeyCheck;
 use crate::node::owner::values::write::Lost;
 use crate::rows::{RowKey, Table};
 use crate::{Error, Key, Result};
 
-/// How far the check has come since the phone was opened.
-#[derive(Clone, Copy, Default, PartialEq)]
-pub(in crate::node::owner) enum KeyCheck {
-    #[default]
-    Due,
-    /// Every key that it counts is stored. The key that opens the genesis is still to come.
-    Counted,
-    /// Saves under a stray key wait to be made again.
-    Stray,
-    Done,
-}
-
 impl Owner<'_> {
     /// Takes the check as far as the keys allow. Returns whether there are keys to make again.
-    pub(in crate::node::owner) fn check_keys(&mut self, journal: &mut Journal) -> Result<bool> {
+    pub(in crate::node) fn check_keys(&mut self, journal: &mut Journal) -> Result<bool> {
         if self.reader(journal).key_check == KeyCheck::Due {
             let is_checked = self.home.rows.get::<()>(&journal.key(Table::KeysChecked))?.is_some();
             self.reader(journal).key_check =
@@ -62,15 +51,12 @@ impl Owner<'_> {
         Ok(false)
     }
 
-    pub(in crate::node::owner) fn stray_key(
-        &mut self,
-        journal: &Journal,
-    ) -> Result<Option<DataKey>> {
+    pub(in crate::node) fn stray_key(&mut self, journal: &Journal) -> Result<Option<DataKey>> {
         self.stored_key(journal, &stray_row(journal))
     }
 
     /// Saves again each key's last write under the stray key, unless the key has been written since.
-    pub(in crate::node::owner) fn save_strays(&mut self, journal: &mut Journal) -> Result<()> {
+    pub(in crate::node) fn save_strays(&mut self, journal: &mut Journal) -> Result<()> {
         if self.reader(journal).key_check != KeyCheck::Stray || !self.sees_newer_writes(journal)? {
             return Ok(());
         }

@@ -1,10 +1,9 @@
 //! Moving the mailboxes of a 0.5.0 relay, which had one store for all, into a depot.
 
-use super::Mailboxes;
 use crate::journal::Journal;
 use crate::rows::{RowKey, Rows, Table};
 use crate::sync::proposed_phones;
-use crate::{DiskError, Error, JournalId, Result, Store};
+use crate::{DiskError, Error, JournalId, Mailboxes, Result, Store};
 
 /// The layout of 0.5.0's rows.
 const ROWS_VERSION: u32 = 2;

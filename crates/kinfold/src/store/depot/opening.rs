@@ -1,22 +1,18 @@
-//! Opening a relay's data folder, and taking over the one store that 0.5.0 kept there.
+//! Opening a relay's data folder.
 
 use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{DiskError, Error, Mailboxes, Result, Store};
+use kinfold_core::{Mailboxes, Result};
 
 use super::{FileDepot, stint};
-use crate::folder::At;
-use crate::store::FileStore;
+use crate::store::upgrade::relay::open_taking_over;
 
 /// The depot's own folder, inside the data folder.
 pub(super) const FOLDER: &str = "mailboxes";
 
 /// Opens the mailboxes in a relay's data folder. The bounds are those of [`Mailboxes::new`].
-///
-/// The store of 0.5.0 goes only once its mailboxes are durable in the depot, so an opening that is
-/// cut short loses nothing. It needs room for a second copy meanwhile.
 pub fn open_mailboxes(
     data: &Path,
     limits: Limits,
@@ -41,27 +37,7 @@ pub(crate) fn open_noted_mailboxes(
         let number = depot.prepare(noted)?;
         Ok((Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places), number))
     };
-    let (mut mailboxes, mut number) = open()?;
-    if FileStore::exists(data)? {
-        tracing::info!("moving the mailboxes of 0.5.0");
-        let open_old = || -> Result<_> {
-            let mut old = FileStore::open(data, cache_bytes)?;
-            // A mailbox that has lost a row is forgotten when that row is missed.
-            old.salvage()?;
-            Ok(Box::new(old))
-        };
-        match mailboxes.migrate_from_2(open_old()?) {
-            // Earlier tries may have filled the disk with copies. The old store still has it all.
-            Err(Error::Disk(DiskError::Full)) => {
-                drop(mailboxes);
-                std::fs::remove_dir_all(&folder).at(&folder)?;
-                (mailboxes, number) = open()?;
-                mailboxes.migrate_from_2(open_old()?)?;
-            }
-            result => result?,
-        }
-        FileStore::remove(data)?;
-    }
+    let (mailboxes, number) = open_taking_over(data, &folder, cache_bytes, open)?;
     if let Some((note, number)) = note.zip(number)
         && Some(number) != noted
         && (noted.is_some() || mailboxes.journal_count()? > 0)

@@ -4,8 +4,9 @@
 
 use serde::Deserialize;
 
-use super::compaction::{Compactions, Waiting};
-use super::{Annex, Branch, Cut, Journal, Lineage, Local, Member, Place, Room, Root};
+use crate::journal::{
+    Annex, Branch, Compactions, Cut, Journal, Lineage, Local, Member, Place, Room, Root, Waiting,
+};
 use crate::rows::{Rows, Table};
 use crate::statement::Item;
 use crate::{Head, JournalId, PeerKey, Result};
@@ -97,7 +98,7 @@ impl Journal {
 
     /// 0.5.0 retired no logs. Each base that does so is the first fact of its branch to follow a
     /// base for that epoch, so bisection finds it.
-    pub(super) fn retire_below_bases(&mut self, rows: &mut Rows, branch: usize) -> Result<()> {
+    pub(crate) fn retire_below_bases(&mut self, rows: &mut Rows, branch: usize) -> Result<()> {
         let Branch { start, parent, tip, .. } = self.root.branches[branch];
         let fork = parent.map(|branch| self.closure(rows, Place { branch, seq: start }));
         let mut based = fork.transpose()?.unwrap_or_default().based;

@@ -4,7 +4,6 @@
 //! key and reads with it, and saves them again under the right one as far as the quota has room.
 
 use crate::crypto::DataKey;
-use crate::fact::Run;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Envelope, Mutation};
@@ -14,19 +13,25 @@ use crate::{Error, JournalId, Key, LogId, Result};
 
 impl Owner<'_> {
     /// That key, if `log` may be under it. Only the founder can have had that genesis.
-    pub(in crate::node::owner) fn key_of_other_genesis(
+    pub(in crate::node) fn key_of_other_genesis(
         &mut self,
         journal: &Journal,
         log: LogId,
     ) -> Result<Option<DataKey>> {
-        if log.seat == 0 { self.stored_key(journal, &astray_key(journal.id)) } else { Ok(None) }
+        if log.seat == 0 {
+            self.stored_key(journal, &RowKey::of_astray_key(journal.id))
+        } else {
+            Ok(None)
+        }
     }
 
     /// Saves again each such write that is still its key's last word, the smallest first.
     pub(in crate::node) fn save_astray(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(key) = self.stored_key(journal, &astray_key(journal.id))? else { return Ok(()) };
+        let Some(key) = self.stored_key(journal, &RowKey::of_astray_key(journal.id))? else {
+            return Ok(());
+        };
         // After a first try, this row has the length of the smallest value that is left, if any.
-        let row = astray_key(journal.id).number(1);
+        let row = RowKey::of_astray_key(journal.id).number(1);
         match self.home.rows.get::<Option<u64>>(&row)? {
             Some(None) => return Ok(()),
             Some(Some(bytes)) => self.check_value_fits(journal, bytes)?,
@@ -76,13 +81,9 @@ impl Owner<'_> {
     }
 }
 
-/// Whether all of `run` is under the founder's own key.
-pub(in crate::node) fn is_drafted(run: &Run) -> bool {
-    let mut envelopes = run.bodies.iter().filter_map(|body| Envelope::split(body.bytes()));
-    envelopes.all(|(envelope, _)| envelope.key_number == 0)
-}
-
-/// The row that keeps that key.
-pub(in crate::node) fn astray_key(id: JournalId) -> RowKey {
-    RowKey::new(0, Table::Astray).bytes(&id.0)
+impl RowKey {
+    /// The row that keeps that key.
+    pub(in crate::node) fn of_astray_key(id: JournalId) -> Self {
+        Self::new(0, Table::Astray).bytes(&id.0)
+    }
 }

@@ -1,9 +1,10 @@
 //! Reading the tokens of earlier releases. Version 1 has no card key, and version 2 no terms or home.
 
-use super::{Acceptance, Accepted, Invitation, NamedHome, RecoveryLink};
 use crate::Contact;
 use crate::cards::CardKey;
 use crate::ids::{decode, encode};
+use crate::node::owner::values::wards::Note;
+use crate::token::{Acceptance, Accepted, Invitation, NamedHome, RecoveryLink};
 
 /// The fields that version 2 added to invitations and links.
 fn no_cards(version: u8) -> Vec<u8> {
@@ -11,7 +12,7 @@ fn no_cards(version: u8) -> Vec<u8> {
 }
 
 /// The invitation of `version` that `bytes` start with, and the rest of them.
-pub(crate) fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, Vec<u8>)> {
+fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, Vec<u8>)> {
     let bytes = [bytes, &no_cards(version)].concat();
     let ((journal, role, owner, identity, chain, contacts, card_key, mailboxes), rest) =
         postcard::take_from_bytes(&bytes).ok()?;
@@ -32,11 +33,11 @@ pub(crate) fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, 
     Some((invitation, rest.to_vec()))
 }
 
-pub(super) fn invitation(version: u8, bytes: &[u8]) -> Option<Invitation> {
+pub(crate) fn invitation(version: u8, bytes: &[u8]) -> Option<Invitation> {
     take_invitation(version, bytes).and_then(|(it, rest)| rest.is_empty().then_some(it))
 }
 
-pub(super) fn acceptance(version: u8, bytes: &[u8]) -> Option<Acceptance> {
+pub(crate) fn acceptance(version: u8, bytes: &[u8]) -> Option<Acceptance> {
     let (accepted, name): (Accepted, _) = match version {
         1 => decode::<Accepted>(bytes).map(|it| (it.clone(), it.seat.first_card(None).name))?,
         _ => decode(bytes)?,
@@ -44,6 +45,18 @@ pub(super) fn acceptance(version: u8, bytes: &[u8]) -> Option<Acceptance> {
     Some(Acceptance { accepted, name, terms: None })
 }
 
-pub(super) fn link(version: u8, bytes: &[u8]) -> Option<RecoveryLink> {
+pub(crate) fn link(version: u8, bytes: &[u8]) -> Option<RecoveryLink> {
     decode(&[bytes, &no_cards(version), &encode(&NamedHome::default())].concat())
+}
+
+impl Note {
+    /// Earlier releases noted invitations of their own versions, and 0.5.0 no revocations.
+    pub(in crate::node) fn read(bytes: &[u8]) -> Option<Self> {
+        let of_version = |version| {
+            let (invitation, rest) = take_invitation(version, bytes)?;
+            let revocations = if version > 1 { decode(&rest)? } else { Vec::new() };
+            Some(Self { invitation, revocations })
+        };
+        decode(bytes).or_else(|| of_version(2)).or_else(|| of_version(1))
+    }
 }

@@ -4,15 +4,16 @@
 //! old files stay untouched until all of it is on disk. So 0.5.0 may use them meanwhile, and the copy
 //! then starts again. They stop counting in one step, when their database is renamed.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::DiskError;
 use serde::{Deserialize, Serialize};
 
-use super::sectors::Sectors;
 use super::sqlite::{self, DATABASE, FINISHED, OldStore};
-use super::{FileStore, salvage};
-use crate::folder::Folder;
+use crate::folder::{At, Folder};
+use crate::store::sectors::Sectors;
+use crate::store::{FileStore, TREE, create, read, salvage};
 
 /// The copy makes a checkpoint each time that it has come this much further.
 const STEP_BYTES: usize = 16 << 20;
@@ -20,7 +21,7 @@ const STEP_BYTES: usize = 16 << 20;
 const RETIRED: &str = "store.retired";
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(super) enum Import {
+pub(in crate::store) enum Import {
     /// 0.6.0 has copied the rows up to this one, and did not note from which files.
     CopyingUnchecked(u64),
     /// Only the old files are still to go.
@@ -42,7 +43,7 @@ impl Import {
 impl FileStore {
     /// Whether this is an unfinished copy that is damaged, or that the old files may have left behind.
     /// A tree with no sound header counts as one, since it has nothing to lose.
-    pub(super) fn must_import_afresh(&self, is_damaged: bool) -> Result<bool, DiskError> {
+    pub(in crate::store) fn must_import_afresh(&self, is_damaged: bool) -> Result<bool, DiskError> {
         let is_current = match self.tree.header.import {
             None => self.tree.header.serial > 0,
             Some(Import::Copying { files, .. }) => {
@@ -55,8 +56,26 @@ impl FileStore {
         Ok(!is_current && has_database(&self.folder)?)
     }
 
+    /// Puts an empty tree in place of an unfinished copy.
+    pub(in crate::store) fn start_afresh(&mut self) -> Result<(), DiskError> {
+        // The old tree goes first, since its room may be needed.
+        self.folder.remove(TREE).and_then(|()| salvage::forget(&self.folder))?;
+        create(&self.folder, &self.sectors)?;
+        let state;
+        (self.tree, self.log, self.recent, state) =
+            read(&self.folder, &self.sectors, self.cache_bytes, false)?;
+        self.is_marked = true;
+        state
+    }
+
+    /// Whether `dir` has a store, of today or of 0.5.0.
+    pub(in crate::store) fn exists(dir: &Path) -> Result<bool, DiskError> {
+        let mut names = [TREE, sqlite::DATABASE, sqlite::FINISHED].into_iter();
+        names.try_fold(false, |found, name| Ok(found || dir.join(name).try_exists().at(dir)?))
+    }
+
     /// Finishes the copy, if one has begun, and calls `fence` before the old files stop counting.
-    pub(super) fn import(
+    pub(in crate::store) fn import(
         &mut self,
         fence: impl FnOnce() -> Result<(), DiskError>,
     ) -> Result<(), DiskError> {

@@ -6,17 +6,19 @@
 //! It speaks for the old write, and counts only in a view that has that. Otherwise a key could be left
 //! with no value, since the orphan replaces the one before it.
 
-use crate::journal::{Journal, Place, Starter};
+use crate::journal::{Cut, Journal, Place, Starter};
 use crate::limits::DELETE_BYTES_MAX;
 use crate::node::Owner;
 use crate::node::home::stretches::{Stretch, Which};
 use crate::node::owner::values::body::{DISMISSED_MAX, Mutation, Value};
+use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
+use crate::rows::Rows;
 use crate::{Error, Key, Lane, Result, SaveState, Scope};
 
 impl Owner<'_> {
     /// Does it once. An orphan that comes later is one that nobody can have discarded here.
-    pub(in crate::node::owner) fn dismiss_old_discards(
+    pub(in crate::node) fn dismiss_old_discards(
         &mut self,
         journal: &mut Journal,
         device: &Device,
@@ -87,5 +89,26 @@ impl Owner<'_> {
             }
         }
         Ok(hidden)
+    }
+}
+
+impl Write {
+    /// Whether it dismisses `other` on behalf of a write of 0.6.0 that is in `view`.
+    pub fn dismisses_within(
+        &self,
+        journal: &Journal,
+        rows: &mut Rows,
+        other: &Stretch,
+        view: &Cut,
+    ) -> Result<bool> {
+        for listed in self.dismissed.iter().flatten() {
+            if let Which::Behind(edit) = listed.which
+                && (Stretch { which: Which::Bare, ..*listed }).covers(other)
+                && journal.find(rows, &edit)?.is_some_and(|place| view.has(place))
+            {
+                return self.follows_end_of_log(journal, rows, other.log);
+            }
+        }
+        Ok(false)
     }
 }

@@ -16,11 +16,11 @@ use std::sync::Arc;
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::blocks::{damaged, readable};
-use super::changes::Changes;
-use super::page::malformed;
-use super::sectors::Sectors;
 use crate::folder::{At, Folder};
+use crate::store::blocks::{damaged, readable};
+use crate::store::changes::Changes;
+use crate::store::page::malformed;
+use crate::store::sectors::Sectors;
 
 pub(super) const FILES: [&str; 6] = [DATABASE, FINISHED, "store.unfinished", LOG, BULK, RECENT];
 pub(super) const DATABASE: &str = "store";

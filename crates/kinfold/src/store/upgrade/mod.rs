@@ -1,0 +1,10 @@
+//! All that reads or converts the files of 0.5.0. Later releases have today's files.
+
+mod fence;
+mod import;
+#[cfg(feature = "relay")]
+pub(super) mod relay;
+mod sqlite;
+
+pub(crate) use self::fence::Fenced;
+pub(super) use self::import::Import;
