@@ -140,6 +140,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [One code path for the program, with or without `serve`](cli-one-path.md)
 - [Roles and the network](roles-and-the-network.md)
 - [Who may change the record](owners-of-the-record.md)
+- [A table for each row, and one folder for earlier releases](earlier-releases.md)
 - [Splitting `Node`](splitting-node.md)
 - [One test cluster](test-cluster.md)
 
