@@ -1,6 +1,6 @@
 # Hostile seeds that fail though nothing is lost
 
-A seed repeats only on one version of the code. Those below 12,000,000 failed at 8414cf58, and the others shortly after it.
+A seed repeats only on one version of the code. Those below 12,000,000 failed at 8414cf58, those from 21,000,000 on at a38da4fb or soon after, and the others in between.
 The seeds that were the trial's own mistake are in [changed-checks/seeds.md](../changed-checks/seeds.md).
 
 | Seed | It says | Cause | Fix |
@@ -10,6 +10,7 @@ The seeds that were the trial's own mistake are in [changed-checks/seeds.md](../
 | `buckets --service` 195 | A `Changed` has an uncommitted digest. | Work that stored no goods had altered the digest. Its swap counted as no change, so its news left although the swap was refused. | Any work that alters the digest is a change. |
 | `buckets --service` 107 | No peer has its pending saves. | The mailbox forgot them because four of seven guardians held them. One of the four had lost its seat. | Such a seat does not count, nor does a revoked one. |
 | `releases` 329 | A delete never ends. | It travelled in one run with a later put that did not fit. | An overfilled journal's runs go one by one. That was only its first cause. |
+| `releases --service` 21108675 | The frames never stop. | One relay's clock was a year ahead, so it took the other relays' members for silent. It forgot each refill before a slow guardian had fetched it. If that relay swept, it also forgot mailboxes that were in use. | A service dates questions by its store's clock. |
 
 For the question that asks too little, two other cures were given up. A second, wider proposal beside the first would split the guardians' yeses between two codes.
 Letting any device end the epoch could go on for ever, since two devices can differ about which waits are due. So only the device that asked does that.

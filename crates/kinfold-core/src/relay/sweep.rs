@@ -55,6 +55,7 @@ impl Mailboxes {
         ask: &Ask,
         now: Time,
     ) -> Result<bool> {
+        let now = self.by_the_store(now);
         self.note((journal.id, rows), now, |rows| {
             let was_dirty = journal.dirty;
             members::note_asked(journal, now.wall_s);
@@ -224,7 +225,8 @@ impl Mailboxes {
                 true => UNASKED_S_MOVED,
                 false => UNASKED_S_MAX,
             };
-            Ok(!mailbox.has_listeners() && Idle::seconds(rows, now)? > unasked_s_max)
+            Ok(!mailbox.has_listeners()
+                && Idle::seconds(rows, self.by_the_store(now))? > unasked_s_max)
         })?;
         if is_forgotten && has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
     }
@@ -237,10 +239,16 @@ impl Mailboxes {
         }
         let silent_s = if self.is_cramped() { SILENT_S_CRAMPED } else { GRACE_S };
         if self.lets_go() {
-            forgetting::forget_held(journal, rows, now.wall_s, silent_s)
+            forgetting::forget_held(journal, rows, self.by_the_store(now).wall_s, silent_s)
         } else {
             Ok(())
         }
+    }
+
+    /// `now`, with the wall clock of a service's store. One relay notes when a member has asked, and
+    /// another judges how long ago that was.
+    fn by_the_store(&self, now: Time) -> Time {
+        Time { wall_s: self.depot.clock_ms(now).map_or(now.wall_s, |ms| ms / 1000), ..now }
     }
 
     /// Whether it forgets the facts that every member holds.

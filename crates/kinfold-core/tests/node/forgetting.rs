@@ -459,3 +459,40 @@ fn a_sleeper_catches_up_through_a_relay_that_has_no_room_to_start_again() {
     world.run_for(60_000);
     world.assert_equal(&ROSTER);
 }
+
+#[test]
+fn a_relay_whose_clock_is_ahead_of_its_service_takes_no_member_for_silent() {
+    let (mut world, store) = crate::service::founded(1);
+    world.only(&[]);
+    for relay in RELAY..RELAY + crate::service::RELAYS {
+        world.peers[relay].config.limits.total_bytes_max = PHOTO_BYTES as u64 * 3 / 2;
+        world.restart(relay);
+    }
+    world.peers[RELAY].clock_s = 365 * DAY_S as i64;
+    world.only(&[OWNER, 2, 3, 4]);
+    let save = world.put(OWNER, "photo", &bytes(0, PHOTO_BYTES));
+    world.run();
+    assert!(world.acked(OWNER, save));
+    world.wake(&[2, OWNER]);
+    assert_eq!(crate::service::stored(&world, &store), world.fact_ids(OWNER));
+}
+
+#[test]
+fn a_relay_whose_clock_is_ahead_of_its_service_forgets_no_mailbox() {
+    let (mut world, store) = crate::service::founded(1);
+    let save = world.put(OWNER, "note", b"milk");
+    world.run();
+    world.only(&[2]);
+    world.reboot(&[RELAY], 0);
+    for _ in 0..2 {
+        world.pass(50 * DAY_S);
+        world.wake(&[3, 2]);
+    }
+    world.only(&[]);
+    world.peers[RELAY].clock_s = 365 * DAY_S as i64;
+    // The relay that sweeps is tended when it serves another journal.
+    world.found(SPARE[5], &[], &SPARE[..5], 0);
+    world.only(&SPARE[..6]);
+    world.run_for(60_000);
+    assert_eq!(crate::service::stored(&world, &store), [save.fact]);
+}
