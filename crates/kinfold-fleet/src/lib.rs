@@ -8,6 +8,7 @@ pub mod command;
 pub mod generate;
 pub mod history;
 pub mod hostile;
+mod lock;
 pub mod relaying;
 pub mod report;
 pub mod run;

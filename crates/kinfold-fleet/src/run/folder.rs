@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 
+use crate::lock::Lock;
 use crate::script::Fault;
 
 /// Marks a folder as a run's, and is locked while one uses it.
@@ -21,7 +22,7 @@ const BACKUP: &str = "backup";
 /// A folder that this run alone uses.
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    _lock: Lock,
 }
 
 impl Folder {
@@ -33,7 +34,7 @@ impl Folder {
         }
         let lock = fs::create_dir_all(path).and_then(|()| File::create(path.join(MARKER)));
         let lock = lock.with_context(|| format!("cannot use the folder {path:?}"))?;
-        lock.try_lock().with_context(|| format!("another run is using {path:?}"))?;
+        let lock = Lock::take(lock).with_context(|| format!("another run is using {path:?}"))?;
         for part in &parts {
             remove(part)
                 .and_then(|()| fs::create_dir(part))

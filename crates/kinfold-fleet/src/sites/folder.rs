@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::secrets::Secrets;
 use super::{Layout, Server};
+use crate::lock::Lock;
 
 /// It holds passwords, so the folder is for its owner alone.
 const MEMORY: &str = "service.json";
@@ -16,7 +17,7 @@ const MEMORY: &str = "service.json";
 /// A folder that this service alone uses.
 pub struct Folder {
     path: PathBuf,
-    _lock: File,
+    _lock: Lock,
 }
 
 /// What phones and disks depend on, and so never changes.
@@ -31,7 +32,7 @@ impl Folder {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
         let path = made.and_then(|()| path.canonicalize()).with_context(|| format!("{path:?}"))?;
         let lock = File::open(&path)?;
-        lock.try_lock().with_context(|| format!("a service is running in {path:?}"))?;
+        let lock = Lock::take(lock).with_context(|| format!("a service is running in {path:?}"))?;
         Ok(Self { path, _lock: lock })
     }
 
