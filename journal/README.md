@@ -115,6 +115,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [Many relays on one mailbox: the swap and the barrier](swap-and-barrier.md)
 - [The CPU of relays and databases](servers-cpu.md)
 - [A save on a service](a-save-on-a-service.md)
+- [What a commit waits for](a-commits-waits.md)
 - [Slow readers leave half of the window to the others](slow-readers.md)
 - [A relay's line: whole wakes, in one order on all relays](the-line.md)
 - [Urgent frames: an agreement need not wait behind the crowd](urgent-frames.md)

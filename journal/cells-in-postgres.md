@@ -23,6 +23,8 @@ in the row. A small commit adds to the tail. A tail that no longer fits, even wi
 | What is the lease? | An advisory lock, which the server frees after 5 s of silence. A relay takes no more than its share of the cells. | The first to come, which was built first. One relay then had the duties of every cell. |
 | Who drives a socket? | The thread that waits for the answer. | A pool library, with a task for each connection. Each answer would cross threads, and a connection past its deadline must be closed and never used again. |
 
+The confirmation and the news [have changed since](a-commits-waits.md).
+
 ## Measured
 
 The puppets of the `relay` benchmark: a guardian fetches 30 journals with 5,400 facts and gives 30 receipts, at a relay that has none of them cached. Six relays, and one cell under Patroni, with TLS on loopback.

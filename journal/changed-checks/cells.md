@@ -26,3 +26,14 @@ The story has its upload after the outage again, and demands that no object but 
 
 `a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it` failed once after leaves began to come from any copy. A reader got a leaf that had just been replaced, which a standby that is behind still has.
 Those are the right rows for its head. The test now waits until both standbys have replayed each change, and then demands the same errors.
+
+## Checks that were widened
+
+None of these had failed.
+
+| Check | Now |
+| --- | --- |
+| The bucket's story on a service | It runs beside a crowd, whose history is checked too. Its bounds on bytes and leaves are the same, and count only the family's rows. |
+| `uploads_that_await_their_commit_count_against_a_services_limit` | Two owners upload to the relay at once, and not one. |
+| `a_commit_is_news_to_the_other` | It demands the news of 250 heads, a change and a deletion, in order. |
+| The model in `tests/agreement/swaps.rs` | A barrier gives the second site only what came before it. |

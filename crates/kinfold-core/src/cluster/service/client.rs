@@ -105,8 +105,8 @@ impl Cells for Client {
             (_, Some(version)) => Swapped::Won(version),
             (id, None) => Swapped::Lost(self.opened(&state, id).ok().filter(|it| it.cell == cell)),
         });
-        let swapped = swapped.collect();
-        lands.is_none().then_some(Committed { term, swapped, relays: 1 }).ok_or_else(silence)
+        let (swapped, relays) = (swapped.collect(), state.joined_relays().count() as u64);
+        lands.is_none().then_some(Committed { term, swapped, relays }).ok_or_else(silence)
     }
 
     fn seats(
