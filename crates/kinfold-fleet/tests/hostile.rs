@@ -138,7 +138,12 @@ fn they_hold_on_seeds_that_have_failed() {
         70_014_944,
     ];
     let honest = honest.map(|seed| (Kind::Honest, seed));
-    let others = [(Kind::Liars, 3563), (Kind::Liars, 3_109_269), (Kind::Disks, 1_117_096)];
+    let others = [
+        (Kind::Liars, 3563),
+        (Kind::Liars, 3_109_269),
+        (Kind::Disks, 1_117_096),
+        (Kind::Disks, 21_109_404),
+    ];
     let moves =
         [551, 2659, 8_100_293, 51_003_322, 51_008_845, 94_001_495].map(|seed| (Kind::Moves, seed));
     let edits = [7_310_190, 8_100_150, 8_200_063, 93_000_444].map(|seed| (Kind::Edits, seed));

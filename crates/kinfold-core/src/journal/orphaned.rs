@@ -37,6 +37,11 @@ impl Journal {
         self.root.bytes.saturating_sub(orphan_bytes.min(limits.journal_bytes_max))
     }
 
+    /// What the orphans of one branch weigh.
+    pub fn orphan_bytes(&self, branch: usize) -> u64 {
+        self.orphaned.branches.get(&branch).map_or(0, |it| it.bytes)
+    }
+
     pub(super) fn load_orphaned(&mut self, rows: &mut Rows) -> Result<()> {
         if self.unsettled_below_base().next().is_some() {
             self.orphaned.branches = rows.get(&self.key(Table::Orphaned))?.unwrap_or_default();

@@ -127,7 +127,13 @@ impl<'a> Quota<'a> {
 
     /// Whether the journal has more facts than a holder takes on a device's word.
     pub fn is_overfilled(&self, journal: &Journal) -> bool {
-        journal.used_bytes(self.limits) > self.for_holders(self.limits.journal_bytes_max)
+        self.is_overfilled_with(journal, 0)
+    }
+
+    /// The same if a device needs holders to take `orphan_bytes` of the orphans too.
+    pub fn is_overfilled_with(&self, journal: &Journal, orphan_bytes: u64) -> bool {
+        journal.used_bytes(self.limits) + orphan_bytes
+            > self.for_holders(self.limits.journal_bytes_max)
     }
 
     /// Holders allow a little more than devices write, so that saves made at the same time fit.

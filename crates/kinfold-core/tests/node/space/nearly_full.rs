@@ -9,10 +9,15 @@ use crate::world::*;
 /// The second device is offline in a journal that is over half full, while others fill all that holders take.
 /// The first device stands for them, with a larger quota.
 fn filled_meanwhile() -> World {
+    filled_after(|_| {})
+}
+
+fn filled_after(last_wake: fn(&mut World)) -> World {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
     world.put(OWNER, "album", &bytes(1, 600_000));
     world.put(OWNER, "note", b"old");
     world.run();
+    last_wake(&mut world);
     world.peers[OWNER].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
     world.restart(OWNER);
     world.only(&[OWNER, 2, 3, 4, 5, 6]);
@@ -48,6 +53,22 @@ fn saves_that_fit_do_not_share_a_run_with_a_later_one_that_does_not() {
     pass_days(&mut world, 0, &ROSTER);
     assert!(world.status(SECOND).pending_facts > 0);
     assert_eq!(saves.map(|save| state(&mut world, save)), [SaveState::Acknowledged; 2]);
+}
+
+#[test]
+fn deletes_take_effect_though_a_new_key_adopts_them_with_a_save_that_does_not_fit() {
+    let mut world = filled_after(|world| {
+        world.only(&[SECOND]);
+        world.propose(SECOND, Operation::ReplaceKey);
+        world.run();
+    });
+    let first = delete(&mut world, "album");
+    world.put(SECOND, "film", &bytes(3, 60_000));
+    delete(&mut world, "note");
+    pass_days(&mut world, 0, &ROSTER);
+    assert!(world.status(SECOND).pending_facts > 0);
+    assert_eq!(state(&mut world, first), SaveState::Acknowledged);
+    assert!(world.settled(OWNER, "album").is_empty() && world.settled(OWNER, "note").is_empty());
 }
 
 #[test]

@@ -41,8 +41,8 @@ pub(in crate::node) struct Reader {
     without_orphans: (u64, Cut),
     /// By branch: the first orphaned fact, as the app was last told.
     pub(in crate::node::owner) orphaned: Option<BTreeMap<usize, u64>>,
-    /// The facts that have been searched for stuck deletes, and in which hour.
-    pub(in crate::node::owner) deletes_looked_at: (u64, Cut),
+    /// The facts that have been searched for stuck deletes, and in which hour and seat.
+    pub(in crate::node::owner) deletes_looked_at: ((u64, u32), Cut),
     /// A base, with its parents, that is to replace one for which a peer had no room.
     pub(in crate::node::owner) better_base: Option<(Base, Vec<Head>)>,
     authors: Vec<(u32, (PeerKey, String))>,

@@ -2,7 +2,8 @@
 //!
 //! They wait in the main log behind saves that no holder has room for, and only they can make that
 //! room. So each is made again in the spare log, where it replaces just the settled values that it
-//! replaced before.
+//! replaced before. A new key adopts all of its phone's pending saves with one base, so there even
+//! the deletes in the old spare log wait.
 
 use super::weight_bytes;
 use crate::journal::{Cut, Journal, Place};
@@ -10,7 +11,7 @@ use crate::node::Owner;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::roster::Device;
 use crate::rows::missing;
-use crate::{Error, Head, Key, Lane, LogId, Result, Scope};
+use crate::{Error, Key, Lane, LogId, Result, Scope};
 
 /// A delete is looked at again this often, since the value that it replaces may have settled.
 const LOOK_EVERY_S: u64 = 3600;
@@ -22,7 +23,7 @@ impl Owner<'_> {
         device: &Device,
     ) -> Result<()> {
         let spare = self.own_log(journal, device, Lane::Main)?.spare();
-        if !self.home.quota().is_overfilled(journal)
+        if !self.has_too_much(journal)?
             || self.writer(journal).is_err()
             || !self.may_write_in(journal, spare)?
             || !self.sees_newer_writes(journal)?
@@ -30,13 +31,13 @@ impl Owner<'_> {
             return Ok(());
         }
         self.seal(journal)?;
-        let hour = self.home.steady_s() / LOOK_EVERY_S;
+        let when = (self.home.steady_s() / LOOK_EVERY_S, device.number);
         let looked = std::mem::replace(
             &mut self.reader(journal).deletes_looked_at,
-            (hour, journal.whole_cut()),
+            (when, journal.whole_cut()),
         );
         let mut passed = journal.root.settled.clone();
-        if looked.0 == hour {
+        if looked.0 == when {
             passed.join(&looked.1);
         }
         match self.repeat_deletes_after(journal, spare, &passed) {
@@ -46,20 +47,33 @@ impl Owner<'_> {
         }
     }
 
+    /// Whether holders cannot take all. Adopted saves count, though another device's base has made them orphans.
+    fn has_too_much(&mut self, journal: &Journal) -> Result<bool> {
+        if journal.root.bytes <= self.home.config.limits.journal_bytes_max {
+            return Ok(false);
+        }
+        let mut adopted_bytes = 0;
+        for head in self.adopted(journal)? {
+            let tip = journal.find(&mut self.home.rows, &head)?;
+            adopted_bytes += tip.map_or(0, |tip| journal.orphan_bytes(tip.branch));
+        }
+        Ok(self.home.quota().is_overfilled_with(journal, adopted_bytes))
+    }
+
     fn repeat_deletes_after(
         &mut self,
         journal: &mut Journal,
         spare: LogId,
         passed: &Cut,
     ) -> Result<()> {
-        let tips = Vec::from_iter(journal.branches().map(|(tip, it)| (tip, it.tip, it.start)));
-        let spare_tips = tips.iter().map(|(_, head, _)| *head).filter(|head| head.log == spare);
-        let mut below =
-            journal.find_held(&mut self.home.rows, &Vec::from_iter(spare_tips))?.ancestors;
-        for (tip, Head { log, .. }, start) in tips {
-            if log.seat != spare.seat || log.lane != Lane::Main || log.is_spare() {
-                continue;
-            }
+        let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log.seat == spare.seat);
+        let (spare_tips, tips): (Vec<_>, Vec<_>) = own.partition(|tip| tip.log == spare);
+        let mut below = journal.find_held(&mut self.home.rows, &spare_tips)?.ancestors;
+        let tips = tips.into_iter().filter(|tip| !tip.log.is_spare());
+        let tips = self.adopted(journal)?.into_iter().chain(tips);
+        for head in tips.filter(|tip| tip.log.lane == Lane::Main) {
+            let tip = journal.find(&mut self.home.rows, &head)?.ok_or_else(missing)?;
+            let start = journal.root.branches[tip.branch].start;
             for seq in passed.get(tip.branch).max(start) + 1..=tip.seq {
                 self.repeat_delete(journal, Place { seq, ..tip }, spare, &mut below)?;
             }
@@ -88,7 +102,8 @@ impl Owner<'_> {
         let (mut values, _) = self.current(journal, &key, newest.clone(), Scope::Settled)?;
         values.retain(|write| write.bytes.is_some() && seen.has(write.place));
         for write in &newest {
-            if write.head(journal).log.is_spare() {
+            let log = write.head(journal).log;
+            if log.is_spare() && journal.epoch.has_device(log.seat) {
                 let replaced = journal.closure(&mut self.home.rows, write.place)?.ancestors;
                 values.retain(|value| !replaced.has(value.place));
             }
@@ -103,7 +118,10 @@ impl Owner<'_> {
         }
         seen.meet(&journal.root.settled);
         let parents = values.iter().map(|write| self.head_above(journal, write, &seen));
-        let parents = parents.collect::<Result<Vec<_>>>()?;
+        let mut parents = parents.collect::<Result<Vec<_>>>()?;
+        // One in a spare log fits, so it is acknowledged with its repeat.
+        let first = journal.head_at(&mut self.home.rows, place)?;
+        parents.extend(first.log.is_spare().then_some(first));
         below
             .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);
         let (saved_s, dismissed) =
