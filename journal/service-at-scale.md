@@ -102,7 +102,7 @@ These had nine relays, and took 253 core-hours. Each round has other machines an
   The queue also kept itself going: after a failover at the plain peak, commits took about 1 s, and not 18 ms, until the load ended. Since round 3 they recover within 15 s.
 - **Since then, the limit of a storm is the copies' links.** At twice its capacity, one cell refused guardians and kept 82% of saves on time. A third of the guardians gave up after 60 s.
 - **Uploading a backlog in one minute leaves a slow standby gigabytes behind.** In round 2, one fell out of the kept log, and in round 3 two were behind during the storm. In round 4, those of the two cells had caught up.
-  That round's upload to one cell took 100 s where the earlier ones took 50, for no reason that we found.
+  That round's upload to one cell took 100 s where the earlier ones took 50, [because of its machines](#the-slow-upload).
 
 ### Where a failover's time goes
 
@@ -117,7 +117,7 @@ In the power loss of round 1, by the servers' logs:
 
 Only the last line is ours, so nothing was changed. A phone then asks again within 2 s, and a relay may keep its confirmation for 2 s more.
 The slowest saves took much longer, above all in round 4. There three relays shared each machine, and the bucket's machine served another run too.
-A save counts as confirmed only once its device has nothing left to send, so those may be devices with a photo. That was not checked.
+A save counts as confirmed only once its device has nothing left to send, and [most of those had a photo](#the-tail-after-a-failover).
 
 ### Cells and relays
 
@@ -155,8 +155,39 @@ The script packs 15 days into the hour, so most rosters change and only a sevent
 
 ## The tail after a failover
 
-The 25,000 online phones of `site-loss.toml` and their servers take 19 cores, and one machine has no links between sites to fill. So these need more machines:
+The 25,000 online phones of `site-loss.toml` and their servers take 19 cores. A sixth of that on one busy machine had a median of 4 s with no fault at all. So these need more machines:
 
 1. What do the saves wait for that are confirmed long after commits have resumed: a photo, a full link, or a relay's `busy`?
 2. Commits stand still for a few seconds about 8 s after they have resumed, while the primary still sends its log. Does vacuum write that log?
 3. Does the tail of round 4 come back if three relays share a machine, as they did then?
+
+A build for the purpose logged the state of each device that had waited for 4 s. The primary's site was cut off ten times, in 74 core-hours, and no audit found a violation.
+
+| Build | Relays on a machine | Seconds until commits resume, to within 2 | p99 of online saves | Not confirmed in their wake, of 70,000 |
+| --- | --- | --- | --- | --- |
+| As in round 4, and a few commits more | 1 | 26, 27 | 27 s, 30 s | 0, 0 |
+| With vacuum at a tenth of its speed | 1 | 24, 28 | 25 s, 36 s | 0, 61 |
+| As in the first row | 3 | 26, 26 | 28 s, 29 s | 1, 0 |
+| Notes go with the question | 3 | 22, 29 | 26 s, 30 s | 1, 6 |
+| And lone heads share a query | 3 | 28, 27 | 31 s, 29 s | 8, 4 |
+
+**We had suspected a regression between rounds 3 and 4, and found none.** One build gave both the best and the worst result, two minutes apart. In the worst, the machines' hosts withheld
+20 to 50% of the CPU time of the primary and of a relay. Three relays also kept their machine's tunnel 60 to 88% busy. Those differences are larger than what our changes gain, so the table shows no gain.
+The logs did show why a slow machine costs a few phones so much:
+
+| Cause | Seen | Change | What it gains by itself |
+| --- | --- | --- | --- |
+| A crowded relay refuses the question of a device that has a photo to give. The notes that the failover had dropped waited for that answer. | Five refusals in a row, with waits of up to 14 s. Nearly every device that still waited after 10 s had a photo, except in the worst run. | Pending notes go with each question while the cell is out of reach. | They are stored by the first commit. It costs their bytes again every 1.5 s, for a minute at most. |
+| A device that was refused gets in line with its next question. But each note that it saved meanwhile made the relay forget that. | The same devices, above all those of busy people | Only a question or a page makes it forget. | One refusal in the test, and not one for each note. It was not in these runs. |
+| After a failover, thousands of links each want one head. Each took its own query, on one of six connections. | In the worst run, 400 heads a second on a relay, and questions that waited for 9 s | Those that wait for a connection share a query. | Saves and questions waited 6,200 s in all on three relays, after 24,500 and 19,500 in the two runs before. |
+
+The report cannot show the first gain, because it counts a note as confirmed only once its device is idle. So it now has a line for people with no photo.
+A photo still waits for as long as its relay is crowded, and then up to 16 s more.
+
+**Vacuum does write that log.** It wrote 165 MB in one second, 12 s after commits had resumed, and the standby fell 64 MB behind. With `autovacuum_vacuum_cost_limit` at 200, it wrote about 35 MB a second for 25 s,
+and the standby stayed within 5 MB on quiet machines. We left it at 2,000. The pause is a second or two, and four minutes do not show that the slower vacuum keeps a full cell's disk bounded.
+
+### The slow upload
+
+A commit waits for the faster standby. In round 3, one standby of the first cell received a flat 70 MB/s, and the other 120 to 200. In round 4, both received a flat 60 to 75 MB/s, even while the primary was idle.
+So the links were the limit. Side by side on one machine, the builds of those two rounds uploaded the same backlog in 36 and 40 s.
