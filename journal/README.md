@@ -135,6 +135,7 @@ One file for each design decision: the problem, the options that were tried, the
 - [What a save must cost](wake-roofline.md)
 - [A short path for facts and receipts](short-path.md)
 - [What a phone costs outside its core](outside-the-core.md)
+- [What got worse in 0.8.0, and why](what-got-worse.md)
 
 ## The code's shape
 

@@ -74,7 +74,7 @@ These are `-- overload` on one core that serves about 150 a second, with both wa
 | Eight cores' guardians against one's | 5.9, 5.0, 4.7 | 4.1, 5.9, 4.1 |
 
 So the loss against 0.7.0 is made up, and the two ratios have hardly moved. A save with five receipts, each synced apart, writes 4.2 to 5.0 KB where 0.7.0 wrote 3.6.
-That was so before these changes, and was not traced. Each commit now also changes the mailbox's stamp.
+That was so before these changes, and has [two causes](what-got-worse.md#a-relays-writes-for-a-save).
 
 ## Eight signatures at once
 

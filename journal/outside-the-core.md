@@ -80,9 +80,6 @@ The single units also cost time: building the program and a benchmark at once to
 | Parity in place of the second copy of a large record | 0.8 MB of a guardian's 3.8 MB a day | Losing the log's first file would then lose pending saves. A guardian writes each byte three times: to both files of the log, and to the tree. |
 | Profile-guided optimisation | Not measured | A profile fits one target and one set of features, so apps would not get it. |
 
-An owner's wake with one save writes 19 KB on average, where 0.6.0's wrote 14. The medians are the same, so the rest is probably the checkpoints
-and whole vaults that come sooner with each save's second copy and redo.
-
 ## Late saves
 
 With the files in memory, 70 of 15,386 saves were late. In nine of ten, the third guardian woke 2 to 66 ms before the owner's window ended.
