@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use kinfold::{Config, Contact};
+use kinfold::{Busy, Config, Contact};
 use kinfold_fleet::generate::{Scenario, generate};
 use kinfold_fleet::history::{Event, Writer};
 use kinfold_fleet::run::handset::{Handset, Order, Report, Site};
@@ -136,6 +136,8 @@ impl Crowd {
         let Self { player, stage, done, _runtime } = self;
         player.stop();
         stage.await_answers("every save", |_| true);
+        let repeated = stage.repeat_saves_that_lacked_keys();
+        stage.await_answers("the repeated saves", |_| true);
         for identity in 0..IDENTITIES {
             (0..MEMBERS).for_each(|member| _ = stage.play(identity, member, Call::Read));
         }
@@ -153,7 +155,7 @@ impl Crowd {
             if let Event::Refused { line, why } | Event::Busy { line, why } = &event {
                 let step = script.step(*line).unwrap();
                 let is_read = matches!(step.action, Action::Call { call: Call::Read, .. });
-                assert!(is_read, "{step:?} was not taken: {why}");
+                assert!(is_read || repeated.contains(line), "{step:?} was not taken: {why}");
             }
             writer.write(t, event).unwrap();
         }
@@ -194,6 +196,37 @@ impl Stage {
         steps.push(step.clone());
         handset.send(Order::Step(step));
         line
+    }
+
+    /// A device that missed a rotation can get facts before their key, and is `busy` until that comes.
+    /// Plays each save that met this once more, as an app would, and returns their first lines.
+    fn repeat_saves_that_lacked_keys(&self) -> Vec<Line> {
+        let mut saves = BTreeMap::new();
+        let record = self.record.lock().unwrap();
+        let Record { script, history, .. } = &*record;
+        for (_, event) in history {
+            let Event::Busy { line, why } = event else { continue };
+            let step = script.step(*line).unwrap();
+            if let Action::Call { identity, phone, call } = &step.action
+                && matches!(call, Call::Put { .. } | Call::Delete { .. })
+                && *why == Busy::Keys.to_string()
+            {
+                let rotates = |it: &Step| match &it.action {
+                    Action::Call { identity: of, call: Call::Rotate, .. } => of == identity,
+                    _ => false,
+                };
+                let mut earlier = script.steps.iter().take_while(|it| it.line < *line);
+                assert!(earlier.any(rotates), "{step:?} lacked keys with no rotation");
+                let index = script.identities.iter().position(|it| it.name == *identity).unwrap();
+                let member = script.identities[index].members().position(|it| it == phone).unwrap();
+                saves.insert(*line, (index, member, call.clone()));
+            }
+        }
+        drop(record);
+        for (identity, member, call) in saves.values() {
+            self.play(*identity, *member, call.clone());
+        }
+        saves.into_keys().collect()
     }
 
     fn note(&self, event: Event) {

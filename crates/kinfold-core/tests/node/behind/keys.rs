@@ -44,6 +44,24 @@ fn a_folder_that_counts_keys_which_it_never_stored_makes_them_again() {
 }
 
 #[test]
+#[should_panic = "facts came before their keys"]
+fn known_issue_a_device_that_missed_rotations_can_save_throughout_its_next_wake() {
+    let mut world = World::new(1);
+    world.set_online(SECOND, false);
+    for epoch in 0..3 {
+        world.propose(OWNER, Operation::Rotate);
+        world.run();
+        world.put(OWNER, &format!("note {epoch}"), b"text");
+        world.run();
+    }
+    world.set_online(SECOND, true);
+    while world.settled(SECOND, "note 0").is_empty() {
+        world.run_frames(1);
+        assert!(!world.status(SECOND).keys_wait, "facts came before their keys");
+    }
+}
+
+#[test]
 fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     let mut world = World::new(1);
     world.put(OWNER, "pin", b"1234");
