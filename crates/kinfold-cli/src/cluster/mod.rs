@@ -8,7 +8,7 @@ pub(crate) mod up;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -16,6 +16,7 @@ use std::time::{Duration, Instant};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use tokio::net::TcpSocket;
 
 pub use self::sample::{compare_folders, write_sample};
 use crate::failure::{About, Failure, Kind, Result};
@@ -324,7 +325,14 @@ fn free_address() -> Result<SocketAddr> {
         .take(100)
         .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
     let claim = addresses
-        .find_map(|it| UdpSocket::bind(it).ok().filter(|_| TcpListener::bind(it).is_ok()))
+        .find_map(|it| UdpSocket::bind(it).ok().filter(|_| try_port(it).is_ok()))
         .ok_or_else(|| Kind::Failed.because("no port on 127.0.0.1 is free"))?;
     Ok(Box::leak(Box::new(claim)).local_addr()?)
+}
+
+/// It does not listen: a child that another thread is spawning would share that socket, and keep the port.
+fn try_port(address: SocketAddr) -> std::io::Result<()> {
+    let socket = TcpSocket::new_v4()?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)
 }
