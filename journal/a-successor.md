@@ -98,23 +98,32 @@ Such a device cannot end them in advance either, since it does not know which dr
 | A copy names its original's position, and each device checks each copy once against its former log | Built. It adds about 4 bytes to a copy, and one more reading of the others' writes while the former journal is kept. It also ends what a device has copied with no mark to go by. |
 
 The check runs unasked, so it must not carry a thief's later delete into the successor. It therefore leaves a key alone that has a write beyond the marks.
+If every device that holds the replacement gives up the former journal before such a copy arrives, nobody is left who can check it.
 
 ## A copy that arrives when its replacer is gone
 
-That check needs the replacer's former journal. So a stale copy showed for good once the replacer had run `abandon --former`, or was lost. This was taken for incurable, since no device that is left knows of the replacement.
-That was wrong: the replacer's mark is still there. Had it reached the stale device first, the value would have become an orphan. Only the order of two messages made it show.
+So a stale copy shows once the replacer has run `abandon --former`, or is lost. The replacer's mark is still there, and had it reached the stale device first, the value would have become an orphan.
 
 | Option | Verdict |
 | --- | --- |
 | `abandon --former` waits until every other device has read the mark | It does nothing for a lost device, and one sleeping tablet holds it up. |
 | The stale device checks its own copies when a mark arrives | The value stays if that device is lost too. |
 | Each read compares copies with the marks | Every read in a successor would pay, and a compaction would not know what is hidden. |
-| Any device makes an orphan of a copy that a mark passes over | Built. A mark now follows the copies that it has read, so "replaced" can be told from "copied already". |
+| Any device ends a copy that a mark passes over, and saves its value as an orphan | Built, and taken back: [passed-over-copies.patch](passed-over-copies.patch). |
 
-Such an orphan is never discarded unasked, so a wrong verdict loses nothing. A copy takes one more byte. A successor's devices read each new write once more, and other identities with a second device look for one row in each flush.
+A mark passed over a copy if it named the original or a later fact of that log, and followed no copy of that original. We guessed that a wrong verdict would lose nothing, since an orphan is never discarded unasked.
+The rule passed its model check, but the real programs broke it in three ways:
+
+| Find | Cause |
+| --- | --- |
+| With no fault, acknowledged values showed only as orphans. Their device had copied them while it changed its key. | A second device copied amid its download. It counted the old seat's copies as known, but its mark did not follow them, since it lacked the base that adopts them. |
+| An acknowledged photo was lost. It was on one side of a forked log, and the device with the other side was lost after one slow wake. | The write that ended the copy went in the main lane, and settled without the orphan in the bulk lane. |
+| Of 40 copies that a mark passed over, 25 still showed. | Each key took a new stream, until the seat had all its branches. |
+
+Each may have a cure. But the rule hides values unasked on indirect evidence, and two of the finds are worse than the narrow case that it was for. So that case is a known issue.
 
 ## The checks
 
-The model `marks.rs` fails without any of five parts of the last rule. The main model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of twelve wrong ways loses a value or brings one back.
+The model has one key and two devices. The founder's log may fork, and the founder may copy twice. Each of twelve wrong ways loses a value or brings one back.
 The simulator makes a successor on a copy of each device's disk during the storm, and compares all values.
 It does not run a successor online. Tests on the real code do, with a thief who succeeds during a recovery and a failure at each write.

@@ -473,14 +473,6 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere",
         Edit("sign_in/look_up.rs", "self.home.is_empty() ||", "true ||"),
     ),
-    "a-mark-passes-over-nothing": (
-        "a_recovered_phone_makes_orphans_of_the_copies_that_a_lost_devices_mark_passes_over",
-        Edit("node/owner/copying/passed_over.rs", "!mark.follows.has(*twin)", "false"),
-    ),
-    "a-mark-passes-over-a-fork": (
-        "a_copy_stays_if_its_device_saw_that_the_mark_names_the_other_side_of_a_fork",
-        Edit("node/owner/copying/passed_over.rs", "!forks.contains(&head)", "true"),
-    ),
     "a-late-copy-is-not-checked": (
         "a_copy_that_arrives_after_the_last_pass_is_ended_too",
         Edit("node/owner/copying/outdated.rs", "if !copies.is_empty() {", "if false {"),

@@ -160,24 +160,8 @@ impl Node {
         Ok(secret.map(|secret| Claim::new(claimed, id, secret)))
     }
 
-    /// What a successor's device does after its duties in the `tended` journal.
+    /// What a phone with a former identity does after its duties in the `tended` journal.
     pub(super) fn tend_succession(&mut self, tended: JournalId) -> Result<()> {
-        self.tend_former(tended)?;
-        if self.home.own_journal() == Some(tended)
-            && let Some(own) = self.cache.get(tended)
-            && self.home.checked_against_marks(own)?.is_some()
-            && let heard = self.heard(tended)
-            && (heard.has_fetched
-                && !heard.is_fetching
-                && !self.home.standing(tended).is_repairing())
-        {
-            if_readable(self.with(tended, |node, own| node.owner().apply_marks(own)))?;
-        }
-        Ok(())
-    }
-
-    /// The part of that for which it needs the former journal.
-    fn tend_former(&mut self, tended: JournalId) -> Result<()> {
         let former = self.home.former().map(|former| former.journal);
         let Some((former, own)) = former.zip(self.home.own_journal()) else { return Ok(()) };
         if tended == former {

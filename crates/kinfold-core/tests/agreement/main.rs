@@ -15,7 +15,6 @@ mod handovers;
 mod invitations;
 mod look_ups;
 mod mailbox;
-mod marks;
 mod model;
 mod moves;
 mod objects;

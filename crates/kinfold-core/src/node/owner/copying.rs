@@ -7,7 +7,6 @@
 mod doubts;
 pub(in crate::node) mod origin;
 mod outdated;
-mod passed_over;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use serde::{Deserialize, Serialize};
 
 use self::doubts::Doubt;
-use self::origin::{ENDS_MAX, FORKS_MAX, Origin, Original, SaveId};
+use self::origin::{ENDS_MAX, Origin, Original, SaveId};
 use super::values::body::{Mutation, UNDATED, Value};
 use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
@@ -113,7 +112,8 @@ impl Reach {
 
     /// The heads that cover `save` unless their log has forked, which this phone cannot see.
     fn above(&self, save: Head) -> Vec<Head> {
-        self.lacked.iter().copied().filter(|it| Original::of(save).may_be_below(it)).collect()
+        let may_cover = |it: &Head| *it == save || (it.log == save.log && it.seq > save.seq);
+        self.lacked.iter().copied().filter(may_cover).collect()
     }
 }
 
@@ -137,24 +137,15 @@ impl Owner<'_> {
         former: JournalId,
         scope: Scope,
     ) -> Result<Option<Copied>> {
-        let marks = self.marks_in(successor, &former.to_string(), scope)?;
-        Ok(marks.into_iter().map(|(_, copied)| copied).reduce(|all, it| Copied(&all.0 | &it.0)))
-    }
-
-    /// Each mark whose name starts with `prefix`, and what it says.
-    fn marks_in(
-        &mut self,
-        successor: &Journal,
-        prefix: &str,
-        scope: Scope,
-    ) -> Result<Vec<(Head, Copied)>> {
-        let mut marks = Vec::new();
-        for entry in self.entries(successor, MARKS, prefix, None, usize::MAX, scope)? {
+        let (prefix, mut copied) = (former.to_string(), None);
+        for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
             for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
-                marks.push((mark.save, decode(&self.value(successor, mark)?).unwrap_or_default()));
+                let Copied(heads) = decode(&self.value(successor, mark)?).unwrap_or_default();
+                let Copied(all) = copied.get_or_insert_default();
+                all.extend(heads);
             }
         }
-        Ok(marks)
+        Ok(copied)
     }
 
     /// Opens what it can of a journal that is no longer this phone's own.
@@ -283,11 +274,8 @@ impl Copying<'_, '_> {
                     .insert(self.former.head_at(&mut self.owner.home.rows, Place { branch, seq })?);
             }
         }
-        // It follows every copy that it has made or read. In the main lane, later saves would wait for the large ones.
-        let mut copies = Vec::from_iter(self.pass.tips.values().copied());
-        for (tip, _) in self.successor.live_branches() {
-            copies.extend(self.owner.last_to_follow(self.successor, tip)?);
-        }
+        // It follows every copy. In the main lane, later saves would wait for the large ones.
+        let copies = self.pass.tips.values().copied().collect();
         self.write_own(Lane::Bulk, mark, &encode(&copied), copies)
     }
 
@@ -385,8 +373,7 @@ impl Copying<'_, '_> {
         let stream_of = |index: usize| {
             first + (index + usize::from(!replaces_all)).min(COPIED_VALUES_MAX - 1) as u32
         };
-        let mut lists =
-            ends.rchunks(ENDS_MAX).map(|it| Origin { ends: it.into(), ..Origin::default() });
+        let mut lists = ends.rchunks(ENDS_MAX).map(|it| Origin { original: None, ends: it.into() });
         let Some(origin) = lists.next().or(values.first().map(|_| Origin::default())) else {
             return Ok(());
         };
@@ -467,11 +454,7 @@ impl Copying<'_, '_> {
             false => Value::Whole(&whole),
         };
         let before = self.pass.tips.get(&log).copied();
-        let (original, marked) =
-            (Original::of(version.save), self.pass.copied.iter().flat_map(|it| &it.0));
-        let forks = marked.filter(|it| original.may_be_below(it)).map(|it| SaveId::of(it.fact));
-        let origin =
-            Origin { original: Some(original), ends, forks: forks.take(FORKS_MAX).collect() };
+        let origin = Origin { original: Some(Original::of(version.save)), ends };
         self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
         Ok(before)
     }

@@ -15,8 +15,6 @@ use crate::{FactId, Head, Key, LogId, Result};
 
 /// The most saves that one copy ends.
 pub(in crate::node::owner) const ENDS_MAX: usize = 64;
-/// The most heads that one copy names as forks.
-pub(in crate::node::owner) const FORKS_MAX: usize = 8;
 
 /// The start of a former save's hash, which tells it from the other saves of its key.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -37,8 +35,6 @@ pub(in crate::node) struct Origin {
     pub original: Option<Original>,
     /// Puts of its key that were replaced there. Their copies are replaced too.
     pub ends: Vec<SaveId>,
-    /// Heads of marks that come later in the original's log, but on the other side of a fork.
-    pub forks: Vec<SaveId>,
 }
 
 /// The former saves of one key whose copies are all replaced.
@@ -54,11 +50,6 @@ impl SaveId {
 impl Original {
     pub fn of(Head { log, seq, fact }: Head) -> Self {
         Self { id: SaveId::of(fact), log, seq }
-    }
-
-    /// Whether `head` is this save, or descends from it unless their log has forked.
-    pub fn may_be_below(&self, head: &Head) -> bool {
-        head.log == self.log && (head.seq > self.seq || SaveId::of(head.fact) == self.id)
     }
 
     /// Where `former` holds it, with or without its body.

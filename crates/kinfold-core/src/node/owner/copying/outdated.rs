@@ -21,8 +21,7 @@ impl Owner<'_> {
         let row = successor.key(Table::CopiesChecked);
         loop {
             let checked = self.home.rows.get::<Cut>(&row)?.unwrap_or_default();
-            let own = self.home.device(successor).map(|it| it.number);
-            let (copies, read) = self.copies_beyond(successor, &checked, own)?;
+            let (copies, read) = self.copies_beyond(successor, &checked)?;
             if checked.covers(&read) {
                 return Ok(());
             }
@@ -44,13 +43,13 @@ impl Owner<'_> {
         }
     }
 
-    /// A page of the copies beyond `cut` but for those of the `own` seat, and how far that reaches.
-    pub(super) fn copies_beyond(
+    /// A page of the other devices' copies beyond `cut`, and how far that reaches.
+    fn copies_beyond(
         &mut self,
         journal: &Journal,
         cut: &Cut,
-        own: Option<u32>,
     ) -> Result<(Vec<(Key, Original)>, Cut)> {
+        let own = self.home.device(journal).map(|it| it.number);
         let is_of_another = |it: &Place| Some(journal.root.branches[it.branch].tip.log.seat) != own;
         let (mut copies, mut read) = (Vec::new(), cut.clone());
         for Place { branch, seq } in journal.root.local.indexed.places().filter(is_of_another) {

@@ -11,7 +11,7 @@ use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
 use crate::node::home::stretches::{Imprint, Sitting, Stretch};
-use crate::node::owner::copying::origin::{ENDS_MAX, FORKS_MAX, Origin};
+use crate::node::owner::copying::origin::{ENDS_MAX, Origin};
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
 
@@ -177,8 +177,7 @@ pub(super) fn decode_end(rest: &[u8]) -> Option<End> {
         [IMPRINTED, rest @ ..] => {
             let ((sitting, list), rest) = postcard::take_from_bytes::<(_, Dismissed)>(rest).ok()?;
             let origin = if rest.is_empty() { None } else { Some(decode::<Origin>(rest)?) };
-            let fits =
-                origin.iter().all(|it| it.ends.len() <= ENDS_MAX && it.forks.len() <= FORKS_MAX);
+            let fits = origin.iter().all(|it| it.ends.len() <= ENDS_MAX);
             (fits && list.len() <= STRETCHES_MAX).then_some((
                 Some(sitting),
                 Some(list),

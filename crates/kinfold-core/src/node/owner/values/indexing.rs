@@ -165,7 +165,6 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.writes.add(&mut self.home.rows, context, name, &write)?;
-                    self.note_if_mark(journal, context)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
                         indexing.changed.push(Key::new(context, name));
