@@ -68,7 +68,11 @@ a server that had changed to those relays took the removed key for current.
 | The genesis names the home, or has a date | Earlier geneses have neither, and a wiped home is still open to the thief. |
 | The server's state names the mailboxes at which it found the home, and only a signed list changes them | Chosen. No honest mailbox outside the home is current anyway, so it costs nothing. A server with an account for that identity has such a state. |
 
-Two forms are left: a server with no state, and a home that is empty after a wipe or a signed list. The relay then gets the very bytes that a true founder sends.
+At first the state named every mailbox that the look-up had asked. A test showed the hole: a server whose list had one relay too many trusted what a thief later founded there.
+So a mailbox that denies the identity or is lost is left out. A mailbox of the home that was empty just then pays for that: it never vouches by itself for that state.
+Letting it in once it is level with the others would let the thief's in too. A silent one is kept, or one relay's outage would leave all who signed up during it with a single mailbox.
+
+Two forms are left: a server that has never had that relay's answer beside the home's, because it has no state or the relay was silent, and a home that is empty after a wipe or a signed list. The relay then gets the very bytes that a true founder sends.
 
 ## What no look-up can notice
 

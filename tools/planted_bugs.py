@@ -469,6 +469,10 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "no_mailbox_is_current_while_a_spare_is_silent",
         Edit("sign_in/look_up.rs", "unheard.as_deref()", "gap.and(unheard.as_deref())"),
     ),
+    "a-denier-is-the-home": (
+        "a_relay_that_has_denied_the_identity_is_not_taken_for_its_home",
+        Edit("sign_in/look_up.rs", "!disowns(it)", "true || !disowns(it)"),
+    ),
     "a-look-up-forgets-the-home": (
         "a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere",
         Edit("sign_in/look_up.rs", "self.home.is_empty() ||", "true ||"),

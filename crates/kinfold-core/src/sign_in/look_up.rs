@@ -99,7 +99,7 @@ impl LookUp {
             from_current_mailbox: doubts.len() < inquiries.len() || epoch.has_ended(),
         };
         let home = match may_be_home && key_set.from_current_mailbox {
-            true => inquiries.iter().map(|it| it.relay.key).collect(),
+            true => inquiries.iter().filter(|it| !disowns(it)).map(|it| it.relay.key).collect(),
             false => self.home,
         };
         Ok(LookedUp { key_set, state: KeyState { last: Box::new(last.clone()), home }, doubts })
@@ -136,6 +136,12 @@ fn unheard_spares(mailboxes: &[Inquiry], spares: Option<&[Inquiry]>) -> Option<S
     };
     let silent = spares.iter().find(|it| !has_answered(it))?;
     Some(format!("the spare {} has not shown what it holds", silent.relay))
+}
+
+/// Whether it has answered as a relay outside the home does.
+fn disowns(inquiry: &Inquiry) -> bool {
+    is_denial(inquiry.answer)
+        || matches!(inquiry.answer, Answer::Whole(Some(Gap::Lost | Gap::Moved)))
 }
 
 fn is_denial(answer: Answer) -> bool {

@@ -20,6 +20,7 @@ const PREFIX: &str = "kinfold-keys-1.";
 pub struct KeyState {
     pub(super) last: Box<Verified>,
     /// The mailboxes of the first look-up that found a current one, or of the last under a signed list.
+    /// It leaves out those that lacked the journal then, or were lost.
     pub(super) home: Vec<PeerKey>,
 }
 

@@ -422,9 +422,12 @@ fn a_relay_outside_the_home_is_not_current_though_a_device_uses_it() {
     assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
 }
 
+/// The relay that does not answer the look-up before the theft.
+const SILENT: usize = OTHERS[1];
+
 /// The founder's phone is stolen, and removed at the home. The thief then tells `relays` that the journal is new,
-/// as a changed program can. Returns what a server that had looked up before finds there, with and without its state.
-fn look_up_where_a_thief_has_founded(relays: [usize; 2]) -> [LookedUp; 2] {
+/// as a changed program can. Returns what a server that had `asked` before finds there, with and without its state.
+fn look_up_where_a_thief_has_founded(asked: &[usize], relays: [usize; 2]) -> [LookedUp; 2] {
     let mut world = World::unfounded(4, |_| {});
     let all = world.peers[OWNER].config.relays.clone();
     for phone in ROSTER {
@@ -439,7 +442,13 @@ fn look_up_where_a_thief_has_founded(relays: [usize; 2]) -> [LookedUp; 2] {
     let mut founding = std::mem::take(&mut world.frames);
     founding.retain(|(from, to, _)| (*from, *to) == (OWNER, RELAYS[0]));
     world.only(&ROSTER);
-    let (earlier, stolen) = (look_up(&mut world, None), world.peers[OWNER].key);
+    let first = begin(&mut world, None);
+    let inquiries = Vec::from_iter(asked.iter().map(|&relay| match relay {
+        SILENT => first.inquiry(Contact { key: world.peers[relay].key, address: None }, &key()),
+        _ => inquire(&mut world, &first, relay, |_| {}),
+    }));
+    let (earlier, stolen) = (first.finish(&inquiries, None).unwrap(), world.peers[OWNER].key);
+    assert!(earlier.key_set.from_current_mailbox);
     world.only(&[&GUARDIANS[..], &[SECOND]].concat());
     let removal = world.propose(SECOND, Operation::RemoveDevice(stolen));
     world.run_for(60_000);
@@ -476,21 +485,60 @@ fn assert_doubts_the_removed_key(LookedUp { key_set: set, .. }: &LookedUp) {
 
 #[test]
 fn a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere() {
-    let [found, _] = look_up_where_a_thief_has_founded(OTHERS);
+    let [found, _] = look_up_where_a_thief_has_founded(&RELAYS, OTHERS);
     assert_doubts_the_removed_key(&found);
     assert!(found.doubts.iter().all(|it| it.contains("other relays")), "{:?}", found.doubts);
 }
 
 #[test]
+fn a_relay_that_has_denied_the_identity_is_not_taken_for_its_home() {
+    let [found, _] = look_up_where_a_thief_has_founded(&[RELAYS[0], OTHERS[0]], OTHERS);
+    assert_doubts_the_removed_key(&found);
+}
+
+#[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_silent_relay_is_not_taken_for_the_home() {
+    let [found, _] = look_up_where_a_thief_has_founded(&[RELAYS[0], SILENT], OTHERS);
+    assert_doubts_the_removed_key(&found);
+}
+
+#[test]
+fn a_lost_mailbox_is_not_taken_for_the_home() {
+    let mut world = with_new_apps(&[SECOND]);
+    world.only(&[SECOND]);
+    let mut find = |earlier: Option<&LookedUp>| {
+        let look_up = begin(&mut world, earlier);
+        let inquiries = [RELAYS[0], OTHERS[0]].map(|it| inquire(&mut world, &look_up, it, |_| {}));
+        look_up.finish(&inquiries, None).unwrap()
+    };
+    let first = find(None);
+    assert!(!first.doubts[0].contains("no such identity"));
+    assert!(find(Some(&first)).doubts[0].contains("other relays"));
+}
+
+#[test]
+fn a_mailbox_that_was_silent_at_the_first_look_up_can_be_current_later() {
+    let (mut world, mut earlier) = (World::new(2), None);
+    for [up, down] in [RELAYS, [RELAYS[1], RELAYS[0]]] {
+        let look_up = begin(&mut world, earlier.as_ref());
+        let silent = look_up.inquiry(Contact { key: world.peers[down].key, address: None }, &key());
+        let inquiries = [inquire(&mut world, &look_up, up, |_| {}), silent];
+        let found = earlier.insert(look_up.finish(&inquiries, None).unwrap());
+        assert!(found.key_set.from_current_mailbox);
+    }
+}
+
+#[test]
 #[should_panic(expected = "the removed key is current")]
 fn known_issue_a_first_look_up_doubts_a_mailbox_that_a_thief_founds_outside_the_home() {
-    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(OTHERS)[1]);
+    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(&RELAYS, OTHERS)[1]);
 }
 
 #[test]
 #[should_panic(expected = "the removed key is current")]
 fn known_issue_a_look_up_doubts_an_empty_home_that_a_thief_is_the_first_to_fill() {
-    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(RELAYS)[0]);
+    assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(&RELAYS, RELAYS)[0]);
 }
 
 #[test]
