@@ -2,7 +2,7 @@
 
 **Decision:** a commit's swaps wait for no disk, and its news leaves with them. A second transaction is the barrier. A cell's relays share 500 commits a second.
 
-**The target of 99% on time stays missed. With wakes of 20 s and phones 60 ms away, servers that take no time would reach only 97%.**
+**The target of 99% on time stays missed. With wakes of 20 s and phones 60 ms away, servers that take no time would reach only 97%.** A save and a returning guardian cost the servers as much as before.
 
 ## The problem
 
@@ -55,7 +55,16 @@ Five trials shared a machine, three times over. These have 12 relays, and the pr
 
 **So many relays still cost a small cell twice the CPU that few do.** A pace of 4 ms saves 30% of that, but gives back most of the time. A cell of full size has cores to spare, so time won.
 
-The trials of each change by itself had nine relays. They overloaded their machine, and saves waited for seconds in all of them, most likely in the tunnel. Only the commits can be compared:
+These have nine relays and no limit on cores, with both versions at once. The later one has some other changes too. In the first two runs, the machine's host withheld about 150 s of CPU.
+
+| | On time, % | Median over the floor, ms | Servers' CPU ms a save |
+| --- | --- | --- | --- |
+| Before | 86.5, 86.8, 96.6 | 1,200, 740, 390 | 8.1, 8.3, 9.6 |
+| After | 90.7, 90.0, 97.2 | 1,200, 720, 360 | 8.4, 8.1, 8.4 |
+
+All these trials play one small schedule, so their shares compare only with each other.
+
+The trials of each change by itself also had nine relays. They overloaded their machine, and saves waited for seconds in all of them, most likely in the tunnel. Only the commits can be compared:
 
 | | A commit's median, ms | Commits a second | Swaps lost to a lock, a second | Reads of heads a second |
 | --- | --- | --- | --- | --- |
@@ -66,7 +75,7 @@ The trials of each change by itself had nine relays. They overloaded their machi
 
 ## What it costs
 
-- Each commit is two transactions, with one flush as before.
+- Each commit is two transactions, with one flush as before. In turns on a busy machine, with files in memory, `cargo bench --bench relay -- saves` took 0.97, 1.00 and 0.90 ms a save before, and 0.96, 0.94 and 0.91 after.
 - News more often finds its mailbox in a commit. The relay then reads the new head, so it reads twice as often.
 - If PostgreSQL's queue of notifications is full, commits fail and phones hear `busy`. That takes a listener that stays connected and ignores 8 GB.
 
