@@ -12,6 +12,7 @@ The seeds that were the trial's own mistake are in [changed-checks/seeds.md](../
 | `releases` 329 | A delete never ends. | It travelled in one run with a later put that did not fit. | An overfilled journal's runs go one by one. That was only its first cause. |
 | `releases --service` 21108675 | The frames never stop. | One relay's clock was a year ahead, so it took the other relays' members for silent. It forgot each refill before a slow guardian had fetched it. If that relay swept, it also forgot mailboxes that were in use. | A service dates questions by its store's clock. |
 | `disks` 21109404 | A delete never ends. | The device made it just before its key was replaced. The new key's base adopted it together with puts that did not fit, so the key was deleted nowhere else. | The device repeats adopted deletes too. A repeat descends from an original that is in a spare log. |
+| `buckets --service` 21126779 | Stray objects stay. | An upload goes to the bucket before the mailbox decides. If it took none of it, no haul was planned, and the object waited for the sweep. Each wake added more. | A refusal plans a haul. |
 
 For the question that asks too little, two other cures were given up. A second, wider proposal beside the first would split the guardians' yeses between two codes.
 Letting any device end the epoch could go on for ever, since two devices can differ about which waits are due. So only the device that asked does that.

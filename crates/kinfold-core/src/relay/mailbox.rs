@@ -405,7 +405,7 @@ impl Mailbox {
             phone: None,
         };
         let taken = intake.take(goods)?;
-        arrival.map_or(Ok(()), |arrival| arrival.end(journal, rows))?;
+        arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {
             self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;

@@ -188,9 +188,12 @@ impl Arrival {
         self.ledger.has(&self.object)
     }
 
-    /// Call it once the journal has been offered the runs.
-    pub fn end(mut self, journal: &Journal, rows: &mut Rows) -> Result<()> {
+    /// Call it once the journal has been offered the runs. If it has refused any, a haul looks at what is left.
+    pub fn end(mut self, relay: &Mailboxes, journal: &Journal, rows: &mut Rows) -> Result<()> {
         let is_whole = journal.root.bytes == self.weight_bytes;
+        if !is_whole {
+            relay.objects.plan(journal.id, |_| {});
+        }
         self.ledger.end_upload(journal, (self.object, self.bytes), is_whole, self.has_sent_all);
         self.ledger.save(rows)
     }

@@ -463,6 +463,18 @@ fn a_write_that_hangs_holds_up_no_note_behind_it_and_its_chunks_go_through_the_s
 }
 
 #[test]
+fn an_upload_that_does_not_fit_leaves_the_bucket_without_a_sweep() {
+    let (mut world, _, bucket) = service_with_bucket();
+    world.peers[RELAY + SECOND].config.limits.total_bytes_max = 100_000;
+    world.restart(RELAY + SECOND);
+    world.put(SECOND, "photo-0", &bytes(0, PHOTO_BYTES));
+    world.only(&[SECOND]);
+    world.run_for(15_000);
+    assert!(bucket.state().writes > 0);
+    assert_eq!(object_bytes(&bucket), 0);
+}
+
+#[test]
 fn a_write_that_lands_after_an_outage_is_collected_soon() {
     let (mut world, _, bucket) = service_with_bucket();
     bucket.state().hangs_next_write = true;
