@@ -699,6 +699,35 @@ These ran on a busy machine too. The first runs of seeds 1001 to 1003 had no mov
 
 On `10b5d9b` the update in place from 0.5.0 passed too, and `tools.faults` with seed 1 restored all 26,269 acknowledged values of 540 identities.
 
+## Before 0.8.0
+
+These ran on `6b91f0fe`, on 32 cores with a load average of 60 to 160. None lost data or gave a wrong answer.
+
+| Seed | Mode | Calls | Acknowledged | Violations |
+| --- | --- | --- | --- | --- |
+| 944186401 | `--relays 5 --slow` | 16,936 | 1,272 | None |
+| 944186403 | Plain | 9,290 | 998 | None |
+| 944186404 | `--narrow` | 30,352 | 2,213 | 1: a guardian was well only after 134 s |
+| 944186405 | `--rot` | 7,521 | 790 | None |
+| 944186406 | `--relays 5` | 9,415 | 948 | None |
+| 944186407 | From 0.7.0 | 14,361 | 1,674 | None |
+| 944186408 | From 0.6.0 | 15,657 | 1,787 | None |
+| 944186409 | From 0.5.0 | 16,508 | 1,817 | None |
+
+**The late guardian** needed a new seat. That change waited 35 s for an earlier one, and then 97 s for the guardian to copy a journal that grew from 23 to 48 MB.
+The copy had advanced at each look, but moved under 5 MB in its first 40 s.
+
+| Trial, with the same limits | 0.7.0 | 0.8.0 |
+| --- | --- | --- |
+| A newcomer copies 40 MB from idle relays, three times | 0.8 to 1.2 s | 0.7 to 1.2 s |
+| The slowest of three guardian changes under this load, with no faults | 36 s | 23 s, and 102 s on an unoptimised build |
+| What both relays sent meanwhile | 11 MB/s | 12 MB/s |
+| The longest wait of that seed, side by side, each with its own release's check | 53 s | 121 s |
+
+Under that load the gates of 0.8.0 were full in every sample, so the relays sent about as much as the owners' new saves needed. A newcomer gets what is left.
+The likely reason that it now gets less is that notes [go first](order-of-photos.md), with the chunks that they descend from. No trial has isolated that.
+These trials also found that a relay [slowed the uploads](bulk-copies.md#what-failed-or-was-left) of such phones.
+
 ## Where the checks were wrong
 
 - Finding 12 was first tried with 226 starts on one damaged page, and none provoked it. Only one page
