@@ -109,7 +109,7 @@ So a stale copy shows once the replacer has run `abandon --former`, or is lost. 
 | `abandon --former` waits until every other device has read the mark | It does nothing for a lost device, and one sleeping tablet holds it up. |
 | The stale device checks its own copies when a mark arrives | The value stays if that device is lost too. |
 | Each read compares copies with the marks | Every read in a successor would pay, and a compaction would not know what is hidden. |
-| Any device ends a copy that a mark passes over, and saves its value as an orphan | Built, and taken back: [passed-over-copies.patch](passed-over-copies.patch). |
+| Any device ends a copy that a mark passes over, and saves its value as an orphan | Built, and taken back: [passed-over-copies.patch](passed-over-copies.patch), which applies to 912a1cb3. |
 
 A mark passed over a copy if it named the original or a later fact of that log, and followed no copy of that original. We guessed that a wrong verdict would lose nothing, since an orphan is never discarded unasked.
 The rule passed its model check, but the real programs broke it in three ways:

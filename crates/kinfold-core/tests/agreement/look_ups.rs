@@ -27,6 +27,8 @@ enum Rule {
     ExcusesSpares,
     /// A look-up forgets where an earlier one has found the home.
     ForgetsHome,
+    /// It takes a relay for the home that denied the identity then.
+    KeepsDeniers,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq, Eq)]
@@ -40,6 +42,8 @@ struct State {
     member_has_removal: bool,
     /// The server has a state from a look-up at the home.
     has_met_home: bool,
+    /// That look-up asked the other relay too, which denied the identity.
+    was_denied: bool,
 }
 
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
@@ -54,7 +58,10 @@ impl Rule {
     fn is_current(self, state: &State, mailbox: u8, spares: u8, heard: u8) -> bool {
         let is_level = state.holders & heard == 0 || state.holders & mailbox != 0;
         let is_excused = self == Self::ExcusesSpares && state.down & mailbox == 0;
-        let may_be_home = mailbox == HOME || !state.has_met_home || self == Self::ForgetsHome;
+        let may_be_home = mailbox == HOME
+            || !state.has_met_home
+            || self == Self::ForgetsHome
+            || (self == Self::KeepsDeniers && state.was_denied);
         (may_be_home && heard & mailbox & !state.lost != 0)
             && is_level
             && (spares & !heard == 0 || is_excused)
@@ -66,11 +73,14 @@ impl Model for Rule {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        Vec::from([false, true].map(|has_met_home| State {
-            lost: OTHER,
-            has_met_home,
-            ..State::default()
-        }))
+        Vec::from([(false, false), (true, false), (true, true)].map(
+            |(has_met_home, was_denied)| State {
+                lost: OTHER,
+                has_met_home,
+                was_denied,
+                ..State::default()
+            },
+        ))
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
@@ -123,7 +133,7 @@ fn no_look_up_vouches_for_a_removed_key() {
 
 #[test]
 fn each_part_of_the_rule_is_needed() {
-    [Rule::FillsAny, Rule::ExcusesSpares, Rule::ForgetsHome]
+    [Rule::FillsAny, Rule::ExcusesSpares, Rule::ForgetsHome, Rule::KeepsDeniers]
         .into_iter()
         .for_each(|rule| refute(rule, HAS_REMOVAL));
 }

@@ -399,6 +399,27 @@ fn known_issue_a_copy_of_a_dropped_save_is_ended_though_its_replacer_has_abandon
     copy_late(true, true, true);
 }
 
+#[test]
+#[should_panic(expected = "a deleted value is back")]
+fn known_issue_a_copy_made_with_no_mark_is_ended_though_its_replacer_has_abandoned_the_former() {
+    let mut world = World::new(0);
+    world.put(OWNER, "secret", b"old");
+    world.run();
+    world.only(&[]);
+    delete(&mut world, OWNER, "secret");
+    succeed(&mut world);
+    found(&mut world);
+    // The mark is in the bulk lane.
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    wake(&mut world, &[OWNER, SECOND]);
+    world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+    assert_eq!(world.call(SECOND, |node| node.succeed(true)).unwrap().copied, 1);
+    wake(&mut world, &[SECOND, OWNER, SECOND]);
+    for phone in [OWNER, SECOND] {
+        assert!(world.settled(phone, "secret").is_empty(), "a deleted value is back");
+    }
+}
+
 /// A stale device copies two values, after a fresh one that has replaced them has made its pass.
 fn copy_late(has_mark: bool, is_compacted: bool, abandons: bool) {
     let mut world = World::new(0);
