@@ -17,8 +17,9 @@ struct Storm {
     other: JournalId,
     /// The phones that get wiped.
     frail: &'static [usize],
-    /// Those that were wiped since the last calm.
+    /// The phones and relays that were wiped since the last calm, and the facts that those phones held.
     wiped: Vec<usize>,
+    wiped_facts: BTreeSet<FactId>,
     /// The facts that a guardian held when it was wiped.
     vouched: BTreeSet<FactId>,
 }
@@ -39,12 +40,13 @@ impl Storm {
         }
         world.weather.disorder = Some(Rng::new(rng.bytes()));
         let frail = pick(&mut rng, &[&[SECOND][..], &[5, 6]]);
-        Self { world, rng, other, frail, wiped: Vec::new(), vouched: BTreeSet::new() }
+        let (wiped, wiped_facts, vouched) = Default::default();
+        Self { world, rng, other, frail, wiped, wiped_facts, vouched }
     }
 
     /// A save, a rotation or a fault, and then some frames.
     fn strike(&mut self) {
-        let Self { world, rng, frail, wiped, vouched, .. } = self;
+        let Self { world, rng, frail, wiped, wiped_facts, vouched, .. } = self;
         let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
         match rng.below(15) {
             0..4 => {
@@ -55,10 +57,12 @@ impl Storm {
             5..7 => {
                 for node in [pick(rng, frail)].into_iter().chain(PHONES..world.peers.len()) {
                     if rng.below(3) > 0 {
-                        wiped.extend((node < PHONES).then_some(node));
-                        if GUARDIANS.contains(&node) {
+                        wiped.push(node);
+                        if node < PHONES {
                             let store = world.peers[node].disk.snapshot().to_disk().store();
-                            vouched.extend(tap::stored(store, world.journal, 0).unwrap().0);
+                            let facts = tap::stored(store, world.journal, 0).unwrap().0;
+                            vouched.extend(facts.iter().filter(|_| GUARDIANS.contains(&node)));
+                            wiped_facts.extend(facts);
                         }
                         world.peers[node].disk.wipe();
                         world.restart(node);
@@ -116,11 +120,17 @@ impl Storm {
                 assert_eq!(world.call(phone, holds), expected, "seed {seed}, phone {phone}");
             }
         }
-        // A phone may have named facts and then been wiped. Its peer cannot know that they are gone.
-        let wiped = Vec::from_iter(self.wiped.drain(..).map(|phone| world.peers[phone].key));
+        // A node may have named facts and then been wiped. Its peer cannot know that they are gone.
+        let held = BTreeSet::from_iter(world.fact_ids(OWNER));
+        let has_lost_facts = !std::mem::take(&mut self.wiped_facts).is_subset(&held);
+        let wiped = Vec::from_iter(self.wiped.drain(..).map(|node| (node, world.peers[node].key)));
         let is_excused = |it: &Shortfall| {
-            it.cause == Cause::Unreachable
-                && it.peer.as_ref().is_some_and(|it| wiped.contains(&it.key))
+            let peer = it.peer.as_ref().map(|peer| peer.key);
+            wiped.iter().filter(|(_, key)| Some(*key) == peer).any(|(node, _)| match it.cause {
+                Cause::Unreachable => *node < PHONES,
+                Cause::Missing => has_lost_facts,
+                _ => false,
+            })
         };
         for phone in ROSTER.into_iter().chain([OTHER_OWNER]).filter(|it| Some(*it) != failed) {
             let Outcome { is_over, shortfalls } = world.call(phone, |it| Ok(it.outcome())).unwrap();
