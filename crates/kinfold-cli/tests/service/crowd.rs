@@ -46,6 +46,27 @@ struct Record {
     history: Vec<(f64, Event)>,
     /// When each line got its last answer.
     answered: BTreeMap<Line, f64>,
+    /// Saves that lacked keys, and have yet to be played again.
+    to_repeat: Vec<Line>,
+    /// The line that each repeat stands for. That has no answer until the repeat has one.
+    repeats: BTreeMap<Line, Line>,
+}
+
+impl Record {
+    /// Whether this is a save on a device that may have got facts before the key of a rotation (R5).
+    fn lacked_keys(&self, line: Line, why: &str) -> bool {
+        let Action::Call { identity, call: Call::Put { .. } | Call::Delete { .. }, .. } =
+            &self.script.step(line).unwrap().action
+        else {
+            return false;
+        };
+        let rotates = |step: &Step| match &step.action {
+            Action::Call { identity: of, call: Call::Rotate, .. } => of == identity,
+            _ => false,
+        };
+        why == Busy::Keys.to_string()
+            && self.script.steps.iter().take_while(|it| it.line < line).any(rotates)
+    }
 }
 
 impl Crowd {
@@ -136,8 +157,6 @@ impl Crowd {
         let Self { player, stage, done, _runtime } = self;
         player.stop();
         stage.await_answers("every save", |_| true);
-        let repeated = stage.repeat_saves_that_lacked_keys();
-        stage.await_answers("the repeated saves", |_| true);
         for identity in 0..IDENTITIES {
             (0..MEMBERS).for_each(|member| _ = stage.play(identity, member, Call::Read));
         }
@@ -146,7 +165,8 @@ impl Crowd {
         phones.values().for_each(|phone| phone.send(Order::Stop));
         await_done(&done, phones.len());
 
-        let Record { mut script, history, .. } = std::mem::take(&mut *stage.record.lock().unwrap());
+        let Record { mut script, history, repeats, .. } =
+            std::mem::take(&mut *stage.record.lock().unwrap());
         script.steps.push(Step { line: Line::MAX, at: stage.now(), action: Action::End });
         let (script_path, history_path) = (dir.join("script.jsonl"), dir.join("history.jsonl"));
         script.write(File::create(&script_path).unwrap()).unwrap();
@@ -155,7 +175,8 @@ impl Crowd {
             if let Event::Refused { line, why } | Event::Busy { line, why } = &event {
                 let step = script.step(*line).unwrap();
                 let is_read = matches!(step.action, Action::Call { call: Call::Read, .. });
-                assert!(is_read || repeated.contains(line), "{step:?} was not taken: {why}");
+                let was_repeated = repeats.values().any(|first| first == line);
+                assert!(is_read || was_repeated, "{step:?} was not taken: {why}");
             }
             writer.write(t, event).unwrap();
         }
@@ -175,6 +196,7 @@ impl Stage {
 
     /// Plays a random step. The first identities and keys are far busier than the last.
     fn improvise(&self, dice: &mut fastrand::Rng) {
+        self.repeat_saves();
         let mut uneven = |count: usize| (dice.f64().powi(3) * count as f64) as usize;
         let (identity, key) = (uneven(IDENTITIES), format!("notes/{}", uneven(50)));
         let (members, call) = match dice.u8(..200) {
@@ -188,62 +210,54 @@ impl Stage {
     }
 
     fn play(&self, identity: usize, member: usize, call: Call) -> Line {
-        let Script { phones, identities, steps } = &mut self.record.lock().unwrap().script;
+        let script = &mut self.record.lock().unwrap().script;
+        let identity = &script.identities[identity];
+        let phone = identity.members().nth(member).unwrap().clone();
+        let action = Action::Call { identity: identity.name.clone(), phone, call };
+        self.act(script, action)
+    }
+
+    /// Plays each save that lacked keys again, as an app would.
+    fn repeat_saves(&self) {
+        let Record { script, to_repeat, repeats, .. } = &mut *self.record.lock().unwrap();
+        for line in to_repeat.drain(..) {
+            let action = script.step(line).unwrap().action.clone();
+            repeats.insert(self.act(script, action), line);
+        }
+    }
+
+    fn act(&self, Script { phones, identities, steps }: &mut Script, action: Action) -> Line {
         let line = (phones.len() + identities.len() + steps.len() + 1) as Line;
-        let phone = identities[identity].members().nth(member).unwrap().clone();
-        let (handset, identity) = (self.phone(&phone), identities[identity].name.clone());
-        let step = Step { line, at: self.now(), action: Action::Call { identity, phone, call } };
+        let Action::Call { phone, .. } = &action else { unreachable!() };
+        let handset = self.phone(phone);
+        let step = Step { line, at: self.now(), action };
         steps.push(step.clone());
         handset.send(Order::Step(step));
         line
     }
 
-    /// A device that missed a rotation can get facts before their key, and is `busy` until that comes.
-    /// Plays each save that met this once more, as an app would, and returns their first lines.
-    fn repeat_saves_that_lacked_keys(&self) -> Vec<Line> {
-        let mut saves = BTreeMap::new();
-        let record = self.record.lock().unwrap();
-        let Record { script, history, .. } = &*record;
-        for (_, event) in history {
-            let Event::Busy { line, why } = event else { continue };
-            let step = script.step(*line).unwrap();
-            if let Action::Call { identity, phone, call } = &step.action
-                && matches!(call, Call::Put { .. } | Call::Delete { .. })
-                && *why == Busy::Keys.to_string()
-            {
-                let rotates = |it: &Step| match &it.action {
-                    Action::Call { identity: of, call: Call::Rotate, .. } => of == identity,
-                    _ => false,
-                };
-                let mut earlier = script.steps.iter().take_while(|it| it.line < *line);
-                assert!(earlier.any(rotates), "{step:?} lacked keys with no rotation");
-                let index = script.identities.iter().position(|it| it.name == *identity).unwrap();
-                let member = script.identities[index].members().position(|it| it == phone).unwrap();
-                saves.insert(*line, (index, member, call.clone()));
-            }
-        }
-        drop(record);
-        for (identity, member, call) in saves.values() {
-            self.play(*identity, *member, call.clone());
-        }
-        saves.into_keys().collect()
-    }
-
     fn note(&self, event: Event) {
         let mut record = self.record.lock().unwrap();
-        if let Event::Acked { line }
+        if let Event::Busy { line, why } = &event
+            && record.lacked_keys(*line, why)
+        {
+            record.to_repeat.push(*line);
+        } else if let Event::Acked { line }
         | Event::Done { line }
         | Event::View { line, .. }
         | Event::Refused { line, .. }
         | Event::Busy { line, .. } = event
         {
-            record.answered.insert(line, self.now());
+            let Record { answered, repeats, .. } = &mut *record;
+            let lines = std::iter::successors(Some(line), |it| repeats.get(it).copied());
+            answered.extend(lines.map(|line| (line, self.now())));
         }
         record.history.push((self.now(), event));
     }
 
     fn await_answers(&self, what: &str, is_awaited: impl Fn(&Step) -> bool) {
         until(what, || {
+            self.repeat_saves();
             let Record { script, answered, .. } = &*self.record.lock().unwrap();
             let mut awaited = script.steps.iter().filter(|step| is_awaited(step));
             awaited.all(|step| answered.contains_key(&step.line)).then_some(())

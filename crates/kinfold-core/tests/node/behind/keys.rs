@@ -43,10 +43,7 @@ fn a_folder_that_counts_keys_which_it_never_stored_makes_them_again() {
     assert_eq!(world.settled(SECOND, "note"), [b"hello"]);
 }
 
-#[test]
-#[should_panic = "facts came before their keys"]
-fn known_issue_a_device_that_missed_rotations_can_save_throughout_its_next_wake() {
-    let mut world = World::new(1);
+fn miss_three_rotations(world: &mut World) {
     world.set_online(SECOND, false);
     for epoch in 0..3 {
         world.propose(OWNER, Operation::Rotate);
@@ -54,6 +51,13 @@ fn known_issue_a_device_that_missed_rotations_can_save_throughout_its_next_wake(
         world.put(OWNER, &format!("note {epoch}"), b"text");
         world.run();
     }
+}
+
+#[test]
+#[should_panic = "facts came before their keys"]
+fn known_issue_a_device_that_missed_rotations_can_save_throughout_its_next_wake() {
+    let mut world = World::new(1);
+    miss_three_rotations(&mut world);
     world.set_online(SECOND, true);
     while world.settled(SECOND, "note 0").is_empty() {
         world.run_frames(1);
@@ -67,13 +71,7 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     world.put(OWNER, "pin", b"1234");
     world.run();
     assert_eq!(world.settled(SECOND, "pin"), [b"1234"]);
-    world.set_online(SECOND, false);
-    for epoch in 0..3 {
-        world.propose(OWNER, Operation::Rotate);
-        world.run();
-        world.put(OWNER, &format!("note {epoch}"), b"text");
-        world.run();
-    }
+    miss_three_rotations(&mut world);
     world.put(OWNER, "video", &bytes(1, 3_000_000));
     world.run();
     world.set_online(SECOND, true);
