@@ -28,3 +28,5 @@ relays wiped, two recoveries won on the real programs (snapshot-of-one-in-seven-
 | 4 of 6 | 2 | Two decisions |
 
 A breadth-first search for the failure at 5 of 9 had not ended after a minute. Depth first, all four take under 2 s.
+
+The ignored search of 4 of 6 in four ballots was stopped after 3.8 CPU hours and 12 GB. It had reported no failure, and had not ended.

@@ -46,7 +46,7 @@ fn two_proposals_win_if_all_that_two_quorums_share_forget() {
 }
 
 #[test]
-#[ignore = "takes minutes"]
+#[ignore = "needs over 3 CPU hours and 12 GB"]
 fn every_state_of_4_of_6_in_four_ballots_with_a_guardian_that_forgets() {
     exhaust(forgetting(1, by_default(6), (2, 1)));
 }
