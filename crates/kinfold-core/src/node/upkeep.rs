@@ -114,7 +114,8 @@ impl Node {
 
     /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.
     fn scrub_owed(&mut self, bytes_max: u64) -> Result<bool> {
-        let owed_bytes = scale(self.pass_bytes(), self.home.unscrubbed_s(), SCRUB_PASS_S) + 1;
+        let owed_bytes =
+            scale(self.pass_bytes(), self.home.unscrubbed_s(), SCRUB_PASS_S).saturating_add(1);
         self.scrub(owed_bytes.min(bytes_max))?;
         Ok(owed_bytes > bytes_max)
     }

@@ -183,6 +183,13 @@ mod tests {
     }
 
     #[test]
+    fn the_largest_count_of_bytes_overflows_no_scrub() {
+        let totals = crate::node::home::Totals { bytes: u64::MAX, ..Default::default() };
+        let row = [&[1, 0], &crate::ids::encode(&totals)[..]].concat();
+        targets::for_each_scene(25, |_| vec![row.clone()]).iter().for_each(|it| (ROWS.run)(it));
+    }
+
+    #[test]
     fn changed_rows_cause_no_panic() {
         mutate(&ROWS, 1_000);
     }

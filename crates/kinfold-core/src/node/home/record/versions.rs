@@ -52,7 +52,7 @@ impl Record {
 
     /// From now on, a data folder with less than this `chain` of commits is behind.
     pub fn rely_on_commits(&mut self, chain: u64) {
-        self.0.chain = chain;
+        self.0.chain = self.chain.max(chain);
     }
 
     /// Leaves out the versions that a lost data folder may have used just before a crash.
@@ -92,7 +92,7 @@ mod tests {
         assert!(follows(|it| _ = it.speak(2)) && follows(|it| _ = it.speak(3)));
         assert!(follows(Record::lose_seats));
         assert!(!follows(|it| it.0.version = 0));
-        assert!(!follows(|it| it.rely_on_commits(1)));
+        assert!(follows(|it| it.rely_on_commits(1)) && !follows(|it| it.0.chain = 1));
         assert!(!follows(|it| it.0.guardian.0.vote = None));
     }
 
