@@ -197,22 +197,28 @@ pub(super) fn talk(scene: &Scene, node: &mut Node, frames: &[u8]) -> Result<()> 
     read_everything(node)
 }
 
+/// Once to a relay that requires passes, and once to an open one.
 fn talk_to_relay(
     scene: &Scene,
     disk: &MemoryDisk,
     limits: Limits,
     frames: &[u8],
 ) -> Result<Counters> {
-    let mut relay = RelayNode::open(disk.store(), limits.clone(), scene.now)?;
     let (secret, admitted) = (samples::secret(), vec![story().journal]);
     let operator = PeerKey(secret.public());
-    relay.mailboxes().require_passes(PassTerms { operator, secret, admitted });
-    relay.wake_phones(PushBudget::default(), Turns::among(operator, &[operator]));
-    replay(scene, &mut relay, frames, |_, _| {})?;
-    let counters = relay.counters();
-    relay.close()?;
-    RelayNode::open(disk.store(), limits, scene.now)?.fact_ids(story().journal)?;
-    Ok(counters)
+    let play = |disk: &MemoryDisk, terms: Option<PassTerms>| {
+        let mut relay = RelayNode::open(disk.store(), limits.clone(), scene.now)?;
+        terms.into_iter().for_each(|terms| relay.mailboxes().require_passes(terms));
+        relay.wake_phones(PushBudget::default(), Turns::among(operator, &[operator]));
+        replay(scene, &mut relay, frames, |_, _| {})?;
+        let counters = relay.counters();
+        relay.close()?;
+        RelayNode::open(disk.store(), limits.clone(), scene.now)?
+            .fact_ids(story().journal)
+            .map(|_| counters)
+    };
+    play(&disk.snapshot().to_disk(), Some(PassTerms { operator, secret, admitted }))?;
+    play(disk, None)
 }
 
 fn replay<E: Endpoint>(
