@@ -126,3 +126,34 @@ fn a_save_from_a_removed_devices_snapshot_is_not_taken_for_the_orphan_that_was_r
     world.run_for(60_000);
     assert_eq!(latest(&mut world, SECOND, "pin"), [&b"first"[..], b"second"]);
 }
+
+/// The first chunks of `hit` are lost, and another fork of their log has those positions.
+fn with_lost_chunks_in_a_fork() -> World {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let snapshot = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "other", &bytes(1, 400_000));
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.peers[OWNER].disk.restore_blocks(&snapshot);
+    world.restart(OWNER);
+    world.put(OWNER, "hit", &bytes(2, 150_000));
+    world.put(OWNER, "sound", &bytes(3, 150_000));
+    hit(&mut world, OWNER, RUNS, 0);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    world
+}
+
+#[test]
+fn a_parked_value_takes_no_chunk_from_another_fork_of_its_log() {
+    let mut world = with_lost_chunks_in_a_fork();
+    assert!(latest(&mut world, OWNER, "sound") == [bytes(3, 150_000)]);
+    assert!(latest(&mut world, OWNER, "hit").is_empty(), "it shows bytes that nobody saved");
+}
+
+#[test]
+#[should_panic = "the loss is not counted"]
+fn known_issue_a_lost_save_is_counted_though_a_fork_has_its_positions() {
+    assert!(with_lost_chunks_in_a_fork().status(OWNER).lost_facts > 0, "the loss is not counted");
+}

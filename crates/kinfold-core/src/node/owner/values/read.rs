@@ -218,7 +218,7 @@ impl Owner<'_> {
                     Some(place) => {
                         self.plaintext(journal, journal.below(place, seq).ok_or_else(gone)?)?
                     }
-                    None => self.parked_chunk(journal, save.log, seq)?,
+                    None => self.parked_chunk(journal, (*save, &spans), seq)?,
                 };
                 chunk.map(Some).ok_or_else(gone)
             }

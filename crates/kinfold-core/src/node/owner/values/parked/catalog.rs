@@ -8,7 +8,6 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::descent::Descent;
-use super::is_whole;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Segment, Spans};
 use crate::node::home::stretches::{Imprint, Sitting, Stretch};
@@ -215,13 +214,14 @@ impl Owner<'_> {
                 let write =
                     Mutation::checked(&plain).filter(|it| !it.context.starts_with(RESERVED));
                 let Some(write) = write else { continue };
-                if !is_whole(journal, catalog, run.log, &write) {
+                let save = Head { log: run.log, seq, fact };
+                if !self.has_all_chunks(journal, catalog, (save, &write))? {
                     catalog.retry = Some(catalog.progress(journal));
                     continue;
                 }
                 let follows = named.iter().map(|(log, seq)| (*log, *seq)).rev().take(DISMISSED_MAX);
                 let parked = ParkedWrite {
-                    save: Head { log: run.log, seq, fact },
+                    save,
                     bytes: write.value.bytes(),
                     saved_s: write.saved_s,
                     follows: follows.collect(),

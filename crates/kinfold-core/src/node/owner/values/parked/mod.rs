@@ -5,13 +5,13 @@
 //! [orphans] once it knows that no quorum had them.
 
 mod catalog;
+mod chunks;
 mod descent;
 mod orphans;
 mod parts;
 
 use self::catalog::Catalog;
 pub(in crate::node) use self::catalog::ParkedWrite;
-use super::body::{Mutation, Value};
 use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::rows::RowKey;
@@ -24,6 +24,8 @@ pub(in crate::node::owner) struct ParkedCache {
     is_empty: bool,
     /// The run that was read last.
     last: Option<Segment>,
+    /// That of the value that was read last.
+    trail: chunks::Trail,
 }
 
 impl Owner<'_> {
@@ -33,22 +35,7 @@ impl Owner<'_> {
         journal: &Journal,
         save: &Head,
     ) -> Result<Option<Vec<u8>>> {
-        self.open_parked(journal, save.log, save.seq, Some(save))
-    }
-
-    /// The chunk at a position of a log that is parked from some point on.
-    pub(in crate::node::owner) fn parked_chunk(
-        &mut self,
-        journal: &Journal,
-        log: LogId,
-        seq: u64,
-    ) -> Result<Option<Vec<u8>>> {
-        if let Some(chunk) = self.open_parked(journal, log, seq, None)? {
-            return Ok(Some(chunk));
-        }
-        let mut tips = journal.branches().filter(|(_, it)| it.tip.log == log);
-        let place = tips.find_map(|(tip, _)| journal.below(tip, seq));
-        place.map_or(Ok(None), |place| self.plaintext(journal, place))
+        self.open_parked(journal, save, save.seq)
     }
 
     /// A parked put as an app sees it.
@@ -100,39 +87,37 @@ impl Owner<'_> {
         Ok(Some(self.author(journal, log.seat)?.0 == phone))
     }
 
-    /// Opens the parked fact at a position of `log`. With `save`, only if it is that one.
-    fn open_parked(
-        &mut self,
-        journal: &Journal,
-        log: LogId,
-        seq: u64,
-        save: Option<&Head>,
-    ) -> Result<Option<Vec<u8>>> {
-        let has_it = |Segment { run, index }: &Segment| {
-            let fact = seq.checked_sub(run.first).and_then(|at| index.ids.get(at as usize));
-            run.log == log && fact.is_some_and(|fact| save.is_none_or(|save| save.fact == *fact))
-        };
-        let mut found = self.reader(journal).parked.last.take().filter(has_it);
+    /// Opens the fact at `seq` of the parked run that has `head`.
+    fn open_parked(&mut self, journal: &Journal, head: &Head, seq: u64) -> Result<Option<Vec<u8>>> {
+        let mut found = self.reader(journal).parked.last.take().filter(|it| has(it, head));
         if found.is_none()
-            && let Some(Catalog { branches, .. }) = self.catalog(journal)?
+            && let Some(catalog) = self.catalog(journal)?
         {
-            for branch in branches.iter().filter(|it| it.log == log && it.facts.has(seq)) {
-                let start = RowKey::from(&branch.start[..]);
-                let row = self.home.rows.scan(&start.clone().number(seq), &start.end(), 1)?.pop();
-                found = found.or(row.map(|(_, segment)| segment).filter(has_it));
-            }
+            found = self.parked_run(&catalog, head)?;
         }
         let Some(segment) = found else { return Ok(None) };
-        let body = segment.run.bodies.get((seq - segment.run.first) as usize);
-        let plain = body.map(|body| self.open_body(journal, log, seq, body)).transpose()?.flatten();
+        let at = seq.checked_sub(segment.run.first);
+        let body = at.and_then(|at| segment.run.bodies.get(at as usize));
+        let plain = body.map(|body| self.open_body(journal, head.log, seq, body)).transpose()?;
         self.reader(journal).parked.last = Some(segment);
-        Ok(plain)
+        Ok(plain.flatten())
+    }
+
+    fn parked_run(&mut self, catalog: &Catalog, head: &Head) -> Result<Option<Segment>> {
+        for branch in
+            catalog.branches.iter().filter(|it| it.log == head.log && it.facts.has(head.seq))
+        {
+            let start = RowKey::from(&branch.start[..]);
+            let row = self.home.rows.scan(&start.clone().number(head.seq), &start.end(), 1)?.pop();
+            if let Some((_, segment)) = row.filter(|(_, segment)| has(segment, head)) {
+                return Ok(Some(segment));
+            }
+        }
+        Ok(None)
     }
 }
 
-/// Whether each chunk of a parked `write` in `log` is held or parked.
-fn is_whole(journal: &Journal, catalog: &Catalog, log: LogId, write: &Mutation<'_>) -> bool {
-    let Value::Chunks { spans, .. } = &write.value else { return true };
-    let (held, parked) = (journal.highest(log), catalog.positions(log));
-    spans.iter().flat_map(|span| span.first..span.end()).all(|seq| seq <= held || parked.has(seq))
+fn has(Segment { run, index }: &Segment, head: &Head) -> bool {
+    let fact = head.seq.checked_sub(run.first).and_then(|at| index.ids.get(at as usize));
+    run.log == head.log && fact == Some(&head.fact)
 }

@@ -10,7 +10,6 @@
 use std::cmp::Reverse;
 
 use super::catalog::{Catalog, ParkedWrite};
-use super::is_whole;
 use crate::journal::{Journal, Place, Spans};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Dismissed, Mutation};
@@ -171,7 +170,7 @@ impl Owner<'_> {
         let Some(catalog) = self.own_catalog(journal)? else { return Ok(None) };
         let plain = self.parked_plaintext(journal, save)?.unwrap_or_default();
         match Mutation::checked(&plain) {
-            Some(write) if is_whole(journal, &catalog, save.log, &write) => {
+            Some(write) if self.has_all_chunks(journal, &catalog, (*save, &write))? => {
                 let state = self.parked_state(journal, save.log)?;
                 Ok(state
                     .map(|state| if catalog.is_cleared() { SaveState::Orphaned } else { state }))
