@@ -81,7 +81,13 @@ The trials of each change by itself also had nine relays. They overloaded their 
 
 ## Why it is as safe
 
-A head could always be read before a second site had it: after a cancelled wait, or a restart. No rule trusts a read, or a commit's result. Now that state is usual, and the primary itself may lose the head in a crash, which begins a new term as a failover does.
+A head could always be read before a second site had it: after a cancelled wait, or a restart. No rule trusts a read, or a commit's result. Now that state is usual, and the primary itself may lose the head in a crash.
+
+**The first version got that wrong.** We assumed that a crash begins a new term, as a failover does. But a term was the start time of PostgreSQL's main process, which outlives the crash of any other.
+A later barrier then vouched for a head that the crash had dropped, and a guardian was given a fact that no site had. The model had the same assumption, so only a trial on real databases showed it.
+
+A term now also belongs to one link, which has one session for its commits. That session was open before any read of the link, and every crash, restart or failover ends it. So if it passes a barrier, nothing that the link has read was dropped.
+`no_barrier_vouches_for_a_read_from_before_the_primary_restarted_itself` fails without that. The other ways to trust a head need no term: a commit finds its random tag, or reads it just before its own barrier.
 
 The log is in order. A standby that has flushed the barrier therefore has the swaps, and every head that was read before it. It may lack later ones, which is new.
 The model in `tests/agreement/swaps.rs` now gives the second site no more than that, and fails if a lost swap's head is read after the barrier.

@@ -37,6 +37,8 @@ pub struct CellLine {
 
 /// The connections to one primary, until a write or the watch fails.
 pub struct Link {
+    /// Random for each link.
+    tag: u64,
     writer: tokio::sync::Mutex<Option<Primary>>,
     pub readers: Readers,
     failure: OnceLock<Error>,
@@ -59,7 +61,7 @@ impl CellLine {
         let link = self.link()?;
         let read = link.unless_failed(link.readers.primary.read(&self.copies, sql, values));
         match self.in_time(read).await?? {
-            (rows, Some(term)) => Ok((rows, term)),
+            (rows, Some(term)) => Ok((rows, link.term(term))),
             (_, None) => Err(link.fail(Error::Io("its primary has become a standby".into()))),
         }
     }
@@ -106,7 +108,7 @@ impl CellLine {
             let barrier: Query = ("select from barrier_1($1)", &[&self.writer]);
             let rows = primary.write((sql, &values), read.unwrap_or(barrier)).await?;
             self.confirmed.store(number, SeqCst);
-            Ok((rows, primary.term))
+            Ok((rows, link.term(primary.term)))
         })
         .await
     }
@@ -138,13 +140,20 @@ impl CellLine {
 }
 
 impl Link {
-    pub fn new(primary: Primary, readers: Readers) -> Self {
+    pub fn new(primary: Primary, readers: Readers, tag: u64) -> Self {
         Self {
+            tag,
             readers,
             writer: Some(primary).into(),
             failure: OnceLock::new(),
             failed: CancellationToken::new(),
         }
+    }
+
+    /// The term of a read or a commit on this link. A `server` keeps its own when it recovers from the crash of one of its
+    /// processes, though it drops the heads that it had yet to flush. But that ends the writer's session, and so the link.
+    fn term(&self, server: Term) -> Term {
+        Term(server.0 ^ self.tag)
     }
 
     /// Ends it and all that waits for it, and returns the first reason.

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::cell::{CellLine, EMPTY_COMMIT, Link};
 use super::partitions::{Claim, PARTITIONS};
-use super::postgres::Shared;
+use super::postgres::{Shared, random};
 use super::primary::Primary;
 use super::readers::Readers;
 use super::session::{Session, column};
@@ -94,7 +94,7 @@ impl Watch<'_> {
         let nearest = cell.copies.all.iter().position(|copy| copy.site == self.store.site);
         cell.standbys.store(primary.standbys(), Relaxed);
         let readers = Readers::new(cell.copies.all.len(), primary.index, nearest);
-        let link = Arc::new(Link::new(primary, readers));
+        let link = Arc::new(Link::new(primary, readers, random()?));
         cell.write(&link, EMPTY_COMMIT, &[], 0, None).await?;
         listening.script(LISTEN).await?;
         self.look(&mut listening, false).await?;

@@ -107,3 +107,19 @@ fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewe
     }
     assert!(!current.swap().unwrap() && !current.put(b"third", b"").unwrap());
 }
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn no_barrier_vouches_for_a_read_from_before_the_primary_restarted_itself() {
+    let rig = start_cells(1);
+    let store = connect(&rig, 0);
+    let read = until("a barrier that vouches for a read", || {
+        let read = Mailbox::open(&store, journal(0)).ok()?.opened.term;
+        (store.commit(0, Vec::new()).ok()?.term == read).then_some(read)
+    });
+    // PostgreSQL then drops what it has not flushed, and recovers under the same main process.
+    let crash = "do $$ begin execute format('copy (select) to program ''kill -9 %s''', pg_backend_pid()); end $$";
+    assert!(rig.sql(0, crash).is_err());
+    until("the relay to notice", || store.commit(0, Vec::new()).err());
+    assert_ne!(until("a commit", || store.commit(0, Vec::new()).ok()).term, read);
+}
