@@ -1,7 +1,7 @@
 # A save on a service
 
 **Result:** with members online on several relays, a save's median wait over its floor fell from 200 to 85 ms on one machine. **Both targets are missed.** In a load of 20 s, 98% of saves are on time, and not 99%.
-A save costs the servers 1.7 times what it costs two relays of 0.7.0, down from 2.0, and not the same. [figures.md](../docs/figures.md#all-servers-together) has those runs.
+A save costs the servers 1.7 times what it costs two relays of 0.7.0, down from 2.0, and not the same. [figures.md](../docs/figures.md#all-servers-together) has the latest runs.
 [a-commits-waits.md](a-commits-waits.md) has what came next.
 
 ## Why saves were late
@@ -50,6 +50,13 @@ The second table is `cargo bench --bench relay -- saves`, at 1,389 a second, whe
 A head has four at most, and its base is written again only with a new leaf. A save folds the tail at 2,500 bytes and a receipt at 3,750, so a returning guardian seldom folds one. A head is no smaller than before.
 
 In `together.toml` the primary sends 24 to 27 KB a save, of which 11 are its log. It sent 144 KB on real machines before bases stayed at home. A backlog of 15 facts a batch writes 1.5 times its bytes of log, with slabs or without.
+
+All changes together, in turns with 8414cf58, on `together.toml`. In the last run of the new code, the machine's host withheld 573 s of CPU.
+
+| | On time in a load of 30 s, % | In one of 20 s | Its median over the floor, ms | Its servers' CPU ms a save |
+| --- | --- | --- | --- | --- |
+| 8414cf58 | 97.7, 98.0, 97.6 | 95.1, 94.8, 94.6 | 210, 200, 200 | 8.3, 7.7, 8.4 |
+| After | 99.1, 98.9, 97.3 | 98.2, 98.2, 80.7 | 83, 84, 980 | 7.9, 8.3, 8.0 |
 
 ## What it costs
 

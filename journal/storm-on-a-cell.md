@@ -48,7 +48,7 @@ The third row's four changes were not measured apart.
 - **The second try.** A phone keeps its rank, so a slight overload kept the same few out until it ended. That serves separate relays, which must agree, but a phone needs only one relay of a service.
   In a long overload, most of those who are served will have been refused once. That was not measured.
 
-The benchmark's CPU fell from 34 to 42 ms to [25 to 29](../docs/figures.md#all-servers-together). Most of the databases' part of that is the slabs: a receipt used to overflow a tail that an upload had filled, and so rewrote 16 KB.
+The benchmark's CPU fell from 34 to 42 ms to 25 to 29. Most of the databases' part of that is the slabs: a receipt used to overflow a tail that an upload had filled, and so rewrote 16 KB.
 A guardian logs 24 KB where it logged 260.
 
 ## What failed
