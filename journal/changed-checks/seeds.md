@@ -20,9 +20,9 @@ A later reading found five of the checks above looser than at 0a34df1c. They now
 
 | Check | What got through | What it now demands |
 | --- | --- | --- |
-| The deal of `consent` | Any refusal, if some open guardian change won at any time. | A guardian change that was open before the call is the first to win after the device's epoch at the call. The device's chain shows that, and the refusal names that proposal. |
+| The deal of `consent` | Any refusal, if some open guardian change won at any time. | Another device's guardian change, open before the call, is the first to win after the device's epoch at the call. The device's chain shows that, and the refusal names that proposal. |
 | The story of `consent` | It started again after any recovery. | The request was queued behind another of its phone's before the deal. The deal has won, and the story's device is removed. |
-| The calm's weeks (`weeks.rs`) | Any queued operation got a week if any guardian had failed. A proposed one got a week for another device's deal. | The operation itself is a deal, and keeps a failed guardian in a seat that is not revoked. It gets each week once. At most two pass unless such a deal ends. |
+| The calm's weeks (`weeks.rs`) | Any queued operation got a week if any guardian had failed. A proposed one got a week for another device's deal. | The operation itself is a deal, and keeps a failed guardian in a seat that is not revoked. It gets each week once. At most two pass unless such a deal ends, so any number can pass while deals keep ending. |
 | A base that is taken back | `Full` from any peer, and the guardians of any past roster. | `Full` comes from a peer with the small quota, or a relay with a small store. The roster is that of the device's own epoch. |
 | An orphan that stays on its phone (`wakes`) | The journal's weight alone showed that it did not fit. | A peer with the small quota has also said `Full` while the device held that orphan. |
 
@@ -30,9 +30,9 @@ A later reading found five of the checks above looser than at 0a34df1c. They now
 
 | Still passes | The rule that orders it | Seed |
 | --- | --- | --- |
-| A deal loses to an earlier guardian change. | Promise 3: one commit for each prior state. | `consent --service` 28 showed it before aeb45abe, and no longer does. |
+| A deal loses to another device's guardian change. | [Agreement](../../docs/protocol/agreement.md): such a change refuses it. | `consent --service` 28 showed it before aeb45abe, and no longer does. |
 | A queued recovery removes the story's device. | Promise 4: a quorum had approved it. | `consent --service` 12000044 |
-| A third week, after a deal has ended. | R10 gives each deal its own two. | `edits` 8200063 showed it before f7a97504, and no longer does. |
+| Any number of weeks, while a deal ends at least every two. | R10 gives each deal its own two. | `edits` 8200063 showed it before f7a97504, and no longer does. |
 | A base is taken back because a small relay is full, with no small quota. | R16: "when a peer says that it has no room". | `moves` 8100293, whose relay has 64 KiB. |
 | Orphans count toward the weight of a full journal. | R16. The check of 0.7.0 counted them too, until `status` came to leave them out. | `edits` 8200141 |
 

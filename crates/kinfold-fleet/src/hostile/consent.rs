@@ -116,14 +116,12 @@ fn queued_recoveries(trial: &Trial<'_>) -> Vec<Line> {
 
 /// Deals to the same guardians, whose yeses let all present devices count.
 ///
-/// Only a guardian change that was called earlier may beat it (R12). That must be the first to have
-/// won since, and the refusal must name it.
+/// Only another device's guardian change may beat it (docs/protocol/agreement.md). That must have been
+/// called earlier and be the first to have won since, and the refusal must name it.
 fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
-    let rivals = trial
-        .ledger
-        .0
-        .iter()
-        .filter(|(_, it)| it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. }));
+    let rivals = trial.ledger.0.iter().filter(|(_, it)| {
+        it.phone != lead && it.outcome.is_none() && matches!(it.call, Call::SetGuardians { .. })
+    });
     let rivals = Vec::from_iter(rivals.map(|(line, _)| *line));
     loop {
         let guardians = trial.plan.names_of(&calm::guardians(trial));
