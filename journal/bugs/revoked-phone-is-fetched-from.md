@@ -1,9 +1,9 @@
 # Members fetched from a revoked phone what they would not take
 
-Lead L14, from the tester of the cluster under load (a model): with no relay and revoked guardians online, members received 85 KB/s in wakes that did not end.
+Suspected after a run under load: with no relay and revoked guardians online, members received 85 KB/s in wakes that did not end.
 
 **How it showed.** Only in memory: a revoked guardian that held a fact which a member lacked made that member's every wake end with `Missing`. The endless wakes
-had another cause, which direct-sync-never-ends shows and which was cured before. The lead's load run (seed 203 with `listen`) showed no such wake in two runs
+had another cause, which direct-sync-never-ends shows and which was cured before. That load run (seed 203 with `listen`) showed no such wake in two runs
 of the new code, nor in one of 0.6.0, so its 85 KB/s were not seen again.
 
 **Cause.** A member asked such a phone for everything. It refused the facts that came, counted them as lacking, and asked for them again.
