@@ -138,14 +138,21 @@ Fifteen relays on 20 cells of full size, as the guide has for 20 million people,
 
 ### An hour without a site
 
-Both runs of `hour-outage.toml` shared a machine whose load average reached 270. Neither history had a violation.
+The first two runs of `hour-outage.toml` shared a machine whose load average reached 270, and the last two one where it reached 150. No history had a violation.
 
-| | On time | Late for a contact of under 0.5 s | Other late saves |
-| --- | --- | --- | --- |
-| Killed: seed 21, on 8414cf58 | 98.0% | 77 | 82 in the first two minutes, which hold the failover, and 10 with a lost phone |
-| Cut off: seed 22, on 0fbced39 | 99.5% | 18 | 15 |
+| | Notes on time | Late for a wake in the failover | For a contact of under 0.5 s | Other late saves |
+| --- | --- | --- | --- | --- |
+| Killed: seed 21, on 8414cf58 | 98.0% | 87 | 72 | 10 |
+| Cut off: seed 22, on 0fbced39 | 99.5% | 15 | 18 | 0 |
+| Killed: seed 21, on 6b91f0fe | 98.1% | 82 | 63 | 16 |
+| Cut off: seed 22, on 6b91f0fe | 98.9% | 16 | 40 | 13 |
+
+**The hour itself costs almost nothing, and its first 25 s up to 1%.** A wake of 10 s that falls within the failover is lost, and Patroni allows no shorter lease. In seed 21, one such wake held 49 notes.
+The checker also counts a contact of a few milliseconds as enough for a save. Most of the other late saves of the last two runs fell in the same two stretches of both, which points at the machine.
+We found nothing to change.
 
 The script packs 15 days into the hour, so most rosters change and only a seventh of the saves count. A few busy people then decide the share.
+In seed 21 a fifth of all saves are never acknowledged. The nine people with the most of those had each lost three guardians or more.
 
 ### Runs that went wrong
 
