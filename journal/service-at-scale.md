@@ -198,3 +198,10 @@ and the standby stayed within 5 MB on quiet machines. We left it at 2,000. The p
 
 A commit waits for the faster standby. In round 3, one standby of the first cell received a flat 70 MB/s, and the other 120 to 200. In round 4, both received a flat 60 to 75 MB/s, even while the primary was idle.
 So the links were the limit. Side by side on one machine, the builds of those two rounds uploaded the same backlog in 36 and 40 s.
+
+## The release candidate
+
+The way in which relays commit has changed since round 4, so its three questions are open again. There are two more:
+
+1. Are 99% of saves on time with the wakes of 300 s that phones have in life?
+2. Do 12 relays still halve what four cells carry, if each relay has a machine and a tunnel of its own?
