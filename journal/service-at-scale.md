@@ -1,8 +1,8 @@
 # The service at scale
 
-**One cell carries the peak of 2 million people and half their storm, and two cells carry all of it. Saves go on 21 to 27 s after a site is lost.
-Four cells carry 3.5 times the load of one, but only with as few relays.** The share of saves on time misses 99%.
-[figures.md](../docs/figures.md#many-machines) has the last figures. The first trials come first here, and then [four more rounds](#four-more-rounds).
+**One cell carries the peak of 2 million people and half their storm, and two cells just carry all of it. Saves go on 22 to 28 s after a site is lost.
+Four cells carry 2.3 times the load of one, and less with more relays.**
+[figures.md](../docs/figures.md#many-machines) has the last figures. The first trials come first here, then [four more rounds](#four-more-rounds), and last [the release candidate](#the-release-candidate).
 
 ## One machine
 
@@ -205,3 +205,30 @@ The way in which relays commit has changed since round 4, so its three questions
 
 1. Are 99% of saves on time with the wakes of 300 s that phones have in life?
 2. Do 12 relays still halve what four cells carry, if each relay has a machine and a tunnel of its own?
+
+These ten runs of 3052ca17, and one of round 4's build, took 216 core-hours on three sets of machines that shared nothing. Every run ended with an audit, and none found a violation.
+[figures.md](../docs/figures.md#many-machines) has all but the following.
+
+**The storm on two cells missed 99.9%, which round 4 had met.** We suspected the new code, and so ran both builds on the same machines:
+
+| In this order | Guardians within 10 s | Their p99 | Saves on time | Most CPU time withheld from one relay | The backlog's upload |
+| --- | --- | --- | --- | --- | --- |
+| 3052ca17 | 94.72% | 21 s | 76.5% | 33% | 52 s |
+| 62263e2f, as in round 4 | 99.71% | 7.4 s | 74.6% | 20% | 54 s |
+| 3052ca17 | 99.68% | 7.6 s | 71.7% | 15% | 50 s |
+
+So these machines were slower than round 4's, and three runs show no difference between the builds. Two cells of this size have no room to spare. The upload that had taken 86 s in round 4 took 54 with the same build.
+
+| Saves a second, for one cell and for four | One cell, 3 relays | Four cells, 3 relays | Four cells, 12 relays of 2 cores |
+| --- | --- | --- | --- |
+| 127; 444 | 94% | 94% | 87% |
+| 255; 903 | 96% | 96% | 87% |
+| 499; 1,768 | 94% | 94% | 77% |
+| 733; 2,602 | 95% | 92% | 54% |
+| 1,133; 3,925 | 91% | 84% | 26% |
+| 1,514; 5,255 | 88% | 61% | 8% |
+
+- **The ratio fell from 3.5 to 2.3, because one cell gained a step and four did not.** At the fifth step each of the four primaries was about as busy as the single one, but the three relays had 3.5 times the load. Their tunnels may have been the limit. Six relays were not tried.
+- **We had guessed that shared tunnels held the 12 relays back, and they did not.** With a machine each, and with the new commits, they did no better than in round 3.
+- **No "caught up" was false in 60,480 more returns.** But no guardian ran out of time, so the case that [the earlier alarm](changed-checks/storm-count.md) was blamed on did not arise. That cause is still not proven.
+- The failovers had no long tail. Earlier builds also had none on good machines, so these four do not prove that our changes cured it.
