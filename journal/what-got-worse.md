@@ -30,16 +30,21 @@ A wider search would save that page, only for such phones, and every row of a re
 | Syncs | 0.08 | 0.18 | |
 | Pages written again, in KB | 0.28 | 0.53 | After each sync, the log's last page is written anew. |
 
-So the figure varies with the number of commits that share a sync. At full size on a quiet machine it was 4.3 KB against 4.0.
+So the figure varies with the number of commits that share a sync. In four runs at full size on a quiet machine, it was 4.0 to 4.3 KB against 3.4 to 4.1.
+
+## A cold storm
+
+With its pages evicted throughout, a relay served 289, 325, 550 and 648 guardians a second, and 0.7.0 served 410 to 480. In the two slow runs it said `busy` 60 and 150 times to 3,000 guardians, and in the others never.
+The trial lasts until the last of them has waited and come back. The relay was probably idle meanwhile: small uploads took 2 ms at the median, and a guardian's CPU was unchanged.
 
 ## Ten years
 
 | | 0.7.0 | 0.8.0 | Why |
 | --- | --- | --- | --- |
 | A guardian's median wake in year one, in KB | 8.9 | 10.1 | A proof now names what its guardian holds. |
-| The same in year six | 9.5 | 11.3 | It names the handovers of every guardian change. |
-| That wake's time, in ms | 3.4 | 4.8 | `Journal::handovers` reads them all. With about 230 changes, that was a quarter of a profile of all ordinary wakes. |
-| A device's median wake in year six, in KB | 15.1 | 17.4 | It fetches those proofs. |
+| The same in year ten | 9.6 | 12.3 | It names the handovers of every guardian change. |
+| That wake's time, against year one's | 1.6 | 2.6 | `Journal::handovers` reads them all. With about 230 changes, that was a quarter of a profile of all ordinary wakes. |
+| A device's median wake in year ten, in KB | 15.2 | 18.1 | It fetches those proofs. |
 | A guardian's and a device's vault in year one, in KB | 6.9 and 2.9 | 14 and 55 | They now include [the log](vault-log.md), which ends at 128 KiB. |
 
 A guardian could keep a summary of the old handovers. But reading them is what shows that it still holds them, and it takes about 10 µs for each change. Few people will make 26 a year.
@@ -54,5 +59,5 @@ builds each commit in another. It had nearly all of that after 25 s, and the log
 
 ## Small reads
 
-Listing 100 keys took 128 to 200 µs, and 119 to 199 in 0.7.0. A small read through Rust took 21 to 29, against 24 to 27. The medians are 17% worse, but the ranges overlap, as those of a full store do.
+Listing 100 keys took 128 to 200 µs, and 119 to 199 in 0.7.0. A small read through Rust took 21 to 29, against 24 to 27. Both medians are about a sixth worse, but the ranges overlap, as those of a full store do.
 A listing does a little more: it merges in the keys of parked orphans, and each write in the index names its sitting. A profile showed no place that stands out.
