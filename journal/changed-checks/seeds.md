@@ -7,6 +7,7 @@
 | `wakes` (`edits` 8200141) | Whether a journal is full goes by all its facts again. | `status` had come to leave orphans out. By R16, an orphan that does not fit and that only a device offers fails no wake. |
 | `recovery` (`buckets --service` 153, and probably `honest` 8208 at 58f6d20a) | A whole recovery is matched with the phone's last open call that was proposed. | It was matched with a later call that had not begun. The approvers must still be a quorum. |
 | `audit` (`edits --service` 12000048) | A run counts as stored if the committed rows that wait for a refill have its signature. | One frame can bring a run and start the refill. Any other missing run still fails. |
+| `audit` (`buckets --service` 30013965) | A statement from before the last two epochs counts as stored if one of those rows equals it. | Such statements wait with the runs, and the end of the refill takes them back. One frame brought a closing of epoch 0 to a mailbox in epoch 2, and started the refill. A statement that is in no committed row still fails, and so does a later one that only waits. With `without_facts` made to drop those statements, the seed fails again. |
 | The story of `consent` (12000044, on a service) | It starts again if a recovery from the storm wins during its deal. | That recovery had asked every guardian, and rightly removed the story's device. |
 | The lying guardian | It lies whenever its disk has the genesis. | Stricter: [it had all but stopped lying](../hostile-simulator.md#a-liar-that-had-stopped-lying). |
 | `a_commit_over_a_torn_record_is_synced` (0a34df1c) | The record has a flipped bit, where its file was cut short. The log is given room first. | A commit that makes the file longer is now synced anyway, so the old test would pass without its rule. The new one catches the planted `torn-record-replaced-unsynced`. |
@@ -38,6 +39,6 @@ A later reading found five of the checks above looser than at 0a34df1c. They now
 
 ## Second readings
 
-The diffs of `durable`, the calm, `wakes`, `recovery`, `audit` and the story of `consent` were read apart from their writing, and each matches its row.
+The diffs of `durable`, the calm, `wakes`, `recovery`, `audit` (for runs) and the story of `consent` were read apart from their writing, and each matches its row.
 So were the entries of [look-ups.md](look-ups.md), [photos.md](photos.md), [cells.md](cells.md), [answers.md](answers.md) and [storm-count.md](storm-count.md), with the diffs of five of the first two's seven tests.
 An earlier reading found the entries of [cells.md](cells.md), [home.md](home.md) and [pushes.md](pushes.md) looser than what they replaced. Those pages say how each was mended.

@@ -10,7 +10,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Service;
 use super::rows::Content;
-use crate::fact::Run;
 use crate::ids::decode;
 use crate::journal::{Journal, Segment};
 use crate::limits::Limits;
@@ -129,9 +128,7 @@ impl Service {
         let offer = |state: &Content| {
             let (mut journal, mut rows) = state.journal(id)?;
             let (limits, message) = (Limits::relay(), Message::read(goods)?.0);
-            if let Some(Message::Run(run)) = &message
-                && is_set_aside(&journal, &mut rows, run)
-            {
+            if message.as_ref().is_some_and(|goods| is_set_aside(&journal, &mut rows, goods)) {
                 return None;
             }
             let intake = Intake {
@@ -154,13 +151,25 @@ impl Service {
     }
 }
 
-/// Whether `run` is among the rows that wait for a refill. One frame can bring it and start that refill.
-fn is_set_aside(journal: &Journal, rows: &mut Rows, run: &Run) -> bool {
+/// Whether `goods` are among the rows that wait for a refill. One frame can bring them and start that refill.
+fn is_set_aside(journal: &Journal, rows: &mut Rows, goods: &Message) -> bool {
     let Some(tail) = journal.root.annex.tail else { return false };
-    let (from, mut is_found) = (RowKey::new(tail, Table::Segment), false);
-    let visited = rows.visit(&from, &from.clone().end(), &mut |_, row| {
-        is_found = decode(row).is_some_and(|it: Segment| it.run.signature == run.signature);
-        !is_found
-    });
-    visited.is_ok() && is_found
+    let mut has_row = |table, is_it: &dyn Fn(&[u8]) -> bool| {
+        let (from, mut is_found) = (RowKey::new(tail, table), false);
+        let visited = rows.visit(&from, &from.clone().end(), &mut |_, row| {
+            is_found = is_it(row);
+            !is_found
+        });
+        visited.is_ok() && is_found
+    };
+    match goods {
+        Message::Run(run) => has_row(Table::Segment, &|row| {
+            decode(row).is_some_and(|it: Segment| it.run.signature == run.signature)
+        }),
+        // The open agreement does not wait, so the mailbox itself must have that.
+        Message::Statement(statement) if journal.is_shelved(statement.slot().section) => {
+            has_row(Table::Statement, &|row| decode(row).as_ref() == Some(statement))
+        }
+        _ => false,
+    }
 }
