@@ -165,4 +165,5 @@ Each `.patch` is a design that lost its trial, and an entry names it.
 - [What an operator sees](metrics.md)
 - [Rolling upgrades, and the operator's files](rolling-upgrades.md)
 - [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
+- [The checks of 0.8.0's final code](checks-of-0.8.0.md)
 - [What the simulator missed](what-the-simulator-missed.md)
