@@ -124,7 +124,7 @@ pub trait Vault: Send {
     }
 
     /// Adds `entry` to the end of the blob atomically, and returns once that survives a power loss.
-    fn append(&mut self, _entry: &[u8], _kind: EntryKind) -> Result<(), DiskError> {
+    fn append(&mut self, _entry: &[u8]) -> Result<(), DiskError> {
         Err(DiskError::Full)
     }
 
@@ -143,16 +143,6 @@ pub trait Vault: Send {
     /// Lets go of its file locks until the next [`load`](Self::load). Another process may use the
     /// vault meanwhile.
     fn unlock(&mut self) {}
-}
-
-/// What an entry of a vault holds, which says how soon a copy that lacks it must be noticed (R15).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum EntryKind {
-    /// Only saves, which bind the phone to nothing. If the power fails before the system has written
-    /// its caches, a copy that is put back before the next opening may pass, and lack only those.
-    Saves,
-    /// Something that the phone says or shows. No copy from before it may ever pass.
-    Binding,
 }
 
 /// What a vault holds when it is opened.

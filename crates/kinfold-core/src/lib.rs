@@ -49,7 +49,7 @@ mod wire;
 
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
-pub use disk::{DiskError, EntryKind, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
+pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
 pub use looks::{same_code, same_name};

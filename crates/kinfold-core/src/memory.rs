@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use serde_bytes::{ByteBuf, Bytes};
 
 use crate::ids::{decode, encode};
-use crate::{DiskError, EntryKind, KeyRange, Row, Store, Vault, VaultContents, Visitor};
+use crate::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor};
 
 /// The vault's log is short, so that short histories fill it.
 const ENTRIES_MAX: usize = 8;
@@ -308,7 +308,7 @@ impl Vault for MemoryDisk {
         }
     }
 
-    fn append(&mut self, entry: &[u8], _: EntryKind) -> Result<(), DiskError> {
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
         let mut disk = self.lock();
         disk.require_room()?;
         disk.write(Point::Sync, |disk| {

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::{Config, DiskError, EntryKind, Event, Node, PeerKey, Vault, VaultContents};
+use kinfold_core::{Config, DiskError, Event, Node, PeerKey, Vault, VaultContents};
 use parking_lot::Mutex;
 
 use super::Notice;
@@ -150,8 +150,8 @@ impl Vault for AppVault {
         self.vault.lock().room_bytes()
     }
 
-    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
-        self.vault.lock().append(entry, kind)?;
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
+        self.vault.lock().append(entry)?;
         self.flush()
     }
 

@@ -52,7 +52,7 @@ pub use self::depot::{FileDepot, open_mailboxes};
 use self::log::Log;
 use self::merge::{Edit, Leaves};
 pub(crate) use self::page::{encode, put_bytes, take_bytes};
-use self::sectors::Sectors;
+pub(crate) use self::sectors::Sectors;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};
 pub(crate) use self::upgrade::Fenced;

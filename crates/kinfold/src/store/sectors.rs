@@ -28,14 +28,14 @@ const AGE_MIN: Duration = Duration::from_secs(120);
 const TRIES: usize = 3;
 
 /// Reads the files of one folder.
-pub(super) struct Sectors {
+pub(crate) struct Sectors {
     note: PathBuf,
     /// The place that has turned out to be bad.
     bad: Mutex<Option<Place>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Place {
+pub(crate) struct Place {
     /// The file's name.
     pub name: String,
     pub offset: u64,

@@ -19,6 +19,7 @@ use super::reading::Reading;
 use super::slot::Slot;
 use crate::drive::Drive;
 use crate::folder::{At, Inode, lay_out, unless_full, without_access_times, without_read_ahead};
+use crate::store::Sectors;
 
 /// Halves are whole blocks, so that the loss of one never hits both. The largest blocks are those of
 /// F2FS under Android's pages of 16 KiB.
@@ -71,8 +72,14 @@ impl Halves {
     }
 
     /// Opens the file whose name has the serial number `named`, and reads its newest sound slot with
-    /// its log.
-    pub fn read(drive: &Drive, path: &Path, named: u64) -> Result<(Self, Newest), DiskError> {
+    /// its log. A log that cannot be read to its end is an error, unless it has all that the name says,
+    /// and `sectors` has given that place up.
+    pub fn read(
+        drive: &Drive,
+        path: &Path,
+        named: u64,
+        sectors: Option<Sectors>,
+    ) -> Result<(Self, Newest), DiskError> {
         let file = File::options().read(true).write(true).open(path);
         let mut halves = Self::new(
             file.map(without_access_times).and_then(without_read_ahead).at(path)?,
@@ -80,14 +87,13 @@ impl Halves {
             path,
         )?;
         halves.half_bytes = halves.file.metadata().at(path)?.len() as usize / 2;
-        let mut file =
-            Reading { file: &halves.file, half_bytes: halves.half_bytes, failure: Ok(()) };
+        let mut file = Reading::new(&halves.file, halves.half_bytes);
         let found = file.slots();
         let sound = [Slot::decode(&found[0].0)?, Slot::decode(&found[1].0)?];
         let are_sound = sound.iter().all(Option::is_some);
         let sound = (0_usize..).zip(sound).filter_map(|(half, slot)| Some((half, slot?)));
         let Some((half, slot)) = sound.min_by_key(|(_, slot)| Reverse(slot.serial)) else {
-            file.failure.at(path)?;
+            file.check(path)?;
             return Err(DiskError::Damaged(format!("{} fails its checksum", path.display())));
         };
         halves.used_bytes = slot.bytes;
@@ -102,7 +108,15 @@ impl Halves {
         // The part that could not be read may have what the name says, and an error that passes must
         // cost no seat.
         if newest.serial() < named {
-            file.failure.at(path)?;
+            file.check(path)?;
+        }
+        if let Some(at) = file.unread_end {
+            match sectors.map(|it| it.read(&halves.file, path, &mut [0; BLOCK_BYTES], at)) {
+                // A power cut can leave both cells of a new entry unreadable. The next one overwrites them.
+                Some(Err(DiskError::Damaged(_))) => {}
+                Some(Err(error)) => return Err(error),
+                _ => file.check(path)?,
+            }
         }
         // A write that is ahead of the name may be readable and yet not on disk, so a sound other half
         // must outlast its mending. In any other case it is the slot's own half that must not be torn.
@@ -203,7 +217,7 @@ impl Halves {
     /// that was cut short may have left keys there, which a later blob erases.
     pub fn sweep(&mut self, drive: &Drive, path: &Path) -> Result<(), DiskError> {
         self.mend(drive, path)?;
-        let mut file = Reading { file: &self.file, half_bytes: self.half_bytes, failure: Ok(()) };
+        let mut file = Reading::new(&self.file, self.half_bytes);
         let start = self.used_bytes.next_multiple_of(BLOCK_BYTES);
         self.unmatched = [0, 1].map(|half| {
             let rest = file.bytes(half, start, self.half_bytes);

@@ -97,13 +97,22 @@ impl Log {
     pub fn read(&mut self, file: &mut Reading, cells: &mut Vec<Cell>) -> Option<Erased> {
         let (mut after, mut entry) = (self.clone(), Erased(Vec::new()));
         while after.cells < CELLS {
+            let failures = file.failures.len();
             let mut found =
                 [0, 1].map(|half| file.bytes(half, after.offset(half, after.cells), BLOCK_BYTES));
-            let (half, plain) = (0..).zip(&found).find_map(|(half, cell)| {
+            let next = (0..).zip(&found).find_map(|(half, cell)| {
                 let (length, rest) = checked(&cell.0)?.split_first_chunk()?;
                 let cipher = rest.get(..u16::from_le_bytes(*length).into())?;
                 Some((half, Erased(after.key.decrypt(&after.last_checksum, cipher)?)))
-            })?;
+            });
+            let Some((half, plain)) = next else {
+                // Only a block that was never written, or that an earlier log has left, shows the end.
+                let shows_end = |it: &[u8]| checked(it).is_some() || it == [0; BLOCK_BYTES];
+                if !found.iter().any(|it| shows_end(&it.0)) {
+                    file.unread_end = file.failures.get(failures).map(|(at, _)| *at);
+                }
+                return None;
+            };
             let lacking = (found[0].0 != found[1].0).then_some(1 - half);
             let bytes = std::mem::take(&mut found[half].0);
             (after.cells, after.last_checksum) = (after.cells + 1, *bytes.first_chunk()?);

@@ -1,7 +1,8 @@
 //! A vault in a folder, which notices when it is put back from a copy (R15).
 //!
 //! The folder holds one file, `vault.N`, where N counts its blobs and their entries so far. After each
-//! write the file takes the next name. So an old copy gives itself away however it comes back:
+//! write the file takes the next name, and that is synced. So an old copy gives itself away however it
+//! comes back:
 //!
 //! - Copied over the folder, it lies beside the newer file under its older name.
 //! - In place of the newer file, it has another origin than the one written in it.
@@ -14,6 +15,7 @@
 mod halves;
 mod log;
 mod origin;
+mod progress;
 mod reading;
 mod sealed;
 mod slot;
@@ -22,15 +24,16 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use kinfold_core::crypto::Erased;
-use kinfold_core::{DiskError, EntryKind, Vault, VaultContents};
+use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::{Halves, Newest};
 pub(crate) use self::origin::Origin;
 use self::origin::{Place, tells_copies};
+use self::progress::Progress;
 pub use self::sealed::SealedVault;
 use self::slot::FORMAT;
-use crate::drive::FileSystem;
 use crate::folder::{At, Folder, open_private, unless_full};
+use crate::store::Sectors;
 
 const PREFIX: &str = "vault.";
 const UNFINISHED: &str = "unfinished";
@@ -83,16 +86,20 @@ impl FileVault {
             self.folder.remove(&name_of(names.remove(0)))?;
         }
         let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
-        let (halves, newest) = Halves::read(self.folder.drive(), &self.path(named), named)?;
+        let progress = Progress::of(&self.folder)?;
+        // Only a name that was synced with each write can show that a bad sector hides none.
+        let sectors = (progress >= Progress::Naming).then(|| Sectors::open(&self.folder));
+        let (drive, path) = (self.folder.drive(), self.path(named));
+        let (halves, newest) = Halves::read(drive, &path, named, sectors.transpose()?)?;
         let slot = &newest.slot;
         let (Place { file, folder }, lock) = (halves.place, self.folder.lock_file());
         let is_original = match slot.format {
-            ..FORMAT_IN_PLACE if self.is_converted()? => false,
+            ..FORMAT_IN_PLACE if progress >= Progress::InPlace => false,
             1 => file.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
             _ => file.made(slot.mark) && slot.folder_mark.is_none_or(|mark| folder.made(mark)),
         };
-        // A file that is ahead of its name has forgotten nothing, and a power loss can undo many renames.
-        // Earlier formats synced each, and did not know their folder, so two ahead meant a link.
+        // A file that is ahead of its name has forgotten nothing, however far ahead it is.
+        // Earlier formats did not know their folder, so two ahead meant a link.
         let named_min = if slot.format < FORMAT { slot.serial.saturating_sub(1) } else { 0 };
         let own_names = named_min..=newest.serial();
         let is_current = is_original && names.len() == 1 && own_names.contains(&named);
@@ -108,7 +115,7 @@ impl FileVault {
                 found.original.take_if(|_| found.is_current && found.serial > named)
         {
             halves.sweep(self.folder.drive(), &self.path(named))?;
-            found = self.finish(halves, named, found.serial, true)?;
+            found = self.finish(halves, named, found.serial)?;
         }
         Ok((found, newest))
     }
@@ -138,23 +145,10 @@ impl FileVault {
         match slot.format {
             // At once, so that it is bound to its folder, and no older program goes on beside this one.
             ..FORMAT => unless_full(self.store(&slot.blob.0))?,
-            _ => self.note_converted()?,
+            _ if Progress::of(&self.folder)? == Progress::Named => {}
+            _ => unless_full(self.folder.sync().and_then(|()| Progress::Named.note(&self.folder)))?,
         }
         Ok((VaultContents::Current(std::mem::take(&mut slot.blob.0)), entries))
-    }
-
-    /// Whether the folder has held [`FORMAT_IN_PLACE`] or a later one. Its lock is then as many bytes long as that
-    /// number, also in a snapshot of hard links that was made before.
-    fn is_converted(&self) -> Result<bool, DiskError> {
-        Ok(self.folder.lock_file().metadata().at(self.folder.path())?.len()
-            >= FORMAT_IN_PLACE.into())
-    }
-
-    fn note_converted(&self) -> Result<(), DiskError> {
-        if self.is_converted()? {
-            return Ok(());
-        }
-        unless_full(self.folder.lock_file().set_len(FORMAT_IN_PLACE.into()).at(self.folder.path()))
     }
 
     /// Writes `blob` to a new file, which replaces the file named by `named`.
@@ -167,19 +161,14 @@ impl FileVault {
     }
 
     /// Gives the file named by `named` the name of its last write.
-    fn finish(
-        &self,
-        halves: Halves,
-        named: u64,
-        serial: u64,
-        is_synced: bool,
-    ) -> Result<Found, DiskError> {
+    fn finish(&self, halves: Halves, named: u64, serial: u64) -> Result<Found, DiskError> {
+        if Progress::of(&self.folder)? == Progress::Named {
+            Progress::Naming.note(&self.folder)?;
+        }
         let (before, after) = (name_of(named), name_of(serial));
         self.folder.rename_unsynced(&before, &after)?;
-        if is_synced {
-            // Under its old name, the write is finished again before anything rests on it.
-            self.folder.sync().inspect_err(|_| _ = self.folder.rename_unsynced(&after, &before))?;
-        }
+        // Under its old name, the write is finished again before anything rests on it.
+        self.folder.sync().inspect_err(|_| _ = self.folder.rename_unsynced(&after, &before))?;
         halves.inode.length_at(&self.path(serial))?;
         Ok(Found { names: vec![serial], serial, original: Some(halves), is_current: true })
     }
@@ -203,8 +192,8 @@ impl Vault for FileVault {
             None => self.write_new(named, serial, blob)?,
         };
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
-        self.found = Some(self.finish(halves, named, serial, true)?);
-        self.note_converted()
+        self.found = Some(self.finish(halves, named, serial)?);
+        Progress::Named.note(&self.folder)
     }
 
     fn room_bytes(&self) -> usize {
@@ -212,20 +201,16 @@ impl Vault for FileVault {
         current.and_then(|found| found.original.as_ref()).map_or(0, Halves::room_bytes)
     }
 
-    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
         let Found { serial: named, original: Some(mut halves), is_current: true, .. } =
             self.take_found()?
         else {
             return Err(DiskError::Full);
         };
         let serial = named.checked_add(1).ok_or(DiskError::Full)?;
-        let (drive, path) = (self.folder.drive(), self.path(named));
-        // On F2FS, only the folder's sync flushes the entry itself.
-        let syncs =
-            kind == EntryKind::Binding || drive.file_system().at(&path)? == FileSystem::F2fs;
-        halves.append(drive, &path, entry)?;
-        self.found = Some(self.finish(halves, named, serial, syncs)?);
-        Ok(())
+        halves.append(self.folder.drive(), &self.path(named), entry)?;
+        self.found = Some(self.finish(halves, named, serial)?);
+        Progress::Named.note(&self.folder)
     }
 
     fn unlock(&mut self) {

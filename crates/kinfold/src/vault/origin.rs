@@ -58,7 +58,7 @@ pub(crate) struct Origin {
 impl Origin {
     pub(crate) fn of(file: &File) -> io::Result<Self> {
         let inode = file.metadata()?.ino();
-        Ok(Self { inode, birth_ns: birth_ns(file), generation: generation(file) })
+        Ok(Self { inode, birth_ns: birth_ns(file)?, generation: generation(file)? })
     }
 
     /// Whether no later file gets this origin. `probe` makes and deletes a file, and gives its inode.
@@ -98,7 +98,7 @@ impl Origin {
         let marked_ns = in_ns(seconds.cast_signed(), nanoseconds.cast_signed());
         let (file, changed) = (file.metadata()?, lock.metadata()?);
         let names_lock =
-            [birth_ns(lock), in_ns(changed.ctime(), changed.ctime_nsec())].contains(&marked_ns);
+            [birth_ns(lock)?, in_ns(changed.ctime(), changed.ctime_nsec())].contains(&marked_ns);
         // A copy that keeps the times was written before it was born.
         // Any other was written as it was born. That counts against a file only where 0.5.0 would
         // have marked its birth, which is often the lock's too.
@@ -119,22 +119,22 @@ fn in_ns(seconds: i64, nanoseconds: i64) -> u64 {
 
 /// Asks the kernel itself, because the standard library does not on musl.
 #[cfg(target_os = "linux")]
-fn birth_ns(file: &File) -> u64 {
+fn birth_ns(file: &File) -> io::Result<u64> {
     use rustix::fs::{AtFlags, StatxFlags, statx};
-    let found = statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME).ok();
+    let found = if_told(statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::BTIME))?;
     let found = found.filter(|found| found.stx_mask & StatxFlags::BTIME.bits() != 0);
-    found.map_or(0, |found| in_ns(found.stx_btime.tv_sec, found.stx_btime.tv_nsec.into()))
+    Ok(found.map_or(0, |found| in_ns(found.stx_btime.tv_sec, found.stx_btime.tv_nsec.into())))
 }
 
 /// Android before 11 kills an app that asks, and on Apple's systems anyone may set the time.
 #[cfg(not(target_os = "linux"))]
-fn birth_ns(_: &File) -> u64 {
-    0
+fn birth_ns(_: &File) -> io::Result<u64> {
+    Ok(0)
 }
 
 #[cfg(any(target_os = "linux", target_os = "android"))]
 #[allow(unsafe_code)]
-fn generation(file: &File) -> u64 {
+fn generation(file: &File) -> io::Result<u64> {
     use std::ffi::c_long;
 
     use rustix::ioctl::{Opcode, Updater, ioctl, opcode};
@@ -144,12 +144,24 @@ fn generation(file: &File) -> u64 {
     // SAFETY: the request only writes its answer, an `int` or at most a `long`, and `room` has
     // space for either. Any bytes are valid in it.
     let asked = unsafe { ioctl(file, Updater::<FS_IOC_GETVERSION, _>::new(&mut room)) };
-    asked.map_or(0, |()| room[0].into())
+    Ok(if_told(asked)?.map_or(0, |()| room[0].into()))
+}
+
+/// `None` where the system does not know the question, or forbids it. Any other error stays one, since
+/// a copy could pass without the answer.
+#[cfg(any(target_os = "linux", target_os = "android"))]
+fn if_told<T>(answer: rustix::io::Result<T>) -> io::Result<Option<T>> {
+    use rustix::io::Errno;
+    match answer {
+        Err(Errno::NOSYS | Errno::NOTTY | Errno::INVAL | Errno::OPNOTSUPP) => Ok(None),
+        Err(Errno::PERM | Errno::ACCESS) => Ok(None),
+        answer => Ok(Some(answer?)),
+    }
 }
 
 #[cfg(not(any(target_os = "linux", target_os = "android")))]
-fn generation(_: &File) -> u64 {
-    0
+fn generation(_: &File) -> io::Result<u64> {
+    Ok(0)
 }
 
 #[cfg(test)]
@@ -166,6 +178,15 @@ mod tests {
             assert!(now.made(then.mark()));
             assert!(!Origin { inode: 1, ..now }.made(then.mark()));
         }
+    }
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_question_that_fails_is_not_taken_for_one_that_the_platform_lacks() {
+        use rustix::fs::{Mode, OFlags, open};
+        // Such a descriptor fails each `ioctl`.
+        let file = File::from(open("/", OFlags::PATH, Mode::empty()).unwrap());
+        assert!(Origin::of(&file).is_err());
     }
 
     #[test]

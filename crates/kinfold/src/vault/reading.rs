@@ -3,7 +3,9 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
+use std::path::Path;
 
+use kinfold_core::DiskError;
 use kinfold_core::crypto::Erased;
 
 use super::halves::BLOCK_BYTES;
@@ -12,11 +14,28 @@ use super::slot::Slot;
 pub(super) struct Reading<'a> {
     pub file: &'a File,
     pub half_bytes: usize,
-    /// The last read that failed.
-    pub failure: io::Result<()>,
+    /// The blocks that could not be read, by their offsets in the file.
+    pub failures: Vec<(u64, io::Error)>,
+    /// One of those, if the log may go on in it.
+    pub unread_end: Option<u64>,
 }
 
-impl Reading<'_> {
+impl<'a> Reading<'a> {
+    pub fn new(file: &'a File, half_bytes: usize) -> Self {
+        Self { file, half_bytes, failures: Vec::new(), unread_end: None }
+    }
+
+    /// Fails if any block could not be read.
+    pub fn check(&self, path: &Path) -> Result<(), DiskError> {
+        self.failures.last().map_or(Ok(()), |(_, error)| {
+            Err(DiskError::Failed(format!(
+                "{}: {error}; if it can never be read again, move its folder away, and the phone \
+                 opens as a restored one",
+                path.display()
+            )))
+        })
+    }
+
     /// Up to `count` bytes from `start` in a half, with ones in place of each block that cannot be read.
     pub fn bytes(&mut self, half: usize, start: usize, count: usize) -> Erased {
         let mut bytes = Erased(vec![0; count.min(self.half_bytes.saturating_sub(start))]);
@@ -26,7 +45,7 @@ impl Reading<'_> {
             {
                 if let Err(error) = self.file.read_exact_at(block, at) {
                     block.fill(u8::MAX);
-                    self.failure = Err(error);
+                    self.failures.push((at, error));
                 }
             }
         }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use kinfold_core::crypto::{DataKey, Erased};
-use kinfold_core::{DiskError, EntryKind, Vault, VaultContents};
+use kinfold_core::{DiskError, Vault, VaultContents};
 
 use super::{FileVault, with_entries};
 
@@ -144,9 +144,9 @@ impl Vault for SealedVault {
         file.map_or(0, |file| file.room_bytes().saturating_sub(DataKey::OVERHEAD_BYTES))
     }
 
-    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
         let sealed = self.key.encrypt(ENTRY, entry);
-        self.file()?.append(&sealed, kind)
+        self.file()?.append(&sealed)
     }
 
     fn tells_copies(&mut self) -> Result<bool, DiskError> {

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 
 use itertools::{Itertools, iproduct, repeat_n};
 use kinfold::vault::FileVault;
-use kinfold::{EntryKind, Vault, VaultContents};
+use kinfold::{Vault, VaultContents};
 
 const STEPS: usize = 4;
 
@@ -71,7 +71,7 @@ impl World {
         self.counts[usize::from(seat)] += 1;
         match self.counts[usize::from(seat)] {
             count if count % 3 == 1 || !self.logs => vault.store(&[seat, count]).unwrap(),
-            count => vault.append(&[count], EntryKind::Binding).unwrap(),
+            count => vault.append(&[count]).unwrap(),
         }
         self.is_live[at] = true;
         Ok(())

@@ -8,7 +8,7 @@ use std::{env, fs, thread};
 
 use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
-use kinfold::{DiskError, EntryKind, Store, Vault, VaultContents};
+use kinfold::{DiskError, Store, Vault, VaultContents};
 use tempfile::tempdir;
 
 use crate::{open, pattern, read_all};
@@ -51,8 +51,7 @@ fn write_rounds(home: &Path) -> Result<(), DiskError> {
         for round in last + 1..last + 4 {
             match write_round(&mut store, round, vault.room_bytes().saturating_sub(20))? {
                 None => vault.store(&entry(round, None))?,
-                redo if round % 2 == 0 => vault.append(&entry(round, redo), EntryKind::Binding)?,
-                redo => vault.append(&entry(round, redo), EntryKind::Saves)?,
+                redo => vault.append(&entry(round, redo))?,
             }
             println!("\nround {round}");
             if round % 5 == 0 {

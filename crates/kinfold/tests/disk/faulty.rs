@@ -119,6 +119,11 @@ impl Disk {
         with_state(|state| state.bad.push((path.into(), offset / SECTOR_BYTES)));
     }
 
+    /// The errors of the spoilt sectors pass.
+    pub fn recover(&self) {
+        with_state(|state| state.bad.clear());
+    }
+
     /// Leaves in the files of `dir` only what was synced.
     pub fn lose_power(&self, dir: &Path) {
         with_state(|state| {

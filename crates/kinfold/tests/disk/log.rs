@@ -7,7 +7,7 @@ use itertools::iproduct;
 use kinfold::crypto::Rng;
 use kinfold::store::FileStore;
 use kinfold::vault::{FileVault, SealedVault};
-use kinfold::{EntryKind, Store, Vault};
+use kinfold::{Store, Vault};
 use tempfile::tempdir;
 
 use crate::android::cut_at_each_call;
@@ -26,7 +26,7 @@ fn with_blob(dir: &Path) -> (FileVault, Vec<u8>) {
 
 fn append(vault: &mut dyn Vault, blob: &mut Vec<u8>, bytes: usize) {
     let entry = pattern(blob.len() as u64, bytes.min(vault.room_bytes()));
-    vault.append(&entry, EntryKind::Saves).unwrap();
+    vault.append(&entry).unwrap();
     blob.extend(entry);
 }
 
@@ -38,10 +38,9 @@ fn a_cut_leaves_the_last_entry_or_the_next() {
             let (mut vault, mut blobs) = (FileVault::open(dir.path()).unwrap(), vec![Vec::new()]);
             for (step, bytes) in (0..).zip([100, 9000, 100, 5000, 17_000, 100, 9000]) {
                 let part = pattern(step, bytes);
-                let kind = if step % 2 == 0 { EntryKind::Binding } else { EntryKind::Saves };
                 let (written, start) = match step % 4 {
                     0 => (vault.store(&part), Vec::new()),
-                    _ => (vault.append(&part, kind), blobs[0].clone()),
+                    _ => (vault.append(&part), blobs[0].clone()),
                 };
                 blobs.push([start, part].concat());
                 if written.is_err() {
@@ -140,20 +139,37 @@ fn a_copy_never_writes_to_the_log_that_it_found() {
     shell(home.path(), "cp -al vault snapshot; cp vault/vault.2 before");
     let mut copy = FileVault::open(&home.path().join("snapshot")).unwrap();
     assert_eq!(found(&mut copy), Found::Copied(blob.clone()));
-    assert!(copy.room_bytes() == 0 && copy.append(b"entry", EntryKind::Saves).is_err());
-    copy.store(b"afresh").and_then(|()| copy.append(b"entry", EntryKind::Saves)).unwrap();
+    assert!(copy.room_bytes() == 0 && copy.append(b"entry").is_err());
+    copy.store(b"afresh").and_then(|()| copy.append(b"entry")).unwrap();
     drop(copy);
     shell(home.path(), "cmp before vault/vault.2");
     assert_eq!(load(&home.path().join("vault")), Found::Current(blob));
 }
 
 #[test]
-fn a_binding_entry_has_its_name_on_disk_before_it_returns() {
+fn an_entry_has_its_name_on_disk_before_it_returns() {
     let (disk, home) = (Disk::new(), tempdir().unwrap());
     let dir = home.path().join("vault");
     let (mut vault, _) = with_blob(&dir);
     shell(home.path(), "cp -a vault backup");
-    vault.append(b"a receipt", EntryKind::Binding).unwrap();
+    vault.append(b"a save").unwrap();
+    disk.cut_power(&dir, &mut Rng::new([0; 32]));
+    shell(home.path(), "cp -a backup/. vault/");
+    assert!(matches!(found(&mut vault), Found::Copied(_)));
+}
+
+#[test]
+fn a_name_that_a_killed_phone_had_not_synced_is_on_disk_before_the_vault_is_used() {
+    let (disk, home) = (Disk::new(), tempdir().unwrap());
+    let dir = home.path().join("vault");
+    let (mut vault, _) = with_blob(&dir);
+    shell(home.path(), "cp -a vault backup");
+    disk.set_fault(Some(Box::new(|_, path| path.is_dir().then_some(rustix::io::Errno::IO))));
+    assert!(vault.append(b", a vote").is_err());
+    disk.set_fault(None);
+    // A kill would not have undone the rename.
+    shell(&dir, "mv vault.1 vault.2");
+    assert_eq!(found(&mut vault), Found::Current(b"blob, a vote".into()));
     disk.cut_power(&dir, &mut Rng::new([0; 32]));
     shell(home.path(), "cp -a backup/. vault/");
     assert!(matches!(found(&mut vault), Found::Copied(_)));
@@ -162,13 +178,13 @@ fn a_binding_entry_has_its_name_on_disk_before_it_returns() {
 #[test]
 fn sealing_keeps_the_entries_and_a_sealed_vault_takes_more() {
     let dir = tempdir().unwrap();
-    with_blob(dir.path()).0.append(SECRET, EntryKind::Saves).unwrap();
+    with_blob(dir.path()).0.append(SECRET).unwrap();
     let (mut sealed, mut blob) = (SealedVault::new(dir.path(), &[1; 32]), b"blob".to_vec());
     for _ in 0..3 {
         blob.extend(SECRET);
         assert!(found(&mut sealed) == Found::Current(blob.clone()));
         append(&mut sealed, &mut blob, usize::MAX);
-        sealed.append(SECRET, EntryKind::Binding).unwrap();
+        sealed.append(SECRET).unwrap();
     }
     drop(sealed);
     let Found::Current(without_key) = load(dir.path()) else { panic!("it is no copy") };

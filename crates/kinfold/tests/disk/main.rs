@@ -21,6 +21,8 @@ mod phone;
 mod store;
 mod tampering;
 mod tidy;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod unreadable;
 mod vault;
 
 use std::collections::BTreeMap;

@@ -93,8 +93,8 @@ fn an_error_in_any_call_costs_no_save_that_has_returned() {
 }
 
 #[test]
-fn a_small_save_costs_one_sync_and_on_android_one_flush_besides() {
-    for (disk, expected) in [(Disk::new as fn() -> Disk, 1), (Disk::of_android, 2)] {
+fn a_small_save_syncs_only_its_entry_and_the_vaults_name() {
+    for disk in [Disk::new, Disk::of_android] {
         let (disk, home, syncs) = (disk(), tempdir().unwrap(), Rc::new(Cell::new(0)));
         save(&mut with_draft(home.path()), 1, b"the first").unwrap();
         let counted = syncs.clone();
@@ -104,7 +104,7 @@ fn a_small_save_costs_one_sync_and_on_android_one_flush_besides() {
         })));
         let mut phone = open_phone(home.path(), false).unwrap();
         save(&mut phone, 0, b"value").and_then(|()| phone.close()).unwrap();
-        assert_eq!(syncs.get(), expected);
+        assert_eq!(syncs.get(), 2);
     }
 }
 

@@ -7,7 +7,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use itertools::iproduct;
 use kinfold::vault::{FileVault, SealedVault};
-use kinfold::{DiskError, EntryKind, Vault, VaultContents};
+use kinfold::{DiskError, Vault, VaultContents};
 use kinfold_core::memory::MemoryDisk;
 use tempfile::tempdir;
 
@@ -75,7 +75,7 @@ fn every_way_of_putting_a_copy_back_is_noticed() {
             shell(home.path(), "cp -a vault backup");
             (0..stores_since).for_each(|_| store(&dir, b"new"));
             for _ in 0..entries_since {
-                FileVault::open(&dir).unwrap().append(b"entry", EntryKind::Saves).unwrap();
+                FileVault::open(&dir).unwrap().append(b"entry").unwrap();
             }
             shell(home.path(), way);
             assert!(matches!(load(&dir), Found::Copied(_)), "{way}");

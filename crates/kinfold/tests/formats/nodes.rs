@@ -9,8 +9,7 @@ use kinfold_core::cluster::{Arrival, Calm, Cluster, Host, Mode};
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
 use kinfold_core::{
-    Config, Contact, DiskError, EntryKind, Hash, Node, PeerKey, RelayNode, Time, Vault,
-    VaultContents, tap,
+    Config, Contact, DiskError, Hash, Node, PeerKey, RelayNode, Time, Vault, VaultContents, tap,
 };
 
 const RELAY: PeerKey = PeerKey([7; 32]);
@@ -45,8 +44,8 @@ impl Vault for NotCopied {
         self.0.room_bytes()
     }
 
-    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
-        self.0.append(entry, kind)
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
+        self.0.append(entry)
     }
 }
 

@@ -31,7 +31,7 @@ use crate::clock::Clock;
 use crate::crypto::{Erased, Rng};
 use crate::ids::{decode, encode, encode_into, encoded_bytes};
 use crate::rows::{Dirty, RowKey, Rows, Table};
-use crate::{Counters, EntryKind, Error, JournalId, Result, SeatKey, Vault, VaultContents};
+use crate::{Counters, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version of the vault's contents.
 pub(in crate::node) const VAULT_VERSION: u32 = 5;
@@ -46,8 +46,8 @@ pub(in crate::node) struct Keeper {
     has_entries: bool,
     /// Those of the entries that were loaded, until the store has had them.
     redos: Vec<ByteBuf>,
-    /// What entry the next change would be. `None` if the whole blob must be stored for it.
-    next_entry: Option<EntryKind>,
+    /// Whether an entry can hold the next change. If not, the whole blob must be stored for it.
+    may_log: bool,
     /// The records that have not changed since a device found its note of them up to date.
     pub well_noted: BTreeSet<JournalId>,
     /// Only [`routine`] changes have been made since the keys and landmarks were in line with the records.
@@ -181,7 +181,7 @@ impl Keeper {
                 Self {
                     has_entries: !logged.redos.is_empty(),
                     redos: logged.redos,
-                    next_entry: Some(EntryKind::Saves),
+                    may_log: true,
                     ..Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
                 }
             }
@@ -349,7 +349,7 @@ impl Keeper {
     pub fn bind_afresh(&mut self) {
         (self.own_changed, self.own_named) = (true, None);
         // Its last commits may have neither a sync nor a redo in this vault.
-        self.next_entry = None;
+        self.may_log = false;
     }
 
     /// Has the next change name the phone's own journal, or say that it has none.
@@ -370,7 +370,7 @@ impl Keeper {
             stored,
             has_entries: false,
             redos: Vec::new(),
-            next_entry: None,
+            may_log: false,
             well_noted: BTreeSet::new(),
             has_followed: false,
             unchanged: Encoded::new(),
@@ -401,7 +401,7 @@ impl Keeper {
         named.sort_unstable();
         self.unbound.seats.retain(|key, _| named.binary_search(&key).is_ok());
         if counts(self) != before {
-            self.next_entry = None;
+            self.may_log = false;
         }
         closings
     }
@@ -417,12 +417,7 @@ impl Keeper {
     fn note_bound_stored(&mut self) {
         self.unchanged.clear();
         self.new_grounds.clear();
-        self.next_entry = Some(EntryKind::Saves);
-    }
-
-    /// The next change is more than saves.
-    fn note_binding(&mut self) {
-        self.next_entry = self.next_entry.and(Some(EntryKind::Binding));
+        self.may_log = true;
     }
 
     fn store_vault(&mut self) -> Result<()> {

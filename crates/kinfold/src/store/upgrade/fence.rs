@@ -4,7 +4,7 @@
 //! vault raises its file's format, which 0.5.0 refuses. An app's own vault has no such file, so its blob
 //! gets a prefix that 0.5.0 takes for a later format. The node's next write replaces all of it.
 
-use kinfold_core::{DiskError, EntryKind, Vault, VaultContents};
+use kinfold_core::{DiskError, Vault, VaultContents};
 use zeroize::Zeroizing;
 
 /// No format of the vault's contents starts like these.
@@ -60,8 +60,8 @@ impl Vault for Fenced {
         self.vault.room_bytes()
     }
 
-    fn append(&mut self, entry: &[u8], kind: EntryKind) -> Result<(), DiskError> {
-        self.vault.append(entry, kind)
+    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
+        self.vault.append(entry)
     }
 
     fn tells_copies(&mut self) -> Result<bool, DiskError> {

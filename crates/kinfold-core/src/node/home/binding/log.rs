@@ -93,7 +93,9 @@ impl Keeper {
     pub(super) fn log(&mut self, rows: Option<&mut Rows>, change: Change) -> Result<bool> {
         let follows = rows.is_some() && !self.has_followed;
         let closings = if follows { self.follow_records() } else { BTreeMap::new() };
-        let Some(kind) = self.next_entry else { return Ok(false) };
+        if !self.may_log {
+            return Ok(false);
+        }
         let Bound { stamp, grounds, .. } = &self.bound;
         let grounds = self.new_grounds.iter().map(|id| (*id, grounds.get(id))).collect();
         let clock = self.unbound.clock;
@@ -106,7 +108,7 @@ impl Keeper {
         let redo = redo.unwrap_or_default();
         let mut entry = Erased(Vec::with_capacity(needed_bytes + redo.len()));
         encode_into(&mut entry.0, &(start, Bytes::new(&redo)));
-        self.vault.append(&entry.0, kind)?;
+        self.vault.append(&entry.0)?;
         self.stored.extend_from_slice(&entry.0);
         self.note_bound_stored();
         (self.has_entries, self.clock_stored, self.clock_changed) = (true, self.clock(), false);

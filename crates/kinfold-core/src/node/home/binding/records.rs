@@ -17,7 +17,6 @@ impl Keeper {
     }
 
     pub fn record_mut(&mut self, id: JournalId) -> Result<&mut Record> {
-        self.note_binding();
         self.has_followed = false;
         self.well_noted.remove(&id);
         self.change_record(id)
@@ -40,7 +39,7 @@ impl Keeper {
     }
 
     pub fn record_or(&mut self, id: JournalId, new: Record) -> &mut Record {
-        (self.next_entry, self.has_followed) = (None, false);
+        (self.may_log, self.has_followed) = (false, false);
         remember(&mut self.unchanged, &self.bound.records, id);
         let record = self.bound.records.entry(id).or_insert(new);
         self.changed.entry(id).or_insert(record.version);
@@ -55,7 +54,6 @@ impl Keeper {
     pub fn set_grounds(&mut self, id: JournalId, grounds: Option<Grounds>) {
         let version = self.bound.records.get(&id).map_or(0, |record| record.version);
         self.changed.entry(id).or_insert(version);
-        self.note_binding();
         self.has_followed = false;
         self.new_grounds.insert(id);
         self.bound.set_grounds(id, grounds);
@@ -67,7 +65,6 @@ impl Keeper {
 
     pub fn own_mut(&mut self) -> &mut Own {
         self.own_changed = true;
-        self.note_binding();
         &mut self.bound.own
     }
 }

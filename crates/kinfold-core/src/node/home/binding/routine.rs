@@ -19,19 +19,16 @@ impl Keeper {
 
     /// Returns the version for a statement that is made with this `chain` of commits.
     pub fn note_statement(&mut self, id: JournalId, chain: u64) -> Result<u64> {
-        self.note_binding();
         self.change_record(id).map(|record| record.speak(chain))
     }
 
     /// Notes the heads that a receipt names.
     pub fn note_held(&mut self, id: JournalId, heads: &[Head]) -> Result<()> {
-        self.note_binding();
         self.change_record(id).map(|record| record.guardian_mut().vouch(heads))
     }
 
     /// Notes a view: its settled heads, and its chain of commits.
     pub fn note_shown(&mut self, id: JournalId, shown: Vec<Head>, chain: u64) -> Result<()> {
-        self.note_binding();
         self.change_record(id).map(|record| record.show(shown, chain))
     }
 }

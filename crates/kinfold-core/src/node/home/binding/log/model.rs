@@ -17,6 +17,8 @@ enum Without {
     SyncBeforeEmptying,
     ClearEnd,
     SyncedName,
+    /// An opening trusts a name that a killed process has not synced.
+    SyncedNameAtOpening,
     SecondCopy,
 }
 
@@ -24,7 +26,6 @@ enum Without {
 enum Kind {
     /// It leaves the vault alone.
     Hearsay,
-    Saves,
     Binding,
 }
 
@@ -64,7 +65,7 @@ struct State {
     next: Option<Step>,
     commits: u8,
     faults: u8,
-    /// The last change that has left the phone, and the last that binds it.
+    /// The last change that has left the phone, and the last that it has said or shown.
     said: u8,
     bound: u8,
     is_data_put_back: bool,
@@ -142,9 +143,10 @@ impl State {
             self.empty_log(rule);
         }
         self.is_seat_lost |= self.vault.name > self.vault.stamp;
-        if self.vault.name < self.vault.stamp {
+        if self.vault.name < self.vault.stamp || rule != Without::SyncedNameAtOpening {
             (self.vault.name, self.name_on_disk) = (self.vault.stamp, self.vault.stamp);
         }
+        self.bound = self.bound.max(self.vault.stamp);
     }
 
     fn empty_log(&mut self, rule: Without) {
@@ -196,7 +198,7 @@ impl Model for Without {
         }
         steps.extend([state.next.unwrap_or(EmptyLog), BackUp]);
         if state.next.is_none() && state.commits < COMMITS {
-            steps.extend([Kind::Hearsay, Kind::Saves, Kind::Binding].map(Commit));
+            steps.extend([Kind::Hearsay, Kind::Binding].map(Commit));
         }
         if state.faults < FAULTS {
             steps.extend([Crash, PutBackData, PutBackVault, FlipBit]);
@@ -224,13 +226,9 @@ impl Model for Without {
             Step::Rename(commit) => {
                 (it.vault.name, it.next) = (commit.number, Some(Step::Say(commit)));
             }
-            Step::Say(Commit { number, kind, .. }) => {
-                it.said = number;
-                if kind == Kind::Binding {
-                    it.bound = number;
-                    it.name_on_disk =
-                        if *self == Self::SyncedName { it.name_on_disk } else { number };
-                }
+            Step::Say(Commit { number, .. }) => {
+                (it.said, it.bound) = (number, number);
+                it.name_on_disk = if *self == Self::SyncedName { it.name_on_disk } else { number };
             }
             Step::EmptyLog => it.empty_log(*self),
             Step::Open => it.open(*self),
@@ -281,6 +279,7 @@ fn each_condition_is_needed() {
         (ClearEnd, "the store has what has left"),
         (ExactFit, "each commit lies on its parent"),
         (SyncedName, "a seat knows what binds it"),
+        (SyncedNameAtOpening, "a seat knows what binds it"),
         (SecondCopy, "only a copy loses its seat"),
     ] {
         assert_eq!(broken(rule), Some(promise));
