@@ -3,8 +3,11 @@
 //! Only statements that have arrived count in favour. So a lost message can delay a release or the
 //! end, but never allow one.
 
+mod answers;
+
 use serde::{Deserialize, Serialize};
 
+pub use self::answers::{Answers, Bar};
 use crate::Role;
 use crate::statement::{Letter, Topic};
 
@@ -48,6 +51,16 @@ pub(crate) struct Consent {
 impl Letter for Signed {
     const TOPIC: Topic = Topic(0);
     const AUTHORS: &[Role] = &[Role::Device];
+}
+
+/// The statement in which a guardian names the waits that it has a [`Bar`] against. It only tells
+/// the devices what to ask for: no approval rests on it.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Barred(pub Vec<u64>);
+
+impl Letter for Barred {
+    const TOPIC: Topic = Topic(8);
+    const AUTHORS: &[Role] = &[Role::Guardian];
 }
 
 impl Case {

@@ -7,11 +7,21 @@
 use super::{Cut, Journal, News, Root, Waiting};
 use crate::Result;
 use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 
 /// What the commits need, in the order of the rows.
 const KEPT: [Table; 5] =
     [Table::Epoch, Table::Beginning, Table::Tenure, Table::Seated, Table::Departed];
+
+impl Epoch {
+    /// The proposal that would end the journal in this epoch.
+    pub(crate) fn end(&self) -> Option<Proposal> {
+        let proposer = self.devices.first()?.seat.key;
+        let motion = Motion::Change { proposer, nonce: 0, change: Change::End };
+        Some(Proposal { prior: self.state, motion })
+    }
+}
 
 impl Journal {
     /// The deletion that waits for its end, if there is one.
@@ -22,9 +32,7 @@ impl Journal {
     /// The proposal that ends the journal, while a deletion waits. Every replica derives it, so no
     /// device has to outlast the wait.
     pub(super) fn end(&self) -> Option<Proposal> {
-        let proposer = self.deletion().and(self.epoch.devices.first())?.seat.key;
-        let motion = Motion::Change { proposer, nonce: 0, change: Change::End };
-        Some(Proposal { prior: self.epoch.state, motion })
+        self.deletion().and_then(|_| self.epoch.end())
     }
 
     /// Drops all but the commits.

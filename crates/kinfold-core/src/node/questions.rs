@@ -6,6 +6,7 @@ use super::{Home, Node};
 use crate::journal::Journal;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
+use crate::statement::Body;
 use crate::{
     Answer, Error, Event, Hash, Holder, JournalId, Question, Request, Result, Role, SeatKey,
     Subject, same_name, text,
@@ -55,13 +56,10 @@ impl Node {
                     "this phone has been removed from its owner's devices, so it guards nobody";
                 return Err(Error::Refused(why.into()));
             }
-            let (asked, _) = node
-                .home
-                .asked(journal)?
-                .into_iter()
-                .find(|(p, _)| p.question_id() == question)
-                .ok_or_else(|| unknown(question))?;
-            let given = node.answer_given(journal.id, question)?;
+            let open = node.home.asked(journal)?;
+            let found = open.iter().find(|(it, _)| it.question_id() == question);
+            let (asked, _) = found.cloned().ok_or_else(|| unknown(question))?;
+            let given = node.answer_given(journal, &asked)?;
             let answer = match (given, yes) {
                 (Answer::Approved, false) => {
                     return Err(Error::Refused("a yes that was given cannot be withdrawn".into()));
@@ -85,7 +83,10 @@ impl Node {
                     .guardian_mut(request.journal())?
                     .answer_request(request, answer)?;
             } else {
-                node.home.keeper.guardian_mut(journal.id)?.answer_question(question, yes);
+                let mut answers = node.home.answers(journal)?;
+                answers.forget_closed(&Vec::from_iter(open.iter().map(|(it, _)| it.question_id())));
+                answers.give(question, &journal.waits_of(&asked), yes);
+                node.home.keep_answers(journal, answers)?;
             }
             Ok(())
         })
@@ -147,6 +148,7 @@ impl Node {
             let (id, devices) =
                 (proposal.question_id(), self.describe_devices(journal, &proposal)?);
             let ends_waits = proposal.question().is_none();
+            let answer = self.answer_given(journal, &proposal)?;
             let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
                 Motion::Recover(request) => {
@@ -180,7 +182,7 @@ impl Node {
                 joining,
                 leaving,
                 code: text::short_code(&id),
-                answer: self.answer_given(journal.id, id)?,
+                answer,
                 approvals,
                 threshold: journal.epoch.quorum(),
                 rivals: requests.iter().copied().filter(|request| *request != id).collect(),
@@ -232,18 +234,24 @@ impl Node {
         Ok((subject, only_in(&after, &before), only_in(&before, &after)))
     }
 
-    fn answer_given(&self, id: JournalId, question: Hash) -> Result<Answer> {
-        let guardian = &self.home.keeper.record(id)?.guardian;
+    fn answer_given(&mut self, journal: &Journal, asked: &Proposal) -> Result<Answer> {
+        let question = asked.question_id();
+        let said = self.home.answers(journal)?.to(question, &journal.waits_of(asked));
+        let guardian = &self.home.keeper.record(journal.id)?.guardian;
+        // The phone may have approved by itself, on a consent that has been withdrawn since.
+        let has_approved = guardian.vote.as_ref().is_some_and(
+            |it| matches!(&it.body, Body::Vote { approved, .. } if approved.contains(&asked.id())),
+        );
         let request = guardian.requests.iter().find(|(request, _)| request.id() == question);
-        Ok(match (request, guardian.answers.iter().find(|(answered, _)| *answered == question)) {
+        Ok(match (request, if has_approved { Some(true) } else { said }) {
             (Some((_, Answer::Waiting(until_s))), _) => match *until_s {
                 UNTIMED => Answer::Waiting(UNTIMED),
                 until_s if until_s <= self.home.steady_s() => Answer::Approved,
                 until_s => Answer::Waiting(self.home.wall_of(until_s).min(UNTIMED - 1)),
             },
             (Some((_, answer)), _) => *answer,
-            (None, Some((_, true))) => Answer::Approved,
-            (None, Some((_, false))) => Answer::Declined,
+            (None, Some(true)) => Answer::Approved,
+            (None, Some(false)) => Answer::Declined,
             (None, None) => Answer::Open,
         })
     }

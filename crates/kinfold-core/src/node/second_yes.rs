@@ -1,10 +1,12 @@
 //! The second yes, which ends a wait that lacks the devices' consent (R17, R18).
 
-use crate::journal::{Journal, Poll};
+use crate::consent::{Answers, Bar};
+use crate::journal::{Journal, Poll, Waiting};
 use crate::node::{Home, Node};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Device;
 use crate::rows::missing;
+use crate::statement::{Body, Kind, Section};
 use crate::{DeviceNote, Hash, Result, Subject};
 
 impl Home {
@@ -23,10 +25,78 @@ impl Home {
     ) -> Result<bool> {
         let ends_waits = |change: &&Change| journal.ended_by(change).next().is_some();
         let Some(change) = proposal.change().filter(ends_waits) else { return Ok(false) };
-        let answers = &self.keeper.record(journal.id)?.guardian.answers;
-        Ok(self.are_waits_over(journal, change)
-            && (answers.contains(&(proposal.question_id(), false))
-                || journal.lacks_consent(&mut self.rows, change)?))
+        if !self.are_waits_over(journal, change) {
+            return Ok(false);
+        }
+        let waits = journal.waits_of(proposal);
+        let is_barred = match self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle) {
+            Some(_) => self.answers(journal)?.bars(&waits),
+            None => journal.barred_waits(&mut self.rows)?.iter().any(|it| waits.contains(it)),
+        };
+        Ok(is_barred || journal.lacks_consent(&mut self.rows, change)?)
+    }
+
+    /// This guardian's answers, brought in line with the journal's waits.
+    pub(super) fn answers(&mut self, journal: &Journal) -> Result<Answers> {
+        let record = self.keeper.record(journal.id)?;
+        let mut answers = record.guardian.answers.clone();
+        // A data folder that lacks commits may lack waits too.
+        let me = record.guardian_in(&journal.epoch.circle);
+        let Some((_, seat)) = me.filter(|_| journal.root.chain >= record.chain) else {
+            return Ok(answers);
+        };
+        answers.forget_waits(|wait| journal.waiting_compaction(wait).is_none());
+        let before = answers.clone();
+        for waiting in journal.root.compactions.waiting.iter().filter(|it| before.is_new(it.epoch))
+        {
+            let first = journal.epoch_at(&mut self.rows, waiting.epoch)?.circle;
+            let is_late = first.guardian(seat).is_none() && self.may_be_over(journal, waiting)?;
+            let old = self.bar_of_old_answers(journal, waiting, &before)?;
+            answers.review(waiting.epoch, old.or(is_late.then_some(Bar::Doubt)));
+        }
+        Ok(answers)
+    }
+
+    /// Writes `answers` to the vault if they have changed.
+    pub(super) fn keep_answers(&mut self, journal: &Journal, answers: Answers) -> Result<()> {
+        if answers != self.keeper.record(journal.id)?.guardian.answers {
+            self.keeper.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
+            self.keeper.guardian_mut(journal.id)?.keep_answers(answers);
+        }
+        Ok(())
+    }
+
+    /// Whether this phone or any guardian has counted `waiting` out, so that one may have said no.
+    fn may_be_over(&mut self, journal: &Journal, waiting: &Waiting) -> Result<bool> {
+        let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Waits)?;
+        Ok(waiting.left_s(self.steady_s()) == 0
+            || said.iter().any(|it| {
+                matches!(&it.body, Body::Waits { left_s, .. } if left_s.contains(&(waiting.epoch, 0)))
+            }))
+    }
+
+    /// What the answers of 0.8.0 say against `waiting`. They name only proposals. Each end can be
+    /// derived again, but a release of a past epoch is gone, so any no may have been to one.
+    fn bar_of_old_answers(
+        &mut self,
+        journal: &Journal,
+        waiting: &Waiting,
+        answers: &Answers,
+    ) -> Result<Option<Bar>> {
+        if !answers.may_have_old_no() {
+            return Ok(None);
+        }
+        let open = journal.poll(&mut self.rows)?.proposals.into_values();
+        let open = open.filter(|it| journal.waits_of(it).contains(&waiting.epoch));
+        let mut asked = Vec::from_iter(open.map(|it| it.question_id()));
+        for number in (waiting.epoch..journal.epoch.number).filter(|_| waiting.deletes) {
+            asked
+                .extend(journal.epoch_at(&mut self.rows, number)?.end().map(|it| it.question_id()));
+        }
+        Ok(match answers.last_to(&asked) {
+            Some(yes) => (!yes).then_some(Bar::No),
+            None => (!waiting.deletes && self.may_be_over(journal, waiting)?).then_some(Bar::Doubt),
+        })
     }
 
     /// The open proposals that need a second yes.

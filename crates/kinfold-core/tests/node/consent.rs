@@ -1,5 +1,7 @@
 //! Nothing is destroyed without the devices' consent, or else a second yes (R17, R18).
 
+mod noes;
+
 use kinfold_core::*;
 
 use crate::deletion::pass_days;

@@ -3,9 +3,10 @@
 use super::Waiting;
 use super::former::renewer;
 use crate::Result;
-use crate::consent::{Case, Consent, Signed, Witness};
+use crate::consent::{Barred, Case, Consent, Signed, Witness};
 use crate::journal::Journal;
-use crate::proposal::Change;
+use crate::limits::COMPACTIONS_MAX;
+use crate::proposal::{Change, Proposal};
 use crate::rows::Rows;
 
 pub(crate) struct Consents {
@@ -56,6 +57,21 @@ impl Journal {
         }
         let consents = self.consents(rows)?;
         Ok(self.ended_by(change).any(|it| !consents.case(it).has_consent()))
+    }
+
+    /// The waits whose end some guardian has said that it approves only with a yes.
+    pub fn barred_waits(&self, rows: &mut Rows) -> Result<Vec<u64>> {
+        let mut waits = Vec::new();
+        for seat in &self.epoch.circle.guardians {
+            let said = self.letter::<Barred>(rows, seat.key, None)?;
+            waits.extend(said.into_iter().flat_map(|it| it.0).take(COMPACTIONS_MAX + 1));
+        }
+        Ok(waits)
+    }
+
+    /// The waits that `proposal` would end, by the epochs that they began.
+    pub fn waits_of(&self, proposal: &Proposal) -> Vec<u64> {
+        proposal.change().into_iter().flat_map(|it| self.ended_by(it)).map(|it| it.epoch).collect()
     }
 
     /// The epoch that began the oldest wait.

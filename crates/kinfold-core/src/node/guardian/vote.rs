@@ -129,13 +129,14 @@ impl Guardian<'_> {
         if eligible.iter().any(|id| id.recovery) {
             return Ok(());
         }
+        let answers = self.home.answers(journal)?;
         for (id, proposal) in poll.proposals.iter().rev() {
             let Some(change) = proposal.change() else { continue };
-            let answers = &self.home.keeper.record(journal.id)?.guardian.answers;
-            let answer = answers.iter().find(|(question, _)| *question == id.hash);
-            let wanted = match answer {
-                Some((_, yes)) => *yes,
+            let waits = journal.waits_of(proposal);
+            let wanted = match answers.to(id.hash, &waits) {
+                Some(yes) => yes,
                 None if proposal.question().is_some()
+                    || answers.bars(&waits)
                     || journal.lacks_consent(&mut self.home.rows, change)? =>
                 {
                     false

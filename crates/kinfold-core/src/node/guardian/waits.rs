@@ -4,13 +4,14 @@
 //! waits longer than a quorum of them says. So a new guardian, or one that has lost its data
 //! folder, does not start again, and devices know when to propose the release.
 
+use crate::consent::Barred;
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, GRACE_S};
 use crate::node::home::heard::Heard;
 use crate::node::{Guardian, Home};
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
-use crate::statement::{Body, Kind, Section, Slot};
+use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Answer, Event, Hash, Result, SeatKey};
 
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
@@ -70,6 +71,7 @@ impl Guardian<'_> {
         };
         let Some((_, seat)) = me else { return Ok(()) };
         self.home.publish_dates(journal, seat)?;
+        self.publish_bars(journal, seat)?;
         if !journal.root.compactions.waiting.iter().any(is_news)
             && !self.must_hand_on(journal, seat)?
         {
@@ -82,6 +84,19 @@ impl Guardian<'_> {
         }
         left_s.truncate(COMPACTIONS_MAX);
         self.home.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
+        Ok(())
+    }
+
+    /// Keeps its answers in step with the waits, and tells the devices which of those need its yes.
+    fn publish_bars(&mut self, journal: &mut Journal, seat: SeatKey) -> Result<()> {
+        let answers = self.home.answers(journal)?;
+        let waits = journal.root.compactions.waiting.iter().map(|it| it.epoch);
+        let barred = Vec::from_iter(waits.filter(|wait| answers.bars(&[*wait])));
+        self.home.keep_answers(journal, answers)?;
+        let said = journal.letter::<Barred>(&mut self.home.rows, seat, None)?;
+        if said.map(|it| it.0).unwrap_or_default() != barred {
+            self.home.say(journal, seat, 0, Barred(barred).body())?;
+        }
         Ok(())
     }
 

@@ -204,7 +204,7 @@ impl From<GuardianRecord> for record::GuardianFields {
             closing: old.closing,
             next_closing: old.next_closing,
             requests: old.requests.into_iter().map(|(it, answer)| (it, answer.into())).collect(),
-            answers: old.answers,
+            answers: old.answers.into(),
             stance: old.stance,
             taken_over: old.taken_over,
             notice: old.resigned_until_s.map(|_| record::Notice::Keeps),

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{ReadOnly, Record, advance};
-use crate::limits::{APPROVALS_MAX, REQUESTS_MAX};
+use crate::consent::Answers;
+use crate::limits::REQUESTS_MAX;
 use crate::proposal::ProposalId;
 use crate::roster::{Epoch, Seat};
 use crate::statement::Statement;
@@ -24,8 +25,7 @@ pub(in crate::node) struct GuardianFields {
     /// The requests that it was handed or has answered, in this generation or a later one, and
     /// its yes to the one that began this generation.
     pub requests: Vec<(Request, Answer)>,
-    /// Its latest answers about guardian changes and compactions.
-    pub answers: Vec<(Hash, bool)>,
+    pub answers: Answers,
     /// The hash of the stance that it last published.
     pub stance: Option<Hash>,
     pub taken_over: u64,
@@ -89,6 +89,13 @@ impl GuardianRecord {
     /// It gives a receipt for `heads`.
     pub fn vouch(&mut self, heads: &[Head]) {
         advance(&mut self.0.held, heads);
+    }
+
+    /// Its seats are lost, and with them all but its person's noes.
+    pub(super) fn lose_seats(&mut self) {
+        let mut answers = std::mem::take(&mut self.0.answers);
+        answers.change_seat();
+        self.0 = GuardianFields { answers, ..GuardianFields::default() };
     }
 
     pub fn cast_vote(&mut self, vote: Statement) {
@@ -173,12 +180,9 @@ impl GuardianRecord {
         self.0.requests = requests;
     }
 
-    /// Answers a guardian change or a compaction.
-    pub fn answer_question(&mut self, question: Hash, yes: bool) {
-        let answers = &mut self.0.answers;
-        answers.retain(|(answered, _)| *answered != question);
-        answers.drain(..answers.len().saturating_sub(APPROVALS_MAX - 1));
-        answers.push((question, yes));
+    /// Its person has answered, or waits have begun or ended, and these are its `answers` now.
+    pub fn keep_answers(&mut self, answers: Answers) {
+        self.0.answers = answers;
     }
 
     /// It tells its app of the questions with this `digest`.
@@ -227,6 +231,7 @@ impl Record {
     pub fn begin_holders_seat(&mut self, fresh: SeatKey, holds_all_vouched: bool) {
         let guardian = &mut self.0.guardian.0;
         guardian.free_at_s = None;
+        guardian.answers.change_seat();
         if !holds_all_vouched {
             // The fresh seat has vouched for nothing. The others may still owe closings, which
             // they can give only if all that they vouched for comes back.

@@ -1,6 +1,6 @@
 //! How a phone takes and loses its seats in one journal.
 
-use super::{DeviceFields, DeviceRecord, GuardianRecord, ReadOnly, Recall, Record, RecordFields};
+use super::{DeviceFields, DeviceRecord, ReadOnly, Recall, Record, RecordFields};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::roster::{Circle, Epoch};
@@ -119,7 +119,7 @@ impl Record {
         let it = &mut self.0;
         it.lost.extend(it.seats.drain(..).chain(it.founding.take()));
         (it.unseated, it.recall) = (None, Recall::Stale);
-        it.guardian = GuardianRecord::default();
+        it.guardian.lose_seats();
         it.device.0 = DeviceFields { needs_base: true, ..DeviceFields::default() };
     }
 

@@ -37,7 +37,11 @@ impl Owner<'_> {
             return Ok(None);
         }
         let (consents, now_s) = (journal.consents(&mut self.home.rows)?, self.home.steady_s());
-        let has_consent = |it: &&Waiting| consents.case(it).has_consent();
+        // A wait that a guardian bars goes into a release of its own, so that it holds up no other.
+        let barred = journal.barred_waits(&mut self.home.rows)?;
+        let is_barred =
+            |it: &&Waiting| barred.contains(&it.epoch) && consents.case(it).has_consent();
+        let has_consent = |it: &&Waiting| consents.case(it).has_consent() && !is_barred(it);
         let lacks_it = |it: &&Waiting| {
             !consents.case(it).may_get_consent()
                 || now_s >= it.until_s.saturating_add(CONSENT_PATIENCE_S)
@@ -46,8 +50,8 @@ impl Owner<'_> {
         if !needs_yeses {
             over.retain(has_consent);
         } else if !(self.needs_space(journal) && over.iter().any(lacks_it)) {
-            // The owner has asked for these, so they need not wait for a full journal.
-            over.retain(|it| !it.unasked && lacks_it(it));
+            // The owner or all her devices want these, so they need not wait for a full journal.
+            over.retain(|it| is_barred(it) || (!it.unasked && lacks_it(it)));
         }
         let epochs = over.iter().map(|it| it.epoch).collect();
         Ok(over.iter().map(|it| it.until_s).min().map(|since_s| Due {

@@ -1,0 +1,129 @@
+//! A guardian's no belongs to the wait (R17, R18).
+
+use super::*;
+
+fn decline_all(world: &mut World, guardians: &[usize]) {
+    for &guardian in guardians {
+        let asked = world.call(guardian, Node::questions).unwrap();
+        assert!(!asked.is_empty());
+        for question in asked.into_iter().filter(|it| it.answer == Answer::Open) {
+            world.call(guardian, |node| node.answer(question.journal, question.id, false)).unwrap();
+        }
+    }
+}
+
+/// A deletion whose end three guardians have declined, and to which the device has consented since.
+fn with_a_declined_end() -> World {
+    let mut world = founded(&[]);
+    agree(&mut world, OWNER, Operation::Delete);
+    pass_days(&mut world, 31, &GUARDIANS);
+    decline_all(&mut world, &YES);
+    pass_days(&mut world, 0, &ALONE);
+    world
+}
+
+fn say_yes_to(world: &mut World, is_it: impl Fn(&&Question) -> bool) {
+    for guardian in YES {
+        for question in world.call(guardian, Node::questions).unwrap().iter().filter(&is_it) {
+            world.call(guardian, |node| node.answer(question.journal, question.id, true)).unwrap();
+        }
+    }
+    world.run_for(60_000);
+}
+
+fn commit(world: &mut World, operation: Operation) {
+    let id = world.propose(OWNER, operation);
+    world.run_for(60_000);
+    say_yes_to(world, |it| matches!(it.subject, Subject::Holders { .. }));
+    assert_eq!(world.status(OWNER).phase, Phase::Active);
+    assert!(world.done(OWNER, id), "{:?}", world.operation(OWNER, id));
+}
+
+#[test]
+fn a_no_to_the_end_outlasts_commits_restarts_and_data_folders_until_a_yes() {
+    let mut world = with_a_declined_end();
+    let holders = world.call(OWNER, Node::holders).unwrap();
+    for operation in [Operation::Rotate, Operation::ReplaceKey, Operation::SetHolders(holders)] {
+        commit(&mut world, operation);
+        world.only(&[]);
+        world.peers[2].disk.wipe();
+        YES.into_iter().for_each(|guardian| world.restart(guardian));
+        pass_days(&mut world, 40, &ALONE);
+        for guardian in YES {
+            assert_eq!(second_questions(&mut world, guardian)[0].answer, Answer::Declined);
+        }
+    }
+    let code = second_questions(&mut world, 2).remove(0).code;
+    assert_eq!(world.status(OWNER).release_code, Some(code));
+    say_second_yeses(&mut world);
+    assert_eq!(world.status(2).phase, Phase::Deleted);
+}
+
+#[test]
+fn later_answers_push_no_no_out() {
+    let mut world = with_a_declined_end();
+    for _ in 0..20 {
+        let asked = world.propose(OWNER, Operation::Compact);
+        world.run_for(60_000);
+        decline_all(&mut world, &YES);
+        world.call(OWNER, |node| node.cancel(asked)).unwrap();
+        world.run_for(60_000);
+        assert_eq!(world.status(2).phase, Phase::Active);
+    }
+    assert_eq!(second_questions(&mut world, 2)[0].answer, Answer::Declined);
+}
+
+#[test]
+fn a_guardian_that_replaces_one_who_said_no_asks_its_own_person() {
+    let (mut world, newcomer) = (with_a_declined_end(), SPARE[0]);
+    world.set_online(newcomer, true);
+    let mut holders = world.call(OWNER, Node::holders).unwrap();
+    holders.guardians.retain(|it| *it != world.peers[2].key);
+    holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &[newcomer]));
+    commit(&mut world, Operation::SetHolders(holders));
+    pass_days(&mut world, 40, &[OWNER, 3, 4, 5, 6, newcomer]);
+    assert_eq!(second_questions(&mut world, newcomer)[0].answer, Answer::Open);
+    world.approve_all(&[newcomer]);
+    world.run_for(60_000);
+    assert_eq!(world.status(3).phase, Phase::Deleted);
+}
+
+#[test]
+fn a_no_ends_with_its_wait() {
+    let mut world = with_a_declined_end();
+    commit(&mut world, Operation::CancelDeletion);
+    agree(&mut world, OWNER, Operation::DeleteFinally);
+    pass_days(&mut world, 31, &GUARDIANS);
+    assert_eq!(world.status(2).phase, Phase::Deleted);
+}
+
+#[test]
+fn a_no_to_a_release_outlasts_commits_and_holds_up_no_later_release() {
+    let mut world = founded(&[SECOND]);
+    overwrite(&mut world, QUOTA_BYTES * 3 / 5, &ROSTER);
+    [91, 8].into_iter().for_each(|days| pass_days(&mut world, days, &ALONE));
+    decline_all(&mut world, &YES);
+    pass_days(&mut world, 0, &ROSTER);
+    commit(&mut world, Operation::Rotate);
+    world.put(OWNER, "later", &bytes(3, 20_000));
+    world.put(OWNER, "later", b"overwritten");
+    [0, 8, 15, 91, 15].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+    assert_eq!(world.get(OWNER, "later", Scope::History).unwrap(), [b"overwritten"]);
+    assert!(has_photo(&mut world));
+    let code = world.status(OWNER).release_code.unwrap();
+    say_yes_to(&mut world, |it| it.code == code);
+    assert!(!has_photo(&mut world));
+}
+
+#[test]
+fn a_no_is_refused_once_the_phone_has_approved_by_itself() {
+    let mut world = founded(&[]);
+    agree(&mut world, OWNER, Operation::DeleteFinally);
+    pass_days(&mut world, 31, &[2]);
+    world.propose(OWNER, Operation::CancelDeletion);
+    pass_days(&mut world, 0, &[OWNER, 2]);
+    let asked = second_questions(&mut world, 2).remove(0);
+    assert_eq!(asked.answer, Answer::Approved);
+    let declined = world.call(2, |node| node.answer(asked.journal, asked.id, false));
+    assert!(matches!(declined, Err(Error::Refused(_))));
+}
