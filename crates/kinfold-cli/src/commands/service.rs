@@ -14,7 +14,13 @@ use crate::output::Report;
 #[derive(clap::Subcommand)]
 pub enum Service {
     /// Make the service's key and the tables of each new cell. It is safe to run again
-    Init(Settings),
+    Init {
+        /// A cell that is gone for good. Its partitions start empty in the others. Repeat it for each
+        #[arg(long, value_name = "CELL")]
+        forget: Vec<String>,
+        #[command(flatten)]
+        settings: Settings,
+    },
     /// Show each cell's primary, standbys and partitions
     Status(Settings),
     /// Move partitions to a cell while relays run
@@ -96,8 +102,8 @@ impl Service {
             Report::new(json!({ "renewed": true })).line(what).hint(hint)
         };
         Ok(match self {
-            Self::Init(settings) => {
-                let given = settings.operator()?.init().await?;
+            Self::Init { forget, settings } => {
+                let given = settings.operator()?.init_without(&forget).await?;
                 Report::new(json!({ "new_partitions": given }))
                     .line(format!("The cells are ready. Partitions that are new: {given}."))
             }
@@ -135,6 +141,8 @@ fn partitions(text: &str) -> std::result::Result<RangeInclusive<u16>, &'static s
 
 fn status_report(status: &ServiceStatus) -> Report {
     let report = Report::new(json!(status)).lines(status.cells.iter().flat_map(cell_lines));
+    let unlisted = |name| format!("Cell {name}: not in these settings, so it was not asked");
+    let report = report.lines(status.unlisted_cells.iter().map(unlisted));
     match status.unserved_partitions {
         0 => report.line("All partitions are served."),
         count => report.line(format!("Partitions that are not served: {count}.")),

@@ -9,7 +9,7 @@ use kinfold_fleet::sites::{Plan, Server};
 use serde_json::{Value, json};
 
 use crate::releases::{install, unpack};
-use crate::support::{PROGRAM, Rig, until};
+use crate::support::{PROGRAM, Rig, output, until};
 
 const PHONES: [&str; 7] = ["ann", "tablet", "bo", "cy", "di", "ed", "flo"];
 
@@ -56,6 +56,7 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
     let counts = ["admitted", "banned", "seats", "leaves"]
         .map(|table| format!("(SELECT count(*) FROM kinfold.{table})"));
     assert_eq!(rig.sql(0, &format!("SELECT {}", counts.join(","))).unwrap(), "1|1|7|0");
+    a_lifted_ban_is_not_imported_again(&rig, &relays);
 
     // The guardians wake before the devices, which alone could upload the mail again.
     for name in ["bo", "cy", "di", "ann", "tablet"] {
@@ -66,6 +67,16 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
         assert_eq!(phones.run(device, &["get", key]).unwrap()["version"]["state"], "acknowledged");
     }
     folders_of_0_5_0_and_0_6_0_are_imported_too(&rig, &relays[0]);
+}
+
+fn a_lifted_ban_is_not_imported_again(rig: &Rig, relays: &[PathBuf]) {
+    let banned = || rig.sql(0, "SELECT encode(name, 'hex') FROM kinfold.banned").unwrap();
+    let settings = rig.relay_settings(0).unwrap();
+    output(Command::new(PROGRAM).args(["ban", &banned(), "--lift", "--config"]).arg(settings));
+    for relay in relays {
+        import(rig, relay, &["--copy=final"]).unwrap();
+    }
+    assert_eq!(banned(), "");
 }
 
 /// The commit that ends a copy is the first to list a seat.

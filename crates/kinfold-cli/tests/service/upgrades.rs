@@ -65,13 +65,13 @@ fn older_relays_and_backups_outlast_a_migration_unless_it_breaks_them() {
         (ServiceOperator::new(&options).unwrap(), tokio::runtime::Runtime::new().unwrap());
     let migrate = |later: &[Migration]| runtime.block_on(newer.migrate_with(later)).unwrap();
     rig.operate(&["backup", &backup]).unwrap();
+    let count = "SELECT count(*) FROM kinfold.migrations WHERE NOT is_breaking";
+    let migrations = || rig.sql(0, count).unwrap().parse::<u32>().unwrap();
+    let before = migrations();
     drill.survive("three newer programs migrate at once", |_| {
         std::thread::scope(|scope| (0..3).for_each(|_| _ = scope.spawn(|| migrate(&[ADDS]))));
     });
-    assert_eq!(
-        rig.sql(0, "SELECT count(*) FROM kinfold.migrations WHERE NOT is_breaking").unwrap(),
-        "1"
-    );
+    assert_eq!(migrations(), before + 1);
     drill.survive("the older relays restart", |_| {
         (0..3).for_each(|index| rig.stop_relay(index).and_then(|()| rig.set_relays(3)).unwrap());
     });

@@ -124,8 +124,8 @@ pub struct RecordSwap {
     pub to: Vec<u8>,
 }
 
-/// A relay's store. Any number of threads use it. Only the calls that return a `Result`, and
-/// [`read_ahead`](Self::read_ahead), may wait.
+/// A relay's store. Any number of threads use it. Only the calls that return a `Result`,
+/// [`read_ahead`](Self::read_ahead) and [`confirms_ban`](Self::confirms_ban) may wait.
 pub trait Cells: Send + Sync {
     /// Whether other relays write it too. If not, no swap is ever lost, so no head needs a check.
     fn is_shared(&self) -> bool {
@@ -185,6 +185,12 @@ pub trait Cells: Send + Sync {
         phone: Option<PeerKey>,
         count: usize,
     ) -> Result<Vec<PeerKey>, DiskError>;
+
+    /// Whether a ban of which this relay has heard is known to stand now. A shared store asks the journal's cell,
+    /// since other relays may have confirmed uploads after a lift.
+    fn confirms_ban(&self, _id: JournalId) -> bool {
+        true
+    }
 
     /// Whether this relay holds the cell's lease, and so sweeps it and plans its pushes. Two relays
     /// that both think so only waste work.

@@ -69,7 +69,13 @@ impl Mailboxes {
         drop(banned);
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
         // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
-        new.into_iter().try_for_each(|id| unless_passing(self.forget(id, now)).map(drop))
+        let forget = |id| self.forget_if(id, now, |_, _| Ok(self.is_still_banned(id)));
+        new.into_iter().try_for_each(|id| unless_passing(forget(id)).map(drop))
+    }
+
+    /// Ask it after reading the head that is to go. That one then has nothing that came after a lift.
+    pub(super) fn is_still_banned(&self, id: JournalId) -> bool {
+        self.passes.is_banned(id) && self.depot.confirms_ban(id)
     }
 
     /// The journal after `id` that has a mailbox, in no set order. `None` stands for both ends.

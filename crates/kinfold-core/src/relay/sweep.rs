@@ -208,7 +208,7 @@ impl Mailboxes {
         let (has_moved, is_cramped) = (self.has_moved(id), self.is_cramped());
         let is_forgotten = self.forget_if(id, now, |mailbox, Replica { journal, rows, .. }| {
             // The ban's own swap may have been lost.
-            if self.passes.is_banned(id) {
+            if self.is_still_banned(id) {
                 return Ok(true);
             }
             self.trim(journal, rows, now)?;

@@ -1,6 +1,6 @@
 //! Importing a stopped relay into a service. docs/import.md has the steps.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -71,11 +71,10 @@ impl Import {
         }
         let [admitted, banned] = self.from.read_lists()?;
         patiently(|| cells.set_listed(List::Admitted, &admitted, true))?;
-        patiently(|| cells.set_listed(List::Banned, &banned, true))?;
+        let banned = patiently(|| cells.import_bans(&banned))?;
 
         let from = Stopped { mailboxes: &folder.mailboxes, key, relays: &relays };
-        let (banned, progress, clock) =
-            (BTreeSet::from_iter(banned), Mutex::<Progress>::default(), Clock::new(0));
+        let (progress, clock) = (Mutex::<Progress>::default(), Clock::new(0));
         let work = || -> Result<()> {
             while let Some(id) = { progress.lock().next(from.mailboxes)? } {
                 if !banned.contains(&id) {

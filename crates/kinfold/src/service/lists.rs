@@ -1,12 +1,16 @@
-//! The journals that a service bans, and those that need no pass there. Each is noted in its own cell.
+//! The lists of names that a service keeps. Each name is noted in the cell that serves its partition.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use itertools::Itertools;
 use kinfold_core::{Cell, JournalId};
 
 use super::Postgres;
+use super::cell::CellLine;
+use super::partitions::{Place, partition_of};
 use super::reads::or_unserved;
 use super::session::column;
+use super::watch::Seen;
 use crate::Result;
 
 const PAGE_JOURNALS: usize = 10_000;
@@ -20,64 +24,132 @@ pub enum List {
     Admitted,
 }
 
-/// One list as a relay has last read it from each cell, with the stamp that it had.
+/// One list, as a relay has last read each partition's part of it.
 #[derive(Default)]
-pub struct Followed(BTreeMap<Cell, (i64, Vec<[u8; 32]>)>);
+pub struct Followed(BTreeMap<usize, (Source, Vec<[u8; 32]>)>);
+
+/// The cell that served a partition, its generation, and the stamp of that cell's list.
+type Source = (Cell, u64, i64);
+
+impl List {
+    fn table(self) -> &'static str {
+        match self {
+            Self::Banned => "banned",
+            Self::Admitted => "admitted",
+        }
+    }
+
+    fn page(self) -> &'static str {
+        match self {
+            Self::Banned => "select name from banned where name > $1 order by name limit $2",
+            Self::Admitted => "select name from admitted where name > $1 order by name limit $2",
+        }
+    }
+
+    fn stamp(self, seen: Seen) -> i64 {
+        match self {
+            Self::Banned => seen.banned_stamp,
+            Self::Admitted => seen.admitted_stamp,
+        }
+    }
+}
 
 impl Postgres {
-    /// The whole list, if it has changed. A cell that is out of reach keeps its last part.
-    pub fn follow(&self, list: List, followed: &mut Followed) -> Option<Vec<JournalId>> {
+    /// The whole list, if it may have changed. A partition that no cell in reach serves keeps its last part.
+    pub fn follow(&self, list: List, Followed(parts): &mut Followed) -> Option<Vec<JournalId>> {
         let mut has_changed = false;
-        for (number, cell) in (0..).zip(&self.shared.cells) {
-            let (seen, known) = (*cell.seen.lock(), followed.0.entry(number).or_default());
-            let stamp = if list == List::Banned { seen.banned_stamp } else { seen.admitted_stamp };
-            if stamp != known.0
-                && let Ok(names) = self.read(list, number)
+        for (cell, line) in (0..).zip(&self.shared.cells) {
+            let stamp = list.stamp(*line.seen.lock());
+            let places = self.shared.partitions.read().places.clone();
+            let source = |place: Place| (cell, place.generation, stamp);
+            let due = Vec::from_iter(places.into_iter().enumerate().filter(|(number, place)| {
+                (place.is_served && place.cell == cell)
+                    && parts.get(number).is_none_or(|(last, _)| *last != source(*place))
+            }));
+            if !due.is_empty()
+                && let Ok(mut read) = self.read(list, cell)
             {
-                (*known, has_changed) = ((stamp, names), true);
+                for (number, place) in due {
+                    let Some(names) = read.remove(&number) else { continue };
+                    parts.insert(number, (source(place), names));
+                    has_changed = true;
+                }
             }
         }
-        has_changed.then(|| {
-            followed.0.values().flat_map(|(_, names)| names).copied().map(JournalId).collect()
-        })
+        has_changed
+            .then(|| parts.values().flat_map(|(_, names)| names).copied().map(JournalId).collect())
     }
 
     /// Adds these journals to a list or takes them off it, and says whether that changed anything.
     pub fn set_listed(&self, list: List, journals: &[JournalId], is_listed: bool) -> Result<bool> {
-        let mut has_changed = false;
-        for journals in journals.chunks(PAGE_JOURNALS) {
-            let names = Vec::from_iter(journals.iter().map(|id| id.0));
-            let write = self.shared.by_cell(&names, async |cell, indexes| {
-                let ids = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));
-                let (cell, sql) =
-                    (self.shared.cell(cell), "select set_listed_1($1, $2, $3, $4, $5)");
-                let row = cell.call(sql, &[&(list == List::Banned), &ids, &is_listed]).await?;
-                Ok(column::<Option<bool>>(&row, 0)?.map_or(Vec::new(), |it| vec![it; ids.len()]))
-            });
-            for answer in self.shared.wait(write) {
-                has_changed |= or_unserved(answer)?;
-            }
-        }
-        Ok(has_changed)
+        let answers = self.ask_about(journals, async |cell, ids| {
+            let sql = "select set_listed_2($1, $2, $3, $4, $5)";
+            let row = cell.call(sql, &[&list.table(), &ids, &is_listed]).await?;
+            Ok(column::<Option<bool>>(&row, 0)?.map_or(Vec::new(), |it| vec![it; ids.len()]))
+        })?;
+        Ok(answers.contains(&true))
     }
 
-    fn read(&self, list: List, cell: Cell) -> Result<Vec<[u8; 32]>> {
-        let sql = match list {
-            List::Banned => "select name from banned where name > $1 order by name limit $2",
-            List::Admitted => "select name from admitted where name > $1 order by name limit $2",
-        };
-        let mut names = Vec::new();
-        loop {
-            let page = self.shared.wait(self.shared.names(
-                cell,
-                sql,
-                names.last().copied(),
-                PAGE_JOURNALS,
-            ))?;
-            names.extend(&page);
-            if page.len() < PAGE_JOURNALS {
-                return Ok(names);
+    /// Bans the journals of an old relay's list, but for those whose ban the service has lifted. Returns the
+    /// ones that are banned now.
+    pub fn import_bans(&self, journals: &[JournalId]) -> Result<BTreeSet<JournalId>> {
+        let answers = self.ask_about(journals, async |cell, ids| {
+            column(&cell.call("select import_bans_1($1, $2, $3)", &[&ids]).await?, 0)
+        })?;
+        Ok(journals.iter().zip(answers).filter(|it| it.1).map(|(id, _)| *id).collect())
+    }
+
+    /// Asks the primary of the journal's cell.
+    pub(super) fn has_ban(&self, journal: JournalId) -> Result<bool> {
+        let answers = self.ask_about(&[journal], async |cell, ids| {
+            let sql = "select exists(select from banned where name = $1) from served where number = partition_of($1)";
+            cell.read(sql, &[&ids[0]]).await?.0.iter().map(|row| column(row, 0)).collect()
+        })?;
+        Ok(answers.contains(&true))
+    }
+
+    /// Has `ask` answer for the journals that each cell serves. It gives no answers if the cell no longer does.
+    fn ask_about(
+        &self,
+        journals: &[JournalId],
+        ask: impl AsyncFn(&CellLine, Vec<&[u8]>) -> Result<Vec<bool>>,
+    ) -> Result<Vec<bool>> {
+        let mut answers = Vec::new();
+        for journals in journals.chunks(PAGE_JOURNALS) {
+            let names = Vec::from_iter(journals.iter().map(|id| id.0));
+            let asked = self.shared.by_cell(&names, async |cell, indexes| {
+                ask(self.shared.cell(cell), indexes.iter().map(|it| &names[*it][..]).collect())
+                    .await
+            });
+            for answer in self.shared.wait(asked) {
+                answers.push(or_unserved(answer)?);
             }
         }
+        Ok(answers)
+    }
+
+    /// The names of each partition that the cell has served throughout. Any others are a move's copies, which no lift reaches.
+    fn read(&self, list: List, cell: Cell) -> Result<BTreeMap<usize, Vec<[u8; 32]>>> {
+        let (before, mut names) = (self.served(cell)?, Vec::new());
+        loop {
+            let page = self.shared.names(cell, list.page(), names.last().copied(), PAGE_JOURNALS);
+            let page = self.shared.wait(page)?;
+            names.extend(&page);
+            if page.len() < PAGE_JOURNALS {
+                break;
+            }
+        }
+        let mut names = names.into_iter().into_group_map_by(partition_of);
+        let part =
+            |&(number, ..): &(usize, _, _)| (number, names.remove(&number).unwrap_or_default());
+        Ok(before.intersection(&self.served(cell)?).map(part).collect())
+    }
+
+    /// A partition that has closed and opened again has more moves, or another generation.
+    fn served(&self, cell: Cell) -> Result<BTreeSet<(usize, i32, i64)>> {
+        let sql = "select number, moves, generation from served";
+        let (rows, _) = self.shared.wait(self.shared.cell(cell).read(sql, &[]))?;
+        let read = |row| Ok((column::<i32>(row, 0)? as usize, column(row, 1)?, column(row, 2)?));
+        rows.iter().map(read).collect()
     }
 }

@@ -261,6 +261,10 @@ impl Cells for Postgres {
         Ok(names.map_err(unavailable)?.into_iter().map(PeerKey).collect())
     }
 
+    fn confirms_ban(&self, id: JournalId) -> bool {
+        self.has_ban(id).unwrap_or(false)
+    }
+
     fn leads(&self, cell: Cell) -> bool {
         self.shared.cell(cell).seen.lock().has_lease
     }

@@ -117,6 +117,8 @@ impl Shared {
 
 /// One of the answers of [`Shared::by_cell`], as the core takes it.
 pub fn or_unserved<T>(answer: Option<Result<T>>) -> Result<T, DiskError> {
-    let unserved = || Err(Error::Io("no cell in reach serves the partition".into()));
+    let unserved = || {
+        Err(Error::Io("no cell of `service.cells` that is in reach serves the partition".into()))
+    };
     answer.unwrap_or_else(unserved).map_err(unavailable)
 }

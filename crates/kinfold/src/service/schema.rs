@@ -19,8 +19,10 @@ pub struct Migration {
     pub is_breaking: bool,
 }
 
-const MIGRATIONS: [Migration; 1] =
-    [Migration { sql: include_str!("schema/1.sql"), is_breaking: true }];
+const MIGRATIONS: [Migration; 2] = [
+    Migration { sql: include_str!("schema/1.sql"), is_breaking: true },
+    Migration { sql: include_str!("schema/2.sql"), is_breaking: false },
+];
 const VERSION: i32 = MIGRATIONS.len() as i32;
 
 /// A migration may have much more to do than a request. If it were given up, each new try would hold up the relays again.

@@ -2,6 +2,8 @@
 
 mod contract;
 mod faults;
+mod killed;
+mod members;
 mod operator;
 mod phones;
 mod refusals;

@@ -149,6 +149,14 @@ fn a_backup_comes_back_whole_under_a_new_generation() {
     assert!(open(1).all().unwrap().is_empty());
     assert!(generations().iter().all(|it| !first.contains(it) && !second.contains(it)));
     until("the sums", || (store.mailbox_count() == Ok(2)).then_some(()));
+
+    // With no rows in the later tables, one of 0.8.0 differs only in its version.
+    let mut first = bytes.clone();
+    first["kinfold service backup\n".len()] = 1;
+    std::fs::write(&file, first).unwrap();
+    let key_file = kinfold::RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap().key_file;
+    let key = PeerKey(kinfold::open_key_file(&key_file).unwrap().public());
+    kinfold::service::check_backup(file.as_ref(), key).unwrap();
 }
 
 #[test]
@@ -169,10 +177,10 @@ fn rows_that_a_killed_move_left_get_a_new_generation_if_their_next_cell_was_wipe
     assert!(![before, String::new()].contains(&of_partition(1)));
 }
 
-fn refusal(rig: &Rig, words: &[&str]) -> String {
+pub fn refusal(rig: &Rig, words: &[&str]) -> String {
     format!("{:#}", rig.operate(words).unwrap_err())
 }
 
-fn status(rig: &Rig) -> Value {
+pub fn status(rig: &Rig) -> Value {
     serde_json::from_str(&rig.operate(&["status", "--json"]).unwrap()).unwrap()
 }

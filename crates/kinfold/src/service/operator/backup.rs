@@ -13,13 +13,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ServiceOperator;
 use super::held::{TABLES, Table, survey};
+use super::unnamed::Unnamed;
 use crate::files::cannot;
 use crate::service::partitions::PARTITIONS;
 use crate::{Error, Result};
 
 const MAGIC: &[u8] = b"kinfold service backup\n";
-/// It changes only with [`TABLES`], so a backup outlasts other migrations.
-const VERSION: u8 = 1;
+/// It changes only with [`TABLES`], so a backup outlasts other migrations. Version 1 lacks the last two tables.
+const VERSION: u8 = 2;
 const SNAPSHOT: &str = "begin isolation level repeatable read read only;
     set local idle_in_transaction_session_timeout = '10min'";
 
@@ -32,8 +33,8 @@ impl ServiceOperator {
         }
         let whole_path = std::path::absolute(path).map_err(failed)?;
         let folder = whole_path.parent().unwrap_or(path);
-        let file = tempfile::NamedTempFile::new_in(folder).map_err(failed)?;
-        let (mut cells, mut out) = (self.hold_cells().await?, BufWriter::new(file.as_file()));
+        let new = Unnamed::new_in(folder).map_err(failed)?;
+        let (mut cells, mut out) = (self.hold_cells().await?, BufWriter::new(&new.file));
         out.write_all(&header(self.key()?)).map_err(failed)?;
         for (number, owner) in self.finish_moves(&mut cells).await?.into_iter().enumerate() {
             let cell = &mut cells
@@ -49,7 +50,7 @@ impl ServiceOperator {
             write_record(&mut out, number, &[]).map_err(failed)?;
         }
         out.into_inner().map_err(io::Error::from).and_then(File::sync_all).map_err(failed)?;
-        let file = file.persist_noclobber(path).map_err(|error| failed(error.into()))?;
+        let file = new.name(path).map_err(failed)?;
         File::open(folder)
             .and_then(|it| it.sync_all())
             .and_then(|()| Ok(file.metadata()?.len()))
@@ -106,9 +107,9 @@ fn open_backup(path: &Path, key: PeerKey) -> Result<BufReader<File>> {
         .and_then(|it| (&it).take(expected.len() as u64).read_to_end(&mut header).and(Ok(it)));
     let file = file.map_err(cannot(format!("read {}", path.display())))?;
     let why = match header.strip_prefix(MAGIC) {
-        _ if header == expected => return Ok(BufReader::new(file)),
-        Some([version, ..]) if *version != VERSION => "needs a newer program",
-        Some([_, ..]) => "is the backup of a service with another key",
+        Some([1..=VERSION, its @ ..]) if its == key.0 => return Ok(BufReader::new(file)),
+        Some([version, ..]) if *version > VERSION => "needs a newer program",
+        Some([1..=VERSION, ..]) => "is the backup of a service with another key",
         _ => "is no backup of a service",
     };
     Err(Error::Invalid(format!("{} {why}", path.display())))

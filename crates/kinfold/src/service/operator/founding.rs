@@ -4,10 +4,14 @@ use itertools::Itertools;
 use kinfold_core::PeerKey;
 
 use super::held::{ANNOUNCE, Held, State, survey};
+use super::members::{note_emptied, require_whole};
 use super::{ServiceOperator, hold};
 use crate::service::partitions::RANDOM_BITS;
 use crate::service::schema;
 use crate::{Error, Result, open_key_file};
+
+/// More moves than any cell has counted, which are the seconds since 2023. So a lost cell that comes back has no right left.
+const MOST_MOVES: &str = "select greatest(0, extract(epoch from now()) - 1.7e9)::integer";
 
 impl ServiceOperator {
     /// Makes the service's key and each cell's tables, if they are missing. Partitions that no cell has, as at first
@@ -15,26 +19,58 @@ impl ServiceOperator {
     ///
     /// The first time that it finds passes required, it notes the journals that are held, which never need one.
     pub async fn init(&self) -> Result<usize> {
-        let (mut cells, mut is_new) = (Vec::new(), true);
+        self.init_without(&[]).await
+    }
+
+    /// The same, and the service forgets the `lost` cells. Their partitions start empty in the others.
+    pub async fn init_without(&self, lost: &[String]) -> Result<usize> {
+        if let Some(name) = lost.iter().find(|name| self.index_of(name).is_ok()) {
+            return Err(Error::Invalid(format!("take cell {name} out of `service.cells` first")));
+        }
+        let (mut cells, mut are_blank) = (Vec::new(), Vec::new());
         for copies in &self.cells {
             let mut cell = hold(copies).await?;
             copies.check().await?;
-            is_new &= cell.session().rows("select from cell", &[]).await?.is_empty();
+            are_blank.push(cell.session().rows("select from cell", &[]).await?.is_empty());
             cells.push(cell);
         }
+        let is_new = !are_blank.contains(&false);
         let is_first = is_new && !self.key_file.exists();
         let key =
             if is_new { PeerKey(open_key_file(&self.key_file)?.public()) } else { self.key()? };
-        for (cell, copies) in cells.iter_mut().zip(&self.cells) {
-            schema::is_cell(cell.session(), key, &copies.cell).await?;
-        }
         let names = Vec::from_iter(self.cells.iter().map(|copies| &copies.cell));
         for (cell, name) in cells.iter_mut().zip(&names) {
-            let sql = "insert into cell (service, name, all_cells, origin) values ($1, $2, $3, origin())
-                on conflict (is_only) do update set all_cells = array(select distinct unnest(cell.all_cells || $3))";
-            cell.session().rows(sql, &[&&key.0[..], name, &names]).await?;
+            schema::is_cell(cell.session(), key, name).await?;
         }
-        let given = self.give_partitions(&mut cells, is_first).await?;
+        let members = require_whole(&mut cells, lost).await?;
+        let all = Vec::from_iter(members.all.iter().chain(names.iter().copied()).unique());
+        for (cell, name) in cells.iter_mut().zip(&names) {
+            let sql =
+                "insert into cell (service, name, all_cells, origin) values ($1, $2, $3, origin())
+                on conflict (is_only) do update set all_cells = $3";
+            cell.change_with(sql, &[&&key.0[..], name, &all]).await?;
+        }
+        note_emptied(&mut cells, &members.emptied).await?;
+
+        let moves =
+            if lost.is_empty() { 0 } else { cells[0].session().value(MOST_MOVES, &[]).await? };
+        let reopened = reopen_stranded(&mut cells, lost, moves).await?;
+        let owners = self.finish_moves(&mut cells).await?;
+        let orphans = Vec::from_iter(owners.iter().positions(Option::is_none));
+        let takers = (0..cells.len()).min_set_by_key(|&cell| {
+            let was_wiped = are_blank[cell] && members.all.contains(names[cell]);
+            (members.emptied.contains(names[cell]), !was_wiped, owners.contains(&Some(cell)))
+        });
+        let mask = if is_first { -1i64 << RANDOM_BITS } else { -1 };
+        for (cell, numbers) in
+            takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
+        {
+            let sql = format!(
+                "insert into partitions select unnest(array{numbers:?}), 'open', null, {moves},
+                    (select new_generation() & {mask}); {ANNOUNCE}"
+            );
+            cells[*cell].change(&sql).await?;
+        }
         for cell in &mut cells {
             cell.session().rows("update cell set all_cells = $1", &[&names]).await?;
             if self.needs_passes {
@@ -45,47 +81,22 @@ impl ServiceOperator {
             }
             cell.change(ANNOUNCE).await?;
         }
-        Ok(given)
+        Ok(reopened + orphans.len())
     }
+}
 
-    async fn give_partitions(&self, cells: &mut [Held], is_first: bool) -> Result<usize> {
-        let mut all = survey(cells).await?;
-        let strays =
-            all.iter_mut().flat_map(|rows| rows.extract_if(.., |it| it.1.state == State::Arriving));
-        let mut strays = Vec::from_iter(strays);
-        let orphans = Vec::from_iter(all.iter().positions(Vec::is_empty));
-        for cell in cells.iter_mut().filter(|_| !orphans.is_empty()) {
-            for name in
-                cell.session().value::<Vec<String>>("select all_cells from cell", &[]).await?
-            {
-                self.index_of(&name)
-                    .map_err(|error| Error::Invalid(format!("{error}, but the service has")))?;
-            }
+/// Serves each closed partition that no move can finish where it is, under a new generation. Returns how many.
+async fn reopen_stranded(cells: &mut [Held], lost: &[String], moves_min: i32) -> Result<usize> {
+    let mut count = 0;
+    for (cell, part) in survey(cells).await?.iter().filter_map(|rows| rows.first()) {
+        match &part.state {
+            // Only some of its rows have come, from a backup or from a cell that has lost it since.
+            State::Arriving => cells[*cell].empty(part.number).await?,
+            State::Leaving { to } if lost.contains(to) => {}
+            _ => continue,
         }
-        for rows in all.iter_mut().filter(|rows| rows.len() > 1) {
-            if rows[0].1.moves == rows[1].1.moves {
-                let (one, other) = (&cells[rows[0].0].name, &cells[rows[1].0].name);
-                let why = format!(
-                    "cells {one} and {other} were each made a service by itself: wipe the newer"
-                );
-                return Err(Error::Invalid(why));
-            }
-            strays.extend(rows.drain(1..));
-        }
-        for (index, part) in strays {
-            cells[index].close(part.number, None).await?;
-            cells[index].remove(part.number).await?;
-        }
-        let has_some = |cell: &usize| all.iter().flatten().any(|(index, _)| index == cell);
-        let takers = (0..cells.len()).min_set_by_key(has_some);
-        for (index, numbers) in
-            takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
-        {
-            let sql = "insert into partitions select unnest($1::integer[]), 'open', null, 0, (select new_generation() & $2)";
-            let mask = if is_first { -1i64 << RANDOM_BITS } else { -1 };
-            let numbers = Vec::from_iter(numbers.iter().map(|number| *number as i32));
-            cells[*index].session().rows(sql, &[&numbers, &mask]).await?;
-        }
-        Ok(orphans.len())
+        cells[*cell].open(part.number, part.moves.max(moves_min), None).await?;
+        count += 1;
     }
+    Ok(count)
 }

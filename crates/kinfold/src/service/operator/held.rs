@@ -13,7 +13,7 @@ use crate::Result;
 use crate::service::partitions::{PARTITIONS, bounds};
 use crate::service::primary::Primary;
 use crate::service::schema;
-use crate::service::session::{Session, column};
+use crate::service::session::{Session, Values, column};
 
 /// One statement may delete a whole partition.
 const DEADLINE: Duration = Duration::from_secs(120);
@@ -33,7 +33,7 @@ pub struct Table {
     pub batch_rows: usize,
 }
 
-pub const TABLES: [Table; 7] = [
+pub const TABLES: [Table; 9] = [
     Table { name: "leaves", columns: "name, page", state: "0", batch_rows: 64 },
     Table { name: "slabs", columns: "name, page", state: "0", batch_rows: 64 },
     Table {
@@ -51,6 +51,8 @@ pub const TABLES: [Table; 7] = [
     },
     Table { name: "banned", columns: "name", state: "0", batch_rows: 4096 },
     Table { name: "admitted", columns: "name", state: "0", batch_rows: 4096 },
+    Table { name: "lifted", columns: "name", state: "0", batch_rows: 4096 },
+    Table { name: "imported", columns: "name", state: "0", batch_rows: 4096 },
 ];
 
 pub struct Held {
@@ -65,6 +67,7 @@ pub struct Part {
     pub number: usize,
     pub state: State,
     pub moves: i32,
+    /// One that is arriving has 0, until its cell is renewed.
     pub generation: i64,
 }
 
@@ -99,13 +102,20 @@ impl Held {
         self.primary.confirm().await
     }
 
+    /// The same for one statement with `values`.
+    pub async fn change_with(&mut self, sql: &'static str, values: Values<'_>) -> Result<()> {
+        self.session().rows(sql, values).await?;
+        self.primary.confirm().await
+    }
+
     /// Stops serving a partition, once the commits that are under way have ended.
     pub async fn close(&mut self, number: usize, to: Option<&str>) -> Result<()> {
         let state = to.map_or("'arriving', null".into(), |to| format!("'leaving', '{to}'"));
+        let generation = to.map_or("0", |_| "partitions.generation");
         self.change(&format!(
             "select pg_advisory_xact_lock(fence()) from served where number = {number}; {};
             insert into partitions values ({number}, {state}, 0, 0)
-            on conflict (number) do update set (state, next_cell) = ({state}); {ANNOUNCE}",
+            on conflict (number) do update set (state, next_cell, generation) = ({state}, {generation}); {ANNOUNCE}",
             count(number, '-')
         ))
         .await
@@ -123,6 +133,17 @@ impl Held {
             count(number, '+')
         ))
         .await
+    }
+
+    /// Whether it has noted the journals that it held when passes were first required.
+    pub async fn has_admitted(&mut self) -> Result<bool> {
+        self.session().value("select has_admitted from cell", &[]).await
+    }
+
+    /// Notes that the journals of a partition that is arriving need no pass.
+    pub async fn admit(&mut self, number: usize) -> Result<()> {
+        let held = format!("select name from heads where {}", range(number));
+        self.session().script(&format!("insert into admitted {held} on conflict do nothing")).await
     }
 
     /// Deletes the rows of a partition that is closed.

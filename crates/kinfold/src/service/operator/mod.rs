@@ -3,10 +3,12 @@
 mod backup;
 mod founding;
 mod held;
+mod members;
 #[cfg(test)]
 mod model;
 mod moving;
 mod status;
+mod unnamed;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};
@@ -45,9 +47,12 @@ impl ServiceOperator {
     /// Gives the partitions of one cell, or of all, a new generation. Do this after a cell was put back or failed
     /// over by force, so that phones trust its mailboxes only once guardians have filled them again.
     pub async fn renew(&self, cell: Option<&str>) -> Result<()> {
-        let only = cell.map(|name| self.index_of(name)).transpose()?;
-        for index in only.map_or(0..self.cells.len(), |index| index..index + 1) {
-            self.hold_cell(&self.cells[index]).await?.change(schema::RENEW).await?;
+        let cells = match cell {
+            Some(name) => vec![self.hold_cell(&self.cells[self.index_of(name)?]).await?],
+            None => self.hold_cells().await?,
+        };
+        for mut cell in cells {
+            cell.change(schema::RENEW).await?;
         }
         Ok(())
     }
@@ -68,13 +73,13 @@ impl ServiceOperator {
         self.cells.iter().position(|copies| copies.cell == name).ok_or_else(unknown)
     }
 
-    /// Always in one order, so that two commands cannot each wait for the other.
+    /// All of the service's cells. It takes them in one order, so that two commands cannot each wait for the other.
     async fn hold_cells(&self) -> Result<Vec<Held>> {
         let mut all = Vec::new();
         for copies in &self.cells {
             all.push(self.hold_cell(copies).await?);
         }
-        Ok(all)
+        members::require_whole(&mut all, &[]).await.map(|_| all)
     }
 
     async fn hold_cell(&self, copies: &Copies) -> Result<Held> {

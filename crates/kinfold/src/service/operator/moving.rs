@@ -17,6 +17,7 @@ use itertools::Itertools;
 
 use super::ServiceOperator;
 use super::held::{Held, State, TABLES, parts, survey};
+use super::members::{Members, note_emptied, require_known};
 use crate::service::partitions::PARTITIONS;
 use crate::service::postgres::RELAY_NAME;
 use crate::{Error, Result};
@@ -36,7 +37,8 @@ impl ServiceOperator {
             )));
         }
         let to = self.index_of(to)?;
-        self.rearrange(|owners| numbers.iter().for_each(|number| owners[*number] = to), moved).await
+        self.rearrange(&[], |owners| numbers.iter().for_each(|number| owners[*number] = to), moved)
+            .await
     }
 
     /// The same for as few as give each cell an equal share, but for those in `emptied`, which get none.
@@ -46,12 +48,13 @@ impl ServiceOperator {
         if takers.is_empty() {
             return Err(Error::Invalid("one cell at least must keep the partitions".into()));
         }
-        self.rearrange(|owners| even_out(owners, takers), moved).await
+        self.rearrange(&emptied, |owners| even_out(owners, takers), moved).await
     }
 
-    /// `plan` changes each partition's cell to the one that should have it.
+    /// `plan` changes each partition's cell to the one that should have it, and gives none to those in `emptied`.
     async fn rearrange(
         &self,
+        emptied: &[usize],
         plan: impl FnOnce(&mut [usize]),
         moved: impl Fn(usize, &str),
     ) -> Result<usize> {
@@ -65,11 +68,21 @@ impl ServiceOperator {
         let owners: Vec<usize> = owners.try_collect()?;
         let mut wanted = owners.clone();
         plan(&mut wanted);
-        let moves = owners.into_iter().zip(wanted).enumerate().filter(|(_, (from, to))| from != to);
-        let moves = Vec::from_iter(moves);
+        let moves = owners.iter().copied().zip(wanted.iter().copied()).enumerate();
+        let moves = Vec::from_iter(moves.filter(|(_, (from, to))| from != to));
         for (from, to) in moves.iter().map(|(_, ends)| *ends).unique() {
+            require_known(&mut cells, &self.cells[to].cell).await?;
             check_relays(pair(&mut cells, from, to)?).await?;
         }
+        let mut names = Members::of(&mut cells).await?.emptied;
+        for (index, Held { name, .. }) in cells.iter().enumerate() {
+            if wanted.contains(&index) {
+                names.remove(name);
+            } else if owners.contains(&index) || emptied.contains(&index) {
+                names.insert(name.clone());
+            }
+        }
+        note_emptied(&mut cells, &names).await?;
         for &(number, (from, to)) in &moves {
             let [old, new] = pair(&mut cells, from, to)?;
             new.close(number, None).await?;
@@ -110,9 +123,14 @@ impl ServiceOperator {
 async fn hand_over([old, new]: [&mut Held; 2], number: usize) -> Result<()> {
     let part = parts(old.session()).await?.into_iter().find(|part| part.number == number);
     let part = part.ok_or_else(|| old.session().fail("a partition has vanished"))?;
-    // A cell that does not await it may have served it, and been wiped since.
-    let is_awaited = parts(new.session()).await?.iter().any(|part| part.number == number);
+    // A cell that does not await it may have served it, and been wiped or put back since.
+    let is_awaited =
+        parts(new.session()).await?.iter().any(|it| (it.number, it.generation) == (number, 0));
     copy_changes(old, new, number).await?;
+    // An `init` was killed between the two cells.
+    if new.has_admitted().await? && !old.has_admitted().await? {
+        new.admit(number).await?;
+    }
     new.open(number, part.moves + 1, is_awaited.then_some(part.generation)).await?;
     old.remove(number).await
 }

@@ -1,11 +1,13 @@
 //! How each cell and each of its copies is doing. It waits for no failover and takes no lock.
 
 use futures_util::future::join_all;
+use itertools::Itertools;
 use kinfold_core::PeerKey;
 use serde::Serialize;
 
 use super::ServiceOperator;
 use super::held::{State, parts};
+use super::members::Members;
 use crate::Result;
 use crate::service::copies::Copies;
 use crate::service::partitions::PARTITIONS;
@@ -20,6 +22,8 @@ pub struct ServiceStatus {
     pub cells: Vec<CellStatus>,
     /// How many partitions no cell in reach serves. Their journals hear `busy`.
     pub unserved_partitions: usize,
+    /// The service's cells that the settings lack, and that were therefore not asked.
+    pub unlisted_cells: Vec<String>,
 }
 
 /// One cell. Its numbers are 0 unless it has a primary.
@@ -41,6 +45,9 @@ pub struct CellStatus {
     pub held_bytes: i64,
     /// How many have written in the last 5 s.
     pub relays: i64,
+    /// The cells that may have partitions, as far as this one knows.
+    #[serde(skip)]
+    members: Vec<String>,
 }
 
 /// One copy of a cell.
@@ -61,7 +68,9 @@ impl ServiceOperator {
         let cells = join_all(self.cells.iter().map(|copies| CellStatus::of(copies, key))).await;
         let is_served =
             |number: &usize| cells.iter().any(|cell| cell.partitions.binary_search(number).is_ok());
+        let members = cells.iter().flat_map(|cell| &cell.members).unique();
         Ok(ServiceStatus {
+            unlisted_cells: members.filter(|name| self.index_of(name).is_err()).cloned().collect(),
             unserved_partitions: PARTITIONS - (0..PARTITIONS).filter(is_served).count(),
             cells,
         })
@@ -98,6 +107,9 @@ impl CellStatus {
         let session = &mut primary.session;
         schema::migrate(session).await?;
         schema::require_cell(session, key, &copies.cell).await?;
+        let mut members = Members::default();
+        members.ask(session).await?;
+        self.members = members.all.difference(&members.emptied).cloned().collect();
         for part in parts(session).await? {
             match part.state {
                 State::Open => self.partitions.push(part.number),

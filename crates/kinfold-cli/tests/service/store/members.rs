@@ -1,0 +1,101 @@
+//! Cells that come and go, and commands whose settings are out of date.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::{Value, json};
+
+use super::killed::{OPEN, kill_before, kill_move, open};
+use super::operator::{refusal, status};
+use super::{connect, journal, start_cells};
+use crate::support::{PROGRAM, Rig};
+
+/// Runs the program with settings that lack `cell1`. Returns its report, or what it said if it failed.
+fn without_cell1(rig: &Rig, line: &str) -> Result<Value, String> {
+    let path = rig.relay_settings(0).unwrap();
+    let mut settings: toml::Value = toml::from_str(&fs::read_to_string(&path).unwrap()).unwrap();
+    settings["service"]["cells"].as_table_mut().unwrap().remove("cell1").unwrap();
+    let path = path.with_file_name("other.toml");
+    fs::write(&path, toml::to_string(&settings).unwrap()).unwrap();
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(&rig.dir).args(line.split(' ')).args(["--json", "--config"]).arg(path);
+    let output = command.output().unwrap();
+    match output.status.success() {
+        true => Ok(serde_json::from_slice(&output.stdout).unwrap()),
+        false => Err(String::from_utf8([output.stdout, output.stderr].concat()).unwrap()),
+    }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn commands_refuse_settings_from_before_a_cell_came_or_went() {
+    let rig = start_cells(1);
+    let file = rig.dir.path().join("file").display().to_string();
+    rig.operate(&["backup", &file]).unwrap();
+    rig.add_cells(1).unwrap();
+    for change in [&["init"][..], &["move", "1", "--to", "cell1"]] {
+        rig.operate(change).unwrap();
+        for line in ["renew", "init", "backup new", "restore file", "balance", "move 1 --to cell0"]
+        {
+            let why = without_cell1(&rig, &format!("service {line}")).unwrap_err();
+            assert!(why.contains("no cell named cell1, but the service has"), "{line}: {why}");
+        }
+        let shown = without_cell1(&rig, "service status").unwrap();
+        assert_eq!(shown["unlisted_cells"], json!(["cell1"]));
+    }
+    let why = without_cell1(&rig, &format!("ban {} --lift", journal(1))).unwrap_err();
+    assert!(why.contains("`service.cells`"), "{why}");
+
+    rig.operate(&["balance", "--empty", "cell1"]).unwrap();
+    without_cell1(&rig, "service init").unwrap();
+    assert!(refusal(&rig, &["balance"]).contains("cell1 is not in the service"));
+    rig.operate(&["init"]).unwrap();
+    without_cell1(&rig, "service renew").unwrap();
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn an_emptied_cell_gets_nothing_after_a_killed_restore_or_a_wipe() {
+    let rig = start_cells(1);
+    let file = rig.dir.path().join("file").display().to_string();
+    rig.add_cells(1).unwrap();
+    for words in [&["init"][..], &["balance", "--empty", "cell1"], &["backup", &file]] {
+        rig.operate(words).unwrap();
+    }
+    let counts = || [0, 1].map(|it| rig.sql(it, "select count(*) from kinfold.served").unwrap());
+    kill_before(&rig, &["restore", &file], (0, "delete on kinfold.heads"));
+    assert!(refusal(&rig, &["balance"]).contains("finish the restore"));
+    assert!(refusal(&rig, &["backup", &format!("{file}2")]).contains("no cell has partition 0"));
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(counts(), ["1024", "0"]);
+    rig.sql(0, "drop schema kinfold cascade").unwrap();
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(counts(), ["1024", "0"]);
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_lost_cell_is_forgotten_and_has_no_right_if_it_comes_back() {
+    let rig = start_cells(2);
+    let store = connect(&rig, 0);
+    rig.operate(&["move", "2", "--to", "cell1"]).unwrap();
+    let before = [1, 2].map(|partition| {
+        open(&store, partition).fill(1);
+        open(&store, partition).opened.version.generation
+    });
+    kill_move(&rig, 1, OPEN);
+    assert!(without_cell1(&rig, "service init").unwrap_err().contains("--forget cell1"));
+    assert!(refusal(&rig, &["init", "--forget", "cell1"]).contains("out of `service.cells`"));
+    for count in [514, 0] {
+        let report = without_cell1(&rig, "service init --forget cell1").unwrap();
+        assert_eq!(report["new_partitions"], count);
+    }
+
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(status(&rig)["cells"][1]["partitions"], json!([]));
+    for (partition, rows) in [(1, 8), (2, 0)] {
+        let mut after = open(&store, partition);
+        assert!(!before.contains(&after.opened.version.generation));
+        assert_eq!((after.opened.cell, after.all().unwrap().len()), (0, rows));
+    }
+}
