@@ -150,7 +150,21 @@ tests:
     input_series:
       - { series: 'kinfold_bucket_up{instance="a"}', values: 1x19 0x20 }
       - { series: 'kinfold_bucket_missing_total{instance="a"}', values: 0 1x9 1+5x30 }
+      - { series: 'kinfold_bucket_failures_total{instance="a"}', values: 0+1x40 }
+      - { series: 'kinfold_bucket_spared_total{instance="a"}', values: 0x9 1x30 }
     alert_rule_test:
+      - { alertname: KinfoldBucketFailing, eval_time: 25m, exp_alerts: [] }
+      - alertname: KinfoldBucketFailing
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Some requests to the bucket keep failing." }
+      - { alertname: KinfoldObjectsSpared, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldObjectsSpared
+        eval_time: 19m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The bucket keeps objects for another copy of the store." }
       - { alertname: KinfoldObjectsMissing, eval_time: 9m, exp_alerts: [] }
       - alertname: KinfoldObjectsMissing
         eval_time: 19m

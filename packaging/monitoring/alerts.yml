@@ -95,6 +95,15 @@ groups:
         expr: sum(increase(kinfold_bucket_missing_total[1h])) > 10
         labels: { severity: ticket }
         annotations: { summary: "The bucket lacks objects that mailboxes name." }
+      - alert: KinfoldBucketFailing
+        expr: sum(increase(kinfold_bucket_failures_total[3m])) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Some requests to the bucket keep failing." }
+      - alert: KinfoldObjectsSpared
+        expr: sum(increase(kinfold_bucket_spared_total[6h])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "The bucket keeps objects for another copy of the store." }
       - alert: KinfoldPushesFailing
         expr: sum(rate(kinfold_pushes_delivered_total[30m])) / sum(rate(kinfold_pushes_planned_total[30m])) < 0.8
         for: 30m

@@ -23,6 +23,10 @@ pub struct BucketState {
     pub is_down: bool,
     /// While this is set, reads wait here.
     pub hung: Option<Vec<Delivery>>,
+    /// The reads of these objects fail.
+    pub unreadable: Vec<ObjectName>,
+    /// Listings fail.
+    pub hides_names: bool,
     /// The next write takes no effect, and gets no answer.
     pub hangs_next_write: bool,
     /// Writes take effect, and then seem to fail.
@@ -56,7 +60,11 @@ impl Bucket for MemoryBucket {
         !self.state().is_down
     }
 
-    fn fresh_name(&self) -> Result<ObjectName, Miss> {
+    fn probe(&self) -> Result<(), Miss> {
+        self.is_up().then_some(()).ok_or(Miss::OutOfReach)
+    }
+
+    fn fresh_name(&self, _: u64) -> Result<ObjectName, Miss> {
         let mut state = self.state();
         state.names += 1;
         Ok(state.names.to_be_bytes())
@@ -81,16 +89,22 @@ impl Bucket for MemoryBucket {
             return hung.push(deliver);
         }
         state.reads += 1;
+        if state.unreadable.contains(&name) {
+            return deliver(Err(Miss::OutOfReach));
+        }
         let object = state.objects.get(&(id, name));
         let part = object.and_then(|it| it.get(range.start..range.end.min(it.len())));
         deliver(part.map(Vec::from).ok_or(Miss::Lost));
     }
 
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss> {
+        if self.state().hides_names {
+            return Err(Miss::OutOfReach);
+        }
         Ok(self.state().objects.keys().filter(|(of, _)| *of == id).map(|(_, name)| *name).collect())
     }
 
-    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
+    fn delete(&self, id: JournalId, _: u64, names: &[ObjectName]) -> Result<(), Miss> {
         self.state().deleted.extend(names);
         self.state().objects.retain(|(of, name), _| *of != id || !names.contains(name));
         Ok(())

@@ -2,13 +2,19 @@
 //!
 //! | Under the relay's public key | Holds |
 //! | --- | --- |
-//! | `markers/RANDOM` | nothing; it says that this is the relay's bucket |
+//! | `markers/RANDOM` | the tags of the store that owns the bucket |
+//! | `writers/TAG/RANDOM` | a word; it says that a store writes objects with this tag |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
+mod marker;
 mod options;
+#[cfg(test)]
+mod tests;
 mod trouble;
 mod workers;
+mod writers;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -24,9 +30,10 @@ use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
-use self::trouble::Trouble;
+use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
-use crate::files::{cannot, entropy};
+use self::writers::Tag;
+use crate::files::cannot;
 use crate::{Error, Result};
 
 /// How long the bucket may take to begin an answer, and to move a whole object or listing.
@@ -45,6 +52,7 @@ pub(crate) struct Client {
     shared: Arc<Shared>,
     /// Ends the requests that are under way.
     stop: CancellationToken,
+    is_of_service: bool,
 }
 
 struct Shared {
@@ -58,6 +66,11 @@ struct Shared {
     trouble: Mutex<Option<Trouble>>,
     /// A failure that has yet to be logged.
     failure: Mutex<Option<Trouble>>,
+    /// Reads go on while only puts or deletes fail.
+    refused_put: Refusal,
+    refused_delete: Refusal,
+    /// The tags that the bucket is known to have among its writers, and the marker that it had then.
+    enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
     counts: Counts,
 }
 
@@ -70,6 +83,7 @@ pub(crate) struct Counts {
     pub deletes: AtomicU64,
     pub failures: AtomicU64,
     pub missing: AtomicU64,
+    pub spared: AtomicU64,
 }
 
 impl OpenBucket {
@@ -90,10 +104,13 @@ impl OpenBucket {
             marker: Mutex::default(),
             trouble: Mutex::new(Some(Trouble::Silent)),
             failure: Mutex::default(),
+            refused_put: Refusal::default(),
+            refused_delete: Refusal::default(),
+            enrolled: Mutex::default(),
             counts: Counts::default(),
         });
         Ok(Self {
-            client: Client { shared, stop: CancellationToken::new() },
+            client: Client { shared, stop: CancellationToken::new(), is_of_service: false },
             runtime: Some(runtime),
         })
     }
@@ -110,48 +127,70 @@ impl Client {
         &self.shared.counts
     }
 
-    /// Looks for the marker, and so finds whether the bucket is up. A wrong or unmounted bucket lacks
-    /// every object, and members would upload them all again.
-    pub fn check(&self) -> Result<(), Trouble> {
-        let checked = self.shared.runtime.block_on(self.find_marker());
-        *self.shared.trouble.lock() = checked.clone().err();
-        checked
+    /// Why some or all requests fail for now.
+    pub fn fault(&self) -> Option<Trouble> {
+        let Shared { trouble, refused_put, refused_delete, .. } = &*self.shared;
+        trouble.lock().clone().or_else(|| refused_put.get()).or_else(|| refused_delete.get())
     }
 
-    async fn find_marker(&self) -> Result<(), Trouble> {
-        let Shared { store, marker, .. } = &*self.shared;
-        let known = marker.lock().clone();
-        let find = async {
-            // This costs a tenth of a listing.
-            if let Some(known) = known
-                && store.head(&known.location).await.is_ok()
-            {
-                return Ok(Some(known));
+    /// A put succeeds in an unmounted folder too. So the object counts only if it is seen after the marker.
+    async fn store(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Trouble> {
+        let Shared { store, counts, enrolled, marker, .. } = &*self.shared;
+        let (path, length) = (self.object_path(id, name), bytes.len() as u64);
+        self.find_marker().await?;
+        let (tag, marker) = (writers::tag_of(&name), marker.lock().clone().map(|it| it.location));
+        let is_enrolled = {
+            let (tags, then) = &mut *enrolled.lock();
+            if std::mem::replace(then, marker.clone()) != marker {
+                tags.clear();
             }
-            let all: Vec<_> = store.list(Some(&self.path("markers"))).try_collect().await?;
-            Ok(all.into_iter().max_by_key(|it| it.last_modified))
+            tags.contains(&tag)
         };
-        *marker.lock() = Some(self.within(ANSWER_WAIT, find).await?.ok_or(Trouble::Unmarked)?);
-        Ok(())
-    }
-
-    /// Some servers make a bucket that is written to, so a mistyped one must show first. Each marker
-    /// has its own key, because some stall on writes that race.
-    pub fn mark(&self) -> Result<(), Trouble> {
-        self.check().or_else(|it| if it == Trouble::Unmarked { Ok(()) } else { Err(it) })?;
-        let name = entropy().map_err(|error| Trouble::Down(error.to_string()))?;
-        let path = self.path(&format!("markers/{}", hex::encode(&name[..8])));
-        self.wait(self.shared.store.put(&path, "kinfold\n".into()))?;
-        self.shared.marker.lock().take();
-        self.check()
-    }
-
-    async fn store(&self, path: Path, bytes: Vec<u8>) -> Result<(), Miss> {
-        let (Shared { store, counts, .. }, length) = (&*self.shared, bytes.len());
+        if !is_enrolled {
+            self.enrol(tag).await?;
+        }
         self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
+        self.find_marker().await?;
+        if self.within(ANSWER_WAIT, store.head(&path)).await?.size != length {
+            return Err(Trouble::Down("it has kept only a part of an object".into()));
+        }
+        enrolled.lock().0.insert(tag);
         counts.puts.fetch_add(1, Relaxed);
-        counts.put_bytes.fetch_add(length as u64, Relaxed);
+        counts.put_bytes.fetch_add(length, Relaxed);
         Ok(())
+    }
+
+    async fn discard(
+        &self,
+        id: JournalId,
+        generation: u64,
+        names: &[ObjectName],
+    ) -> Result<(), Trouble> {
+        let (deletable, counts) = (self.deletable(generation, names).await?, &self.shared.counts);
+        self.remove(deletable.iter().map(|name| self.object_path(id, *name))).await?;
+        self.find_marker().await?;
+        counts.deletes.fetch_add(deletable.len() as u64, Relaxed);
+        let spared = (names.len() - deletable.len()) as u64;
+        if spared > 0 && counts.spared.fetch_add(spared, Relaxed) == 0 {
+            tracing::warn!(
+                "the bucket keeps objects that only another copy of this store may need. If no \
+                 other is in use, run `kinfold relay --mark-bucket` with the same settings"
+            );
+        }
+        Ok(())
+    }
+
+    async fn remove(&self, paths: impl Iterator<Item = Path>) -> Result<(), Trouble> {
+        let paths = stream::iter(Vec::from_iter(paths.map(Ok))).boxed();
+        let deleted = self.shared.store.delete_stream(paths).map(|it| match it {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(error),
+        });
+        self.within(TRANSFER_WAIT, deleted.try_collect()).await
+    }
+
+    async fn all_under(&self, folder: &Path) -> Result<Vec<ObjectMeta>, Trouble> {
+        self.within(TRANSFER_WAIT, self.shared.store.list(Some(folder)).try_collect()).await
     }
 
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
@@ -250,13 +289,20 @@ impl Bucket for Client {
         self.shared.trouble.lock().is_none()
     }
 
-    fn fresh_name(&self) -> Result<ObjectName, Miss> {
-        getrandom::u64().map(u64::to_le_bytes).map_err(|_| Miss::OutOfReach)
+    fn probe(&self) -> Result<(), Miss> {
+        Ok(self.check()?)
+    }
+
+    fn fresh_name(&self, generation: u64) -> Result<ObjectName, Miss> {
+        let random = getrandom::u32().map_err(|_| Miss::OutOfReach)?;
+        Ok(writers::name(writers::tag(generation), random.to_le_bytes()))
     }
 
     fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
-        let (client, path) = (self.clone(), self.object_path(id, name));
-        self.shared.runtime.spawn(async move { deliver(client.store(path, bytes).await) });
+        let client = self.clone();
+        self.shared.runtime.spawn(async move {
+            deliver(client.shared.refused_put.note(client.store(id, name, bytes).await))
+        });
     }
 
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery) {
@@ -265,24 +311,24 @@ impl Bucket for Client {
         self.shared.runtime.spawn(async move { deliver(client.fetch(path, range).await) });
     }
 
+    fn note_unreadable(&self, id: JournalId, name: ObjectName) {
+        self.shared.counts.missing.fetch_add(1, Relaxed);
+        let object = self.object_path(id, name);
+        tracing::error!(%object, "the bucket cannot read an object, so members are asked for it");
+    }
+
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss> {
         let path = self.journal_path(id);
-        let all: Vec<_> = self.wait(self.shared.store.list(Some(&path)).try_collect())?;
+        self.check()?;
+        let all = self.shared.runtime.block_on(self.all_under(&path))?;
         self.check()?;
         self.remove_unfinished(&path);
         Ok(all.iter().filter_map(identify).map(|(_, name)| name).collect())
     }
 
-    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
-        let paths = Vec::from_iter(names.iter().map(|name| Ok(self.object_path(id, *name))));
-        let deleted =
-            self.shared.store.delete_stream(stream::iter(paths).boxed()).map(|it| match it {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-                Err(error) => Err(error),
-            });
-        self.wait(deleted.try_collect::<()>())?;
-        self.shared.counts.deletes.fetch_add(names.len() as u64, Relaxed);
-        Ok(())
+    fn delete(&self, id: JournalId, generation: u64, names: &[ObjectName]) -> Result<(), Miss> {
+        let Shared { refused_delete, runtime, .. } = &*self.shared;
+        refused_delete.note(runtime.block_on(self.discard(id, generation, names)))
     }
 }
 

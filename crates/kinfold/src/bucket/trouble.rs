@@ -1,8 +1,14 @@
 //! What went wrong with a request to the bucket, in words that hold no secret.
 
 use std::error::Error;
+use std::time::{Duration, Instant};
 
+use kinfold_core::Miss;
 use object_store::RetryError;
+use parking_lot::Mutex;
+
+/// A haul tries again within seconds. So after this long, nothing waits for the request that failed.
+const REFUSAL_AGE_MAX: Duration = Duration::from_secs(120);
 
 /// Why a request has failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -20,6 +26,22 @@ pub(crate) enum Trouble {
          If it is new, run `kinfold relay --mark-bucket` with the same settings"
     )]
     Unmarked,
+}
+
+/// How the last request of one kind has failed, if it has.
+#[derive(Default)]
+pub(super) struct Refusal(Mutex<Option<(Trouble, Instant)>>);
+
+impl Refusal {
+    pub fn note(&self, outcome: Result<(), Trouble>) -> Result<(), Miss> {
+        *self.0.lock() = outcome.clone().err().map(|trouble| (trouble, Instant::now()));
+        Ok(outcome?)
+    }
+
+    pub fn get(&self) -> Option<Trouble> {
+        let (trouble, since) = self.0.lock().clone()?;
+        (since.elapsed() < REFUSAL_AGE_MAX).then_some(trouble)
+    }
 }
 
 impl From<object_store::Error> for Trouble {

@@ -10,6 +10,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Client, Trouble, identify};
 use crate::files::cannot;
+use crate::service::samples;
 use crate::{Error, Result};
 
 /// Each holds one object in memory at most.
@@ -20,8 +21,8 @@ const WATCH_TURN: Duration = Duration::from_secs(1);
 const WATCH_TURNS: u32 = 10;
 /// The objects are listed in 256 slices, one in each such period: all in under two days.
 const SLICE_S: u64 = 600;
-/// A relay that starts on an empty store by mistake takes every object for a stray. It makes a new
-/// marker, and its operator has this long to put the store back.
+/// A copy or an empty store that is given the bucket by mistake takes most objects for strays. Its
+/// operator has this long to give the bucket back.
 const MARKER_AGE_S_MIN: i64 = 2 * 24 * 3600;
 
 /// What the workers need of the relay. They let go of it soon after they are stopped.
@@ -37,16 +38,19 @@ impl Client {
     /// relay with no mailboxes, whose address has never been seen to work.
     pub fn begin(&self, mailboxes: &Mailboxes) -> Result<()> {
         let is_new = mailboxes.next_journal(None) == Ok(None);
-        match if is_new { self.mark() } else { self.check() } {
+        let generations = Vec::from_iter(samples().map(|id| mailboxes.generation(id)));
+        match if is_new { self.mark_if_new(&generations) } else { self.check() } {
             Err(Trouble::Down(_) | Trouble::Silent) if !is_new => Ok(()),
             checked => checked.map_err(|trouble| self.error(&trouble)),
         }
     }
 
     /// Has the mailboxes use the bucket, until the guard is dropped.
-    pub fn work_for(&self, relay: impl Employer) -> Result<DropGuard> {
-        let (client, relay) =
-            (Self { stop: CancellationToken::new(), ..self.clone() }, Arc::new(relay));
+    pub fn work_for(&self, relay: impl Employer, is_of_service: bool) -> Result<DropGuard> {
+        let (client, relay) = (
+            Self { stop: CancellationToken::new(), is_of_service, ..self.clone() },
+            Arc::new(relay),
+        );
         let guard = client.stop.clone().drop_guard();
         relay.mailboxes().use_bucket(Arc::new(client.clone()), self.shared.options.keep);
         type Job = fn(&Client, &dyn Employer) -> Result<()>;
@@ -79,7 +83,7 @@ impl Client {
             if failure.is_none() && self.is_up() && turns % WATCH_TURNS != 0 {
                 continue;
             }
-            let trouble = self.check().err().or(failure);
+            let trouble = self.check().err().or_else(|| self.fault()).or(failure);
             match &trouble {
                 _ if trouble == logged || self.stop.is_cancelled() => {}
                 Some(trouble) => {

@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
-use kinfold_core::{Mailboxes, Time};
+use kinfold_core::{Cells, Mailboxes, Time};
 use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
 use crate::bucket::{Employer, OpenBucket};
+use crate::service::samples;
+use crate::store::FileDepot;
 use crate::{Error, Result};
 
 struct Loan {
@@ -44,16 +46,31 @@ pub fn start(
         client.begin(mailboxes)?;
     }
     let loan = Loan { service: service.clone(), mailboxes: mailboxes.clone(), _user: user.clone() };
-    client.work_for(loan).map(Some)
+    client.work_for(loan, service.options.service.is_some()).map(Some)
 }
 
 impl RelayOptions {
-    /// Marks `bucket` as this relay's, which a relay with no mailboxes does by itself. It blocks, so
-    /// do not call it from a task.
+    /// Marks `bucket` as this relay's or service's, and gives it the objects of all other copies of its store.
+    /// It blocks, so do not call it from a task.
     pub fn mark_bucket(&self) -> Result<()> {
         let missing = || Error::Invalid("the settings have no `[bucket]`".into());
         let options = self.bucket.as_ref().ok_or_else(missing)?;
         let client = &OpenBucket::new(options, self.public_key()?)?.client;
-        client.mark().map_err(|trouble| client.error(&trouble))
+        let marked = match &self.generations()?[..] {
+            [] => client.mark_if_new(&[]),
+            generations => client.take_over(generations),
+        };
+        marked.map_err(|trouble| client.error(&trouble))
+    }
+
+    /// Those of its store, which a running relay may have open.
+    fn generations(&self) -> Result<Vec<u64>> {
+        let Some(cells) = self.open_cells()? else {
+            return Ok(Vec::from_iter(FileDepot::number_in(&self.data, &self.folder_note())?));
+        };
+        cells.health().try_for_each(|(_, health)| health)?;
+        let all = samples().map(|id| Some(cells.generation(id)).filter(|it| *it != 0));
+        let why = "not all partitions are served: see `kinfold service status`";
+        all.collect::<Option<_>>().ok_or_else(|| Error::Invalid(why.into()))
     }
 }

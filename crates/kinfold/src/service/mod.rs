@@ -30,6 +30,7 @@ pub use self::lists::{Followed, List};
 pub(crate) use self::meter::CellReading;
 pub use self::operator::{CellStatus, CopyStatus, ServiceOperator, ServiceStatus, check_backup};
 pub use self::options::ServiceOptions;
+pub(crate) use self::partitions::{began_s, samples};
 pub use self::postgres::Postgres;
 #[doc(hidden)]
 pub use self::schema::Migration;

@@ -5,7 +5,7 @@
 use std::cmp::Ordering;
 use std::time::Instant;
 
-use kinfold_core::Cell;
+use kinfold_core::{Cell, JournalId};
 
 pub const PARTITIONS: usize = 1024;
 
@@ -22,16 +22,24 @@ pub fn bounds(number: usize) -> [Vec<u8>; 2] {
     })
 }
 
+/// One journal in each partition.
+pub fn samples() -> impl Iterator<Item = JournalId> {
+    (0..PARTITIONS).map(|number| {
+        let [first, _] = bounds(number);
+        JournalId(std::array::from_fn(|at| first.get(at).copied().unwrap_or(0)))
+    })
+}
+
 /// A generation is the second in which it began, followed by this many random bits. Those of a service's first are 0.
 pub const RANDOM_BITS: u32 = 31;
 
+pub fn began_s(generation: u64) -> u64 {
+    generation >> RANDOM_BITS
+}
+
 /// The time by which `generation` had taken the place of another, or 0 if it is the first.
 pub fn lost_ms(generation: u64) -> u64 {
-    if generation.trailing_zeros() >= RANDOM_BITS {
-        0
-    } else {
-        ((generation >> RANDOM_BITS) + 1) * 1000
-    }
+    if generation.trailing_zeros() >= RANDOM_BITS { 0 } else { (began_s(generation) + 1) * 1000 }
 }
 
 /// A cell's word that it serves a partition.

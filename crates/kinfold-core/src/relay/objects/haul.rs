@@ -14,6 +14,8 @@ use crate::{Error, JournalId, Result, Time};
 
 /// An object is gathered in steps of this much, between which the mailbox takes saves.
 const STEP_BYTES: u64 = 256 << 10;
+/// An object counts as lost once this many hauls, seconds apart, have failed to read it from a bucket that was up.
+const FAILED_READS_MAX: u8 = 3;
 
 pub(super) struct Haul<'a> {
     pub relay: &'a Mailboxes,
@@ -41,16 +43,20 @@ impl Haul<'_> {
         let outcome = self.steps(chore);
         self.relay.shrink((self.clock)())?;
         match outcome {
-            Ok(()) => Ok(!chore.lists && chore.lost.is_empty()),
+            Ok(()) => Ok(!chore.lists && chore.lost.is_empty() && chore.unread.is_empty()),
             Err(Halt::Later) => Ok(false),
             Err(Halt::Failed(error)) => Err(error),
         }
     }
 
     fn steps(&self, chore: &mut Chore) -> Result<(), Halt> {
-        // A reader finds only the first lost object of a log.
+        self.read_again(chore)?;
+        // A reader finds only the first lost object of a log. That one is refilled even if no listing works.
         if !chore.lost.is_empty() {
-            self.take_inventory(chore)?;
+            match self.take_inventory(chore) {
+                Err(Halt::Later) => chore.lists = true,
+                done => done?,
+            }
         }
         for thin in self.review(chore)? {
             self.recall(thin, chore)?;
@@ -60,6 +66,26 @@ impl Haul<'_> {
         }
         self.review(chore)?;
         if chore.lists { self.take_inventory(chore) } else { Ok(()) }
+    }
+
+    /// A server that finds its own copy damaged answers with an error, or not at all. Such an object stays until a
+    /// member has refilled it, so an error that passes after all costs an upload at most.
+    fn read_again(&self, chore: &mut Chore) -> Result<(), Halt> {
+        for (name, failures) in chore.unread.clone() {
+            let fails = self.look(|_, _, ledger| Ok(!ledger.lacks(&name)))?
+                && read_whole(self.bucket, self.id, name).is_err();
+            if fails {
+                self.bucket.probe()?;
+                if failures + 1 < FAILED_READS_MAX {
+                    chore.unread.insert(name, failures + 1);
+                    continue;
+                }
+                self.bucket.note_unreadable(self.id, name);
+                chore.lost.insert(name);
+            }
+            chore.unread.remove(&name);
+        }
+        Ok(())
     }
 
     fn review(&self, chore: &mut Chore) -> Result<Vec<Thin>, Halt> {
@@ -96,7 +122,7 @@ impl Haul<'_> {
         chore.lost.extend(unlisted.iter().filter(|name| ledger.has(name) && !ledger.is_lost(name)));
         listed.retain(|name| !ledger.has(name));
         if !listed.is_empty() {
-            self.bucket.delete(self.id, &listed)?;
+            self.bucket.delete(self.id, self.relay.generation(self.id), &listed)?;
         }
         chore.lists = false;
         Ok(())
@@ -104,7 +130,7 @@ impl Haul<'_> {
 
     /// Brings an object's bodies back into the rows, from where they leave with others.
     fn recall(&self, (name, spans): Thin, chore: &mut Chore) -> Result<(), Halt> {
-        let bytes = read_whole(self.bucket, self.id, name)?;
+        let bytes = read_whole(self.bucket, self.id, name).inspect_err(|_| chore.doubt(name))?;
         let is_rotten = std::cell::Cell::new(false);
         self.commit(|journal, rows| {
             if self.relay.quota().total_room_bytes(rows) < bytes.len() as u64 {
@@ -140,10 +166,10 @@ impl Haul<'_> {
 
     /// Notes a fresh name, writes one object, and has the rows name it if the note is still there.
     fn send(&self, chore: &mut Chore) -> Result<(), Halt> {
-        let (name, now) = (self.bucket.fresh_name()?, (self.clock)());
+        let (name, now) = (self.bucket.fresh_name(self.relay.generation(self.id))?, (self.clock)());
         let facts = self.commit(|journal, rows| {
             Ledger::edit(journal, rows, |ledger, _| {
-                let facts = ledger.to_send(journal, now);
+                let facts = ledger.to_send(journal, now).filter(|_| !ledger.has(&name));
                 Ok(facts.inspect(|_| ledger.begin_writing(journal, name, now)))
             })
         })?;

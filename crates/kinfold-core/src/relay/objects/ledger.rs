@@ -151,9 +151,11 @@ impl Ledger {
         self.writing.take_if(|it| it.name == name);
     }
 
-    /// Says whether there is room for the note.
+    /// Says whether there is room for the note, and its name is free.
     pub fn begin_upload(&mut self, name: ObjectName, now: Time) -> bool {
-        self.uploads.len() < UPLOADS_MAX && self.uploads.insert(name, now.wall_s).is_none()
+        self.uploads.len() < UPLOADS_MAX
+            && !self.has(&name)
+            && self.uploads.insert(name, now.wall_s).is_none()
     }
 
     pub fn has_sent_all_chunks(&self, journal: &Journal) -> bool {

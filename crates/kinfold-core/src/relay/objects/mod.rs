@@ -37,8 +37,11 @@ pub trait Bucket: Send + Sync {
     /// Whether it has answered lately. This does not wait.
     fn is_up(&self) -> bool;
 
-    /// A random name.
-    fn fresh_name(&self) -> Result<ObjectName, Miss>;
+    /// Finds out whether it is up now.
+    fn probe(&self) -> Result<(), Miss>;
+
+    /// A random name, which shows the [generation](Mailboxes::generation) of the mailbox that writes it.
+    fn fresh_name(&self, generation: u64) -> Result<ObjectName, Miss>;
 
     /// Writes an object durably. After a failure it may exist, or appear at any later time. This does not wait.
     fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>);
@@ -46,11 +49,14 @@ pub trait Bucket: Send + Sync {
     /// Reads as much of `range` as the object has. This does not wait.
     fn read(&self, id: JournalId, name: ObjectName, range: Range<usize>, deliver: Delivery);
 
+    /// Tells the operator of an object that cannot be read, though the bucket is up.
+    fn note_unreadable(&self, _id: JournalId, _name: ObjectName) {}
+
     /// All objects of one journal.
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss>;
 
-    /// Deletes those of these objects that exist.
-    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss>;
+    /// Deletes those of these objects that exist, and that no other copy of the store may need.
+    fn delete(&self, id: JournalId, generation: u64, names: &[ObjectName]) -> Result<(), Miss>;
 }
 
 /// For how long a relay with a bucket keeps facts.
@@ -128,6 +134,11 @@ impl Mailboxes {
         self.objects.bucket.get_or_init(|| (bucket, keep));
     }
 
+    /// That of the part of the store that has the journal. It differs in a store that was copied, wiped or restored.
+    pub fn generation(&self, id: JournalId) -> u64 {
+        self.depot.generation(id)
+    }
+
     /// Does what one mailbox needs of the bucket, and says whether any needed something. It waits for
     /// the bucket and the store, and holds one object in memory. Several threads may call it.
     pub fn run_haul(&self, clock: &dyn Fn() -> Time) -> Result<bool> {
@@ -150,7 +161,12 @@ impl Mailboxes {
             let why = "the relay has values in a bucket, but its settings have no `[bucket]`";
             let (bucket, _) =
                 self.objects.bucket.get().ok_or_else(|| Error::Invalid(why.into()))?;
-            let down = |_| DiskError::Unavailable("the relay's bucket is out of reach".into());
+            let down = |_| {
+                let object = format!("{}/{}", journal.id, hex::encode(name));
+                DiskError::Unavailable(format!(
+                    "the relay's bucket is out of reach, or its object {object} is damaged"
+                ))
+            };
             let bytes = read_whole(&**bucket, journal.id, name).map_err(down)?;
             for (branch, span) in usage.spans {
                 let log = journal.root.branches[branch].tip.log;

@@ -34,6 +34,8 @@ pub(super) struct Chore {
     pub lists: bool,
     /// Objects that a read has found lost or rotten.
     pub lost: BTreeSet<ObjectName>,
+    /// Objects whose read has failed, and how many hauls have failed to read each since.
+    pub unread: BTreeMap<ObjectName, u8>,
     chunk_bytes: u64,
     quiet_tendings: u8,
     is_due: bool,
@@ -74,6 +76,10 @@ impl Chore {
         (self.chunk_bytes, self.quiet_tendings) = (self.chunk_bytes + chunk_bytes, 0);
     }
 
+    pub fn doubt(&mut self, name: ObjectName) {
+        self.unread.entry(name).or_default();
+    }
+
     /// Whether an upload is still going on, so that only full objects are worth writing.
     pub fn is_early(&self) -> bool {
         self.quiet_tendings < QUIET_TENDINGS
@@ -81,7 +87,9 @@ impl Chore {
 
     /// Says whether its wait has just ended.
     fn falls_due(&mut self) -> bool {
-        let is_urgent = self.chunk_bytes >= OBJECT_BYTES_MAX as u64 || !self.lost.is_empty();
+        let is_urgent = self.chunk_bytes >= OBJECT_BYTES_MAX as u64
+            || !self.lost.is_empty()
+            || self.unread.values().max() == Some(&0);
         (is_urgent || !self.is_early()) && !std::mem::replace(&mut self.is_due, true)
     }
 }
@@ -132,6 +140,7 @@ impl Queue {
             self.add(id, |chore| {
                 chore.lists |= left.lists;
                 chore.lost.append(&mut left.lost);
+                chore.unread.append(&mut left.unread);
             });
         }
         self.running.remove(&id);

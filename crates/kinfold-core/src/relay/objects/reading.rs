@@ -8,7 +8,7 @@ use crate::Result;
 use crate::journal::{Journal, Read, Supply};
 use crate::limits::{OBJECT_BYTES_MAX, RUN_BYTES_FULL};
 use crate::relay::mailbox::Caller;
-use crate::relay::{Blocking, Inbox, Mailboxes};
+use crate::relay::{Blocking, Inbox, Mailboxes, lock};
 use crate::rows::Rows;
 use crate::sync::{Access, Transfer};
 
@@ -83,7 +83,16 @@ impl Mailboxes {
             inbox.wake();
         };
         match self.objects.bucket_if_up().filter(|_| has_room) {
-            Some(bucket) => bucket.read(journal.id, object, range, Box::new(deliver)),
+            Some(bucket) => {
+                let (id, queue) = (journal.id, self.objects.queue.clone());
+                let deliver = move |result| {
+                    if result == Err(Miss::OutOfReach) {
+                        lock(&queue).add(id, |chore| chore.doubt(object));
+                    }
+                    deliver(result);
+                };
+                bucket.read(id, object, range, Box::new(deliver))
+            }
             None => deliver(Err(Miss::OutOfReach)),
         }
         has_room

@@ -104,7 +104,9 @@ impl Upload {
         now: Time,
     ) -> Result<()> {
         self.stage = Stage::Failed;
-        let Some(Ok(name)) = relay.objects.bucket_if_up().map(|it| it.fresh_name()) else {
+        let generation = relay.generation(self.id);
+        let Some(Ok(name)) = relay.objects.bucket_if_up().map(|it| it.fresh_name(generation))
+        else {
             return Ok(());
         };
         let noted = mailbox.look(relay, now, |mailbox, Replica { journal, rows, .. }| {

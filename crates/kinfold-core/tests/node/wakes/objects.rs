@@ -254,6 +254,45 @@ fn one_member_refills_only_the_object_that_is_lost_or_rotten() {
 }
 
 #[test]
+fn an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works() {
+    for hides_names in [false, true] {
+        let (mut world, bucket) = with_photos(2);
+        make_first_unreadable(&bucket);
+        bucket.state().hides_names = hides_names;
+        assert_eq!(sync(&mut world, 2), MISSING);
+        rest(&mut world);
+        world.frames.clear();
+        assert_eq!(sync(&mut world, OWNER), []);
+        assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&uploaded_bytes(&world)));
+        assert_fetches_photos(&mut world, 2);
+    }
+}
+
+#[test]
+fn a_read_error_that_passes_loses_nothing_and_a_short_one_costs_no_upload() {
+    for lasts_ms in [1_000, 600_000] {
+        let (mut world, bucket) = with_photos(1);
+        make_first_unreadable(&bucket);
+        world.only(&[2]);
+        world.run_for(lasts_ms);
+        bucket.state().unreadable.clear();
+        world.only(&[]);
+        rest(&mut world);
+        assert_fetches_photos(&mut world, 1);
+        world.frames.clear();
+        assert_eq!(sync(&mut world, OWNER), []);
+        assert!(
+            lasts_ms > 1_000 || (bucket.state().writes == 1 && uploaded_bytes(&world) < 50_000)
+        );
+    }
+}
+
+fn make_first_unreadable(bucket: &MemoryBucket) {
+    let mut state = bucket.state();
+    state.unreadable = vec![state.objects.keys().next().unwrap().1];
+}
+
+#[test]
 fn a_bucket_that_has_lost_everything_is_refilled_in_one_wake() {
     let (mut world, bucket) = with_photos(3);
     bucket.state().objects.clear();
@@ -390,7 +429,7 @@ fn nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_on
         shared.state().hides_writes = true;
         relays.iter().for_each(|it| it.run_haul_for(id, &|| now.after_sleep(60)).unwrap());
         // Neither object has a note by now.
-        shared.delete(id, &shared.list(id).unwrap()).unwrap();
+        shared.delete(id, 0, &shared.list(id).unwrap()).unwrap();
     };
     bucket.state().after_write = Some(Box::new(overtake));
     slow.run_haul_for(id, &|| now).unwrap();

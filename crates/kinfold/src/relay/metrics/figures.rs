@@ -4,7 +4,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use kinfold_core::{Bucket, Mailboxes};
+use kinfold_core::Mailboxes;
 use prometheus_client::metrics::counter::{ConstCounter, Counter};
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
@@ -170,7 +170,7 @@ impl Figures {
     fn of_bucket(&mut self, service: &Service, opening: Option<&Opening>) {
         let Some(bucket) = &service.bucket else { return };
         let (it, hauls) = (bucket.client.counts(), opening.map(|it| it.mailboxes.haul_count()));
-        self.gauge("bucket_up", bucket.client.is_up(), "Whether the bucket answers, and is marked");
+        self.gauge("bucket_up", bucket.client.fault().is_none(), "Whether the bucket works");
         self.gauge("bucket_hauls", hauls.unwrap_or(0), "Mailboxes that wait for the bucket");
         self.count("bucket_puts", &it.puts, "Objects written");
         self.count("bucket_put_bytes", &it.put_bytes, "Bytes of the objects written");
@@ -178,7 +178,8 @@ impl Figures {
         self.count("bucket_read_bytes", &it.read_bytes, "Bytes read from objects");
         self.count("bucket_deletes", &it.deletes, "Objects deleted");
         self.count("bucket_failures", &it.failures, "Requests to the bucket that failed");
-        self.count("bucket_missing", &it.missing, "Reads of objects that are not there");
+        self.count("bucket_missing", &it.missing, "Reads of objects that are gone or unreadable");
+        self.count("bucket_spared", &it.spared, "Objects left to another copy of the store");
     }
 
     fn of_pushes(&mut self, service: &Service) {

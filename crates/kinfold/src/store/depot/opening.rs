@@ -4,9 +4,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{Mailboxes, Result};
+use kinfold_core::{Depot, Mailboxes, Result};
 
 use super::{FileDepot, stint};
+use crate::store::FileStore;
 use crate::store::upgrade::relay::open_taking_over;
 
 /// The depot's own folder, inside the data folder.
@@ -34,6 +35,9 @@ pub(crate) fn open_noted_mailboxes(
     let (folder, noted) = (data.join(FOLDER), note.map_or(Ok(None), stint::noted)?);
     let open = || -> Result<_> {
         let depot = FileDepot::open(&folder)?;
+        if noted.is_none() && depot.mailbox_count()? == 0 && !FileStore::exists(data)? {
+            stint::found(&depot.shared.log.folder)?;
+        }
         let number = depot.prepare(noted)?;
         Ok((Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places), number))
     };
@@ -45,4 +49,11 @@ pub(crate) fn open_noted_mailboxes(
         stint::note(note, number);
     }
     Ok(mailboxes)
+}
+
+impl FileDepot {
+    /// The number of the depot in a data folder, which may be open. A copy gets one only when it is opened.
+    pub(crate) fn number_in(data: &Path, note: &Path) -> Result<Option<u64>> {
+        Ok(stint::peek(&data.join(FOLDER), stint::noted(note)?)?)
+    }
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use kinfold_core::{DiskError, Stint};
 
 use crate::files;
-use crate::folder::{At, Folder, open_private};
+use crate::folder::{At, Folder, open_private, unless_full};
 use crate::store::sectors::Sectors;
 use crate::vault::Origin;
 
@@ -24,7 +24,6 @@ pub(super) fn begin(
     sectors: &Sectors,
     noted: Option<u64>,
 ) -> Result<(Stint, bool), DiskError> {
-    let random = || getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()));
     let number =
         last(folder, sectors, noted).map(|(number, is_copy)| (!is_copy).then_some(number))?;
     let is_known = number.is_some();
@@ -40,6 +39,21 @@ pub(super) fn begin(
     Ok((Stint { folder: number, id: random()? }, is_kept))
 }
 
+/// Gives a new folder a number that no other has. Those of 0.8.0 and before all began with 0.
+pub(super) fn found(folder: &Folder) -> Result<(), DiskError> {
+    if folder.has(FILE)? { Ok(()) } else { unless_full(write(folder, random()?)) }
+}
+
+/// The number that the folder will keep, if it has one and is no copy. This takes no lock, and writes nothing.
+pub(super) fn peek(folder: &Path, noted: Option<u64>) -> Result<Option<u64>, DiskError> {
+    let path = folder.join(FILE);
+    let found = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        bytes => parse(&path, &bytes.at(&path)?)?,
+    };
+    Ok(found.filter(|it| !is_copy(*it, noted)).map(|(number, _)| number))
+}
+
 /// The number that the folder has had so far, and whether it is a copy.
 pub(super) fn last(
     folder: &Folder,
@@ -50,7 +64,15 @@ pub(super) fn last(
         return Ok((Stint::default().folder, noted.is_some()));
     }
     let (number, is_original) = read(folder, sectors)?.unwrap_or_default();
-    Ok((number, !is_original || noted.is_some_and(|noted| noted != number)))
+    Ok((number, is_copy((number, is_original), noted)))
+}
+
+fn is_copy((number, is_original): (u64, bool), noted: Option<u64>) -> bool {
+    !is_original || noted.is_some_and(|noted| noted != number)
+}
+
+fn random() -> Result<u64, DiskError> {
+    getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))
 }
 
 /// The number of the relay's last folder, which is kept at `path`, outside of it.
@@ -72,10 +94,13 @@ pub(super) fn note(path: &Path, number: u64) {
 /// Its number, and whether it is the original. `None` for a file that is missing or damaged. An error says nothing about the folder.
 fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<(u64, bool)>, DiskError> {
     let path = folder.path().join(FILE);
-    let bytes = sectors.read_file(&path)?;
+    parse(&path, &sectors.read_file(&path)?)
+}
+
+fn parse(path: &Path, bytes: &[u8]) -> Result<Option<(u64, bool)>, DiskError> {
     let parts = bytes.split_first_chunk().and_then(|(it, rest)| Some((*it, *rest.first_chunk()?)));
     let Some((number, mark)) = parts else { return Ok(None) };
-    let origin = File::open(&path).and_then(|file| Origin::of(&file)).at(&path)?;
+    let origin = File::open(path).and_then(|file| Origin::of(&file)).at(path)?;
     Ok(Some((u64::from_le_bytes(number), origin.made(mark))))
 }
 

@@ -1,0 +1,72 @@
+//! The marker, which tells the relay's bucket from a wrong or unmounted one.
+
+use futures_util::TryStreamExt;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
+
+use super::{ANSWER_WAIT, Client, Shared, TRANSFER_WAIT, Trouble, writers};
+use crate::files::entropy;
+
+impl Client {
+    /// Reads the marker, and so finds whether the bucket is up. A wrong or unmounted bucket lacks
+    /// every object, and loses each that it is given.
+    pub fn check(&self) -> Result<(), Trouble> {
+        self.shared.runtime.block_on(self.find_marker())
+    }
+
+    pub(super) async fn find_marker(&self) -> Result<(), Trouble> {
+        let Shared { store, marker, trouble, .. } = &*self.shared;
+        let known = marker.lock().clone();
+        let find = async {
+            // This costs a tenth of a listing.
+            if let Some(known) = known
+                && self.text_of(&known).await.is_ok()
+            {
+                return Ok(Some(known));
+            }
+            let all: Vec<_> = store.list(Some(&self.path("markers"))).try_collect().await?;
+            match all.into_iter().max_by_key(|it| it.last_modified) {
+                Some(newest) => self.text_of(&newest).await.map(|_| Some(newest)),
+                None => Ok(None),
+            }
+        };
+        let found = self.within(ANSWER_WAIT, find).await.and_then(|it| it.ok_or(Trouble::Unmarked));
+        *trouble.lock() = found.clone().err();
+        found.map(|found| *marker.lock() = Some(found))
+    }
+
+    /// Marks a bucket that has no marker, as that of the store with these generations.
+    pub fn mark_if_new(&self, generations: &[u64]) -> Result<(), Trouble> {
+        match self.check() {
+            Err(Trouble::Unmarked) => self.add_marker(generations).and_then(|()| self.check()),
+            checked => checked,
+        }
+    }
+
+    /// Gives the bucket and all objects in it to the store with these generations.
+    pub fn take_over(&self, generations: &[u64]) -> Result<(), Trouble> {
+        // Some servers make a bucket that is written to, so a mistyped one must show first.
+        let list = |rest| self.shared.runtime.block_on(self.all_under(&self.path(rest)));
+        let earlier = [list("markers")?, list("writers")?].concat();
+        self.add_marker(generations)?;
+        self.shared.runtime.block_on(self.remove(earlier.into_iter().map(|it| it.location)))?;
+        self.check()
+    }
+
+    fn add_marker(&self, generations: &[u64]) -> Result<(), Trouble> {
+        let text = writers::marker_text(generations);
+        self.shared.runtime.block_on(self.put_under(self.path("markers"), text))
+    }
+
+    /// Each has its own key, because some servers stall on writes that race.
+    pub(super) async fn put_under(&self, folder: Path, text: String) -> Result<(), Trouble> {
+        let name = entropy().map_err(|error| Trouble::Down(error.to_string()))?;
+        let path = folder.join(hex::encode(&name[..8]));
+        self.within(TRANSFER_WAIT, self.shared.store.put(&path, text.into())).await.map(drop)
+    }
+
+    pub(super) async fn text_of(&self, marker: &ObjectMeta) -> object_store::Result<String> {
+        let bytes = self.shared.store.get(&marker.location).await?.bytes().await?;
+        Ok(String::from_utf8_lossy(&bytes).into())
+    }
+}

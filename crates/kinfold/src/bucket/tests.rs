@@ -1,0 +1,108 @@
+use std::fs;
+use std::sync::mpsc;
+
+use tempfile::TempDir;
+
+use super::*;
+
+const ID: JournalId = JournalId([1; 32]);
+const KEY: PeerKey = PeerKey([2; 32]);
+const ORIGINAL: u64 = 7;
+const COPY: u64 = 8;
+
+struct Folder(TempDir);
+
+impl Folder {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, rest: &str) -> PathBuf {
+        self.0.path().join(format!("bucket/{KEY}/{rest}"))
+    }
+
+    /// As a relay with no mailboxes opens it.
+    fn open(&self, generation: u64) -> OpenBucket {
+        let options =
+            BucketOptions { folder: Some(self.0.path().join("bucket")), ..Default::default() };
+        let bucket = OpenBucket::new(&options, KEY).unwrap();
+        bucket.client.mark_if_new(&[generation]).unwrap();
+        bucket
+    }
+
+    fn write(&self, rest: &str, text: &str) {
+        fs::create_dir_all(self.path(rest).parent().unwrap()).unwrap();
+        fs::write(self.path(rest), text).unwrap();
+    }
+}
+
+fn put(client: &Client, generation: u64) -> Result<ObjectName, Miss> {
+    let (name, (deliver, delivered)) = (client.fresh_name(generation)?, mpsc::channel());
+    client.put(ID, name, vec![1], Box::new(move |it| deliver.send(it).unwrap()));
+    delivered.recv().unwrap().map(|()| name)
+}
+
+/// What is left once a mailbox of `generation` has been forgotten.
+fn left_by(client: &Client, generation: u64) -> BTreeSet<ObjectName> {
+    client.delete(ID, generation, &client.list(ID).unwrap()).unwrap();
+    client.list(ID).unwrap().into_iter().collect()
+}
+
+#[test]
+fn a_folder_that_was_just_unmounted_takes_no_object() {
+    let folder = Folder::new();
+    let (bucket, aside) = (folder.open(ORIGINAL), folder.0.path().join("aside"));
+    fs::rename(folder.path(""), &aside).unwrap();
+    assert_eq!(put(&bucket.client, ORIGINAL), Err(Miss::OutOfReach));
+    assert!(!folder.path("").exists() && !bucket.client.is_up());
+    let name = bucket.client.fresh_name(ORIGINAL).unwrap();
+    assert_eq!(bucket.client.delete(ID, ORIGINAL, &[name]), Err(Miss::OutOfReach));
+
+    fs::rename(aside, folder.path("")).unwrap();
+    bucket.client.delete(ID, ORIGINAL, &[name]).unwrap();
+    assert!(put(&bucket.client, ORIGINAL).is_ok() && bucket.client.fault().is_none());
+}
+
+#[test]
+fn a_bucket_that_takes_no_object_has_a_fault_but_is_still_read() {
+    let folder = Folder::new();
+    let client = &folder.open(ORIGINAL).client;
+    folder.write("objects", "a file in the place of a folder");
+    assert_eq!(put(client, ORIGINAL), Err(Miss::OutOfReach));
+    assert!(client.check().is_ok() && client.is_up() && client.fault().is_some());
+    fs::remove_file(folder.path("objects")).unwrap();
+    assert!(put(client, ORIGINAL).is_ok() && client.fault().is_none());
+}
+
+#[test]
+fn a_store_and_its_copy_spare_each_others_objects_until_one_is_given_the_bucket() {
+    let folder = Folder::new();
+    let (original, copy) = (&folder.open(ORIGINAL).client, &folder.open(COPY).client);
+    let [first, _] = [put(original, ORIGINAL), put(copy, COPY)].map(Result::unwrap);
+    assert_eq!(left_by(copy, COPY), [first].into());
+    let second = put(copy, COPY).unwrap();
+    assert_eq!(left_by(original, ORIGINAL), [second].into());
+    assert_eq!([original, copy].map(|it| it.counts().spared.load(Relaxed)), [1, 1]);
+
+    put(original, ORIGINAL).unwrap();
+    copy.take_over(&[COPY]).unwrap();
+    assert_eq!(left_by(copy, COPY), [].into());
+    let late = put(original, ORIGINAL).unwrap();
+    assert_eq!(left_by(copy, COPY), [late].into());
+}
+
+#[test]
+fn the_objects_of_0_8_0_belong_to_the_store_that_was_not_copied_since() {
+    let second = |it: u64| (it << 31) + 5;
+    for (is_of_service, original, copy) in [(false, 0, COPY), (true, second(1000), second(1001))] {
+        let folder = Folder::new();
+        folder.write("markers/0123456789abcdef", "kinfold\n");
+        let marker = fs::File::open(folder.path("markers/0123456789abcdef")).unwrap();
+        marker.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1000)).unwrap();
+        folder.write(&format!("objects/01/{ID}/0909090909090909"), "bodies");
+        let bucket = folder.open(copy);
+        let client = Client { is_of_service, ..bucket.client.clone() };
+        assert_eq!(left_by(&client, copy), [[9; 8]].into());
+        assert_eq!(left_by(&client, original), [].into());
+    }
+}

@@ -1,0 +1,81 @@
+//! Which store may delete an object, when copies of one share a bucket and a key.
+//!
+//! A store knows only its own notes, so it takes the objects of any other for strays. Each object's name
+//! therefore begins with a *tag* for the generation that wrote it. docs/protocol/objects.md has the rule.
+
+use std::collections::BTreeSet;
+
+use itertools::Itertools;
+use kinfold_core::ObjectName;
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::{ANSWER_WAIT, Client, Trouble};
+use crate::service::began_s;
+
+pub(super) type Tag = [u8; 4];
+
+/// All that a marker of 0.8.0 holds.
+const OLD_MARKER: &str = "kinfold\n";
+
+pub(super) fn tag(generation: u64) -> Tag {
+    (xxh3_64(&generation.to_le_bytes()) as u32).to_le_bytes()
+}
+
+pub(super) fn name([a, b, c, d]: Tag, [e, f, g, h]: [u8; 4]) -> ObjectName {
+    [a, b, c, d, e, f, g, h]
+}
+
+pub(super) fn tag_of(&[a, b, c, d, ..]: &ObjectName) -> Tag {
+    [a, b, c, d]
+}
+
+pub(super) fn marker_text(generations: &[u64]) -> String {
+    let tags = generations.iter().map(|it| hex::encode(tag(*it)) + "\n").unique();
+    format!("kinfold owners\n{}", String::from_iter(tags))
+}
+
+impl Client {
+    /// Has the bucket's owner spare the objects with this tag.
+    pub(super) async fn enrol(&self, tag: Tag) -> Result<(), Trouble> {
+        let folder = self.path("writers").join(hex::encode(tag));
+        match self.all_under(&folder).await?[..] {
+            [] => self.put_under(folder, OLD_MARKER.into()).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// Those of `names` that a mailbox of `generation` may delete.
+    pub(super) async fn deletable(
+        &self,
+        generation: u64,
+        names: &[ObjectName],
+    ) -> Result<Vec<ObjectName>, Trouble> {
+        let (mut own, others): (Vec<_>, Vec<_>) =
+            names.iter().partition(|name| tag_of(name) == tag(generation));
+        if !others.is_empty() && self.is_owned_by(generation).await? {
+            let writers = self.all_under(&self.path("writers")).await?;
+            let writers = writers.iter().filter_map(|it| it.location.as_ref().rsplit('/').nth(1));
+            let writers = BTreeSet::from_iter(writers);
+            own.extend(others.iter().filter(|it| !writers.contains(&*hex::encode(tag_of(it)))));
+        }
+        Ok(own)
+    }
+
+    async fn is_owned_by(&self, generation: u64) -> Result<bool, Trouble> {
+        let tag = hex::encode(tag(generation));
+        for marker in self.all_under(&self.path("markers")).await? {
+            let is_owner = match &*self.within(ANSWER_WAIT, self.text_of(&marker)).await? {
+                // It names no owner, so it is that of the store which has not been copied since.
+                OLD_MARKER if self.is_of_service => {
+                    began_s(generation) as i64 <= marker.last_modified.timestamp()
+                }
+                OLD_MARKER => generation == 0,
+                text => text.lines().contains(&&*tag),
+            };
+            if is_owner {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+}
