@@ -102,6 +102,25 @@ impl Blocks {
         self.file.write_all_at(bytes, offset(block)).at(&self.path)
     }
 
+    /// The first block of the file `name` beside this one. What is missing or damaged reads as zeros.
+    pub fn read_beside(&self, name: &str) -> Result<[u8; BLOCK_BYTES], DiskError> {
+        let bytes = self.sectors.read_file(&self.path.with_file_name(name))?;
+        Ok(bytes.first_chunk().copied().unwrap_or([0; _]))
+    }
+
+    /// Writes that block, and makes it survive a power loss.
+    pub fn write_beside(&self, name: &str, bytes: &[u8; BLOCK_BYTES]) -> Result<(), DiskError> {
+        let path = self.path.with_file_name(name);
+        let written = open_private(&path).and_then(|file| {
+            if file.metadata()?.len() == 0 {
+                // Later writes sync only the file, so its name must be on disk before its first byte.
+                self.drive.flush()?;
+            }
+            file.write_all_at(bytes, 0).and_then(|()| self.drive.sync(&file))
+        });
+        written.at(&path)
+    }
+
     pub fn sync(&self) -> Result<(), DiskError> {
         self.drive.sync(&self.file).at(&self.path)
     }

@@ -2,50 +2,44 @@
 //!
 //! A device keeps each pending run once on either side (R14). The two could still share a page: the
 //! root always, and at most one on each level below it. With a copy of those, no single page takes
-//! both along. The copies are never synced, and count only if they have their page's checksum.
-
-use std::fs;
-use std::io::ErrorKind;
-use std::os::unix::fs::FileExt;
+//! both along. The copy is a page of the same checkpoint, which the header names. So no kill, power
+//! loss or full disk leaves a checkpoint without it.
 
 use kinfold_core::{BORDER_KEY, DiskError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::blocks::{Address, readable};
-use super::page::{put_bytes, take_bytes};
+use super::page::{Child, put_bytes, take_bytes};
+use super::space::Side;
 use super::tree::Tree;
-use crate::folder::{At, Folder, is_bad_sector, open_private, unless_full};
-
-/// Those pages as of the last checkpoint, each after its length.
-pub(super) const FILE: &str = "store-tree-border";
 
 impl Tree {
-    /// Brings the file up to date. Nothing may have changed since the last checkpoint.
-    pub fn copy_border(&mut self, folder: &Folder) -> Result<(), DiskError> {
+    /// Writes the copy for the next checkpoint: those pages, each after its length.
+    pub fn copy_border(&mut self) -> Result<(), DiskError> {
         let mut pages = Vec::new();
-        let copy = |tree: &mut Self, address: &Address| {
+        self.along_border(|tree, address| {
             tree.blocks.read(address).map(|page| put_bytes(&mut pages, &page))
-        };
-        // The file may have the only sound copy of a page that is damaged.
-        if readable(self.along_border(copy))?.is_none() {
-            return Ok(());
+        })?;
+        if let Some((root, 0)) = self.header.root.clone()
+            && self.page(&root)?.entries_near(&[]).count() == 1
+        {
+            // A single row lies on one side, and may be too large for the header to name twice.
+            pages.clear();
         }
-        let path = folder.path().join(FILE);
-        let written = open_private(&path).and_then(|file| {
-            file.write_all_at(&pages, 0).inspect_err(|_| _ = file.set_len(0))?;
-            file.set_len(pages.len() as u64)
-        });
-        unless_full(written.at(&path))
+        if let Some(before) = self.header.border.clone() {
+            self.release(&before)?;
+        }
+        let copy = (!pages.is_empty()).then(|| self.write(&mut pages, Side::Second));
+        self.header.border = copy.transpose()?;
+        Ok(())
     }
 
-    /// Writes each of those pages again that cannot be read, if its copy is sound.
-    pub fn mend_border(&mut self, folder: &Folder) -> Result<(), DiskError> {
-        let path = folder.path().join(FILE);
-        let pages = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound || is_bad_sector(&error) => {
-                Vec::new()
-            }
-            read => read.at(&path)?,
+    /// Writes each of those pages again that cannot be read, if its copy is sound. A checkpoint of an
+    /// earlier release has that in `earlier`.
+    pub fn mend_border(&mut self, earlier: Vec<u8>) -> Result<(), DiskError> {
+        let pages = match &self.header.border {
+            Some(copy) => readable(self.blocks.read(copy))?.unwrap_or_default(),
+            None => earlier,
         };
         let mended = self.along_border(|tree, address| {
             let mut rest = &pages[..];
@@ -60,7 +54,27 @@ impl Tree {
         readable(mended).map(drop)
     }
 
-    /// Visits each such page before it reads it.
+    /// Visits each page below the root that has only rows before the border, in order. It reads no leaf.
+    pub fn before_border(&mut self, visit: &mut dyn FnMut(&Child)) -> Result<(), DiskError> {
+        self.root().map_or(Ok(()), |root| self.before_border_below(&root, visit))
+    }
+
+    fn before_border_below(
+        &mut self,
+        top: &Child,
+        visit: &mut dyn FnMut(&Child),
+    ) -> Result<(), DiskError> {
+        if Side::of(top.last) == Side::Second {
+            visit(top);
+        }
+        if top.height == 0 || Side::of(top.first) == Side::First {
+            return Ok(());
+        }
+        let page = self.page(&top.address)?;
+        page.children_near(&[], top.height).try_for_each(|it| self.before_border_below(&it?, visit))
+    }
+
+    /// Visits each page that crosses the border, before it reads it.
     fn along_border(
         &mut self,
         mut visit: impl FnMut(&mut Self, &Address) -> Result<(), DiskError>,

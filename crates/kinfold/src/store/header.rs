@@ -3,6 +3,8 @@
 //! Blocks 0 and 1 both hold it: [`MAGIC`], the format (4 bytes, little-endian), the [`Header`], zeros,
 //! and an XXH3 of all that (8). One copy is synced before the other is touched, so a torn write
 //! leaves the checkpoint before, and a flipped bit costs nothing.
+//!
+//! Those two lie in one block of 16 KiB, so the file [`COPY`] has the same bytes once more.
 
 use kinfold_core::DiskError;
 use serde::{Deserialize, Serialize};
@@ -11,7 +13,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::blocks::{Address, BLOCK_BYTES, Blocks, readable};
 use super::page::encode;
 use super::upgrade::Import;
+use crate::folder::unless_full;
 
+pub(super) const COPY: &str = "store-header";
 const MAGIC: &[u8; 8] = b"KFSTORE\n";
 /// The version of the files' layout.
 const FORMAT: u32 = 3;
@@ -23,7 +27,7 @@ const START_BYTES_MAX: usize = 32;
 pub(super) struct Header {
     /// Counts the checkpoints.
     pub serial: u64,
-    /// Drawn at random for each checkpoint. The log's records count only on top of their own.
+    /// Drawn at random whenever the tree takes in the log, whose records count only on top of their own.
     pub edition: u64,
     /// The tree's top page, and how many levels lie below it.
     pub root: Option<(Address, u8)>,
@@ -37,11 +41,24 @@ pub(super) struct Header {
     pub import: Option<Import>,
     /// Rows were lost in that copy, and nobody knows which.
     pub is_suspect: bool,
+    /// The copy of the [pages that cross the border](super::border). Up to 0.8.0, the zeros begin here.
+    pub border: Option<Address>,
+    /// Whether no two copies share a block of 16 KiB.
+    pub is_parted: bool,
+}
+
+/// The newest sound copy of the header.
+pub(super) struct Found {
+    pub header: Header,
+    pub block: u32,
+    /// Whether both blocks have it.
+    pub are_same: bool,
+    /// Whether the file [`COPY`] has it.
+    pub is_copied: bool,
 }
 
 impl Header {
-    /// The newest sound copy with its block, and whether the other copy is the same.
-    pub fn read(blocks: &Blocks) -> Result<(Self, u32, bool), DiskError> {
+    pub fn read(blocks: &Blocks) -> Result<Found, DiskError> {
         let mut sound = Vec::new();
         for block in [1, 0] {
             let mut bytes = [0; BLOCK_BYTES];
@@ -49,10 +66,17 @@ impl Header {
                 sound.extend(Self::decode(&bytes)?.map(|header| (header, block)));
             }
         }
-        let are_same = matches!(&sound[..], [(one, _), (other, _)] if one.edition == other.edition);
-        let newest = sound.into_iter().max_by_key(|(header, _)| header.serial);
+        let are_same = matches!(&sound[..], [(one, _), (other, _)] if one.is(other));
+        let copy = Self::decode(&blocks.read_beside(COPY)?)?;
+        // Beside a whole tree, it may be what another one has left.
+        let stand_in = copy.clone().filter(|_| sound.len() < 2).map(|header| (header, 0));
+        let newest = stand_in.into_iter().chain(sound).max_by_key(|(header, _)| header.serial);
         let (header, block) = newest.ok_or_else(|| blocks.damaged("has no sound header"))?;
-        Ok((header, block, are_same))
+        Ok(Found { is_copied: copy.is_some_and(|copy| copy.is(&header)), header, block, are_same })
+    }
+
+    fn is(&self, other: &Self) -> bool {
+        (self.serial, self.edition) == (other.serial, other.edition)
     }
 
     /// Whether the copy in `block` starts as this one does, and so is of the same checkpoint.
@@ -63,7 +87,7 @@ impl Header {
         Ok(found == Ok((self.serial, self.edition)))
     }
 
-    /// Writes one copy.
+    /// Writes each copy in turn. The one in `block` and the file's are then on disk.
     pub fn write(&self, blocks: &Blocks, block: u32) -> Result<(), DiskError> {
         // The root is the longest part. It has 257 extents at most, of 10 bytes each.
         let (start, mut bytes) =
@@ -71,7 +95,11 @@ impl Header {
         bytes[..start.len()].copy_from_slice(&start);
         let checksum = xxh3_64(&bytes[..CHECKED_BYTES]);
         bytes[CHECKED_BYTES..].copy_from_slice(&checksum.to_le_bytes());
-        blocks.write_block(block, &bytes)
+        blocks.write_block(block, &bytes).and_then(|()| blocks.sync())?;
+        // A store of an earlier release must be able to give room back before it has any for the file.
+        let copied = blocks.write_beside(COPY, &bytes);
+        if self.is_parted { copied } else { unless_full(copied) }?;
+        blocks.write_block(1 - block, &bytes)
     }
 
     fn decode(bytes: &[u8; BLOCK_BYTES]) -> Result<Option<Self>, DiskError> {

@@ -12,7 +12,10 @@
 //! A redo fits only where the log ends with that checksum. So a power loss must never bring another
 //! record to light there. That is why an empty prefix follows the last record, and a record that
 //! replaces anything else is synced. The redo is a second copy too, so the second file gets such a
-//! record only with the next sync, or as the store closes.
+//! record only with the next sync.
+//!
+//! The second file is written only once the first is synced, and is then synced itself. So a power loss
+//! finds at most one of them being written.
 
 use kinfold_core::DiskError;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -23,7 +26,6 @@ use super::page::malformed;
 use super::sectors::Sectors;
 use crate::folder::Folder;
 
-/// A commit syncs only the first.
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
 const PREFIX_BYTES: usize = 12;
 
@@ -31,16 +33,18 @@ pub(super) struct Log {
     file: LogFile,
     copy: LogFile,
     records: Vec<u8>,
-    /// The second file lacks the records from this byte on, because they have redos or it had no room.
-    uncopied: Option<usize>,
+    /// The second file has this many bytes of the records.
+    copied_bytes: usize,
+    /// Up to the one with this checksum, each record is in the second file or has a redo.
+    kept_twice: u64,
     /// The last record's checksum, or the edition.
     seed: u64,
-    /// Whether both files are known to have been given the records, and the first to have on disk
-    /// all that have no redo.
+    /// Whether the first file is known to have been given the records, and both to have on disk
+    /// all that they were given without a redo.
     pub is_settled: bool,
     /// Whether the last records may be on disk only as their redos.
     pub is_unsynced: bool,
-    /// Whether neither file has the start of a record that could follow the last.
+    /// Whether the first file has no start of a record that could follow the last.
     is_end_clear: bool,
 }
 
@@ -54,7 +58,7 @@ impl Log {
         may_have_failed: bool,
     ) -> Result<(Self, Recent), DiskError> {
         let [file, copy] = FILES.map(|name| LogFile::open(folder.path().join(name)));
-        let (file, mut copy, mut recent) = (file?, copy?, Recent::default());
+        let (file, copy, mut recent) = (file?, copy?, Recent::default());
         let mut records = Vec::with_capacity(file.length as usize);
         let (mut seed, mut end, mut is_whole) = (edition, 0, true);
         let is_end_clear = loop {
@@ -66,20 +70,29 @@ impl Log {
                 (seed, end) = (checksum, next);
                 continue;
             }
-            let prefix = copy.read(sectors, end, PREFIX_BYTES)?;
-            let spare = copy.read(sectors, end, record_end(&prefix, 0))?;
+            let spare_bytes = record_end(&copy.read(sectors, end, PREFIX_BYTES)?, 0);
+            let fits = end.saturating_add(spare_bytes) as u64 <= copy.length;
+            let spare = copy.read(sectors, end, if fits { spare_bytes } else { 0 })?;
             if checksum(&spare, seed).is_none() {
-                let mut prefixes = records[end..].iter().take(PREFIX_BYTES).chain(&prefix);
-                break prefixes.all(|byte| *byte == 0);
+                break records[end..].iter().take(PREFIX_BYTES).all(|byte| *byte == 0);
             }
             records.splice(end..records.len().min(end + spare.len()), spare);
             is_whole = false;
         };
         records.truncate(end);
-        let is_settled = is_whole && copy.length >= end as u64 && copy.has(sectors, &records, 0)?;
-        let (uncopied, is_unsynced) = (None, false);
-        let mut log =
-            Self { file, copy, records, uncopied, seed, is_settled, is_unsynced, is_end_clear };
+        let (copied_bytes, kept_twice) = shared(&records, &copy.read(sectors, 0, end)?, edition);
+        let (is_settled, is_unsynced) = (is_whole, false);
+        let mut log = Self {
+            file,
+            copy,
+            records,
+            copied_bytes,
+            kept_twice,
+            seed,
+            is_settled,
+            is_unsynced,
+            is_end_clear,
+        };
         if may_have_failed {
             log.check(sectors)?;
         }
@@ -88,20 +101,29 @@ impl Log {
 
     /// The redo of `record` as the next one, unless that must be synced.
     pub fn redo_of(&self, record: &[u8]) -> Option<Vec<u8>> {
-        // A power loss would free the room by which the file has grown, and a redo must need none.
-        let fits = self.is_end_clear && self.end_with(record) <= self.file.length;
+        // A power loss would free the room by which a file has grown, and a redo must need none.
+        let fits =
+            self.is_end_clear && self.end_with(record) <= self.file.length.min(self.copy.length);
         fits.then(|| [&self.seed.to_le_bytes(), record].concat())
     }
 
     /// Adds the record of `redo` if it is the next one. It is written when the log is settled.
     pub fn redo(&mut self, redo: &[u8], recent: &mut Recent) -> Result<(), DiskError> {
         self.is_unsynced = true;
+        if let Some(record) = redo.strip_prefix(&self.kept_twice.to_le_bytes()) {
+            self.kept_twice = xxh3_64_with_seed(record, self.kept_twice);
+        }
         if let Some(record) = redo.strip_prefix(&self.seed.to_le_bytes()) {
             recent.replay(record).ok_or_else(malformed)?;
             self.push(record);
             self.is_settled = false;
         }
         Ok(())
+    }
+
+    /// Whether each record is in the second file, or has a redo that the log has seen.
+    pub fn is_kept_twice(&self) -> bool {
+        self.kept_twice == self.seed
     }
 
     /// Puts the unsynced records on disk.
@@ -121,7 +143,7 @@ impl Log {
         if !self.is_settled && !self.records.is_empty() {
             self.file.close();
             self.write(folder, 0).and_then(|()| self.file.sync(folder))?;
-            self.write_copy(folder, true)?;
+            self.complete_copy(folder)?;
             folder.sync()?;
             self.is_unsynced = false;
         }
@@ -131,9 +153,9 @@ impl Log {
 
     /// Reads the records again, and notes whether both files still have them.
     pub fn check(&mut self, sectors: &Sectors) -> Result<(), DiskError> {
-        let copied = &self.records[..self.uncopied.unwrap_or(self.records.len())];
+        let copied = &self.records[..self.copied_bytes];
         self.is_settled &= self.file.starts_with(sectors, &self.records)?;
-        self.is_settled &= self.copy.starts_with(sectors, copied)?;
+        self.is_settled &= self.is_kept_twice() && self.copy.starts_with(sectors, copied)?;
         Ok(())
     }
 
@@ -150,21 +172,20 @@ impl Log {
         record: &[u8],
         is_synced: bool,
     ) -> Result<(), DiskError> {
-        self.is_settled &= self.ends_as_written(sectors)?;
+        self.is_settled &= self.is_kept_twice() && self.ends_as_written(sectors)?;
         self.settle(folder)?;
+        if is_synced {
+            self.reserve_copy(folder, self.end_with(record))?;
+        }
         let start = self.records.len();
         self.push(record);
+        self.kept_twice = self.seed;
         self.write(folder, start)?;
         self.is_unsynced = !is_synced;
         if is_synced {
             self.file.sync(folder).and_then(|()| self.complete_copy(folder))?;
         }
         Ok(())
-    }
-
-    /// Gives the second file the records that it lacks, if it has room.
-    pub fn complete_copy(&mut self, folder: &Folder) -> Result<(), DiskError> {
-        self.write_copy(folder, false)
     }
 
     fn push(&mut self, record: &[u8]) {
@@ -178,7 +199,7 @@ impl Log {
     pub fn restart(&mut self, edition: u64) {
         (self.records, self.seed, self.is_settled) = (Vec::new(), edition, true);
         self.file.close();
-        self.uncopied = None;
+        (self.copied_bytes, self.kept_twice) = (0, edition);
         (self.is_unsynced, self.is_end_clear) = (false, true);
     }
 
@@ -196,33 +217,47 @@ impl Log {
 
     /// Writes the records from byte `start` on to the first file.
     fn write(&mut self, folder: &Folder, start: usize) -> Result<(), DiskError> {
-        self.file.check_name()?;
-        if self.file.length == 0 {
-            // A commit syncs only the file, so its name must be on disk before its first byte.
-            folder.sync()?;
-        }
-        self.uncopied = Some(self.uncopied.map_or(start, |uncopied| uncopied.min(start)));
+        self.file.reserve(folder, (self.records.len() + PREFIX_BYTES) as u64)?;
+        (self.copied_bytes, self.is_end_clear) = (self.copied_bytes.min(start), true);
         self.file.write(&with_empty_prefix(&self.records[start..]), start)
     }
 
-    fn write_copy(&mut self, folder: &Folder, is_synced: bool) -> Result<(), DiskError> {
-        let (Some(start), copy) = (self.uncopied, &mut self.copy) else { return Ok(()) };
-        let mut write = || {
-            if copy.check_name().is_err() {
-                // A copy that has been deleted or replaced is opened again.
-                copy.close();
-                copy.check_name()?;
-            }
-            copy.write(&with_empty_prefix(&self.records[start..]), start)?;
-            if is_synced { copy.sync(folder) } else { Ok(()) }
-        };
-        match write() {
-            Err(DiskError::Full) => {}
-            written => self.uncopied = written.map(|()| None)?,
+    fn reserve_copy(&mut self, folder: &Folder, end: u64) -> Result<(), DiskError> {
+        // A copy that has been deleted or replaced is opened again, and gets all records.
+        if self.copy.check_name().is_err() || self.copy.length < self.copied_bytes as u64 {
+            self.copy.close();
+            self.copied_bytes = 0;
         }
-        self.is_end_clear = self.uncopied.is_none();
+        self.copy.reserve(folder, end)
+    }
+
+    /// Puts the records that the second file lacks on disk there. The first must have them on disk.
+    fn complete_copy(&mut self, folder: &Folder) -> Result<(), DiskError> {
+        match self.reserve_copy(folder, (self.records.len() + PREFIX_BYTES) as u64) {
+            // Each commit takes that room first. But 0.8.0 did not, and its full disk must not stop reads.
+            Err(DiskError::Full) => return Ok(()),
+            reserved => reserved?,
+        }
+        let start = self.copied_bytes;
+        if start < self.records.len() {
+            self.copy.write(&with_empty_prefix(&self.records[start..]), start)?;
+            self.copy.sync(folder)?;
+        }
+        (self.copied_bytes, self.kept_twice) = (self.records.len(), self.seed);
         Ok(())
     }
+}
+
+/// The length of the first of `records` that `copy` has too, and the checksum that they end with.
+fn shared(records: &[u8], copy: &[u8], edition: u64) -> (usize, u64) {
+    let (mut end, mut seed) = (0, edition);
+    while let Some(record) = copy.get(end..record_end(records, end))
+        && records[end..].starts_with(record)
+        && let Some(checksum) = checksum(record, seed)
+    {
+        (end, seed) = (end + record.len(), checksum);
+    }
+    (end, seed)
 }
 
 fn with_empty_prefix(records: &[u8]) -> Vec<u8> {

@@ -97,15 +97,25 @@ impl LogFile {
         Ok(())
     }
 
-    pub fn write(&mut self, bytes: &[u8], offset: usize) -> Result<(), DiskError> {
-        let (before, end) = (self.length, (offset + bytes.len()) as u64);
-        let after = if before < end { end.next_multiple_of(STEP_BYTES) } else { before };
-        let (file, _, path) = self.opened()?;
-        lay_out(file, before..after)
-            .and_then(|()| file.write_all_at(bytes, offset as u64))
-            .at(path)?;
-        self.length = after;
+    /// Makes it at least `end` bytes long. Fails as [`Self::check_name`] does.
+    pub fn reserve(&mut self, folder: &Folder, end: u64) -> Result<(), DiskError> {
+        self.check_name()?;
+        if self.length == 0 {
+            // A commit syncs only the file, so its name must be on disk before its first byte.
+            folder.sync()?;
+        }
+        let (before, after) = (self.length, end.next_multiple_of(STEP_BYTES));
+        if before < end {
+            let (file, _, path) = self.opened()?;
+            lay_out(file, before..after).at(path)?;
+            self.length = after;
+        }
         Ok(())
+    }
+
+    pub fn write(&mut self, bytes: &[u8], offset: usize) -> Result<(), DiskError> {
+        let (file, _, path) = self.opened()?;
+        file.write_all_at(bytes, offset as u64).at(path)
     }
 
     pub fn sync(&mut self, folder: &Folder) -> Result<(), DiskError> {

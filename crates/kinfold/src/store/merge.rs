@@ -9,6 +9,7 @@ use kinfold_core::DiskError;
 use super::blocks::{Address, BLOCK_BYTES};
 use super::changes::{Changes, Key};
 use super::page::{Child, malformed, put_bytes, take_bytes, take_entry};
+use super::space::Side;
 use super::tree::{LARGE_BYTES, Tree};
 
 /// Leaves of one row, by its key.
@@ -169,7 +170,7 @@ impl Merge<'_> {
     fn close(&mut self, height: u8) -> Result<(), DiskError> {
         let mut draft = std::mem::take(self.draft(height));
         if draft.entries > 0 {
-            let address = self.tree.write(&mut draft.bytes)?;
+            let address = self.tree.write(&mut draft.bytes, Side::of(&draft.last))?;
             let first = take_bytes(&mut &draft.bytes[..]).ok_or_else(malformed)?;
             self.add_child(&Child { first, last: &draft.last, address, height })?;
         }

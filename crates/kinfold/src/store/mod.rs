@@ -3,7 +3,7 @@
 //! | File | Holds |
 //! | --- | --- |
 //! | `store-tree` | the rows as of the last checkpoint |
-//! | `store-tree-border` | a few of its pages once more |
+//! | `store-header` | its header once more |
 //! | `store-log`, `store-log-copy` | the commits since, twice |
 //! | `store-damage` | where damage was met, until it is repaired |
 //! | `unreadable` | where a read failed, until it works or is taken for damage |
@@ -53,10 +53,11 @@ use self::log::Log;
 use self::merge::{Edit, Leaves};
 pub(crate) use self::page::{encode, put_bytes, take_bytes};
 pub(crate) use self::sectors::Sectors;
+use self::space::Side;
 use self::tidy::Tidying;
 use self::tree::{LARGE_BYTES, Tree};
 pub(crate) use self::upgrade::Fenced;
-use self::upgrade::Import;
+use self::upgrade::{BORDER_FILE, Import};
 use crate::folder::{At, Folder, unless_full};
 
 const TREE: &str = "store-tree";
@@ -69,7 +70,7 @@ const UNCOMMITTED_BYTES_FULL: usize = 256 << 10;
 /// The tree takes in large rows once this many wait.
 const LEAVES_FULL: usize = 256;
 
-/// A [`Store`] in one folder. A small commit costs one sync or a redo, and a checkpoint two. Opening, reading
+/// A [`Store`] in one folder. A small commit costs two syncs or a redo, and a checkpoint three. Opening, reading
 /// and closing cost none.
 pub struct FileStore {
     tree: Tree,
@@ -145,7 +146,7 @@ impl FileStore {
                 unless_full(store.tree.cut_uncommitted())?;
             }
             store.import(fence)?;
-            store.check()
+            store.check().and_then(|()| store.part())
         });
         match opened {
             // A salvage would pass half a copy off as the store. The next opening starts it again.
@@ -160,7 +161,10 @@ impl FileStore {
     fn remove(dir: &Path) -> Result<(), DiskError> {
         let folder = Folder::open(dir)?;
         folder.remove(TREE).and_then(|()| folder.sync())?;
-        log::FILES.iter().chain([&border::FILE]).try_for_each(|name| folder.remove(name))?;
+        log::FILES
+            .iter()
+            .chain(&[header::COPY, BORDER_FILE])
+            .try_for_each(|name| folder.remove(name))?;
         salvage::forget(&folder)
     }
 
@@ -232,7 +236,7 @@ impl FileStore {
         if let Some(value) = value.filter(|it| self.is_merged && it.len() >= LARGE_BYTES) {
             let mut page = Vec::with_capacity(key.len() + value.len() + 2 * BLOCK_BYTES);
             [key, value].iter().for_each(|bytes| put_bytes(&mut page, bytes));
-            self.leaves.insert(key.to_vec(), self.tree.write(&mut page)?);
+            self.leaves.insert(key.to_vec(), self.tree.write(&mut page, Side::of(key))?);
             return if self.leaves.len() < LEAVES_FULL { Ok(()) } else { self.merge(None) };
         }
         self.recent.set(key, value);
@@ -267,7 +271,9 @@ impl FileStore {
         self.merge(None)?;
         self.tree.checkpoint()?;
         self.tree.blocks.check_name()?;
-        self.tree.copy_border(&self.folder)?;
+        if !self.tree.header.is_parted {
+            self.folder.remove(BORDER_FILE)?;
+        }
         self.log.restart(self.tree.header.edition);
         self.is_merged = false;
         if std::mem::take(&mut self.is_salvaged) {
@@ -412,7 +418,9 @@ impl Store for FileStore {
         (self.state, self.is_merged, self.is_salvaged) = (Ok(()), true, true);
         self.run(|store| {
             store.begin_writing()?;
-            store.tree.mend_border(&store.folder)?;
+            store
+                .tree
+                .mend_border(store.sectors.read_file(&store.folder.path().join(BORDER_FILE))?)?;
             let mut lost = store.tree.salvage(noted.as_deref().unwrap_or_default())?;
             if std::mem::take(&mut store.tree.header.is_suspect) || has_header.is_err() {
                 lost = vec![Vec::new()..=vec![u8::MAX; KEY_BYTES_MAX]];
@@ -427,11 +435,13 @@ impl Store for FileStore {
             store.check_file().and_then(|()| store.tree.check_header())?;
             store.log.check(&store.sectors)?;
             if !store.is_merged {
-                store.tree.copy_border(&store.folder)?;
-                // No read of rows meets the list of the blocks in use, and the next checkpoint needs it.
-                if let Some(list) = &store.tree.header.space {
-                    store.tree.blocks.read(list)?;
-                }
+                // No read of rows meets the border's copy, or the list of the blocks in use.
+                let Tree { header, blocks, .. } = &store.tree;
+                header
+                    .space
+                    .iter()
+                    .chain(&header.border)
+                    .try_for_each(|it| blocks.read(it).map(drop))?;
             }
             store.settle()
         })
@@ -460,8 +470,14 @@ impl Store for FileStore {
 
 impl Drop for FileStore {
     fn drop(&mut self) {
-        let is_settled = self.state.is_ok() && self.tree.is_settled && self.log.is_settled;
-        if self.is_marked && is_settled && self.log.complete_copy(&self.folder).is_ok() {
+        if !self.log.is_kept_twice() {
+            self.log.is_settled = false;
+            let _ = self.run(|store| {
+                store.check_file().and_then(|()| store.mark())?;
+                store.log.settle(&store.folder)
+            });
+        }
+        if self.is_marked && self.state.is_ok() && self.tree.is_settled && self.log.is_settled {
             // On failure the mark stays, which costs the next opening a few syncs.
             let _ = self.folder.lock_file().set_len(0);
         }

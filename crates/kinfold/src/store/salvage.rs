@@ -13,7 +13,7 @@ use kinfold_core::{DiskError, KeyRange};
 use super::blocks::{Address, readable};
 use super::merge::Edit;
 use super::page::Child;
-use super::space::Space;
+use super::space::{Side, Space};
 use super::tree::Tree;
 use crate::folder::{At, Folder, open_private};
 
@@ -61,7 +61,9 @@ impl Tree {
     pub fn salvage(&mut self, suspects: &[u32]) -> Result<Vec<KeyRange>, DiskError> {
         let (file_blocks, root, list) =
             (self.blocks.count()?, self.root(), self.header.space.clone());
-        let space = Space::of(list.into_iter().flat_map(|list| list.extents));
+        let mut space = Space::of(list.into_iter().flat_map(|list| list.extents));
+        let border = self.header.border.iter().flat_map(|copy| copy.extents.clone());
+        border.for_each(|extent| space.take(extent, Side::Second));
         let mut survey = Survey {
             tree: self,
             suspects,
@@ -97,7 +99,10 @@ impl Survey<'_> {
                 page.children_near(&[], child.height).try_for_each(|below| self.visit(&below?))?;
             }
         }
-        address.extents.iter().for_each(|extent| self.space.take(extent.clone()));
+        address
+            .extents
+            .iter()
+            .for_each(|extent| self.space.take(extent.clone(), Side::of(child.last)));
         Ok(())
     }
 }

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use kinfold_core::{DiskError, Visitor};
 
 use super::blocks::{Address, BLOCK_BYTES, Blocks, blocks_for, readable};
-use super::header::Header;
+use super::header::{Found, Header};
 use super::page::{Child, Page, encode, malformed, take_bytes};
 use super::sectors::Sectors;
-use super::space::{Extent, Space};
+use super::space::{Extent, Side, Space};
 use crate::folder::Folder;
 
 /// A row of this size has a page to itself, which is not cached.
@@ -19,8 +19,10 @@ const LOG_BYTES_MIN: u32 = 64 << 10;
 const LOG_BYTES_MAX: u32 = 1 << 20;
 
 /// Deleting rows takes a few new pages. So that this fits on a full disk, a checkpoint that adds rows
-/// leaves this many free blocks at the end of the file, once that is a few times as long.
-const RESERVE_BLOCKS: u32 = 32;
+/// leaves this many free blocks at the end of the file,
+const RESERVE_BLOCKS: u32 = 40;
+/// once that has this many.
+const RESERVING_BLOCKS_MIN: u32 = 256;
 
 pub(super) struct Tree {
     pub blocks: Blocks,
@@ -28,7 +30,7 @@ pub(super) struct Tree {
     pub header: Header,
     /// What the last one said, unless no copy of that was sound.
     saved: Option<Header>,
-    /// Whether both copies of that are known to have been written, and one to be on disk.
+    /// Whether all copies of that are known to have been written, and two to be on disk.
     pub is_settled: bool,
     /// The block of a copy of the header that is known to be on disk.
     header_block: u32,
@@ -59,7 +61,7 @@ impl Tree {
     ) -> Result<Self, DiskError> {
         Ok(Self {
             blocks: Blocks::open(folder, name, sectors)?,
-            header: Header { log_bytes_max: LOG_BYTES_MIN, ..Header::default() },
+            header: Header { log_bytes_max: LOG_BYTES_MIN, is_parted: true, ..Header::default() },
             saved: None,
             is_settled: true,
             header_block: 0,
@@ -70,7 +72,8 @@ impl Tree {
     }
 
     pub fn read_header(&mut self) -> Result<(), DiskError> {
-        (self.header, self.header_block, self.is_settled) = Header::read(&self.blocks)?;
+        let Found { header, block, are_same, is_copied } = Header::read(&self.blocks)?;
+        (self.header, self.header_block, self.is_settled) = (header, block, are_same && is_copied);
         self.saved = Some(self.header.clone());
         Ok(())
     }
@@ -80,8 +83,6 @@ impl Tree {
     pub fn settle(&mut self) -> Result<(), DiskError> {
         if let Some(saved) = self.saved.as_ref().filter(|_| !self.is_settled) {
             saved.write(&self.blocks, self.header_block)?;
-            self.blocks.sync()?;
-            saved.write(&self.blocks, 1 - self.header_block)?;
         }
         self.is_settled = true;
         Ok(())
@@ -101,10 +102,10 @@ impl Tree {
     pub fn check_header(&mut self) -> Result<(), DiskError> {
         let Some(saved) = &self.saved else { return Ok(()) };
         let found = readable(Header::read(&self.blocks))?;
-        if found.as_ref().is_some_and(|(header, ..)| header.edition != saved.edition) {
+        if found.as_ref().is_some_and(|it| it.header.edition != saved.edition) {
             return Err(DiskError::Failed("the store was overwritten while in use".into()));
         }
-        self.is_settled &= found.is_some_and(|(.., are_same)| are_same);
+        self.is_settled &= found.is_some_and(|it| it.are_same && it.is_copied);
         Ok(())
     }
 
@@ -112,7 +113,7 @@ impl Tree {
     pub fn cut_uncommitted(&self) -> Result<(), DiskError> {
         // While the copies of the header differ, the earlier checkpoint may come back and need them.
         let end = with_reserve(self.header.blocks);
-        match self.blocks.count()? > end.into() && Header::read(&self.blocks)?.2 {
+        match self.blocks.count()? > end.into() && Header::read(&self.blocks)?.are_same {
             true => self.blocks.truncate(end),
             false => Ok(()),
         }
@@ -153,16 +154,17 @@ impl Tree {
     }
 
     /// Writes a new page, and pads `bytes`.
-    pub fn write(&mut self, bytes: &mut Vec<u8>) -> Result<Address, DiskError> {
-        let extents = self.space()?.allocate(blocks_for(bytes.len()));
+    pub fn write(&mut self, bytes: &mut Vec<u8>, side: Side) -> Result<Address, DiskError> {
+        let extents = self.space()?.allocate(blocks_for(bytes.len()), side);
         self.blocks.write(bytes, extents)
     }
 
     /// Gives up the blocks of a page that the tree no longer names.
     pub fn release(&mut self, address: &Address) -> Result<(), DiskError> {
-        self.cache.remove(address.first_block());
         let space = self.space()?;
         address.extents.iter().for_each(|extent| space.release(extent.clone()));
+        // Only now, since reading the space reads pages.
+        self.cache.remove(address.first_block());
         Ok(())
     }
 
@@ -173,14 +175,26 @@ impl Tree {
             (None, Some(list)) => {
                 let bytes = self.blocks.read(list)?;
                 let extents: Vec<Extent> = postcard::from_bytes(&bytes).map_err(|_| malformed())?;
-                Space::of(extents.into_iter().chain(list.extents.clone()))
+                let mut space = Space::of(extents.into_iter().chain(list.extents.clone()));
+                let mut take = |address: &Address| {
+                    address.extents.iter().for_each(|it| space.take(it.clone(), Side::Second));
+                };
+                self.header.border.iter().for_each(&mut take);
+                self.before_border(&mut |page| take(&page.address))?;
+                space
             }
         };
         Ok(self.space.insert(space))
     }
 
-    /// Makes the tree as it is now survive a power loss, with two syncs. That ends the log's records.
+    /// Makes the tree as it is now survive a power loss, with three syncs. That ends the log's records.
     pub fn checkpoint(&mut self) -> Result<(), DiskError> {
+        self.save(getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?)
+    }
+
+    /// The same, with the `edition` that the log's records are to follow.
+    pub fn save(&mut self, edition: u64) -> Result<(), DiskError> {
+        self.copy_border()?;
         if let Some(list) = self.header.space.clone() {
             self.release(&list)?;
         }
@@ -202,15 +216,13 @@ impl Tree {
             rewritten_bytes.saturating_mul(3).max(self.header.log_bytes_max / 4 * 3);
         self.header = Header {
             serial: self.header.serial + 1,
-            edition: getrandom::u64().map_err(|why| DiskError::Failed(why.to_string()))?,
+            edition,
             blocks,
             log_bytes_max: log_bytes_max.clamp(LOG_BYTES_MIN, LOG_BYTES_MAX),
             ..self.header.clone()
         };
         self.header_block = 1 - self.header_block;
         self.header.write(&self.blocks, self.header_block)?;
-        self.blocks.sync()?;
-        self.header.write(&self.blocks, 1 - self.header_block)?;
         self.saved = Some(self.header.clone());
         Ok(())
     }
@@ -244,7 +256,7 @@ impl Tree {
 }
 
 fn with_reserve(blocks: u32) -> u32 {
-    if blocks < 8 * RESERVE_BLOCKS { blocks } else { blocks + RESERVE_BLOCKS }
+    if blocks < RESERVING_BLOCKS_MIN { blocks } else { blocks + RESERVE_BLOCKS }
 }
 
 impl Cache {

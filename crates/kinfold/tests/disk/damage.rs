@@ -10,6 +10,7 @@ use tempfile::{TempDir, tempdir};
 use crate::{END, Rows, flip_bit, length, open, pattern, read_all, truncate};
 
 const TREE: &str = "store-tree";
+const HEADER: &str = "store-header";
 const LOG: &str = "store-log";
 const LOG_COPY: &str = "store-log-copy";
 const BLOCK_BYTES: u64 = 4096;
@@ -19,7 +20,7 @@ struct Sample {
     dir: TempDir,
     /// The rows after each commit, oldest first. The first is all in the tree.
     states: Vec<Rows>,
-    files: [(&'static str, Vec<u8>); 3],
+    files: [(&'static str, Vec<u8>); 4],
 }
 
 impl Sample {
@@ -44,8 +45,8 @@ impl Sample {
             states.push(rows.clone());
         }
         drop(store);
-        let files =
-            [TREE, LOG, LOG_COPY].map(|name| (name, fs::read(dir.path().join(name)).unwrap()));
+        let files = [TREE, HEADER, LOG, LOG_COPY]
+            .map(|name| (name, fs::read(dir.path().join(name)).unwrap()));
         Self { dir, states, files }
     }
 
@@ -119,7 +120,13 @@ fn a_flip_in_one_copy_of_the_header_is_harmless() {
         }
     }
     let both = |path: &Path| [0, 1].into_iter().for_each(|block| flip_bit(path, block << 15));
-    assert_eq!(sample.check(TREE, both), Some(sample.states[4].len()));
+    assert_eq!(sample.check(TREE, both), None);
+    assert_eq!(sample.check(HEADER, |path| flip_bit(path, 0)), None);
+    let all = |path: &Path| {
+        both(path);
+        flip_bit(&path.with_file_name(HEADER), 0);
+    };
+    assert_eq!(sample.check(TREE, all), Some(sample.states[4].len()));
 }
 
 #[test]

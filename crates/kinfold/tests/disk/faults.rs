@@ -296,7 +296,7 @@ fn fill(dir: &Path) -> Rows {
 fn a_sector_is_given_up_only_after_several_openings_and_minutes() {
     let places = [
         ("store-tree", 0, 0),
-        ("store-tree", 100_000, 1),
+        ("store-tree", 140_000, 1),
         ("store-log", 0, 0),
         ("store-log", 20_000, 0),
     ];
@@ -371,31 +371,35 @@ fn an_upgrade_never_gives_up_its_copy_for_a_store_that_the_old_program_made_afte
 }
 
 #[test]
-fn a_commit_needs_no_room_for_the_logs_copy_which_catches_up_later() {
+fn a_commit_fails_and_leaves_nothing_if_only_the_logs_first_file_has_room() {
     let (disk, dir) = (Disk::new(), tempdir().unwrap());
     let (mut rows, log) = (fill(dir.path()), dir.path().join("store-log"));
     std::fs::remove_file(dir.path().join("store-log-copy")).unwrap();
     disk.set_fault(Some(Box::new(|call, path| {
         (call == Call::Write && !path.ends_with("store-log")).then_some(Errno::NOSPC)
     })));
-    let mut store = open(dir.path());
-    for key in [4, 5] {
-        store.put(&[key], b"small").and_then(|()| store.commit()).unwrap();
-        rows.insert(vec![key], b"small".into());
-        disk.set_fault(None);
-    }
-    drop(store);
+    let commit = |key| {
+        let mut store = open(dir.path());
+        assert!(read_all(&mut store).unwrap() == rows);
+        store.put(&[key], b"small").and_then(|()| store.commit())
+    };
+    assert_eq!(commit(4), Err(DiskError::Full));
+    disk.set_fault(None);
+    commit(5).unwrap();
+    rows.insert(vec![5], b"small".into());
     crate::flip_bit(&log, 0);
     assert!(read_all(&mut open(dir.path())).unwrap() == rows);
 }
 
 #[test]
 fn a_commit_goes_to_the_tree_if_the_log_has_no_room() {
-    let (disk, dir) = (Disk::new(), tempdir().unwrap());
-    disk.set_fault(Some(Box::new(|call, path| {
-        (call == Call::Write && path.ends_with("store-log")).then_some(Errno::NOSPC)
-    })));
-    let rows = fill(dir.path());
-    disk.lose_power(dir.path());
-    assert!(open(dir.path()).scan(&[], END, 9).unwrap() == Vec::from_iter(rows));
+    for name in ["store-log", "store-log-copy"] {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        disk.set_fault(Some(Box::new(move |call, path| {
+            (call == Call::Write && path.ends_with(name)).then_some(Errno::NOSPC)
+        })));
+        let rows = fill(dir.path());
+        disk.lose_power(dir.path());
+        assert!(open(dir.path()).scan(&[], END, 9).unwrap() == Vec::from_iter(rows));
+    }
 }

@@ -50,7 +50,7 @@ fn every_row_is_copied_and_the_old_files_go() {
     let mut names =
         Vec::from_iter(fs::read_dir(&dir).unwrap().map(|file| file.unwrap().file_name()));
     names.sort();
-    assert_eq!(names, ["lock", "store-tree", "store-tree-border"]);
+    assert_eq!(names, ["lock", "store-header", "store-tree"]);
 }
 
 #[test]

@@ -263,14 +263,24 @@ fn a_commit_that_one_power_loss_has_hidden_is_not_brought_to_light_by_the_next()
 }
 
 #[test]
-fn an_unsynced_commit_is_in_both_files_once_the_store_has_synced_or_closed() {
-    for is_closed in [false, true] {
+fn an_unsynced_commit_outlives_the_first_file_by_its_redo_and_then_by_the_second_file() {
+    for then in ["closed", "synced", "opened without its redo"] {
         let home = tempdir().unwrap();
-        let mut store = Some(with_room(&home.path().join("data")));
-        assert!(commit(store.as_mut().unwrap(), 1, b"value").is_some());
-        store.take_if(|_| is_closed);
-        store.iter_mut().for_each(|store| store.sync().unwrap());
+        let mut store = with_room(&home.path().join("data"));
+        let redo = commit(&mut store, 1, b"value").unwrap();
+        if then == "synced" {
+            store.sync().unwrap()
+        } else {
+            drop(store)
+        }
+        if then == "opened without its redo" {
+            open(&home.path().join("data"));
+        }
         shell(home.path(), "cp -r data left; rm left/store-log");
-        assert_eq!(open(&home.path().join("left")).get(&[1]), Ok(Some(b"value".into())));
+        let mut left = open(&home.path().join("left"));
+        if then == "closed" {
+            left.redo(&redo).unwrap();
+        }
+        assert_eq!(left.get(&[1]), Ok(Some(b"value".into())), "{then}");
     }
 }

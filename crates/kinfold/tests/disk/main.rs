@@ -18,6 +18,8 @@ mod import;
 mod log;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod phone;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+mod second_copies;
 mod store;
 mod tampering;
 mod tidy;

@@ -236,8 +236,11 @@ fn a_flip_in_any_block_costs_no_small_pending_save() {
         while !store.tidy().unwrap() {}
         drop(store);
         let tree = fs::read(data.join("store-tree")).unwrap();
-        let border = fs::read(data.join("store-tree-border")).unwrap();
-        let is_shared = |block: &[u8]| border.windows(64).any(|it| *it == block[..64]);
+        // The copy of the pages that cross the border has their bytes, though not at the start of a block.
+        let starts = BTreeSet::from_iter(tree.chunks(4096).map(|block| &block[..64]));
+        let elsewhere = tree.windows(64).enumerate().filter(|(at, _)| at % 4096 > 0);
+        let shared = BTreeSet::from_iter(elsewhere.filter_map(|(_, it)| starts.get(it).copied()));
+        let is_shared = |block: &[u8]| block[..64] != [0; 64] && shared.contains(&block[..64]);
         let blocks = (0..).zip(tree.chunks(4096)).skip(2);
         let step = (tree.len() as u64 / 4096).div_ceil(blocks_max);
         let blocks = Vec::from_iter(blocks.filter(|(at, it)| at % step == 0 || is_shared(it)));

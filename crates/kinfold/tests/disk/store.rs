@@ -140,7 +140,7 @@ fn a_new_store_is_small_and_private() {
     assert_eq!((mode(&home), mode(&data)), (0o700, 0o700));
     let files: Vec<_> = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(files.iter().all(|file| mode(file) == 0o600));
-    assert_eq!(files.iter().map(|file| length(file)).sum::<u64>(), 12 << 10);
+    assert_eq!(files.iter().map(|file| length(file)).sum::<u64>(), 24 << 10);
 }
 
 #[test]

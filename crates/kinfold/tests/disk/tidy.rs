@@ -75,7 +75,7 @@ fn the_files_shrink_when_journals_go() {
         let mut store = open(dir.path());
         store.delete(&[], END).unwrap();
         while !store.tidy().unwrap() {}
-        assert!(files(dir.path()).map(|file| length(&file)).sum::<u64>() <= 16 << 10);
+        assert!(files(dir.path()).map(|file| length(&file)).sum::<u64>() <= 28 << 10);
     }
 }
 

@@ -2,9 +2,11 @@
 
 mod fence;
 mod import;
+mod parting;
 #[cfg(feature = "relay")]
 pub(super) mod relay;
 mod sqlite;
 
 pub(crate) use self::fence::Fenced;
 pub(super) use self::import::Import;
+pub(super) use self::parting::BORDER_FILE;
