@@ -5,8 +5,10 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
+use kinfold_cli::cluster::Cluster;
 use kinfold_fleet::sites::{Plan, Server};
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::releases::{install, unpack};
 use crate::support::{PROGRAM, Rig, output, until};
@@ -36,21 +38,25 @@ fn import(rig: &Rig, relay: &Path, words: &[&str]) -> Result<Value, String> {
         .ok_or(String::from_utf8_lossy(&output.stderr).into())
 }
 
-#[test]
-#[ignore = "needs ./test-service"]
-fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
+/// Two stopped relays of 0.7.0 and their phones, which reach an empty service under both keys.
+fn start() -> (TempDir, [PathBuf; 2], Cluster, Rig) {
     let (old, phones) = unpack("service/import/0.7.0");
     let relays = ["relay-0", "relay-1"].map(|name| old.path().join(name));
     let keys = relays.each_ref().map(|relay| relay.join("relay.key"));
     let relay_settings = serde_json::from_value(json!({ "old_key_files": keys })).unwrap();
     let rig = Rig::start(Plan { relay_settings, ..Plan::new(1, 1) });
     PHONES.iter().for_each(|name| install(&phones.home(name), &rig.layout().door(0).to_string()));
+    (old, relays, phones, rig)
+}
 
+#[test]
+#[ignore = "needs ./test-service"]
+fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
+    let (_old, relays, phones, rig) = start();
     assert!(import(&rig, &relays[0], &[]).unwrap_err().contains("--copy final"));
     kill_amid_a_copy(&rig, &relays[0]);
     assert_eq!(import(&rig, &relays[0], &["--copy=final"]), Ok(json!({ "copied": 1 })));
-    let why = phones.run("flo", &["sync"]).unwrap_err().message;
-    assert!(why.contains("is out of date"), "one mailbox is not enough: {why}");
+    assert_out_of_date(&phones);
     assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "merged": 1 })));
     assert_eq!(import(&rig, &relays[1], &["--copy=final"]), Ok(json!({ "known": 1 })));
     let counts = ["admitted", "banned", "seats", "leaves"]
@@ -67,6 +73,44 @@ fn the_waiting_mail_of_two_relays_of_0_7_0_is_acknowledged_with_no_upload() {
         assert_eq!(phones.run(device, &["get", key]).unwrap()["version"]["state"], "acknowledged");
     }
     folders_of_0_5_0_and_0_6_0_are_imported_too(&rig, &relays[0]);
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn guardians_who_woke_while_the_other_relay_ran_do_not_vouch_for_its_mail() {
+    let (_old, relays, phones, rig) = start();
+    import(&rig, &relays[0], &["--copy=final"]).unwrap();
+    let key = kinfold::open_key_file(&relays[1].join("relay.key")).unwrap().public();
+    let [new, old] = [rig.layout().door(0).to_string(), "127.0.0.1:27441".into()]
+        .map(|address| format!("{}@{address}", kinfold::PeerKey(key)));
+    for name in ["bo", "cy", "di"] {
+        let file = phones.home(name).join("phone.toml");
+        fs::write(&file, fs::read_to_string(&file).unwrap().replace(&new, &old)).unwrap();
+        phones.run(name, &["sync", "--at-most", "5s"]).unwrap_err();
+    }
+    assert_out_of_date(&phones);
+    import(&rig, &relays[1], &["--copy=final"]).unwrap();
+    phones.run("flo", &["sync"]).unwrap();
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn the_same_folders_prove_nothing_once_the_service_has_lost_what_they_gave() {
+    let (_old, relays, phones, rig) = start();
+    let import_both = || relays.each_ref().map(|it| import(&rig, it, &["--copy=final"]).unwrap());
+    import_both();
+    for loss in ["DELETE FROM kinfold.heads", "DROP SCHEMA kinfold CASCADE"] {
+        rig.stop_relay(0).and_then(|()| rig.sql(0, loss)).unwrap();
+        rig.operate(&["init"]).and_then(|_| rig.set_relays(1)).unwrap();
+        import_both();
+        assert_out_of_date(&phones);
+    }
+}
+
+#[track_caller]
+fn assert_out_of_date(phones: &Cluster) {
+    let why = phones.run("flo", &["sync"]).unwrap_err().message;
+    assert!(why.contains("is out of date"), "{why}");
 }
 
 fn a_lifted_ban_is_not_imported_again(rig: &Rig, relays: &[PathBuf]) {

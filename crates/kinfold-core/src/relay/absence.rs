@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use super::import::Record;
 use super::{Mailboxes, Stint, lock};
 use crate::wire::{Gap, OpenGaps};
 use crate::{Config, Contact, JournalId, PeerKey, Time, mailboxes};
@@ -17,6 +18,8 @@ pub(super) struct Absences {
     key: PeerKey,
     /// The keys of the relays whose mailboxes it has taken over, and for which it answers too.
     old_keys: Vec<PeerKey>,
+    /// The relays whose every mailbox has been imported, as it was when they stopped.
+    imported: Vec<PeerKey>,
     /// Each list by which phones have picked mailboxes since the relay was opened, the newest last.
     lists: Vec<List>,
 }
@@ -54,18 +57,18 @@ impl Absences {
         self.pauses += u64::from(self.due_ms.take_if(|due_ms| *due_ms < now.boot.up_ms).is_some());
     }
 
-    /// The journal's mailboxes, with this relay under its present key.
-    fn mailboxes(&self, list: &List, id: JournalId) -> BTreeSet<PeerKey> {
-        let listed = mailboxes(&id.0, &list.relays, Config::default().mailboxes);
-        listed.iter().map(|it| self.present_key(it.key)).collect()
+    /// An import comes before its key is among the old ones.
+    fn moves(&self, list: &List, id: JournalId, record: &Record) -> bool {
+        let is_ours = |key| {
+            key == self.key || self.old_keys.contains(&key) || record.sources.contains_key(&key)
+        };
+        !list.relays.is_empty() && !list.mailboxes(id).any(is_ours)
     }
+}
 
-    fn present_key(&self, key: PeerKey) -> PeerKey {
-        if self.old_keys.contains(&key) { self.key } else { key }
-    }
-
-    fn moves(&self, list: &List, id: JournalId) -> bool {
-        !list.relays.is_empty() && !self.mailboxes(list, id).contains(&self.key)
+impl List {
+    fn mailboxes(&self, id: JournalId) -> impl Iterator<Item = PeerKey> {
+        mailboxes(&id.0, &self.relays, Config::default().mailboxes).into_iter().map(|it| it.key)
     }
 }
 
@@ -93,6 +96,15 @@ impl Mailboxes {
         lock(&self.absences).old_keys = old_keys;
     }
 
+    /// Tells it the relays whose every mailbox has been imported, in place of the last that it was told of.
+    pub fn know_imported(&self, keys: Vec<PeerKey>) {
+        lock(&self.absences).imported = keys;
+    }
+
+    pub(super) fn is_imported(&self, key: PeerKey) -> bool {
+        lock(&self.absences).imported.contains(&key)
+    }
+
     /// What a phone is told of `gaps` if it has dialled an `old_key`.
     pub(super) fn under_key(&self, old_key: Option<PeerKey>, gaps: OpenGaps) -> OpenGaps {
         let Some(key) = old_key else { return gaps };
@@ -118,9 +130,9 @@ impl Mailboxes {
     }
 
     /// Whether the list gives the journal's mailboxes to other relays.
-    pub(super) fn has_moved(&self, id: JournalId) -> bool {
+    pub(super) fn has_moved(&self, id: JournalId, record: &Record) -> bool {
         let absences = lock(&self.absences);
-        absences.lists.last().is_some_and(|list| absences.moves(list, id))
+        absences.lists.last().is_some_and(|list| absences.moves(list, id, record))
     }
 
     /// The number of the newest [`Listing`].
@@ -142,11 +154,11 @@ impl Mailboxes {
     pub(super) fn listing(
         &self,
         id: JournalId,
-        since: u64,
-        before: Option<&Placing>,
+        (since, before): (u64, Option<&Placing>),
+        record: &Record,
     ) -> Option<Listing> {
         let absences = lock(&self.absences);
-        let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id));
+        let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id, record));
         let (number, kept) = (self.number_of(lists), before.map_or(0, |it| it.version));
         let seen = match self.depot.is_shared() {
             true if number < kept => return None,
@@ -157,14 +169,23 @@ impl Mailboxes {
         let later = unseen.iter().map(|list| list.version);
         let versions = Vec::from_iter(before.map(|it| it.version).into_iter().chain(later));
         let skips = versions.windows(2).any(|pair| pair[1].saturating_sub(pair[0]) > 1);
-        let placing = lists
-            .last()
-            .map(|it| Placing { version: it.version, mailboxes: absences.mailboxes(it, id) });
-        let mut former =
-            BTreeSet::from_iter(unseen.iter().flat_map(|list| absences.mailboxes(list, id)));
-        former.extend(
-            before.into_iter().flat_map(|it| &it.mailboxes).map(|key| absences.present_key(*key)),
-        );
+        // An old key stands for this relay, unless a service may lack that relay's mail.
+        let present = |key| {
+            let is_in = !self.depot.is_shared()
+                || record.accounts_for(key, absences.imported.contains(&key));
+            if is_in && absences.old_keys.contains(&key) { absences.key } else { key }
+        };
+        let placing = lists.last().map(|it| Placing {
+            version: it.version,
+            mailboxes: it.mailboxes(id).map(present).collect(),
+        });
+        let first = match before {
+            Some(placing) => placing.mailboxes.clone(),
+            None if record.relays.picked.is_empty() => absences.old_keys.iter().copied().collect(),
+            None => record.relays.picked.clone(),
+        };
+        let later = unseen.iter().flat_map(|list| list.mailboxes(id));
+        let former = BTreeSet::from_iter(first.into_iter().chain(later).map(present));
         Some(Listing {
             number,
             has_moved: lists.last().is_some_and(moves),

@@ -213,6 +213,11 @@ pub trait Cells: Send + Sync {
         self.stint().folder
     }
 
+    /// Whether this `generation` of a shared store began with a wipe or a restore.
+    fn has_replaced_another(&self, _generation: u64) -> bool {
+        false
+    }
+
     /// The wall clock on which all its relays agree, in milliseconds, if it has one.
     fn clock_ms(&self, _now: Time) -> Option<u64> {
         None

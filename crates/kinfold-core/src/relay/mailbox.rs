@@ -8,6 +8,7 @@ use std::sync::Arc;
 use self::keeping::Effects;
 use self::telling::Outline;
 use super::checkout::{Checkout, Stake};
+use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
@@ -307,7 +308,13 @@ impl Mailbox {
     ) -> Result<(Gaps, bool)> {
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
-        if is_member && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)? {
+        let mut is_news = is_member
+            && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
+        if let Some(key) = caller.session.old_key.filter(|_| caller.relay.depot.is_shared()) {
+            let stopped = (key, caller.relay.is_imported(key));
+            is_news |= Record::note_stopped((rows, &mut gaps), stopped, caller.now)?;
+        }
+        if is_news {
             self.tell_of(&gaps);
             self.await_commit();
         }

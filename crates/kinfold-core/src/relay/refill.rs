@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use self::lineage::Lineage;
 use super::absence::{Listing, Placing};
 use super::forgetting;
+use super::import::Record;
 use super::{Mailboxes, Stint};
 use crate::clock::Clock;
 use crate::journal::Journal;
@@ -66,7 +67,7 @@ impl Gaps {
         now: Time,
     ) -> Result<Self> {
         let Listing { number: listing, has_moved, placing, .. } =
-            relay.listing(id, 0, None).unwrap_or_default();
+            relay.listing(id, (0, None), &Record::default()).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
         let mut gaps =
             Self { stint: relay.stint(generation, now), listing, has_moved, ..Self::default() };
@@ -181,6 +182,9 @@ impl Gaps {
     pub fn begin(&mut self, rows: &mut Rows, gap: Gap, now: Time) -> Result<()> {
         self.open.values_mut().for_each(|refill| refill.witnesses.clear());
         self.open.insert(gap, Refill::new(now));
+        if gap == Gap::Missed {
+            Record::stop_awaiting(rows)?;
+        }
         self.save(rows)
     }
 
@@ -202,10 +206,10 @@ impl Gaps {
         read: (JournalId, u64),
         imported: &Self,
         now: Time,
-    ) -> Result<()> {
+    ) -> Result<Self> {
         let mut gaps = Self { device: DeviceUse::Absent, ..Self::found(rows, relay, read, now)? };
         gaps.succeed(rows, imported, now)?;
-        gaps.begin(rows, Gap::Missed, now)
+        gaps.begin(rows, Gap::Missed, now).map(|()| gaps)
     }
 
     /// Notes that the mailbox holds all that `imported` did, so only a later stamp from there shows a loss.
@@ -213,6 +217,11 @@ impl Gaps {
         self.device = self.device.min(imported.device);
         self.lineage.succeed(Some(imported.stamp()), (self.stint, now.wall_s, now.boot));
         self.save_lineage(rows)
+    }
+
+    /// When its gap of missed facts began, if it has one.
+    pub fn missed_since(&self) -> Option<Clock> {
+        self.open.get(&Gap::Missed).map(|refill| refill.since)
     }
 
     /// Ends the gap of missed facts that began at `since`, unless another has begun in its place.
@@ -256,7 +265,8 @@ impl Gaps {
         now: Time,
     ) -> Result<()> {
         let before = rows.get::<Placing>(&placing_row())?;
-        let Some(listing) = relay.listing(id, self.listing, before.as_ref()) else { return Ok(()) };
+        let listing = relay.listing(id, (self.listing, before.as_ref()), &Record::load(rows)?);
+        let Some(listing) = listing else { return Ok(()) };
         let is_back = !listing.has_moved && (self.has_moved || listing.had_moved);
         (self.listing, self.has_moved) = (listing.number, listing.has_moved);
         let may_have_been_down = self.open.contains_key(&Gap::Downtime) || relay.depot.is_shared();

@@ -9,6 +9,7 @@
 use super::checkout::Outcome;
 use super::commits::unless_passing;
 use super::idle::Idle;
+use super::import::Record;
 use super::mailbox::Replica;
 use super::members::SILENT_S_CRAMPED;
 use super::{Mailbox, Mailboxes, lock};
@@ -205,8 +206,9 @@ impl Mailboxes {
     }
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
-        let (has_moved, is_cramped) = (self.has_moved(id), self.is_cramped());
+        let (mut has_moved, is_cramped) = (false, self.is_cramped());
         let is_forgotten = self.forget_if(id, now, |mailbox, Replica { journal, rows, .. }| {
+            has_moved = self.has_moved(id, &Record::load(rows)?);
             // The ban's own swap may have been lost.
             if self.is_still_banned(id) {
                 return Ok(true);

@@ -35,11 +35,22 @@ fn mail(world: &mut World, phone: usize, relay: usize) {
 }
 
 fn try_import(world: &mut World, service: &Service, relay: usize) -> Result<Imported> {
+    import_as(world, service, relay, |_| {})
+}
+
+fn import_as(
+    world: &mut World,
+    service: &Service,
+    relay: usize,
+    change: fn(&mut Stopped),
+) -> Result<Imported> {
     let host = &world.peers[relay];
     let depot = StoreDepot::new(host.disk.snapshot().to_disk().store()).unwrap();
     let mailboxes = &Mailboxes::new(Box::new(depot), Limits::relay(), usize::MAX, 1);
     host.bucket.iter().for_each(|it| mailboxes.use_bucket(Arc::new(it.clone()), Keep::Always));
-    let from = Stopped { mailboxes, key: host.key, relays: &host.config.relays };
+    let (key, relays) = (host.key, &host.config.relays);
+    let mut from = Stopped { mailboxes, key, relays, is_earlier: false, was_imported: false };
+    change(&mut from);
     let importer = Mailboxes::on(service.connect(0, 0), Limits::relay(), usize::MAX, 1);
     importer.import(&from, world.journal, world.time(relay))
 }
@@ -220,21 +231,76 @@ fn a_mailbox_of_50_mb_comes_along() {
 
 #[test]
 fn a_list_that_leaves_a_service_alone_opens_a_gap_unless_it_has_taken_the_other_over() {
-    for takes_over in [false, true] {
+    for case in 0..8 {
+        let [has_key, is_imported, knows_old_list] = [1, 2, 4].map(|bit| case & bit != 0);
         let (mut world, service) = before();
         let (list, key) = (world.peers[OWNER].config.relays.clone(), world.peers[RELAYS[0]].key);
         import(&mut world, &service, RELAYS[0]);
-        let relay = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
-        relay.follow_list(key, 1, &list);
+        if knows_old_list {
+            mailboxes_of(&world, RELAYS[0]).follow_list(key, 1, &list);
+        }
         world.wake(&ROSTER);
         world.only(&[]);
+        if is_imported {
+            try_import(&mut world, &service, RELAYS[1]).unwrap();
+        }
         let (kept, left): (Vec<_>, Vec<_>) = list.into_iter().partition(|it| it.key == key);
-        let relay = world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes();
-        relay.answer_for(Vec::from_iter(takes_over.then_some(left[0].key)));
+        let relay = mailboxes_of(&world, RELAYS[0]);
+        relay.answer_for(Vec::from_iter(has_key.then_some(left[0].key)));
         relay.follow_list(key, 2, &kept);
         let config = &mut world.peers[SECOND].config;
         (config.relays, config.is_list_signed) = (kept, true);
         world.restart(SECOND);
-        assert_eq!(sync(&mut world, SECOND).is_empty(), takes_over);
+        assert_eq!(sync(&mut world, SECOND).is_empty(), has_key && is_imported, "case {case}");
+    }
+}
+
+fn mailboxes_of(world: &World, relay: usize) -> &Mailboxes {
+    world.peers[relay].relay.as_ref().unwrap().mailboxes()
+}
+
+#[track_caller]
+fn assert_needs_a_quorum(world: &mut World) {
+    assert!(matches!(sync(world, OWNER)[..], [(Cause::Refilling, _), ..]));
+    world.wake(&[2, 3, 4]);
+    assert_eq!(sync(world, OWNER), []);
+}
+
+#[test]
+fn a_copy_that_turns_out_to_be_earlier_costs_one_refill() {
+    let (mut world, service) = before();
+    RELAYS.into_iter().for_each(|relay| _ = import(&mut world, &service, relay));
+    let again =
+        |world: &mut World| import_as(world, &service, RELAYS[0], |it| it.is_earlier = true);
+    again(&mut world).unwrap();
+    assert_needs_a_quorum(&mut world);
+    assert_eq!(again(&mut world), Ok(Imported::Known));
+    assert_eq!(sync(&mut world, OWNER), []);
+}
+
+#[test]
+fn a_mailbox_that_the_service_has_dropped_does_not_come_back_as_current() {
+    let (mut world, service) = before();
+    for relay in RELAYS {
+        import_as(&mut world, &service, relay, |it| it.was_imported = true).unwrap();
+        point_at(&mut world, &service, relay);
+    }
+    assert_needs_a_quorum(&mut world);
+}
+
+#[test]
+fn an_idle_mailbox_outlasts_the_sweep_of_a_relay_that_has_yet_to_get_the_old_key() {
+    let (mut world, service) = before();
+    import(&mut world, &service, RELAYS[0]);
+    let list = world.peers[OWNER].config.relays.clone();
+    mailboxes_of(&world, RELAYS[0]).follow_list(PeerKey([9; 32]), 1, &list);
+    let mut later = world.time(RELAYS[0]);
+    for (days, is_kept) in [(30, true), (70, false)] {
+        let ms = days * 24 * 3_600_000;
+        (later.wall_s, later.monotonic_ms) = (later.wall_s + ms / 1000, later.monotonic_ms + ms);
+        later.boot.up_ms += ms;
+        let relay = mailboxes_of(&world, RELAYS[0]);
+        (0..4).for_each(|_| relay.tend(later).and_then(|()| relay.close(later)).unwrap());
+        assert_eq!(relay.next_journal(None).unwrap().is_some(), is_kept);
     }
 }

@@ -87,9 +87,9 @@ impl RelayOptions {
 /// a file that has gone bad since the start does not keep the relay down.
 #[derive(Default)]
 pub(super) struct Admitting {
-    /// A service's cells, and what has been read there of the admitted and of the banned.
+    /// A service's cells, and what has been read there of each [`List`].
     pub cells: Option<Postgres>,
-    followed: [Followed; 2],
+    followed: [Followed; 3],
     admitted: Option<Vec<JournalId>>,
     banned: BTreeSet<JournalId>,
     /// The inode, length and time of the file of bans when it was last read, once it has been.
@@ -143,7 +143,10 @@ impl Admitting {
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());
         tell_list(service, mailboxes);
-        if let (Some(cells), [admitted, banned]) = (&self.cells, &mut self.followed) {
+        if let (Some(cells), [admitted, banned, imported]) = (&self.cells, &mut self.followed) {
+            if let Some(names) = cells.follow(List::Imported, imported) {
+                mailboxes.know_imported(names.iter().map(|name| PeerKey(name.0)).collect());
+            }
             cells.follow(List::Admitted, admitted).into_iter().for_each(|it| mailboxes.admit(it));
             let banned = cells.follow(List::Banned, banned).map(BTreeSet::from_iter);
             return banned.map_or(Ok(()), |it| mailboxes.ban(it, service.clock.now()));

@@ -73,7 +73,13 @@ impl Import {
         patiently(|| cells.set_listed(List::Admitted, &admitted, true))?;
         let banned = patiently(|| cells.import_bans(&banned))?;
 
-        let from = Stopped { mailboxes: &folder.mailboxes, key, relays: &relays };
+        let from = Stopped {
+            mailboxes: &folder.mailboxes,
+            key,
+            relays: &relays,
+            is_earlier: self.is_final_copy == Some(false),
+            was_imported: patiently(|| cells.has_imported(key))?,
+        };
         let (progress, clock) = (Mutex::<Progress>::default(), Clock::new(0));
         let work = || -> Result<()> {
             while let Some(id) = { progress.lock().next(from.mailboxes)? } {
@@ -92,12 +98,13 @@ impl Import {
             let threads = Vec::from_iter((0..count).map(start));
             threads.into_iter().try_for_each(|it| it.join().unwrap_or(Err(Error::Closed)))
         })?;
+        patiently(|| cells.set_listed(List::Imported, &[JournalId(key.0)], !from.is_earlier))?;
         Ok(progress.into_inner().counts)
     }
 
     fn open_folder(&self) -> Result<StoppedFolder> {
-        let (data, is_final) = (&self.from.data, self.is_final_copy == Some(true));
-        let folder = StoppedFolder::open(data, &self.from.folder_note(), is_final)?;
+        let data = &self.from.data;
+        let folder = StoppedFolder::open(data, &self.from.folder_note())?;
         if folder.is_copy && self.is_final_copy.is_none() {
             return Err(Error::Invalid(format!(
                 "{} is a copy of the relay's folder. Add `--copy final` if it was made after the \

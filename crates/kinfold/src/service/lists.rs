@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use kinfold_core::{Cell, JournalId};
+use kinfold_core::{Cell, JournalId, PeerKey};
 
 use super::Postgres;
 use super::cell::CellLine;
@@ -22,6 +22,8 @@ pub enum List {
     Banned,
     /// Those that need no pass.
     Admitted,
+    /// Not journals, but the keys of the stopped relays whose every mailbox it has imported.
+    Imported,
 }
 
 /// One list, as a relay has last read each partition's part of it.
@@ -36,6 +38,7 @@ impl List {
         match self {
             Self::Banned => "banned",
             Self::Admitted => "admitted",
+            Self::Imported => "imported",
         }
     }
 
@@ -43,6 +46,7 @@ impl List {
         match self {
             Self::Banned => "select name from banned where name > $1 order by name limit $2",
             Self::Admitted => "select name from admitted where name > $1 order by name limit $2",
+            Self::Imported => "select name from imported where name > $1 order by name limit $2",
         }
     }
 
@@ -50,6 +54,7 @@ impl List {
         match self {
             Self::Banned => seen.banned_stamp,
             Self::Admitted => seen.admitted_stamp,
+            Self::Imported => seen.imported_stamp,
         }
     }
 }
@@ -99,10 +104,19 @@ impl Postgres {
         Ok(journals.iter().zip(answers).filter(|it| it.1).map(|(id, _)| *id).collect())
     }
 
-    /// Asks the primary of the journal's cell.
+    /// Whether the relay with this `key` is in [`List::Imported`].
+    pub(crate) fn has_imported(&self, key: PeerKey) -> Result<bool> {
+        let sql = "select exists(select from imported where name = $1) from served where number = partition_of($1)";
+        self.ask_primary(sql, JournalId(key.0))
+    }
+
     pub(super) fn has_ban(&self, journal: JournalId) -> Result<bool> {
-        let answers = self.ask_about(&[journal], async |cell, ids| {
-            let sql = "select exists(select from banned where name = $1) from served where number = partition_of($1)";
+        let sql = "select exists(select from banned where name = $1) from served where number = partition_of($1)";
+        self.ask_primary(sql, journal)
+    }
+
+    fn ask_primary(&self, sql: &'static str, name: JournalId) -> Result<bool> {
+        let answers = self.ask_about(&[name], async |cell, ids| {
             cell.read(sql, &[&ids[0]]).await?.0.iter().map(|row| column(row, 0)).collect()
         })?;
         Ok(answers.contains(&true))

@@ -284,6 +284,10 @@ impl Cells for Postgres {
         self.shared.place(&id.0).generation
     }
 
+    fn has_replaced_another(&self, generation: u64) -> bool {
+        super::partitions::lost_ms(generation) > 0
+    }
+
     fn clock_ms(&self, _: Time) -> Option<u64> {
         let (then_ms, then) = self.shared.cells.iter().find_map(|cell| cell.seen.lock().clock)?;
         Some(then_ms as u64 + then.elapsed().as_millis() as u64)

@@ -32,6 +32,7 @@ pub struct Seen {
     partitions_stamp: i64,
     pub banned_stamp: i64,
     pub admitted_stamp: i64,
+    pub imported_stamp: i64,
     pub held_bytes: i64,
     pub mailboxes: i64,
     pub relays: i64,
@@ -171,13 +172,15 @@ impl Watch<'_> {
         let sql =
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
                 (extract(epoch from clock_timestamp()) * 1000)::bigint,
-                (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders())
+                (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders()),
+                imported_stamp
             from cell, sums";
         let row = session.row(sql, &[]).await?;
         let mut seen = Seen {
             partitions_stamp: column(&row, 0)?,
             banned_stamp: column(&row, 1)?,
             admitted_stamp: column(&row, 2)?,
+            imported_stamp: column(&row, 8)?,
             held_bytes: column(&row, 3)?,
             mailboxes: column(&row, 4)?,
             relays: column(&row, 5)?,

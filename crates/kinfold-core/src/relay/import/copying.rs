@@ -8,7 +8,7 @@ use crate::journal::{Journal, Kept, STEP_BYTES};
 use crate::relay::mailbox::Replica;
 use crate::relay::refill::Gaps;
 use crate::rows::{RowKey, Rows, Table};
-
+use crate::wire::Gap;
 use crate::{PeerKey, Result};
 
 /// A mailbox takes the next prefix each time that it starts again. Each copy has room for this many.
@@ -85,7 +85,11 @@ impl Import<'_> {
             own_rows.iter().try_for_each(|(key, row)| rows.put_bytes(key, row))?;
             let held = std::mem::replace(journal, Journal::load(rows, id)?);
             if held.root.chain == 0 {
-                Gaps::begin_copy(rows, service, mailbox.as_read()?, &self.gaps, now)?;
+                let read = mailbox.as_read()?;
+                let mut gaps = Gaps::begin_copy(rows, service, read, &self.gaps, now)?;
+                if self.from.was_imported || service.depot.has_replaced_another(read.1) {
+                    gaps.begin(rows, Gap::Lost, now)?;
+                }
                 Record { awaits_since: Some(Clock::start(now)), ..Record::default() }.save(rows)?;
             } else {
                 held.drop_forgotten_rows(rows)?;

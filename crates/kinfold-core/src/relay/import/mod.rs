@@ -4,20 +4,19 @@
 
 mod copying;
 mod merging;
+mod record;
 
-use std::collections::BTreeMap;
+use serde::Serialize;
 
-use serde::{Deserialize, Serialize};
-
+pub(super) use self::record::Record;
 use super::mailbox::Replica;
 use super::refill::Gaps;
 use super::{Mailbox, Mailboxes, forgetting};
-use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::node::upgrade::hidden_rows;
-use crate::rows::{RowKey, Rows, Table};
+use crate::rows::Rows;
 use crate::sync::proposed_phones;
-use crate::wire::{Digest, Gap};
+use crate::wire::Gap;
 use crate::{Config, Contact, DiskError, Error, Head, JournalId, PeerKey, Result, Time, mailboxes};
 
 /// How often one step is tried, while phones win the swaps.
@@ -31,6 +30,10 @@ pub struct Stopped<'a> {
     pub key: PeerKey,
     /// All relays among which phones have picked each journal's two.
     pub relays: &'a [Contact],
+    /// Whether these are from a copy that was made before it last ran.
+    pub is_earlier: bool,
+    /// Whether the service has had all of them before. It may then have served and dropped one that it lacks now.
+    pub was_imported: bool,
 }
 
 /// What has become of one of its mailboxes.
@@ -47,15 +50,6 @@ pub enum Imported {
     Incomplete,
     /// It cannot be read. Members refill it.
     Damaged,
-}
-
-/// What a mailbox keeps of its imports.
-#[derive(Default, Serialize, Deserialize)]
-struct Record {
-    /// What each relay held.
-    sources: BTreeMap<PeerKey, Digest>,
-    /// When a gap began that stands only for the mailboxes that are still to come.
-    awaits_since: Option<Clock>,
 }
 
 /// One mailbox on its way. Changes to `rows` are never committed.
@@ -81,10 +75,15 @@ impl Mailboxes {
         });
         self.shrink(now)?;
         match imported {
-            Err(Error::Disk(DiskError::Damaged(_))) => {
-                self.step(id, now, |_, it| copying::drop_unfinished(it, from.key))?;
-                Ok(Imported::Damaged)
-            }
+            Err(Error::Disk(DiskError::Damaged(_))) => self.step(id, now, |mailbox, replica| {
+                if let Replica { journal, rows, .. } = replica
+                    && journal.root.chain > 0
+                {
+                    let mut gaps = Gaps::load(rows, self, mailbox.as_read()?, now)?;
+                    Record::note_stopped((rows, &mut gaps), (from.key, false), now)?;
+                }
+                copying::drop_unfinished(replica, from.key).map(|_| Imported::Damaged)
+            }),
             imported => imported,
         }
     }
@@ -111,7 +110,9 @@ impl Import<'_> {
         let (id, key, digest) = (self.journal.id, self.from.key, self.journal.digest());
         let is_known = self.journal.root.chain == 0
             || self.service.step(id, self.now, |_, Replica { rows, .. }| {
-                Ok(Record::load(rows)?.sources.get(&key) == Some(&digest))
+                let Record { sources, relays, .. } = Record::load(rows)?;
+                Ok(sources.get(&key) == Some(&digest)
+                    && (!self.from.is_earlier || relays.earlier.contains(&key)))
             })?;
         if is_known {
             return Ok(Imported::Known);
@@ -141,8 +142,8 @@ impl Import<'_> {
             }
             let is_whole = journal.root.chain >= self.journal.root.chain
                 && (journal.epoch.has_ended() || journal.not_held(rows, heads)?.is_empty());
-            let mut record = Record::load(rows)?;
             let mut gaps = Gaps::load(rows, service, mailbox.as_read()?, now)?;
+            let mut record = Record::load(rows)?;
             if is_picked && gaps.take_over(rows, &self.gaps)? {
                 record.awaits_since = None;
             }
@@ -152,28 +153,20 @@ impl Import<'_> {
                 gaps.begin(rows, Gap::Missed, now)?;
                 record.awaits_since = None;
             }
+            if from.is_earlier {
+                gaps.begin(rows, Gap::Lost, now)?;
+                record.relays.earlier.insert(from.key);
+            }
             record.sources.insert(from.key, self.journal.digest());
-            if picked.iter().all(|relay| record.sources.contains_key(&relay.key))
+            record.relays.picked.extend(picked.iter().map(|relay| relay.key));
+            let mut awaited = record.relays.picked.union(&record.relays.missed);
+            if awaited.all(|key| record.sources.contains_key(key))
                 && let Some(since) = record.awaits_since.take()
             {
                 gaps.end_missed(rows, since)?;
             }
             record.save(rows).map(|()| is_whole)
         })
-    }
-}
-
-impl Record {
-    fn load(rows: &mut Rows) -> Result<Self> {
-        Ok(rows.get(&Self::row())?.unwrap_or_default())
-    }
-
-    fn save(&self, rows: &mut Rows) -> Result<()> {
-        rows.put(&Self::row(), self)
-    }
-
-    fn row() -> RowKey {
-        RowKey::new(0, Table::Imports)
     }
 }
 

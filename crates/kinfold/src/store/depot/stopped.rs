@@ -26,8 +26,8 @@ pub(crate) struct StoppedFolder {
 }
 
 impl StoppedFolder {
-    /// `note` names the relay's last folder. The mailboxes of a copy count as lost, unless it `is_final`.
-    pub fn open(data: &Path, note: &Path, is_final: bool) -> Result<Self> {
+    /// `note` names the relay's last folder.
+    pub fn open(data: &Path, note: &Path) -> Result<Self> {
         let _scratch = tempfile::tempdir().at(&std::env::temp_dir())?;
         if FileStore::exists(data)? {
             let _old = Some(Folder::open_to_read(data)?);
@@ -42,10 +42,7 @@ impl StoppedFolder {
         let sectors = Arc::new(Sectors::open(&Folder::open(_scratch.path())?)?);
         let (number, is_copy) = stint::last(&folder, &sectors, stint::noted(note)?)?;
         let depot = FileDepot::of(folder, sectors)?;
-        depot.stint.get_or_init(|| Stint {
-            folder: if is_copy && !is_final { !number } else { number },
-            id: 0,
-        });
+        depot.stint.get_or_init(|| Stint { folder: number, id: 0 });
         let mailboxes = Mailboxes::new(Box::new(depot), Limits::relay(), CACHE_BYTES, 1);
         Ok(Self { mailboxes, is_copy, _old: None, _scratch })
     }

@@ -1,0 +1,20 @@
+#!/bin/bash
+# After `service import --copy earlier`, no sync may succeed without an acknowledged save until a quorum of guardians has woken.
+HERE=$(realpath "$(dirname "$0")"); OLD=$(realpath "${OLD:-$KINFOLD_060}") || exit 2
+source "$(dirname "$0")/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
+NEW=$K; [ -z "${CONTROL:-}" ] || OLD=$K   # The control's relays are of this release.
+for i in 0 1; do relay_stop $i; rm -rf r$i/data r$i/relay.key.folder; relay_up $i "$OLD"; done
+K=$OLD; G=(g1 g2 g3 g4 g5); phone ann tablet "${G[@]}"; found ann "${G[@]}"
+add_device ann tablet; rounds 4 ann "${G[@]}" tablet
+k ann put note old >/dev/null; rounds 2 ann "${G[@]}" tablet; need "the tablet's note" "$(val tablet note)" old
+# The nightly backup.
+for i in 0 1; do relay_stop $i; cp -a r$i backup$i; relay_up $i "$OLD"; done
+k ann put note new >/dev/null; rounds 2 ann "${G[@]}"; need "the later save" "$(state ann note)" acknowledged
+# The relays' disks are lost, and the operator imports the backups.
+for i in 0 1; do relay_stop $i; rm -rf r$i/data; done
+K=$NEW; service 1
+for i in 0 1; do op import backup$i --copy earlier "${RELAYS[@]}" --quiet || { echo "ok   the import refuses"; exit 0; }; done
+take_over 0 1
+code=$(syncs tablet); cut -c1-400 sync.out; note=$(val tablet note)
+want "sync exits with 0 and the note is old" "$([ $code = 0 ] && [ $note = old ] && echo yes || echo no)" no
+exit $BAD
