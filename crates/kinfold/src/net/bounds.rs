@@ -16,7 +16,8 @@ pub const PROBE_OF_SERVICE: Duration = Duration::from_secs(15);
 pub const SHUN: Duration = Duration::from_secs(600);
 /// Such addresses that a phone remembers. A further one takes the place of the oldest.
 pub const SHUNNED_MAX: usize = 64;
-/// The longest that a dial to one address may take, with its handshake.
+/// How long one address has for each step of a dial: the call, a proxy's tunnel and the handshake.
+/// One that has lately run out of time has [`SILENCE`], so that any path which keeps a link can make one.
 pub const DIAL: Duration = Duration::from_secs(5);
 /// How long a dial waits for the resolver. That gives up on a silent name server after 5 s, and may
 /// have three.
@@ -36,8 +37,8 @@ pub const HANDSHAKE_CROWDED: Duration = Duration::from_secs(2);
 /// Connections that the kernel holds for a listener.
 pub const BACKLOG: u32 = 4096;
 
-/// The longest PROXY header that a load balancer may send.
-pub const PROXY_HEADER_BYTES_MAX: usize = 1024;
+/// The longest PROXY header that a load balancer can send: version 2 gives its length in two bytes.
+pub const PROXY_HEADER_BYTES_MAX: usize = 16 + u16::MAX as usize;
 
 /// One TLS record. A connection may always hold this much in each direction, so votes and
 /// receipts flow when the shared budgets are spent.

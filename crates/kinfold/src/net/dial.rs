@@ -6,18 +6,19 @@
 use std::collections::{HashSet, VecDeque};
 use std::io;
 use std::net::SocketAddr;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::pin::pin;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use itertools::Itertools;
 use kinfold_core::{Cause, Contact, DialRank};
+use parking_lot::Mutex;
 use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use super::bounds::{DIAL, LOOKUP};
+use super::bounds::LOOKUP;
 use super::names;
 use super::proxy::{Proxy, ProxyFault};
 use super::tls::{self, Credentials, Socket};
@@ -42,8 +43,19 @@ enum Ended<T> {
     Attempt(Way, io::Result<T>),
 }
 
-/// Says whether an attempt's address has taken the call.
-type Answered = Arc<AtomicBool>;
+/// When an attempt last finished a step. The first is that its address takes the call.
+#[derive(Clone, Default)]
+struct Answered(Arc<Mutex<Option<Instant>>>);
+
+impl Answered {
+    fn note(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    fn last(&self) -> Option<Instant> {
+        *self.0.lock()
+    }
+}
 
 /// Dials `peer`, through `proxy` if there is one.
 pub async fn connect(
@@ -78,16 +90,17 @@ pub async fn connect(
         let targets = targets.clone();
         async move { Ok(in_turn(names::look_up(name).await?, &targets)) }
     };
-    let (is_answered, turn) = (Answered::default(), Arc::new(OnceLock::new()));
+    let (any, turn) = (Answered::default(), Arc::new(OnceLock::new()));
     let attempt = |way: Way, answered: Answered| {
         let (own, key, proxy, turn) = (own.clone(), peer.key, proxy.clone(), turn.clone());
-        let notes = [answered, is_answered.clone()];
+        let any = any.clone();
         async move {
             let end = CancellationToken::new();
             let _ending = end.clone().drop_guard();
             let open = || async {
                 let mut stream = TcpStream::connect(way.address).await?;
-                notes.iter().for_each(|note| note.store(true, Relaxed));
+                any.note();
+                answered.note();
                 // On a long path several addresses take the call, and one handshake is enough.
                 let (first, since, ended) =
                     turn.get_or_init(|| (way.clone(), Instant::now(), end.clone()));
@@ -95,9 +108,11 @@ pub async fn connect(
                     timeout_at(*since + HEAD_START + HANDSHAKE_HEAD_START, ended.cancelled())
                         .await
                         .ok();
+                    answered.note();
                 }
                 if let Some((proxy, target)) = proxy.as_ref().zip(way.target.as_ref()) {
                     proxy.tunnel(&mut stream, target).await?;
+                    answered.note();
                 }
                 Ok(stream)
             };
@@ -105,9 +120,7 @@ pub async fn connect(
         }
     };
     match race(racers, shunned, look_up, attempt).await {
-        Err(error) if proxy.is_some() && !is_answered.load(Relaxed) => {
-            Err(Proxy::unreachable(&error))
-        }
+        Err(error) if proxy.is_some() && any.last().is_none() => Err(Proxy::unreachable(&error)),
         result => result,
     }
 }
@@ -146,11 +159,12 @@ where
             Racer::Way(way) => shunned.rank(way),
         });
         let answered = Answered::default();
-        let has_room = open.iter().filter(|(_, it)| it.load(Relaxed)).count() < HANDSHAKES_MAX;
+        let has_room = open.iter().filter(|(_, it)| it.last().is_some()).count() < HANDSHAKES_MAX;
         match racers.pop_front_if(|_| has_room) {
             Some(Racer::Way(way)) if !tried.insert(way.clone()) => continue,
             Some(Racer::Way(way)) => {
-                let attempt = within(DIAL, Box::pin(attempt(way.clone(), answered.clone())));
+                let attempt = Box::pin(attempt(way.clone(), answered.clone()));
+                let attempt = each_step_within(shunned.patience(&way), answered.clone(), attempt);
                 open.push((way.clone(), answered.clone()));
                 running.spawn(async { Ended::Attempt(way, attempt.await) });
             }
@@ -161,7 +175,7 @@ where
             None => {}
         }
         let mut ended = timeout(HEAD_START, running.join_next()).await;
-        if ended.is_err() && answered.load(Relaxed) {
+        if ended.is_err() && answered.last().is_some() {
             ended = timeout(HANDSHAKE_HEAD_START, running.join_next()).await;
         }
         match ended.map(Option::transpose) {
@@ -172,7 +186,7 @@ where
             }
             Ok(Ok(Some(Ended::Attempt(way, Err(error))))) => {
                 open.retain(|(it, _)| *it != way);
-                shunned.add(way);
+                shunned.add_failure(way, error.kind() == io::ErrorKind::TimedOut);
                 failures.push(error);
             }
             Ok(Ok(Some(Ended::LookUp(Ok(found))))) => {
@@ -189,6 +203,21 @@ where
 
 async fn within<T>(limit: Duration, step: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     timeout(limit, step).await.unwrap_or_else(|late| Err(late.into()))
+}
+
+/// A long path needs time for every round trip, so the limit starts again with each answer.
+async fn each_step_within<T>(
+    limit: Duration,
+    answered: Answered,
+    steps: impl Future<Output = io::Result<T>>,
+) -> io::Result<T> {
+    let (mut steps, mut since) = (pin!(steps), Instant::now());
+    loop {
+        match timeout_at(since + limit, &mut steps).await {
+            Ok(ended) => return ended,
+            Err(late) => since = answered.last().filter(|last| *last > since).ok_or(late)?,
+        }
+    }
 }
 
 /// IPv6 and IPv4 take turns, so that a network on which one is broken costs one head start.
@@ -213,9 +242,10 @@ fn doubt(error: &io::Error) -> u8 {
 
 #[cfg(test)]
 mod tests {
-    use rustls::{AlertDescription, Error};
+    use rustls::Error;
     use tokio::time::sleep;
 
+    use super::super::bounds::{DIAL, SILENCE};
     use super::*;
 
     const SILENT: u16 = 1;
@@ -224,14 +254,23 @@ mod tests {
     const TAKES_THE_CALL: u16 = 4;
     const BUSY: u16 = 5;
     const SOUND: u16 = 6;
+    /// From here on, a port gives the milliseconds of a round trip.
+    const FAR: u16 = 1000;
 
     async fn attempt(Way { address, .. }: Way, answered: Answered) -> io::Result<u16> {
-        answered.store(address.port() > REFUSES, Relaxed);
+        if address.port() >= FAR {
+            for _call_tunnel_and_handshake in 0..3 {
+                sleep(Duration::from_millis(address.port().into())).await;
+                answered.note();
+            }
+        } else if address.port() > REFUSES {
+            answered.note();
+        }
         match address.port() {
             SILENT | TAKES_THE_CALL => std::future::pending().await,
             REFUSES => Err(io::ErrorKind::ConnectionRefused.into()),
             WEB_SERVER => Err(io::Error::other(Error::DecryptError)),
-            BUSY => Err(io::Error::other(Error::AlertReceived(AlertDescription::AccessDenied))),
+            BUSY => Err(io::Error::other(Error::AlertReceived(tls::BUSY))),
             port => Ok(port),
         }
     }
@@ -321,5 +360,15 @@ mod tests {
         let slow = |last| Way { address: ([127, 0, 0, last], TAKES_THE_CALL).into(), target: None };
         let found = (1..3).map(slow).chain([at(SOUND)]).collect();
         assert_eq!(run(&[LOOK_UP], Duration::ZERO, found).await, (Ok(SOUND), DIAL));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn any_path_that_keeps_a_link_makes_one_by_the_second_dial() {
+        assert_eq!(of_name(&[2_600]).await.0, Ok(2_600));
+        let (shunned, port) = (Shunned::default(), SILENCE.as_millis() as u16 - 1);
+        for expected in [Err(Cause::Unreachable), Ok(port)] {
+            let ran = run_shunning(&shunned, &[LOOK_UP], Duration::ZERO, vec![at(port)]).await;
+            assert_eq!(ran.0, expected);
+        }
     }
 }

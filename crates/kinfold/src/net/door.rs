@@ -11,7 +11,7 @@ use parking_lot::{Mutex, RwLock};
 use proxy_header::{ParseConfig, ProxyHeader};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
-use tokio::io::{AsyncReadExt, Interest};
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
@@ -97,20 +97,23 @@ impl Hosts {
         let only = || self.by_name.read().values().next().filter(|_| self.entry.is_relay).cloned();
         self.get(name).or_else(only).filter(|(host, _)| !host.is_cut())
     }
+
+    /// Counts a hello, and says whether `host` has room for its dialler.
+    fn takes(&self, host: &Host, hello: &ClientHello<'_>) -> bool {
+        if let Some(version) = hello.alpn().into_iter().flatten().find_map(tls::wire_version) {
+            *self.handshakes.lock().versions.entry(version).or_default() += 1;
+        }
+        let has_room = host.connections.available_permits() > 0
+            && host.takes_dial.get().is_none_or(|takes| takes(tls::dial_rank(hello)));
+        self.handshakes.lock().refused += u64::from(!has_room);
+        has_room
+    }
 }
 
 impl ResolvesServerCert for Hosts {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        if let Some(version) = hello.alpn().into_iter().flatten().find_map(tls::wire_version) {
-            *self.handshakes.lock().versions.entry(version).or_default() += 1;
-        }
         let (host, _) = self.shown(hello.server_name())?;
-        // A full host refuses here, before any signature, and the dialler sees that it is busy.
-        let has_room = host.connections.available_permits() > 0
-            && host.takes_dial.get().is_none_or(|takes| takes(tls::dial_rank(&hello)));
-        self.handshakes.lock().refused += u64::from(!has_room);
-        has_room
-            .then(|| host.old_key(hello.server_name()).unwrap_or(&host.credentials).signer.clone())
+        Some(host.old_key(hello.server_name()).unwrap_or(&host.credentials).signer.clone())
     }
 
     fn only_raw_public_keys(&self) -> bool {
@@ -183,11 +186,18 @@ impl Door {
         if stream.ready(Interest::READABLE).await?.is_read_closed() {
             return Err(io::ErrorKind::ConnectionAborted.into());
         }
-        let hello = LazyConfigAcceptor::new(Default::default(), Metered::new(stream)?).await?;
+        let mut hello = LazyConfigAcceptor::new(Default::default(), Metered::new(stream)?).await?;
         let rank = tls::dial_rank(&hello.client_hello());
         let offline = || io::Error::other("the dialled key is not online");
         // It sends no alert, which would say `busy` and keep the phones away long after a start.
-        self.hosts.shown(hello.client_hello().server_name()).ok_or_else(offline)?;
+        let (shown, _) =
+            self.hosts.shown(hello.client_hello().server_name()).ok_or_else(offline)?;
+        // A full host refuses before any signature.
+        if !self.hosts.takes(&shown, &hello.client_hello()) {
+            let refusal = tls::refusal(&hello.client_hello());
+            hello.io.write_all(&refusal).await?;
+            return Err(io::Error::other("the dialler was told `busy`"));
+        }
         let socket = hello.into_stream(self.acceptor.config().clone()).await?;
         let (host, serve) = self.hosts.get(socket.get_ref().1.server_name()).ok_or_else(offline)?;
         let place = host.connections.clone().try_acquire_owned().map_err(io::Error::other)?;
@@ -207,9 +217,10 @@ impl Door {
 
 /// Takes the header off the stream, in however many pieces it comes, and leaves what follows it.
 async fn read_proxy_header(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
-    let (mut buffer, mut taken) = (vec![0; PROXY_HEADER_BYTES_MAX], 0);
+    let (mut buffer, mut taken) = (Vec::new(), 0);
     let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
     loop {
+        buffer.resize(PROXY_HEADER_BYTES_MAX.min(2 * taken + 256), 0);
         let seen = taken + stream.peek(&mut buffer[taken..]).await?;
         match ProxyHeader::parse(&buffer[..seen], config) {
             Ok((header, bytes)) => {
@@ -258,7 +269,6 @@ impl Drop for Counted {
 
 #[cfg(test)]
 mod tests {
-    use tokio::io::AsyncWriteExt;
     use tokio::net::TcpListener;
 
     use super::*;
@@ -281,6 +291,29 @@ mod tests {
                 assert_eq!(source.unwrap(), Some([192, 0, 2, 7].into()), "after {}", first.len());
                 assert_eq!(far.read_u8().await.unwrap(), b'!');
             }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_proxy_header_may_have_any_length_that_its_format_allows() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        // A command, a family and the bytes of its addresses: IPv4, IPv6, Unix, unknown and local.
+        let forms =
+            [(0x21, 0x11, 12), (0x21, 0x21, 36), (0x21, 0x31, 216), (0x21, 0, 0), (0x20, 0, 0)];
+        for ((command, family, bytes), length) in
+            itertools::iproduct!(forms, [240, 1_184, u16::MAX])
+        {
+            let mut near = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let mut far = listener.accept().await.unwrap().0;
+            let extra: u16 = length - bytes - 3;
+            let start =
+                [&b"\r\n\r\n\0\r\nQUIT\n"[..], &[command, family], &length.to_be_bytes()].concat();
+            let field = [&[0xe0][..], &extra.to_be_bytes(), &vec![0; extra.into()]].concat();
+            let sent = [start, vec![7; bytes.into()], field, vec![b'!']].concat();
+            tokio::spawn(async move { near.write_all(&sent).await });
+            let source = read_proxy_header(&mut far).await.unwrap();
+            assert_eq!(source.is_some(), [0x11, 0x21].contains(&family));
+            assert_eq!(far.read_u8().await.unwrap(), b'!', "{family} {length}");
         }
     }
 }

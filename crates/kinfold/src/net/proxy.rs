@@ -5,8 +5,9 @@ use std::{fmt, io};
 
 use http::Uri;
 use http::uri::Authority;
+use httparse::Status::Complete;
 use percent_encoding::percent_decode_str;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use super::bounds::PROXY_ANSWER_BYTES_MAX;
@@ -62,16 +63,22 @@ fn fault(why: String) -> io::Error {
 }
 
 /// In TLS the dialler speaks first, so this reads nothing of the peer's.
-async fn read_status(stream: &mut TcpStream) -> io::Result<u16> {
+async fn read_status(stream: impl AsyncRead + Unpin) -> io::Result<u16> {
     let (mut answer, mut input) = (Vec::new(), stream.take(PROXY_ANSWER_BYTES_MAX));
-    while input.read_buf(&mut answer).await? > 0 {
-        let mut headers = [httparse::EMPTY_HEADER; 64];
+    loop {
+        let lines = answer.iter().filter(|byte| **byte == b'\n').count();
+        let mut headers = vec![httparse::EMPTY_HEADER; lines];
         let mut response = httparse::Response::new(&mut headers);
-        if response.parse(&answer).map_err(io::Error::other)?.is_complete() {
-            return Ok(response.code.unwrap_or_default());
+        match (response.parse(&answer).map_err(io::Error::other)?, response.code) {
+            // Any number of interim answers may come first (RFC 9110, 15.2).
+            (Complete(bytes), Some(100..200)) => drop(answer.drain(..bytes)),
+            (Complete(_), Some(status)) => return Ok(status),
+            _ if input.read_buf(&mut answer).await? == 0 => {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+            _ => {}
         }
     }
-    Err(io::ErrorKind::UnexpectedEof.into())
 }
 
 impl FromStr for Proxy {
@@ -120,5 +127,15 @@ mod tests {
         {
             assert!(text.parse::<Proxy>().is_err(), "{text}");
         }
+    }
+
+    #[tokio::test]
+    async fn a_proxy_may_send_interim_answers_and_many_headers() {
+        let interim = "HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 102 Processing\r\n\r\n";
+        let answer = format!("{interim}HTTP/1.1 200 OK\r\n{}\r\n", "Via: a\r\n".repeat(100));
+        for (first, rest) in (0..answer.len()).map(|at| answer.as_bytes().split_at(at)) {
+            assert_eq!(read_status(first.chain(rest)).await.unwrap(), 200);
+        }
+        assert!(read_status(interim.as_bytes()).await.is_err());
     }
 }

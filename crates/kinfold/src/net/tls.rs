@@ -25,6 +25,11 @@ use super::traffic::Metered;
 /// What precedes an Ed25519 public key in DER (RFC 8410).
 const PUBLIC_DER: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 
+/// The alert by which a listener says `busy`. No standard assigns it, so no filter or portal sends it.
+pub const BUSY: AlertDescription = AlertDescription::Unknown(213);
+/// A dialler names this as one more protocol, to say that it knows that alert.
+const KNOWS_BUSY: &[u8] = b"busy/1";
+
 // rustls deprecates this provider for having no post-quantum key exchange. One would add 2 KB to
 // each handshake, and would hide only who talks to whom: the data is encrypted end to end.
 #[allow(deprecated)]
@@ -126,8 +131,8 @@ async fn handshake(
         .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
             own.signer.clone(),
         )));
-    config.alpn_protocols =
-        versions.into_iter().map(protocol).chain([format!("rank/{}", rank.0).into()]).collect();
+    let notes = [format!("rank/{}", rank.0).into(), KNOWS_BUSY.into()];
+    config.alpn_protocols = versions.into_iter().map(protocol).chain(notes).collect();
     config.resumption = Resumption::disabled();
     let name = ServerName::try_from(server_name(key)).map_err(io::Error::other)?;
     // Boxed, so that a connection's task does not keep room for its handshake.
@@ -150,7 +155,7 @@ pub fn fault(error: &io::Error) -> Cause {
     match error.get_ref().and_then(|error| error.downcast_ref()) {
         None => Cause::Unreachable,
         Some(InvalidCertificate(CertificateError::NotValidForName)) => Cause::AnotherKey,
-        Some(AlertReceived(AlertDescription::AccessDenied)) => Cause::Busy,
+        Some(AlertReceived(BUSY)) => Cause::Busy,
         Some(_) => Cause::NotARelay,
     }
 }
@@ -200,6 +205,13 @@ pub fn wire_version(protocol: &[u8]) -> Option<u8> {
 pub fn dial_rank(hello: &ClientHello<'_>) -> DialRank {
     let rank = hello.alpn().into_iter().flatten().find_map(|it| number_after("rank/", it));
     DialRank(rank.unwrap_or(u8::MAX))
+}
+
+/// The record that tells this dialler `busy`: a fatal alert, in the clear.
+pub fn refusal(hello: &ClientHello<'_>) -> [u8; 7] {
+    let knows_busy = hello.alpn().into_iter().flatten().any(|it| it == KNOWS_BUSY);
+    let alert = if knows_busy { BUSY } else { AlertDescription::AccessDenied };
+    [21, 3, 3, 0, 2, 2, alert.into()]
 }
 
 fn number_after(prefix: &str, protocol: &[u8]) -> Option<u8> {

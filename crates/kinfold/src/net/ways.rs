@@ -6,11 +6,12 @@
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use super::bounds::{SHUN, SHUNNED_MAX};
+use super::bounds::{DIAL, SHUN, SHUNNED_MAX, SILENCE};
 
 /// One way to a peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -22,21 +23,43 @@ pub struct Way {
 
 /// The ways on which a phone's dials have failed or its links have ended, the latest last.
 #[derive(Default)]
-pub struct Shunned(Mutex<VecDeque<(Way, Instant)>>);
+pub struct Shunned(Mutex<VecDeque<Failure>>);
+
+struct Failure {
+    way: Way,
+    at: Instant,
+    was_slow: bool,
+}
 
 impl Shunned {
     pub fn add(&self, way: Way) {
+        self.add_failure(way, false);
+    }
+
+    /// `was_slow` says whether the dial ran out of time.
+    pub fn add_failure(&self, way: Way, was_slow: bool) {
         let mut all = self.0.lock();
-        all.retain(|(other, _)| *other != way);
+        all.retain(|it| it.way != way);
         if all.len() >= SHUNNED_MAX {
             all.pop_front();
         }
-        all.push_back((way, Instant::now()));
+        all.push_back(Failure { way, at: Instant::now(), was_slow });
     }
 
     /// Sorts a way behind those that are not shunned, or have been for longer.
     pub fn rank(&self, way: &Way) -> Option<usize> {
-        self.0.lock().iter().position(|(other, since)| other == way && since.elapsed() < SHUN)
+        self.0.lock().iter().position(|it| it.shuns(way))
+    }
+
+    /// How long each step of a dial may take on this way.
+    pub fn patience(&self, way: &Way) -> Duration {
+        if self.0.lock().iter().any(|it| it.shuns(way) && it.was_slow) { SILENCE } else { DIAL }
+    }
+}
+
+impl Failure {
+    fn shuns(&self, way: &Way) -> bool {
+        self.way == *way && self.at.elapsed() < SHUN
     }
 }
 

@@ -73,11 +73,14 @@ async fn a_wake_names_what_is_at_the_address_of_its_relay() {
     let at = |address| Contact { address, ..relay.clone() };
     // The fatal TLS alert `no_application_protocol`, which a web server sends with no proof of a key.
     let alert = b"\x15\x03\x03\x00\x02\x02\x78";
+    // `access_denied`, by which a web filter refuses.
+    let denial = b"\x15\x03\x03\x00\x02\x02\x31";
     let other = Cluster::start(1).await;
     let cases = [
         (Cause::Unreachable, at(listen().await.1)),
         (Cause::NotARelay, at(answering(b"HTTP/1.1 400 Bad Request\r\n\r\n").await)),
         (Cause::NotARelay, at(answering(alert).await)),
+        (Cause::NotARelay, at(answering(denial).await)),
         (Cause::AnotherKey, at(other.relays[0].contact().address)),
     ];
     for (cause, contact) in cases {
