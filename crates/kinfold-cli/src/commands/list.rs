@@ -2,14 +2,14 @@
 
 use std::io::{self, BufWriter, Seek, Write};
 
-use kinfold::{Entry, Key, SaveState, Scope, Version};
+use kinfold::{Entry, Key, Version};
 use serde_json::json;
 use tempfile::SpooledTempFile;
 
 use super::data::{Reading, VERSION_DIGITS, hint_if_outdated, saved_when, version_json};
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
-use crate::control::Client;
+use crate::control::{Client, Page};
 use crate::failure::Result;
 use crate::output::{json_line, table, word};
 
@@ -29,15 +29,6 @@ pub struct List {
     long: bool,
     #[command(flatten)]
     reading: Reading,
-}
-
-/// The keys under a prefix, in order.
-struct Keys {
-    prefix: Key,
-    scope: Scope,
-    page: std::iter::Peekable<std::vec::IntoIter<Entry>>,
-    /// Where the next page starts, unless there is none.
-    after: Option<Option<String>>,
 }
 
 /// A listing that is being written.
@@ -68,25 +59,17 @@ impl List {
 
     fn list(&self, phone: &mut Client, listing: &mut Listing<impl Write>) -> Result<()> {
         let (prefix, scope) = (self.reading.context.key(&self.prefix), self.reading.scope());
-        let mut keys = Keys::new(&prefix, scope);
-        let mut settled =
-            (self.pending && scope == Scope::Latest).then(|| Keys::new(&prefix, Scope::Settled));
+        let mut after = None;
         loop {
-            let entry = keys.next_if(phone, |_| true)?;
-            // A key that is settled and not shown has a pending delete.
-            let is_due = |it: &Entry| entry.as_ref().is_none_or(|entry| it.key <= entry.key);
-            while let Some(settled) = &mut settled
-                && let Some(Entry { key, .. }) = settled.next_if(phone, is_due)?
-            {
-                if entry.as_ref().is_none_or(|entry| entry.key != key) {
-                    listing.add(phone, Entry { key, versions: Vec::new(), more: false })?;
+            let page = match self.pending {
+                true => phone.list_pending(prefix.clone(), after, PAGE_ENTRIES, scope)?,
+                false => {
+                    Page::of(phone.list(prefix.clone(), after, PAGE_ENTRIES, scope)?, PAGE_ENTRIES)
                 }
-            }
-            let Some(entry) = entry else { return Ok(()) };
-            if !self.pending || entry.versions.iter().any(|it| it.state != SaveState::Acknowledged)
-            {
-                listing.add(phone, entry)?;
-            }
+            };
+            page.entries.into_iter().try_for_each(|entry| listing.add(phone, entry))?;
+            let Some(next) = page.next else { return Ok(()) };
+            after = Some(next);
         }
     }
 }
@@ -103,26 +86,6 @@ pub(super) fn print_spool(phone: Client, spool: BufWriter<SpooledTempFile>) -> R
     spool.rewind()?;
     let mut out = io::stdout().lock();
     Ok(io::copy(&mut spool, &mut out).and_then(|_| out.flush())?)
-}
-
-impl Keys {
-    fn new(prefix: &Key, scope: Scope) -> Self {
-        let page = Vec::new().into_iter().peekable();
-        Self { prefix: prefix.clone(), scope, page, after: Some(None) }
-    }
-
-    fn next_if(
-        &mut self,
-        phone: &mut Client,
-        is_due: impl Fn(&Entry) -> bool,
-    ) -> Result<Option<Entry>> {
-        if let Some(after) = self.after.take_if(|_| self.page.peek().is_none()) {
-            let page = phone.list(self.prefix.clone(), after, PAGE_ENTRIES, self.scope)?;
-            self.after = page.get(PAGE_ENTRIES - 1).map(|last| Some(last.key.name.clone()));
-            self.page = page.into_iter().peekable();
-        }
-        Ok(self.page.next_if(is_due))
-    }
 }
 
 impl<W: Write> Listing<W> {

@@ -8,6 +8,7 @@ use kinfold::*;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
+use super::pending::{self, Page};
 use super::{Client, PIECE_BYTES, STREAMED_BYTES, encode};
 use crate::failure::{Kind, Result};
 
@@ -147,6 +148,8 @@ calls! { session, phone;
     read_part(version: Version, first: u64) -> Part = session.read_part(version, first);
     list(from: Key, after: Option<String>, count: usize, scope: Scope) -> Vec<Entry> =
         phone.list(&from.context, &from.name, after.as_deref(), count, scope);
+    list_pending(from: Key, after: Option<String>, count: usize, scope: Scope) -> Page =
+        phone.call(move |node| pending::page(node, &from, after.as_deref(), count, scope));
     list_stale(after: Option<Key>, count: usize) -> Vec<Entry> =
         phone.list_stale(after.as_ref(), count);
     read_stale(version: Version, index: u64) -> Option<ByteBuf> =
@@ -166,6 +169,7 @@ impl Call {
                 | Self::history { .. }
                 | Self::orphans { .. }
                 | Self::list { .. }
+                | Self::list_pending { .. }
                 | Self::list_stale { .. }
                 | Self::export_chain { .. }
                 | Self::parcel_page { .. }

@@ -11,7 +11,7 @@ use serde::de::DeserializeOwned;
 
 use super::calls::Call;
 use super::door::{self, Caller, Entry};
-use super::{GREETING, Host, LENGTH_BYTES, decode, encode, frame_length};
+use super::{GREETING, Host, LENGTH_BYTES, SIGN_OF_LIFE_EVERY, decode, encode, frame_length};
 use crate::failure::{Failure, Kind, Result};
 use crate::output::{Output, reasons};
 use crate::settings::Settings;
@@ -23,6 +23,8 @@ const EXPLAIN_EVERY: Duration = Duration::from_secs(2);
 /// How long past its timeout a command waits for another process to answer. A call that was told
 /// to take that long needs a moment more.
 const ANSWER_SLACK: Duration = Duration::from_secs(5);
+/// A socket takes this much whole or not at all. A write that it took in part would wait twice.
+const WRITE_BYTES: usize = 32 << 10;
 
 /// A phone, wherever it is open.
 pub struct Client {
@@ -30,6 +32,8 @@ pub struct Client {
     frame: Vec<u8>,
     timeout: Option<Duration>,
     host: Option<Host>,
+    /// Why a call got no answer. That may still come, and must not pass for a later call's.
+    broken: Option<io::ErrorKind>,
 }
 
 impl Client {
@@ -107,46 +111,111 @@ impl Client {
     }
 
     pub(super) fn greet(
-        mut stream: UnixStream,
+        stream: UnixStream,
         host: Option<Host>,
         timeout: Option<Duration>,
     ) -> Result<Self> {
+        let mut client = Self { stream, frame: Vec::new(), timeout, host, broken: None };
         // The kernel takes a connection for a host that is suspended, too.
-        let patience =
-            |wait: Option<Duration>| wait.filter(|_| host.is_none())?.checked_add(ANSWER_SLACK);
-        stream.set_read_timeout(patience(timeout.or(Some(door::PATIENCE - ANSWER_SLACK))))?;
-        let mut frame = vec![0; read_length(&mut stream)?];
-        stream.read_exact(&mut frame).map_err(cut)?;
-        stream.set_read_timeout(patience(timeout))?;
-        stream.set_write_timeout(patience(timeout))?;
-        let greeting: String = decode(&frame)?;
+        client.stream.set_read_timeout(client.patience())?;
+        client.stream.set_write_timeout(client.patience())?;
+        let greeting: String = decode(client.exchange(&[])?)?;
         if greeting != GREETING {
             let message = format!("{greeting} serves this phone; restart it as {GREETING}");
             return Err(Kind::Refused.because(message));
         }
-        Ok(Self { stream, frame, timeout, host })
+        Ok(client)
     }
 
     pub(super) fn call<T: DeserializeOwned>(&mut self, call: &Call) -> Result<T> {
-        self.stream.write_all(&encode(call)?).map_err(cut)?;
-        self.frame.resize(read_length(&mut self.stream)?, 0);
-        self.stream.read_exact(&mut self.frame).map_err(cut)?;
-        decode(&self.frame)?
+        decode(self.exchange(&encode(call)?)?)?
+    }
+
+    /// How long a host in another process may be silent.
+    fn patience(&self) -> Option<Duration> {
+        let wait = self.timeout.map_or(Some(door::PATIENCE), |it| it.checked_add(ANSWER_SLACK));
+        wait.filter(|_| self.host.is_none())
+    }
+
+    /// Sends `request`, and returns the body of the host's next frame.
+    fn exchange(&mut self, request: &[u8]) -> Result<&[u8]> {
+        self.step(|it| request.chunks(WRITE_BYTES).try_for_each(|part| it.stream.write_all(part)))?;
+        let length = frame_length(self.step(Self::await_length)?)?;
+        self.frame.resize(length, 0);
+        self.step(|it| it.stream.read_exact(&mut it.frame))?;
+        Ok(&self.frame)
+    }
+
+    fn step<T>(&mut self, step: impl FnOnce(&mut Self) -> io::Result<T>) -> Result<T> {
+        match self.broken {
+            Some(kind) => Err(cut(kind)),
+            None => step(self).map_err(|error| cut(*self.broken.insert(error.kind()))),
+        }
+    }
+
+    /// Skips the host's signs of life. With a timeout, the time that they stand for counts.
+    fn await_length(&mut self) -> io::Result<u32> {
+        let (mut length, mut left) = ([0; LENGTH_BYTES], self.patience());
+        loop {
+            self.stream.read_exact(&mut length)?;
+            if length != [0; LENGTH_BYTES] {
+                break;
+            }
+            if let Some(wait) = left.filter(|_| self.timeout.is_some()) {
+                let rest = wait.checked_sub(SIGN_OF_LIFE_EVERY).filter(|it| !it.is_zero());
+                left = Some(rest.ok_or(io::ErrorKind::WouldBlock)?);
+                self.stream.set_read_timeout(left)?;
+            }
+        }
+        if left != self.patience() {
+            self.stream.set_read_timeout(self.patience())?;
+        }
+        Ok(u32::from_le_bytes(length))
     }
 }
 
-fn read_length(stream: &mut UnixStream) -> Result<usize> {
-    let mut length = [0; LENGTH_BYTES];
-    stream.read_exact(&mut length).map_err(cut)?;
-    frame_length(u32::from_le_bytes(length))
-}
-
-fn cut(error: io::Error) -> Failure {
-    let (kind, what) = match error.kind() {
+fn cut(error: io::ErrorKind) -> Failure {
+    let (kind, what) = match error {
         io::ErrorKind::WouldBlock => {
             (Kind::Busy, "the `kinfold serve` or `watch` that has this phone open does not answer")
         }
         _ => (Kind::Failed, "`kinfold serve` stopped"),
     };
     kind.because(format!("{what}, so the last step may or may not have been taken"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn greeted(timeout: Option<Duration>) -> (Client, UnixStream) {
+        let (near, mut far) = UnixStream::pair().unwrap();
+        far.write_all(&encode(&GREETING).unwrap()).unwrap();
+        (Client::greet(near, None, timeout).unwrap(), far)
+    }
+
+    fn answer_after(host: &mut UnixStream, signs_of_life: usize) {
+        host.write_all(&[0; LENGTH_BYTES].repeat(signs_of_life)).unwrap();
+        host.write_all(&encode(&Ok::<_, Failure>(())).unwrap()).unwrap();
+    }
+
+    #[test]
+    fn a_command_without_a_timeout_outwaits_any_work_but_not_silence() {
+        let (mut client, mut host) = greeted(None);
+        answer_after(&mut host, 1000);
+        client.connect().unwrap();
+        let limits = [client.stream.read_timeout(), client.stream.write_timeout()];
+        assert_eq!(limits.map(io::Result::unwrap), [Some(door::PATIENCE); 2]);
+    }
+
+    #[test]
+    fn an_answer_after_the_timeout_passes_for_no_later_calls() {
+        let (mut client, mut host) = greeted(Some(Duration::from_secs(10)));
+        answer_after(&mut host, 14);
+        client.connect().unwrap();
+        answer_after(&mut host, 15);
+        for _ in 0..2 {
+            assert_eq!(client.connect().err().map(|failure| failure.kind), Some(Kind::Busy));
+        }
+    }
 }

@@ -13,7 +13,7 @@ use tokio::sync::Semaphore;
 
 use super::calls::{Call, Session};
 use super::door::{self, Caller, Door, Entry};
-use super::{Client, GREETING, decode, encode, frame_length};
+use super::{Client, GREETING, LENGTH_BYTES, SIGN_OF_LIFE_EVERY, decode, encode, frame_length};
 use crate::failure::{About, Kind, Result};
 use crate::settings::Settings;
 
@@ -129,10 +129,24 @@ async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semapho
             decode(&body)?
         };
         let is_large = length > SMALL_BYTES_MAX || call.has_large_reply();
-        let turn = if is_large { turns.acquire().await.ok() } else { None };
-        let reply = session.answer(call).await;
-        drop(turn);
+        let work = async {
+            let _turn = if is_large { turns.acquire().await.ok() } else { None };
+            session.answer(call).await
+        };
+        let reply = showing_life(stream.get_ref(), work).await;
         stream.write_all(&reply.or_else(|failure| encode(&Err::<(), _>(failure)))?).await?;
+    }
+}
+
+/// Lets the client tell a long call from a host that is suspended.
+async fn showing_life<T>(client: &tokio::net::UnixStream, work: impl Future<Output = T>) -> T {
+    let mut work = std::pin::pin!(work);
+    loop {
+        match tokio::time::timeout(SIGN_OF_LIFE_EVERY, &mut work).await {
+            Ok(done) => return done,
+            // So few bytes go whole or not at all. A client that reads nothing needs no more of them.
+            Err(_) => drop(client.try_write(&[0; LENGTH_BYTES])),
+        }
     }
 }
 
@@ -140,7 +154,6 @@ async fn answer(stream: tokio::net::UnixStream, phone: Phone, turns: Arc<Semapho
 mod tests {
     use std::io::{Read, Write};
 
-    use super::super::LENGTH_BYTES;
     use super::*;
 
     const HOUR: Duration = Duration::from_secs(3600);
@@ -173,7 +186,9 @@ mod tests {
             stream.shutdown(std::net::Shutdown::Write).unwrap();
             let mut reply = Vec::new();
             stream.read_to_end(&mut reply).unwrap();
-            decode::<Result<kinfold::Head>>(&reply[LENGTH_BYTES..]).unwrap().unwrap();
+            let signs =
+                reply.chunks(LENGTH_BYTES).take_while(|it| *it == [0; LENGTH_BYTES]).count();
+            decode::<Result<kinfold::Head>>(&reply[(signs + 1) * LENGTH_BYTES..]).unwrap().unwrap();
         }
     }
 
@@ -216,5 +231,11 @@ mod tests {
         });
         drop(server.unwrap());
         assert!(first.is_none() && Client::open(home.path(), None).unwrap().is_alone());
+    }
+
+    #[tokio::test]
+    async fn a_host_shows_life_during_a_call() {
+        let (near, mut far) = tokio::net::UnixStream::pair().unwrap();
+        assert_eq!(showing_life(&near, far.read_u32_le()).await.unwrap(), 0);
     }
 }

@@ -8,11 +8,13 @@ mod calls;
 mod client;
 mod door;
 mod host;
+mod pending;
 
 pub use calls::{Part, Scrubbed};
 pub use client::Client;
 pub use door::run_folder;
 pub use host::Host;
+pub use pending::Page;
 
 /// How much of a large value goes in one call. It fits in a socket's buffer, so a command that is
 /// suspended amid a value leaves none of it in the host's memory.
@@ -26,6 +28,8 @@ const FRAME_BYTES_MAX: usize = 64 << 20;
 /// A host's first frame. Calls have no stable encoding, so both ends must
 /// be one version.
 const GREETING: &str = concat!("kinfold ", env!("CARGO_PKG_VERSION"));
+/// How often a host that is at work on a call says so, with an empty frame.
+const SIGN_OF_LIFE_EVERY: std::time::Duration = std::time::Duration::from_secs(1);
 
 fn encode(message: &impl serde::Serialize) -> crate::Result<Vec<u8>> {
     let mut frame = postcard::to_extend(message, vec![0; LENGTH_BYTES]).map_err(garbled)?;

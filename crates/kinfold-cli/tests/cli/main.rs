@@ -9,6 +9,7 @@ mod damage;
 mod data;
 mod fleet;
 mod fleet_runner;
+mod listing;
 mod local;
 mod moving;
 mod old_disks;
