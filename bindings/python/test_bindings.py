@@ -207,10 +207,18 @@ class Data(OnePhone):
         with self.assertRaises(TimeoutError):
             await asyncio.wait_for(watcher.next(), 0.5)
 
-    async def test_a_forked_child_finds_the_phone_closed(self) -> None:
+    async def test_a_forked_child_finds_every_object_closed_and_starts_nothing(self) -> None:
+        watcher, upload = self.owner.watch(), await self.owner.begin_put(PHOTO)
+
+        async def use() -> None:
+            for step in (self.owner.own_journal(), watcher.next(), upload.write(b"more")):
+                with self.assertRaises(KinfoldError.Closed):
+                    await asyncio.wait_for(step, 60)
+            with self.assertRaisesRegex(KinfoldError.Refused, "forked"):
+                await open_phone(self.folder, "Bob")
+
         def call() -> None:
-            with self.assertRaises(KinfoldError.Closed):
-                asyncio.run(asyncio.wait_for(self.owner.own_journal(), 60))
+            asyncio.run(use())
 
         child = multiprocessing.get_context("fork").Process(target=call)
         child.start()

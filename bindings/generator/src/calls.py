@@ -103,6 +103,31 @@ def _uniffi_exit() -> None:
     _UniffiLib.kinfold_python_exit()
 
 
+# The first asynchronous call starts the library's threads. A process that is forked after that has
+# none of them, and may have locks that they held. So nothing there may wait for one or take one.
+_uniffi_has_threads = False
+_uniffi_is_forked = False
+
+
+def _uniffi_note_fork() -> None:
+    global _uniffi_is_forked
+    _uniffi_is_forked = _uniffi_has_threads
+
+
+os.register_at_fork(after_in_child=_uniffi_note_fork)
+
+
+def _uniffi_use_object(clone: typing.Callable[..., int], handle: int) -> object:
+    if _uniffi_is_forked:
+        raise KinfoldError.Closed()
+    return _uniffi_rust_call(clone, handle)
+
+
+def _uniffi_free_object(free: typing.Callable[..., None], handle: int) -> None:
+    if not _uniffi_is_forked:
+        _uniffi_rust_call(free, handle)
+
+
 async def _uniffi_rust_call_async(
     rust_future: int,
     poll: typing.Callable[..., None],
@@ -111,7 +136,14 @@ async def _uniffi_rust_call_async(
     lift: typing.Callable[..., object],
     error_converter: object,
 ) -> object:
+    global _uniffi_has_threads
+    _uniffi_has_threads = True
     try:
+        if _uniffi_is_forked:
+            raise KinfoldError.Refused(
+                "this process was forked from one that had used kinfold: fork before the first "
+                'call, or start workers with multiprocessing.get_context("spawn")'
+            )
         eventloop = _uniffi_get_event_loop()
         # Every call lets other tasks run at least once. It does so before it starts, because a
         # cancellation after it is done would hide what it did.

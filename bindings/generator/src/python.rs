@@ -1,5 +1,5 @@
 //! Makes the variants of enums and errors visible to type checkers, small calls quicker, and
-//! cancelled ones safe.
+//! cancelled ones and forks safe.
 
 use regex_lite::Captures;
 
@@ -20,7 +20,17 @@ const LISTED: [(&str, &str); 3] = [
 
 pub fn amend(code: &str) -> String {
     let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
-    quicken_listings(&code)
+    quicken_listings(&close_in_forks(&code))
+}
+
+/// Every method of an object begins by cloning its handle, so that is where a forked child is stopped.
+fn close_in_forks(code: &str) -> String {
+    [("clone", "use"), ("free", "free")].iter().fold(code.into(), |code, (step, guard)| {
+        let function = format!("(_UniffiLib.uniffi_kinfold_ffi_fn_{step}_");
+        let call = format!("_uniffi_rust_call{function}");
+        assert!(code.contains(&call), "UniFFI's Python has changed");
+        code.replace(&call, &format!("_uniffi_{guard}_object{function}"))
+    })
 }
 
 /// Appends quicker readers, and fails if the records are no longer what those expect.
