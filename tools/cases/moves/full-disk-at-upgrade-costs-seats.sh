@@ -1,5 +1,5 @@
 #!/bin/bash
-# A disk that is too full for a rename at the first opening after an upgrade must cost no seat. Takes an older program as $2.
+# A disk that is too full for a rename at the first opening after an upgrade must cost no seat. Takes the program of 0.7.0 as $2.
 OLD=$(realpath "$2"); source "$(dirname "$0")/moves.bash"; NEW=$K
 K=$OLD; phone ann; k ann create >/dev/null; k ann put note "only here" >/dev/null || exit 2
 K=$NEW

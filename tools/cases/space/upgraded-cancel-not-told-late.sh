@@ -1,5 +1,5 @@
 #!/bin/bash
-# After an upgrade, a cancel by a device that never consented must keep the identity, or say that it may be too late and fail `sync`.
+# After an upgrade from 0.7.0, a cancel by a device that never consented must keep the identity, or say that it may be too late and fail `sync`.
 export K
 export DAY
 NEW=$(realpath "$1"); OLD=$(realpath "$2"); set -- "$OLD"

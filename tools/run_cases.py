@@ -1,0 +1,127 @@
+#!/usr/bin/env python3
+"""Runs the cases on the real programs: those of fixed bugs, and those of the known issues.
+
+A case exits with 0 if the right thing happens, with 1 if its bug shows, and with 2 if its set-up
+failed. Each fixed bug's case must pass. Some open bugs show only in most runs, so their verdicts
+fail nothing, but docs/known-issues.md must name exactly their cases.
+"""
+
+import argparse
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+FIXED = sorted(ROOT.glob("tools/cases/*/*-*"))
+OPEN = sorted(ROOT.glob("known-issues/cases/*/*-*"))
+FAILED = "FAILED"
+OPEN_VERDICTS = {0: "passed this time", 1: "failed as expected", None: "ran out of time"}
+RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0"]
+
+
+def run(options: argparse.Namespace, case: Path) -> str:
+    start, text = time.monotonic(), case.read_text()
+    programs = {it: options.releases.resolve() / f"kinfold-{it}" for it in RELEASES}
+    variables = {f"KINFOLD_{it.replace('.', '')}": str(path) for it, path in programs.items()}
+    heading = " ".join(text.splitlines()[:4])
+    earlier = [programs[it] for it in re.findall(r"\d\.\d\.\d", heading) if it in programs][:1]
+    needed = earlier + [Path(path) for name, path in variables.items() if name in text]
+    if not all(path.exists() for path in needed):
+        verdict, output = "lacks its release", ""
+    else:
+        code, output = execute(options, [case, options.kinfold.resolve(), *earlier], variables)
+        verdict = judge(case, code)
+    shown = output if options.verbose or verdict == FAILED else ""
+    print(f"{shown}{verdict:20} {time.monotonic() - start:4.0f} s  {case.stem}", flush=True)
+    return verdict
+
+
+def judge(case: Path, code: int | None) -> str:
+    if case in OPEN:
+        return OPEN_VERDICTS.get(code, "could not be set up")
+    if code != 0 and os.geteuid() != 0 and needs_root(case):
+        return "needs root"
+    return "passed" if code == 0 else FAILED
+
+
+def needs_root(script: Path) -> bool:
+    """Whether it, or a set-up that it names, makes a namespace."""
+    text, setups = (
+        script.read_text(),
+        [*ROOT.glob("known-issues/**/*.bash"), *ROOT.glob("tools/cases/**/*.bash")],
+    )
+    named = [it for it in setups if f"/{it.name}" in text and it != script]
+    return "unshare" in text or any(map(needs_root, named))
+
+
+def execute(
+    options: argparse.Namespace, command: list[Path], variables: dict[str, str]
+) -> tuple[int | None, str]:
+    """The exit code, unless time ran out, and all that was printed."""
+    path = os.pathsep.join([str(options.python.resolve()), str(ROOT / "known-issues/faults")])
+    with (
+        tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as scratch,
+        tempfile.TemporaryFile("w+", errors="replace") as log,
+    ):
+        # As root, a service runs its databases as another user.
+        os.chmod(scratch, 0o755)
+        child = subprocess.Popen(
+            command,
+            env=os.environ | variables | {"PYTHONPATH": path, "TMPDIR": scratch},
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=subprocess.STDOUT,
+            process_group=0,
+        )
+        code = None
+        with contextlib.suppress(subprocess.TimeoutExpired):
+            code = child.wait(options.seconds)
+        if code is None:
+            os.killpg(child.pid, signal.SIGKILL)
+            child.wait()
+        log.seek(0)
+        return code, log.read()
+
+
+def described() -> set[str]:
+    """The cases that the tables in docs/known-issues.md name in their last column."""
+    page = (ROOT / "docs/known-issues.md").read_text()
+    cells = re.findall(r"\|([^|\n]*)\|$", page, re.MULTILINE)
+    return {name for cell in cells for name in re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+)+)`", cell)}
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="the cases to run [default: all]")
+    parser.add_argument("--kinfold", type=Path, default=Path("target/debug/kinfold"))
+    parser.add_argument("--python", type=Path, default=Path("target/bindings/python"))
+    parser.add_argument("--releases", type=Path, default=Path("target/releases"))
+    parser.add_argument("--jobs", type=int, default=max(2, (os.cpu_count() or 1) * 3 // 4))
+    parser.add_argument("--seconds", type=int, default=1200, help="the most that one case may take")
+    parser.add_argument("--verbose", action="store_true", help="show what the cases print")
+    options = parser.parse_args()
+
+    if unknown := set(options.names) - {case.stem for case in FIXED + OPEN}:
+        parser.error(f"no such case: {', '.join(sorted(unknown))}")
+    if not options.names and (odd := {case.stem for case in OPEN} ^ described()):
+        sys.exit(f"the cases and docs/known-issues.md differ in: {', '.join(sorted(odd))}")
+    # A background job ignores SIGINT, and its cases would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    wanted = [case for case in FIXED + OPEN if not options.names or case.stem in options.names]
+    with ThreadPoolExecutor(options.jobs) as pool:
+        verdicts = Counter(pool.map(partial(run, options), wanted))
+    print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.most_common()))
+    return int(FAILED in verdicts)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
