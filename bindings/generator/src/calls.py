@@ -2,6 +2,7 @@
 
 import atexit
 import functools
+import os
 
 
 class _UniffiRustBufferBuilder(_UniffiRustBufferBuilder):
