@@ -299,9 +299,9 @@ BUGS: dict[str, list[Edit]] = {
     # R20: a key's concurrent values are copied one over the other.
     "successor-keeps-one-value": [
         Edit(
-            "node/owner/copying.rs",
-            ".min(COPIED_VALUES_MAX - 1) as u32",
-            ".min(0 * COPIED_VALUES_MAX) as u32",
+            "node/owner/copying/placing.rs",
+            "self.pass.own.side(stream)",
+            "self.pass.own.side(0 * stream)",
         )
     ],
     # R16: an idle link keeps its place at a full relay for good.

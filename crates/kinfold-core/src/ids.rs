@@ -139,6 +139,14 @@ pub struct LogId {
 impl LogId {
     /// Marks the stream of a spare log.
     const SPARE: u32 = 1 << 31;
+    /// The bits below that one number a side stream.
+    const SIDE_SHIFT: u32 = 27;
+    pub(crate) const SIDES_MAX: usize = 15;
+
+    /// A log beside this one, in which a successor's device copies concurrent values (R20).
+    pub(crate) fn side(self, number: usize) -> Self {
+        Self { stream: self.stream | (number as u32) << Self::SIDE_SHIFT, ..self }
+    }
 
     /// The log beside this one in which a device deletes while its journal is full (R16).
     pub(crate) fn spare(self) -> Self {
@@ -151,7 +159,7 @@ impl LogId {
 
     /// The stream that its device was at when it wrote here.
     pub(crate) fn device_stream(self) -> u32 {
-        self.stream & !Self::SPARE
+        self.stream % (1 << Self::SIDE_SHIFT)
     }
 }
 

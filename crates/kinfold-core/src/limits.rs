@@ -31,7 +31,7 @@ pub const INDEX_SPILLS_MAX: usize = 16;
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// The largest object that a relay writes to its bucket.
 pub const OBJECT_BYTES_MAX: usize = 4_000_000;
-/// A successor keeps this many concurrent values of one key side by side. Any more go to its history.
+/// A successor keeps this many concurrent values of one key side by side. Any more become orphans.
 pub const COPIED_VALUES_MAX: usize = 8;
 /// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.
 pub const PARCEL_PAGE_BYTES_FULL: usize = 1 << 20;

@@ -157,6 +157,8 @@ pub(crate) enum Table {
     HandoversAwaited = 76,
     /// On a device: its oldest pending chunk, and in how many wakes that has been the oldest.
     PendingWakes = 77,
+    /// On a device: heads that peers have named, and that it had not fetched then.
+    Lacked = 78,
     /// Number 0, in a mailbox: how far a metered member has needed each log's chunks.
     NeededChunks = 80,
     /// Number 0, in a mailbox: how far guardians have called each log settled.

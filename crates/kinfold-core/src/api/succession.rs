@@ -34,7 +34,7 @@ pub struct FormerJournal {
     pub journal: JournalId,
     /// The identity.
     pub identity: IdentityId,
-    /// This phone holds facts of it that no device is known to have copied.
+    /// This phone holds or knows of facts of it that no device is known to have copied.
     pub has_uncopied: bool,
     /// All is copied, but the successor's guardians have yet to acknowledge the copies.
     pub awaits_guardians: bool,

@@ -3,10 +3,12 @@
 use super::Node;
 use super::home::record::Former;
 use super::owner::copying::Copied;
+use super::owner::values::body::Envelope;
 use super::succession::if_readable;
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
-use crate::{FormerJournal, JournalId, LogId, Phase, Result, Scope, Status};
+use crate::statement::{Body, Kind, Section};
+use crate::{FormerJournal, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status};
 
 impl Node {
     /// The journal of the identity that this phone's own succeeds, until it is abandoned.
@@ -14,7 +16,10 @@ impl Node {
         let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
         let mut covers = |scope| -> Result<bool> {
             let copied = self.marks(journal, scope)?.flatten();
-            self.with(journal, |_, former| Ok(copied.is_some_and(|all| all.covers(former))))
+            self.with(journal, |node, former| match copied {
+                Some(all) => node.is_all_copied(former, &all),
+                None => Ok(false),
+            })
         };
         let is_copied = covers(Scope::Latest)?;
         Ok(Some(FormerJournal {
@@ -23,6 +28,67 @@ impl Node {
             has_uncopied: !is_copied,
             awaits_guardians: is_copied && !covers(Scope::Settled)?,
         }))
+    }
+
+    /// Whether the marks name all that this phone holds of the `former` journal, or knows of.
+    fn is_all_copied(&mut self, former: &Journal, copied: &Copied) -> Result<bool> {
+        let owes_copy = self.home.former().is_some_and(|it| it.owes_copy);
+        let standing = self.home.standing(former.id);
+        Ok(!standing.is_repairing()
+            && (standing.has_caught_up() || !owes_copy)
+            && copied.covers(former)
+            && !self.knows_of_gap(former, copied)?)
+    }
+
+    /// Whether this phone knows of a fact that it lacks, and that no mark names.
+    pub(super) fn knows_of_gap(&mut self, journal: &Journal, copied: &Copied) -> Result<bool> {
+        let mut known = self.home.lacked(journal)?;
+        let record = self.home.keeper.record(journal.id)?;
+        known.extend(record.device.saves().chain(&record.shown).chain(&journal.root.local.waiting));
+        for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {
+            if let Body::Proof { holds, .. } = proof.body {
+                known.extend(holds.heads);
+            }
+        }
+        Ok(self.lacks_uncopied(journal, known, copied)? || self.ends_amid_value(journal)?)
+    }
+
+    fn lacks_uncopied(
+        &mut self,
+        journal: &Journal,
+        mut heads: Vec<Head>,
+        copied: &Copied,
+    ) -> Result<bool> {
+        heads.retain(|head| !copied.has(head));
+        Ok(!journal.not_held(&mut self.home.rows, &heads)?.is_empty())
+    }
+
+    /// Whether another device's log ends here in a chunk, so that its save is still to come.
+    fn ends_amid_value(&mut self, journal: &Journal) -> Result<bool> {
+        let own = self.home.device(journal).map(|it| it.number);
+        for (tip, branch) in journal.live_branches() {
+            if branch.tip.log.lane == Lane::Bulk
+                && Some(branch.tip.log.seat) != own
+                && let body = journal.body(&mut self.home.rows, tip)?
+                && Envelope::split(body.bytes()).is_some_and(|(envelope, _)| envelope.chunk)
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether its one unasked copy should wait until it has fetched the `former` journal again.
+    /// That may never happen, so the saves of its own that it still holds do not wait.
+    pub(super) fn awaits_former(
+        &mut self,
+        former: &Journal,
+        copied: Option<&Copied>,
+    ) -> Result<bool> {
+        let record = self.home.keeper.record(former.id)?;
+        let own = record.device.saves().filter(|it| copied.is_none_or(|all| !all.has(it)));
+        let own = Vec::from_iter(own.copied());
+        Ok(record.is_behind() && former.not_held(&mut self.home.rows, &own)? == own)
     }
 
     /// Adds to a successor's `status` its values in doubt, and what this phone has yet to copy there or
@@ -49,7 +115,9 @@ impl Node {
             let is_sure = has_all_marks && !record.is_behind() && !record.device.unsure;
             // What others save later may be a thief's, so nobody waits for that.
             let is_owed = |log| owes_all || own.iter().any(|it| it.log == log);
-            status.pending_facts += count_uncopied(former, &copied, is_owed).max(owes_all.into());
+            let owes_some =
+                owes_all || node.lacks_uncopied(former, record.shown.clone(), &copied)?;
+            status.pending_facts += count_uncopied(former, &copied, is_owed).max(owes_some.into());
             let lacked = node.owner().count_lacked_up_to(former, own)?;
             if is_sure {
                 status.lost_facts += lacked.missing;

@@ -198,6 +198,7 @@ impl Node {
         }
         self.net.meet_wants(&mut self.home, &journal)?;
         self.net.announce(&mut self.home, &mut journal, None)?;
+        self.net.save_lacked(&mut self.home, &journal)?;
         self.net.save_stamps(&mut self.home, &journal)?;
         journal.tally_once(&mut self.home.rows);
         self.home.totals.bytes = self

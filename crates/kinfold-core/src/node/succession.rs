@@ -5,26 +5,24 @@
 
 use super::home::record::Former;
 use super::owner::OwnerState;
+use super::owner::copying::{CLAIMS, Copied};
 use super::owner::values::body::Value;
 use super::owner::values::write::Lost;
 use super::{Home, Node};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
-use crate::statement::{Body, Kind, Section};
 use crate::token::Claim;
 use crate::{
     Busy, Error, Event, FormerIdentity, Head, Invitation, JournalId, Key, Lane, Phase, Result,
     Role, Scope, Succeeded, Succession,
 };
 
-/// Where a successor keeps its founder's claim.
-const CLAIMS: &str = "kinfold:succeeds";
-
 /// What a device must hold before it copies.
 #[derive(Clone, Copy, PartialEq)]
 enum Demand {
     Nothing,
-    /// The founder's mark. Without that it could bring back what the founder had replaced.
+    /// The founder's mark. Without that it could bring back what the founder had replaced. And all that
+    /// it has shown of the former journal, unless a save of its own would wait for that.
     Mark,
     /// Also each fact of the former journal that it knows of.
     Everything,
@@ -72,7 +70,7 @@ impl Node {
         let why = if !matches!(phase, Phase::Active | Phase::Halted) {
             "this phone is no working device of the successor yet, so it keeps the former identity"
         } else if former.has_uncopied && !partial {
-            "the former identity has saves that are not copied: `succeed` copies them, and \
+            "the former identity has saves that are not copied: sync, and `succeed` copies them, or \
              `partial` gives them up"
         } else if former.awaits_guardians && !partial {
             "the copies are not acknowledged yet: sync until they are, or use `partial` to risk them"
@@ -324,7 +322,10 @@ impl Node {
                     return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                node.owner().begin_pass(own.id, copied)
+                if demand == Demand::Mark && node.awaits_former(former, copied.as_ref())? {
+                    return Err(Error::Busy(Busy::CatchingUp));
+                }
+                node.owner().begin_pass(own, copied)
             })
         })?;
         let own = self.home.own()?;
@@ -352,20 +353,10 @@ impl Node {
         if may_lack {
             return Ok(());
         }
-        let record = self.home.keeper.record(journal.id)?;
-        let (is_behind, mut known) =
-            (!record.has_its_data(), Vec::from_iter(record.device.saves().copied()));
-        known.extend(&journal.root.local.waiting);
-        known.extend(self.heard(journal.id).lacking.iter().map(|(head, _)| head));
-        for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {
-            if let Body::Proof { holds, .. } = proof.body {
-                known.extend(holds.heads);
-            }
-        }
         let is_open = |(tip, _)| journal.root.local.indexed.has(tip);
-        let why = if is_behind {
+        let why = if !self.home.keeper.record(journal.id)?.has_its_data() {
             "this phone has yet to catch up"
-        } else if !journal.not_held(&mut self.home.rows, &known)?.is_empty() {
+        } else if self.knows_of_gap(journal, &Copied::default())? {
             "this phone lacks saves that it knows of"
         } else if !journal.branches().filter(|(tip, it)| tip.seq > it.start).all(is_open) {
             "this phone lacks the key to some saves"

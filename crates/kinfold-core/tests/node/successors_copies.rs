@@ -1,5 +1,8 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
+mod marks;
+mod placing;
+
 use kinfold_core::*;
 
 use crate::world::*;

@@ -1,5 +1,7 @@
 //! All the phones of a fixture and their relay are updated in place, and finish what was open.
 
+mod successors;
+
 use kinfold_core::{
     Holders, Node, Operation, OperationState, Phase, RelayNode, Role, Scope, Time, Trouble,
 };

@@ -16,6 +16,7 @@ pub(super) mod errands;
 pub(super) mod evidence;
 mod give;
 mod homes;
+mod lacked;
 pub(super) mod link;
 mod outcome;
 mod pace;

@@ -5,41 +5,36 @@
 //! beyond the marks, and never brings back what the owner has since replaced or deleted.
 
 mod doubts;
+mod marks;
 pub(in crate::node) mod origin;
 mod outdated;
+mod placing;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use serde::{Deserialize, Serialize};
-
 use self::doubts::Doubt;
-use self::origin::{ENDS_MAX, Origin, Original, SaveId};
-use super::values::body::{Mutation, UNDATED, Value};
+pub(in crate::node) use self::marks::Copied;
+use self::marks::Reach;
+use self::origin::SaveId;
+use self::placing::{Log, OWN};
 use super::values::index::RESERVED;
 use super::values::wards::{self, Note};
-use super::values::write::Lost;
 use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
-use crate::ids::{decode, encode, encode_into};
-use crate::journal::{Cut, Journal, Place};
-use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
+use crate::ids::encode;
+use crate::journal::{Cut, Journal};
 use crate::node::Home;
 use crate::node::home::heard::Heard;
-use crate::proposal::Span;
 use crate::rows::Rows;
-use crate::{Entry, Head, JournalId, Key, Lane, Result, SaveState, Scope, Version};
+use crate::{Entry, Head, Key, Lane, LogId, Result, Scope, Version};
 
-const MARKS: &str = "kinfold:copied";
+/// Where a successor keeps its founder's claim.
+pub(in crate::node) const CLAIMS: &str = "kinfold:succeeds";
 /// How many keys are listed at a time.
 const PAGE_KEYS: usize = 4096;
 /// A step takes no further key once it has written this much. The store holds it in memory.
 const STEP_BYTES: u64 = 4 << 20;
-
-/// Facts of the former journal up to which a device has copied their logs. A position would not do,
-/// since a log may have forked (R2).
-#[derive(Clone, Default, Serialize, Deserialize)]
-pub(in crate::node) struct Copied(BTreeSet<Head>);
 
 /// One pass over the former journal, in steps that are each committed.
 pub(in crate::node) struct Pass {
@@ -47,12 +42,15 @@ pub(in crate::node) struct Pass {
     reading: OwnerState,
     /// What the successor's marks say, if it has any.
     copied: Option<Copied>,
-    /// The stream for copies that replace their key's values. Those above it follow nothing, so
-    /// that a copy there stands beside the key's other values.
-    stream: u32,
-    /// The last fact that it has written in each stream and lane.
-    tips: BTreeMap<(u32, Lane), Head>,
-    last_log: Option<(u32, Lane)>,
+    /// The device's own main log.
+    own: LogId,
+    /// The last fact that it has written in each log.
+    tips: BTreeMap<Log, Head>,
+    last_log: Option<Log>,
+    /// The successor's facts that are no orphans.
+    live: Cut,
+    /// Those of them that have spared it a copy.
+    relied: Cut,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -77,14 +75,6 @@ const STAGES: [Stage; 5] = [
     Stage::Reserved(wards::CONTEXT),
 ];
 
-/// How far the marks reach into the former journal that this phone holds.
-#[derive(Default)]
-struct Reach {
-    covered: Cut,
-    /// Their heads that it lacks.
-    lacked: Vec<Head>,
-}
-
 /// One step of a pass.
 struct Copying<'a, 'b> {
     owner: &'a mut Owner<'b>,
@@ -94,60 +84,7 @@ struct Copying<'a, 'b> {
     reach: Reach,
 }
 
-impl Reach {
-    fn of(copied: Option<&Copied>, former: &Journal, rows: &mut Rows) -> Result<Self> {
-        let mut reach = Self::default();
-        for head in copied.iter().flat_map(|it| &it.0) {
-            let Some(place) = former.find(rows, head)? else {
-                reach.lacked.push(*head);
-                continue;
-            };
-            // The start of a fork lies in another branch of the same log.
-            let below = former.closure(rows, place)?.ancestors;
-            let is_in_log = |it: &Place| former.root.branches[it.branch].tip.log == head.log;
-            below.places().filter(is_in_log).for_each(|it| _ = reach.covered.raise(it));
-        }
-        Ok(reach)
-    }
-
-    /// The heads that cover `save` unless their log has forked, which this phone cannot see.
-    fn above(&self, save: Head) -> Vec<Head> {
-        let may_cover = |it: &Head| *it == save || (it.log == save.log && it.seq > save.seq);
-        self.lacked.iter().copied().filter(may_cover).collect()
-    }
-}
-
-impl Copied {
-    /// Whether a mark names this very fact. A device's own mark names each tip that it has copied.
-    pub fn has(&self, head: &Head) -> bool {
-        self.0.contains(head)
-    }
-
-    /// Whether that is all that this phone holds of the `former` journal.
-    pub fn covers(&self, former: &Journal) -> bool {
-        former.branches().all(|(tip, branch)| tip.seq == branch.start || self.has(&branch.tip))
-    }
-}
-
 impl Owner<'_> {
-    /// What the marks in `successor` within `scope` say, if it has any.
-    pub(in crate::node) fn copied_from(
-        &mut self,
-        successor: &Journal,
-        former: JournalId,
-        scope: Scope,
-    ) -> Result<Option<Copied>> {
-        let (prefix, mut copied) = (former.to_string(), None);
-        for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
-            for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
-                let Copied(heads) = decode(&self.value(successor, mark)?).unwrap_or_default();
-                let Copied(all) = copied.get_or_insert_default();
-                all.extend(heads);
-            }
-        }
-        Ok(copied)
-    }
-
     /// Opens what it can of a journal that is no longer this phone's own.
     pub(in crate::node) fn open_former(&mut self, former: &mut Journal) -> Result<()> {
         let state = &mut OwnerState::new();
@@ -159,16 +96,19 @@ impl Owner<'_> {
     /// Begins to copy what is [open](Self::open_former) and not yet `copied`. A pass that is cut
     /// short does no harm, since the next copies no value twice.
     pub(in crate::node) fn begin_pass(
-        &self,
-        successor: JournalId,
+        &mut self,
+        successor: &Journal,
         copied: Option<Copied>,
     ) -> Result<Pass> {
+        let stream = self.home.keeper.record(successor.id)?.device.stream;
         Ok(Pass {
             reading: OwnerState::new(),
             copied,
-            stream: self.home.keeper.record(successor)?.device.stream,
+            own: LogId { seat: self.writer(successor)?.number, stream, lane: Lane::Main },
             tips: BTreeMap::new(),
             last_log: None,
+            live: self.live(successor)?,
+            relied: Cut::default(),
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -195,26 +135,24 @@ impl Owner<'_> {
     ) -> Result<T> {
         let reach = Reach::of(pass.copied.as_ref(), former, &mut self.home.rows)?;
         let done = work(&mut Copying { owner: self, former, successor, pass, reach });
-        let last = pass.tips.keys().map(|(stream, _)| *stream).fold(pass.stream, u32::max);
-        self.home.keeper.device_mut(successor.id)?.turn_to_stream(last);
+        self.turn_to_stream(successor, pass.own.stream)?;
         self.seal(successor).and(done)
+    }
+
+    fn turn_to_stream(&mut self, journal: &Journal, stream: u32) -> Result<()> {
+        if self.home.keeper.record(journal.id)?.device.stream != stream {
+            self.home.keeper.device_mut(journal.id)?.turn_to_stream(stream);
+        }
+        Ok(())
     }
 }
 
 impl Copying<'_, '_> {
     fn step(&mut self) -> Result<bool> {
-        let phone = self.owner.home.card()?.contact.key;
-        let mark = Key::new(MARKS, format!("{}/{phone}", self.former.id));
-        if self.successor.fact_count() == 0 {
-            // The preferred value is the one with the most ancestors, and the first would have none.
-            let (owner, successor) = (&mut *self.owner, &mut *self.successor);
-            owner.write_mutation(successor, &mark, Lane::Main, Value::Deleted, Lost::Keep)?;
-            owner.seal(successor)?;
-        }
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
             let Some(Entry { key, versions, .. }) = self.next_entry()? else {
-                return self.write_mark(&mark).map(|()| true);
+                return self.write_mark().map(|()| true);
             };
             match self.pass.stages[0] {
                 Stage::Reserved(wards::CONTEXT) => self.copy_note(&key, versions)?,
@@ -260,25 +198,6 @@ impl Copying<'_, '_> {
             && self.former.find(rows, save)?.is_some_and(|it| covered.has(it)))
     }
 
-    fn write_mark(&mut self, mark: &Key) -> Result<()> {
-        // Another device may open what this one cannot, such as the other side of a halted journal.
-        let unreadable = self.read(|owner, former| owner.unreadable(former))?;
-        // This mark replaces the device's last, which may have named what its data folder has lost.
-        let last_of_logs = BTreeMap::from_iter(self.reach.lacked.iter().map(|it| (it.log, *it)));
-        let mut copied = Copied(last_of_logs.into_values().collect());
-        for Place { branch, seq } in self.former.root.local.indexed.places() {
-            let seq = unreadable.get(&branch).map_or(seq, |(first, _)| seq.min(first - 1));
-            if seq > self.former.root.branches[branch].start {
-                copied
-                    .0
-                    .insert(self.former.head_at(&mut self.owner.home.rows, Place { branch, seq })?);
-            }
-        }
-        // It follows every copy. In the main lane, later saves would wait for the large ones.
-        let copies = self.pass.tips.values().copied().collect();
-        self.write_own(Lane::Bulk, mark, &encode(&copied), copies)
-    }
-
     /// Brings a key in line with its `current` values in the former journal, if that has any write
     /// of it beyond the marks.
     fn copy_key(&mut self, key: &Key, current: &[Version]) -> Result<()> {
@@ -289,11 +208,10 @@ impl Copying<'_, '_> {
         if uncovered.is_empty() && !self.has_uncovered_write(key)? {
             return Ok(());
         }
-        let (newest, mut known) = (self.owner.newest(self.successor, key)?, BTreeSet::new());
-        self.owner.visit_history(self.successor, key, newest.clone(), |write| {
-            known.extend(write.ends(true));
-        })?;
-        let (held, orphans) = self.owner.current(self.successor, key, newest, Scope::Latest)?;
+        let newest = self.owner.newest(self.successor, key)?;
+        let (held, orphans) =
+            self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
+        let known = self.rely_on_copies(key, newest, &held)?;
         let shown = BTreeSet::from_iter(held.iter().chain(&orphans).filter_map(Write::copy_of));
         let mut outdated = BTreeSet::new();
         for original in held.iter().chain(&orphans).filter_map(|it| it.origin.as_ref()?.original) {
@@ -315,6 +233,38 @@ impl Copying<'_, '_> {
         let ends_shown = ends.last().is_some_and(|it| shown.contains(it));
         self.pass.count += values.len().max(ends_shown.into()) as u64;
         self.write_copies(key, &held, &values, &ends)
+    }
+
+    /// The former saves of `key` that the successor has copied or ended, given its `newest` writes
+    /// there and those `held`. An orphan never settles, so it counts only if the owner has dismissed it.
+    fn rely_on_copies(
+        &mut self,
+        key: &Key,
+        newest: Vec<Write>,
+        held: &[Write],
+    ) -> Result<BTreeSet<SaveId>> {
+        let (successor, pass, mut known) = (&*self.successor, &mut *self.pass, BTreeSet::new());
+        self.owner.visit_history(successor, key, newest, |write| {
+            let ground = match pass.live.has(write.place) {
+                true => Some(write),
+                false => held.iter().find(|it| it.lists(&write.stretch(successor))),
+            };
+            if let Some(ground) = ground.filter(|_| write.origin.is_some()) {
+                known.extend(write.ends(true));
+                pass.relied.raise(ground.place);
+            }
+        })?;
+        Ok(known)
+    }
+
+    /// Whether the successor has a write of `key` that is no orphan. If so, the mark will follow it.
+    fn rely_on_key(&mut self, key: &Key) -> Result<bool> {
+        let mut is_written = false;
+        for newest in self.owner.newest(self.successor, key)? {
+            let live = self.owner.write_within(self.successor, key, &newest, &self.pass.live)?;
+            is_written |= live.inspect(|it| _ = self.pass.relied.raise(it.place)).is_some();
+        }
+        Ok(is_written)
     }
 
     fn has_uncovered_write(&mut self, key: &Key) -> Result<bool> {
@@ -356,58 +306,13 @@ impl Copying<'_, '_> {
         Ok((ends, !has_mark && !lacked.is_empty()))
     }
 
-    /// Adds `values` to those `held` for `key`, and `ends` some former saves. The first is preferred.
-    fn write_copies(
-        &mut self,
-        key: &Key,
-        held: &[Write],
-        values: &[&Version],
-        ends: &[SaveId],
-    ) -> Result<()> {
-        let (first, now_s) = (self.pass.stream, self.owner.home.now.wall_s);
-        // A write in the device's own stream replaces all that the key has, and dismisses nothing.
-        let replaces_all = held.iter().all(|it| {
-            (it.bytes.is_none() || it.copy_of().is_some_and(|of| ends.contains(&of)))
-                && it.dismissed.as_ref().is_some_and(Vec::is_empty)
-        });
-        let stream_of = |index: usize| {
-            first + (index + usize::from(!replaces_all)).min(COPIED_VALUES_MAX - 1) as u32
-        };
-        let mut lists = ends.rchunks(ENDS_MAX).map(|it| Origin { original: None, ends: it.into() });
-        let Some(origin) = lists.next().or(values.first().map(|_| Origin::default())) else {
-            return Ok(());
-        };
-        for more in lists {
-            self.write((first + 1, Lane::Main), (key, Value::Deleted), now_s, &more, Vec::new())?;
-        }
-        let (mut parents, mut below) = (self.owner.seen(self.successor)?, BTreeMap::new());
-        parents.extend(held.iter().map(|it| it.head(self.successor)));
-        for (index, value) in values.iter().enumerate().skip(1).rev() {
-            let stream = stream_of(index);
-            below.insert(stream, self.copy(stream, key, value, Vec::new(), Vec::new())?);
-        }
-        // It stays preferred, since it follows all that the others do.
-        parents.extend(below.into_values().flatten());
-        parents.retain(|_| replaces_all);
-        match values.first() {
-            Some(value) => self.copy(stream_of(0), key, value, origin.ends, parents).map(drop),
-            None => self.write(
-                (stream_of(0), Lane::Main),
-                (key, Value::Deleted),
-                now_s,
-                &origin,
-                parents,
-            ),
-        }
-    }
-
     /// Saves a value that is in `doubt` where no read of its key finds it, unless that has been done.
     fn set_aside(&mut self, value: &Version, doubt: &Doubt) -> Result<()> {
         let [note, key] = [doubts::NOTES, doubts::VALUES].map(|it| Key::new(it, doubt.name()));
-        if self.owner.newest(self.successor, &key)?.is_empty() {
-            self.write_own(Lane::Main, &note, &encode(doubt), Vec::new())?;
-            let note = self.pass.tips[&(self.pass.stream, Lane::Main)];
-            self.copy(self.pass.stream, &key, value, Vec::new(), vec![note])?;
+        if !self.rely_on_key(&key)? {
+            self.owner.check_value_fits(self.successor, value.bytes)?;
+            let note = self.write_own(Lane::Main, &note, &encode(doubt), Vec::new())?;
+            self.copy(OWN, &key, value, &[], vec![note])?;
         }
         Ok(())
     }
@@ -418,7 +323,7 @@ impl Copying<'_, '_> {
         let is_own = key.name.ends_with(&self.owner.home.card()?.contact.key.to_string());
         if !is_own
             && !self.is_covered(&current[0].save)?
-            && self.owner.newest(self.successor, key)?.is_empty()
+            && !self.rely_on_key(key)?
             && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, &current[0]))?)
         {
             let note = encode(&Note { revocations: Vec::new(), ..note });
@@ -426,76 +331,6 @@ impl Copying<'_, '_> {
             self.write_own(Lane::Main, key, &note, parents)?;
         }
         Ok(())
-    }
-
-    /// Copies one value into `stream`. Returns the fact before its last, if this pass wrote that.
-    fn copy(
-        &mut self,
-        stream: u32,
-        key: &Key,
-        version: &Version,
-        ends: Vec<SaveId>,
-        parents: Vec<Head>,
-    ) -> Result<Option<Head>> {
-        let chunks = version.bytes.div_ceil(CHUNK_BYTES as u64);
-        let is_large = chunks > 1;
-        let log = (stream, if is_large { Lane::Bulk } else { Lane::Main });
-        let (mut spans, mut whole) = (Vec::new(), Vec::new());
-        for index in 0..chunks {
-            let chunk = self.read(|owner, former| owner.chunk(former, &version.save, index))?;
-            whole = chunk.unwrap_or_default();
-            if is_large {
-                let parents = if index == 0 { parents.clone() } else { Vec::new() };
-                Span::extend(&mut spans, self.write_fact(log, true, &whole, parents)?.seq);
-            }
-        }
-        let value = match is_large {
-            true => Value::Chunks { bytes: version.bytes, spans },
-            false => Value::Whole(&whole),
-        };
-        let before = self.pass.tips.get(&log).copied();
-        let origin = Origin { original: Some(Original::of(version.save)), ends };
-        self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
-        Ok(before)
-    }
-
-    /// Saves a value of the library's own, which is no copy.
-    fn write_own(&mut self, lane: Lane, key: &Key, value: &[u8], parents: Vec<Head>) -> Result<()> {
-        let (log, now_s) = ((self.pass.stream, lane), self.owner.home.now.wall_s);
-        self.write(log, (key, Value::Whole(value)), now_s, &Origin::default(), parents)
-    }
-
-    fn write(
-        &mut self,
-        log: (u32, Lane),
-        (key, value): (&Key, Value<'_>),
-        saved_s: u64,
-        origin: &Origin,
-        parents: Vec<Head>,
-    ) -> Result<()> {
-        let imprint = self.owner.home.imprint(saved_s);
-        let mut plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
-        encode_into(&mut plain, origin);
-        self.write_fact(log, false, &plain, parents).map(drop)
-    }
-
-    fn write_fact(
-        &mut self,
-        log @ (stream, lane): (u32, Lane),
-        is_chunk: bool,
-        plain: &[u8],
-        parents: Vec<Head>,
-    ) -> Result<Head> {
-        if self.owner.home.keeper.record(self.successor.id)?.device.stream != stream {
-            self.owner.home.keeper.device_mut(self.successor.id)?.turn_to_stream(stream);
-        }
-        // A parent must be stored, and the last log's run may still wait for its signature.
-        if self.pass.last_log.replace(log) != Some(log) {
-            self.owner.seal(self.successor)?;
-        }
-        let head = self.owner.write_fact(self.successor, lane, is_chunk, plain, parents, 0)?;
-        self.pass.tips.insert(log, head);
-        Ok(head)
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {

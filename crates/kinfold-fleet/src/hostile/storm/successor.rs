@@ -8,7 +8,7 @@ use kinfold_core::{Error, JournalId, Key, Node};
 
 use crate::hostile::truth;
 
-/// Each key with its preferred value, and then its others in any order.
+/// Each key with its values in their order.
 type Values = Vec<(Key, Vec<Vec<u8>>)>;
 
 /// Says whether the phone on `disk` could make one.
@@ -39,8 +39,7 @@ fn values(node: &mut Node) -> kinfold_core::Result<Values> {
             let chunks = (0..).map_while(|index| node.read_stale(version, index).transpose());
             chunks.collect::<kinfold_core::Result<Vec<_>>>().map(|chunks| chunks.concat())
         });
-        let mut values = values.collect::<kinfold_core::Result<Vec<_>>>()?;
-        values[1..].sort();
+        let values = values.collect::<kinfold_core::Result<Vec<_>>>()?;
         all.push((entry.key, values));
     }
     Ok(all)

@@ -2,6 +2,7 @@
 //!
 //! A device that cannot know does not guess. It saves such a value under a reserved key of the
 //! successor, with a note. That makes it an orphan, until the owner or the former journal decides.
+//! A value for which its key has no place beside the others is kept in the same way.
 
 use serde::{Deserialize, Serialize};
 

@@ -32,7 +32,7 @@ impl Owner<'_> {
                 // A release may be the work of a thief, unless the marks cover all that it follows.
                 let heeds_releases = copied.as_ref().is_some_and(|it| it.covers(former))
                     && former.has_settled_releases(&mut self.home.rows)?;
-                let mut pass = self.begin_pass(successor.id, copied)?;
+                let mut pass = self.begin_pass(successor, copied)?;
                 self.copying(former, successor, &mut pass, |copying| {
                     let mut copies = copies.iter();
                     copies

@@ -1,0 +1,53 @@
+//! The facts of its identity that a device has heard of and has not fetched.
+//!
+//! A wake may end at any moment, and a later `succeed` must still know of them (R20).
+
+use super::Net;
+use crate::journal::Journal;
+use crate::limits::HEADS_MAX;
+use crate::node::Home;
+use crate::rows::{Dirty, Table};
+use crate::{Head, Result};
+
+impl Net {
+    /// Stores the heads that peers have named, with the commit that follows anyway.
+    pub(in crate::node) fn save_lacked(&self, home: &mut Home, journal: &Journal) -> Result<()> {
+        let id = journal.id;
+        if journal.root.chain == 0 || !(home.own_journal() == Some(id) || home.is_former(id)) {
+            return Ok(());
+        }
+        let lacks = self.topics.get(&id).into_iter().flat_map(|it| it.evidence.lacks(self.metered));
+        let mut heads = Vec::from_iter(lacks.map(|(head, ..)| head));
+        if heads.is_empty() {
+            return Ok(());
+        }
+        let stored = home.lacked(journal)?;
+        heads.sort_unstable();
+        heads.dedup();
+        heads.retain(|head| !stored.contains(head));
+        let mut heads = still_lacked(home, journal, heads)?;
+        if !heads.is_empty() {
+            // A full list is never an empty one, so the gap stays known.
+            heads.extend(stored);
+            heads.truncate(HEADS_MAX);
+            let before = home.rows.dirty;
+            home.rows.put(&journal.key(Table::Lacked), &heads)?;
+            home.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
+        }
+        Ok(())
+    }
+}
+
+impl Home {
+    /// The heads that peers have named in any wake, and that have not come since.
+    pub(in crate::node) fn lacked(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let heads = self.rows.get(&journal.key(Table::Lacked))?.unwrap_or_default();
+        still_lacked(self, journal, heads)
+    }
+}
+
+/// What a removed device wrote beyond a base is an orphan, which no peer need keep.
+fn still_lacked(home: &mut Home, journal: &Journal, mut heads: Vec<Head>) -> Result<Vec<Head>> {
+    heads.retain(|head| !journal.has_base_for(head.log.seat));
+    journal.not_held(&mut home.rows, &heads)
+}
