@@ -2,7 +2,7 @@
 # A copy of the vault must be noticed, also if it lacks only saves and comes back after a power cut. Needs root, unshare, a loop device and mkfs.ext4.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -m "$0" "$@"
 source "$(dirname "$0")/../../../known-issues/faults/json.bash"
-trap 'exec 2>/dev/null; for p in $(jobs -rp); do kill -9 "$p"; done; wait; umount "$D/disk"; rm -rf "$D"' EXIT
+trap 'exec 2>/dev/null; jobs -rp | xargs -r kill -9; wait; umount "$D/disk"; rm -rf "$D"' EXIT
 mkdir disk; truncate -s 64M image; mkfs.ext4 -q -b 4096 image && mount -o loop,commit=60 image disk || exit 2
 mkdir disk/ann; ln -s disk/ann ann
 G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G

@@ -2,7 +2,7 @@
 # A read error that passes must change nothing, also in the first opening after a power cut. Needs root, unshare, a loop device, mkfs.ext4 and cc.
 [ -n "${INSIDE:-}" ] || INSIDE=1 exec unshare -m "$0" "$@"
 source "$(dirname "$0")/../../../known-issues/faults/json.bash"
-trap 'exec 2>/dev/null; for p in $(jobs -rp); do kill -9 "$p"; done; wait; umount "$D/disk"; rm -rf "$D"' EXIT
+trap 'exec 2>/dev/null; jobs -rp | xargs -r kill -9; wait; umount "$D/disk"; rm -rf "$D"' EXIT
 # While this is loaded, only the first 16 KiB of each half of the vault's file can be read.
 cc -shared -fPIC -o eio.so -x c - -ldl <<'C' || exit 2
 #define _GNU_SOURCE
@@ -28,11 +28,11 @@ before=$(start); for i in $(seq 40); do k ann put early $i >/dev/null || exit 2;
 for i in 1 2 3 4 5; do k ann put note$i text >/dev/null || exit 2; done
 # The system may or may not have written the store's log out by the time of the cut. With UNWRITTEN=1 it has not.
 [ -n "${UNWRITTEN:-}" ] || sync -d ann/data/store-log
-echo "     before the cut: $(ls ann/vault | xargs)"
+echo "     before the cut: $(ls -m ann/vault)"
 # The power cut: ext4 stops at once, and writes neither its data nor its journal.
 python3 -c 'import fcntl, os, struct; fcntl.ioctl(os.open("disk", os.O_RDONLY), 0x8004587d, struct.pack("I", 2)) if os.path.ismount("disk") else exit(1)' || exit 2
 umount disk && mount -o loop image disk || exit 2
-echo "     after the cut:  $(ls ann/vault | xargs)"
+echo "     after the cut:  $(ls -m ann/vault)"
 [ -n "${CONTROL:-}" ] || { LD_PRELOAD=$D/eio.so "$K" --home "$D/ann" status >/dev/null; echo "     status amid read errors ended with $?"; }
 rounds 3 ann bob $G; wake ann
 echo "     $(k ann status | jq -c '.own | {phase, pending_facts, lost_facts}')"
