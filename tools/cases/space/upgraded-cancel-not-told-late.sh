@@ -9,7 +9,7 @@ k ann put note hello >/dev/null; rounds 2 ann $G; wake ann; [ "$(state ann note)
 start_deletion ann $G; DAY=15; rounds 1 $G ann
 DAY=31; [ -n "${CONTROL:-}" ] || wake ${EARLY:-g1 g2 g3}   # under 0.7.0, each approves the end by itself
 K=$NEW; for i in 0 1; do relay_down $i; relay_up $i; done
-C=$(k ann delete-account --cancel) || exit 2; echo "     $C"
+C=$(k ann delete-account --cancel) || [ $? = 5 ] || exit 2; echo "     $C"
 k ann sync --at-most 20s >/dev/null 2>&1; SYNC=$?; LATE=$(k ann status | jq -r '[.. | .cancel_may_be_late? // empty] | any')
 echo "     sync exited with $SYNC, cancel_may_be_late: $(jq .cancel_may_be_late <<<"$C") and then $LATE"
 rounds 5 $G ann; FATE=$(fate ann note); show ann operations

@@ -31,11 +31,13 @@ impl Waiting {
                 | Operation::Delete
                 | Operation::DeleteFinally
         );
+        let cancels = matches!(what, Operation::CancelCompactions | Operation::CancelDeletion);
         let id = phone.propose(what)?;
         if needs_people {
             globals.output.hint("Your guardians must say yes. Read each of them its code, which `kinfold requests` shows once it is proposed.");
         }
-        follow(phone, globals, id, self.wait)
+        let report = follow(phone, globals, id, self.wait)?;
+        if cancels { busy_if_late(phone, globals, report) } else { Ok(report) }
     }
 }
 
@@ -224,19 +226,42 @@ impl Operations {
             }
             Some(Action::Wait { id }) => follow(phone, globals, OperationId(id), true),
             Some(Action::Cancel { id }) => {
-                phone.cancel(OperationId(id))?;
-                let report =
-                    with_lateness(phone, json!({ "operation": id, "state": "cancelled" }))?;
-                Ok(report.line(format!(
-                    "Cancelled operation {id}. If it was published, it may still win."
-                )))
+                let json = json!({ "operation": id, "state": "cancelled" });
+                let line =
+                    format!("Cancelled operation {id}. If it was published, it may still win.");
+                may_cancel(phone, globals, |phone| phone.cancel(OperationId(id)), json, &line)
             }
         }
     }
 }
 
+/// Makes a `call` that may queue a cancel, and reports `json` and `line`.
+pub fn may_cancel(
+    phone: &mut Client,
+    globals: &Globals,
+    call: impl FnOnce(&mut Client) -> Result<()>,
+    json: Value,
+    line: &str,
+) -> Result<Report> {
+    let last = phone.operations()?.into_iter().map(|(id, _)| id.0).max();
+    call(phone)?;
+    let report = with_lateness(phone, json)?.line(line);
+    let has_cancelled = open(phone)?.iter().any(|(id, _)| Some(id.0) > last);
+    if has_cancelled { busy_if_late(phone, globals, report) } else { Ok(report) }
+}
+
+/// A cancel that may come too late has not succeeded until it is committed. Its report is still shown.
+fn busy_if_late(phone: &mut Client, globals: &Globals, report: Report) -> Result<Report> {
+    if !is_cancel_late(phone)? {
+        return Ok(report);
+    }
+    globals.output.show(report)?;
+    Err(Kind::Busy
+        .because("the cancel is queued, but may be too late until the guardians have committed it"))
+}
+
 /// A report of `json` that also says so if this device has cancelled after its own consent.
-pub fn with_lateness(phone: &mut Client, mut json: Value) -> Result<Report> {
+fn with_lateness(phone: &mut Client, mut json: Value) -> Result<Report> {
     let is_late = is_cancel_late(phone)?;
     json["cancel_may_be_late"] = is_late.into();
     Ok(Report::new(json).lines(is_late.then(|| status::LATE_CANCEL.into())))

@@ -4,7 +4,7 @@ use kinfold::{Answer, DeviceNote, Hash, Holder, Question, Subject};
 use serde_json::json;
 
 use super::SYNC_HINT;
-use super::operations::with_lateness;
+use super::operations::may_cancel;
 use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -63,18 +63,18 @@ impl Chosen {
         let mut phone = globals.phone()?;
         let asked = match self.find(&mut phone) {
             Err(failure) if failure.kind == Kind::NotFound => {
-                return self.object_to_wait(&mut phone)?.ok_or(failure);
+                return self.object_to_wait(&mut phone, globals)?.ok_or(failure);
             }
             asked => asked?,
         };
-        phone.object(asked.id)?;
-        Ok(with_lateness(&mut phone, json!({ "id": asked.id, "code": asked.code }))?
-            .line("Objected. Your guardians will see it, but it is no veto: call them too.")
-            .hint_if(phone.is_alone(), SYNC_HINT))
+        let json = json!({ "id": asked.id, "code": asked.code });
+        let line = "Objected. Your guardians will see it, but it is no veto: call them too.";
+        let report = may_cancel(&mut phone, globals, |phone| phone.object(asked.id), json, line)?;
+        Ok(report.hint_if(phone.is_alone(), SYNC_HINT))
     }
 
     /// Objects to the deletion or compaction that has had its yeses under this code, if one has.
-    fn object_to_wait(&self, phone: &mut Client) -> Result<Option<Report>> {
+    fn object_to_wait(&self, phone: &mut Client, globals: &Globals) -> Result<Option<Report>> {
         let (given, Some(journal)) = (self.code.join(" "), phone.own_journal()?) else {
             return Ok(None);
         };
@@ -82,12 +82,10 @@ impl Chosen {
         let mut answered = chain.answered();
         let found = answered.find(|(id, code)| is_named(&given, *id, code));
         let Some((id, code)) = found else { return Ok(None) };
-        phone.object(id)?;
-        Ok(Some(
-            with_lateness(phone, json!({ "id": id, "code": code }))?
-                .line("Objected. It has had its yeses, so your devices now cancel all that waits.")
-                .hint_if(phone.is_alone(), SYNC_HINT),
-        ))
+        let json = json!({ "id": id, "code": code });
+        let line = "Objected. It has had its yeses, so your devices now cancel all that waits.";
+        let report = may_cancel(phone, globals, |phone| phone.object(id), json, line)?;
+        Ok(Some(report.hint_if(phone.is_alone(), SYNC_HINT)))
     }
 
     fn find(&self, phone: &mut Client) -> Result<Question> {

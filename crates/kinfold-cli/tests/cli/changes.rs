@@ -182,7 +182,10 @@ fn a_cancel_after_a_final_deletion_warns_and_fails_sync_until_it_is_done() {
     world.ok(OWNER, &["operations", "wait", &id]);
 
     world.kill_each(&GUARDIANS);
-    let cancel = world.ok(OWNER, &["delete-account", "--cancel"]);
+    world.fails(Kind::Busy, OWNER, &["object", &text(&asked["requests"][0]["code"])]);
+    let output = world.plain(OWNER, &["--json", "delete-account", "--cancel"], b"");
+    assert_eq!(output.status.code(), Some(5));
+    let cancel: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
     assert_eq!(cancel["cancel_may_be_late"], true);
     assert!(world.fails(Kind::Busy, OWNER, &["sync"]).contains("too late"));
     world.start_each(&GUARDIANS);

@@ -12,7 +12,7 @@ use crate::Hash;
 /// A question that has left the data folder may come back, so this many answers outlast theirs.
 const CLOSED_ANSWERS_MAX: usize = 16;
 
-/// One guardian's answers in one journal. Those to recoveries are kept with their requests.
+/// One guardian's answers in one journal. A yes to a recovery is kept with its request.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Stored", into = "Stored")]
 pub struct Answers {

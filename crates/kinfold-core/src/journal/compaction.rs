@@ -10,6 +10,8 @@ mod released;
 mod spans;
 mod stripped;
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::opposition::Opposition;
@@ -124,14 +126,24 @@ impl Waiting {
 
     /// Shortens the wait to what `quorum` guardians had left, counting only those who knew of all
     /// that has prolonged it. They spoke before `now_s`, so they have no more left now.
-    pub fn hear<'a>(&mut self, said: impl Iterator<Item = &'a Body>, quorum: usize, now_s: u64) {
-        let lefts_s = said.filter_map(|said| match said {
-            Body::Waits { epoch, left_s } if *epoch >= self.since => {
-                left_s.iter().find(|(of, _)| *of == self.epoch).map(|(_, left_s)| *left_s)
+    ///
+    /// Each statement comes with its phone, which counts once though it has an old seat and a new one.
+    pub fn hear<'a>(
+        &mut self,
+        said: impl Iterator<Item = (impl Ord, &'a Body)>,
+        quorum: usize,
+        now_s: u64,
+    ) {
+        let mut least_s = BTreeMap::new();
+        for (phone, said) in said {
+            if let Body::Waits { epoch, left_s } = said
+                && *epoch >= self.since
+                && let Some(&(_, left_s)) = left_s.iter().find(|(of, _)| *of == self.epoch)
+            {
+                least_s.entry(phone).and_modify(|it| *it = left_s.min(*it)).or_insert(left_s);
             }
-            _ => None,
-        });
-        let mut lefts_s: Vec<_> = lefts_s.collect();
+        }
+        let mut lefts_s = Vec::from_iter(least_s.into_values());
         lefts_s.sort_unstable();
         let left_s = lefts_s.get(quorum.wrapping_sub(1)).copied().unwrap_or(u64::MAX);
         self.until_s = self.until_s.min(now_s.saturating_add(left_s));

@@ -202,8 +202,8 @@ impl Journal {
     ) -> Result<Option<[u8; 32]>> {
         Ok(match (signer(epoch, statement), &statement.body) {
             // Or a thief could silence a device's warning against his recovery by removing it.
-            (None, Body::Objections(_)) => {
-                self.former_device(rows, statement.author)?.map(|_| statement.author.0)
+            (None, Body::Objections(to)) => {
+                self.former_device(rows, statement.author, to)?.map(|_| statement.author.0)
             }
             (key, _) => key,
         })

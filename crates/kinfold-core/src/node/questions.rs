@@ -82,7 +82,9 @@ impl Node {
                     .keeper
                     .guardian_mut(request.journal())?
                     .answer_request(request, answer)?;
-            } else {
+            }
+            // A later request may take the place of a declined one.
+            if asked.change().is_some() || !yes {
                 let mut answers = node.home.answers(journal)?;
                 answers.forget_closed(&Vec::from_iter(open.iter().map(|(it, _)| it.question_id())));
                 answers.give(question, &journal.waits_of(&asked), yes);
@@ -95,17 +97,21 @@ impl Node {
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
         self.with(self.home.own()?, |node, journal| {
-            match node.home.asked(journal)?.iter().find(|(it, _)| it.question_id() == question) {
+            let asked = node.home.asked(journal)?;
+            let has_cancelled = match asked.iter().find(|(it, _)| it.question_id() == question) {
                 Some((proposal, _)) => node.owner().cancel_if_destructive(journal, proposal)?,
                 // Its yeses may have come in since the person read it.
                 None if journal.names_of_waits(&mut node.home.rows)?.contains(&question) => {
-                    if node.home.device(journal).is_some() {
-                        node.owner().queue_cancel(journal)?;
-                    }
+                    node.home.device(journal).is_some()
+                        && node.owner().queue_cancel(journal).map(|_| true)?
                 }
                 None => return Err(unknown(question)),
+            };
+            if node.owner().add_objection(journal, question)? || has_cancelled {
+                return Ok(());
             }
-            node.owner().add_objection(journal, question)
+            let why = "this device objects to too many open questions already: call your guardians";
+            Err(Error::Refused(why.into()))
         })
     }
 

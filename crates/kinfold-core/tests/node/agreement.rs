@@ -3,6 +3,7 @@
 mod bases;
 mod changes;
 mod closings;
+mod crowds;
 mod deals;
 mod leavers;
 mod orders;

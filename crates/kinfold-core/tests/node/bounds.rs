@@ -190,8 +190,10 @@ fn it_takes_a_quorums_clocks_to_release_a_compaction() {
 
 #[test]
 fn a_change_that_was_cancelled_does_not_hold_up_a_release_for_good() {
-    // Another device cannot know that it was cancelled, so gives way for 30 days more.
-    for (device, released_after) in [(OWNER, 1), (SECOND, 2)] {
+    // Another device gives way for a while to one that is only left unanswered.
+    for (device, cancels, released_after) in
+        [(OWNER, true, 1), (SECOND, true, 1), (SECOND, false, 2)]
+    {
         let mut world = World::new(1);
         world.put(OWNER, "photo", &bytes(1, 200_000));
         world.put(OWNER, "photo", b"small");
@@ -199,7 +201,9 @@ fn a_change_that_was_cancelled_does_not_hold_up_a_release_for_good() {
         compact(&mut world);
         let change = crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
         world.run();
-        world.call(OWNER, |node| node.cancel(change)).unwrap();
+        if cancels {
+            world.call(OWNER, |node| node.cancel(change)).unwrap();
+        }
         for months in 1..=2 {
             pass_days(&mut world, GRACE_S + 10, &[2, 3, 4]);
             // The other one consents first, and has no more to do with it.

@@ -1,5 +1,6 @@
 //! Nothing is destroyed without the devices' consent, or else a second yes (R17, R18).
 
+mod loose_ends;
 mod noes;
 
 use kinfold_core::*;

@@ -71,11 +71,22 @@ fn a_removal_that_loses_to_the_guardian_change_that_it_passed_is_made_again() {
 #[test]
 fn a_removal_takes_the_adding_of_its_device_along() {
     let mut world = World::new(1);
-    world.propose(OWNER, Operation::Compact);
     let phone = world.enlist(OWNER, Role::Device, &[SPARE[0]])[0];
-    world.propose(OWNER, Operation::AddDevice(phone));
-    let removal = remove(&mut world, SPARE[0]);
+    let compaction = world.propose(OWNER, Operation::Compact);
+    let addition = world.propose(OWNER, Operation::AddDevice(phone));
+    remove(&mut world, SPARE[0]);
     world.run();
+    assert!(matches!(world.operation(OWNER, addition), OperationState::Refused(_)));
+    world.call(OWNER, |node| node.cancel(compaction)).unwrap();
+    world.run();
+
+    world.only(&[OWNER]);
+    let addition = world.propose(OWNER, Operation::AddDevice(phone));
+    world.propose(OWNER, Operation::Compact);
+    world.run();
+    let removal = remove(&mut world, SPARE[0]);
+    world.only(&ROSTER);
+    assert!(world.done(OWNER, addition));
     assert!(world.done(OWNER, removal));
     assert!(world.status(2).members.iter().all(|member| member.phone != phone));
 }

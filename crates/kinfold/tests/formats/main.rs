@@ -112,6 +112,18 @@ fn phones_show_what_they_showed() {
 }
 
 #[test]
+fn a_cancel_is_late_on_a_device_that_has_not_fetched_since_guardians_needed_no_consent() {
+    for (release, is_late) in [("0.5.0", true), ("0.6.0", true), ("0.7.0", true), ("0.8.0", false)]
+    {
+        let folder = copy_of(&fixtures().join(release));
+        let mut phone = open(&folder.path().join("owner"), Opening::InPlace);
+        phone.propose(kinfold_core::Operation::CancelDeletion).unwrap();
+        let status = phone.status(phone.own_journal().unwrap()).unwrap();
+        assert_eq!(status.cancel_may_be_late, is_late, "{release}");
+    }
+}
+
+#[test]
 fn they_count_what_their_rows_take() {
     for (folder, _) in releases() {
         let home = folder.path().join("guardian");

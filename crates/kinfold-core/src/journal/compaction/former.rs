@@ -1,20 +1,48 @@
-//! Which devices have come and gone in this generation (R17).
+//! Which devices have come and gone (R17).
 //!
-//! A thief can make seats without end, so only the first are looked at. Those are as many as can ever
+//! A thief can make seats without end, so only the first of each generation are looked at. Those are as many as can ever
 //! start a log, and so his seats push none of the owner's out.
+
+use std::collections::BTreeSet;
 
 use crate::journal::Journal;
 use crate::limits::GENERATION_BRANCHES_MAX;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Device, Epoch};
 use crate::rows::{Rows, missing};
-use crate::statement::{Kind, Slot, Statement};
-use crate::{Result, SeatKey};
+use crate::statement::{Body, Kind, Slot, Statement};
+use crate::{Hash, Result, SeatKey};
 
 impl Journal {
+    /// The device that has left the seat `key`, if replicas keep these `objections` of its. They keep a
+    /// recent device's, and those that oppose a wait for as long as it lasts.
+    pub fn former_device(
+        &self,
+        rows: &mut Rows,
+        key: SeatKey,
+        objections: &[Hash],
+    ) -> Result<Option<Device>> {
+        let recent = self.recent_device(rows, key)?;
+        if recent.is_some() || self.epoch.seat(key).is_some() || !self.was_seated(rows, key)? {
+            return Ok(recent);
+        }
+        for seats in self.devices_since(rows, self.first_wait().unwrap_or(self.epoch.number))? {
+            let mut seat = seats.last().cloned();
+            while let Some(device) = seat {
+                if device.seat.key == key {
+                    let is_kept = self.is_among_first(rows, &device)?
+                        && self.opposes_waits(rows, objections)?;
+                    return Ok(is_kept.then_some(device));
+                }
+                seat = self.renewed(rows, &device)?;
+            }
+        }
+        Ok(None)
+    }
+
     /// The device that had the seat `key` in this generation or as it began, and has left, or
-    /// whose last key but one it is. Replicas keep its objections.
-    pub fn former_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
+    /// whose last key but one it is.
+    fn recent_device(&self, rows: &mut Rows, key: SeatKey) -> Result<Option<Device>> {
         for number in self.seats_since(rows, self.epoch.generation.saturating_sub(1))? {
             if let Some(tenure) = self.tenure(rows, number)?
                 && tenure.key == key
@@ -87,7 +115,9 @@ impl Journal {
         let others = slots.filter(|slot| slot.kind == Kind::Objections && !is_seated(*slot));
         for slot in Vec::from_iter(others) {
             let said: Statement = rows.need(&self.slot_key(slot))?;
-            if self.former_device(rows, said.author)?.is_none() {
+            if let Body::Objections(to) = &said.body
+                && self.former_device(rows, said.author, to)?.is_none()
+            {
                 self.root.recent.retain(|item| item.slot != slot);
             }
         }
@@ -101,15 +131,26 @@ impl Journal {
     }
 
     /// The numbers of the devices of epoch `first`, and of the first that were seated after it and
-    /// after the start of this generation.
+    /// after the start of this generation or of any since `first`.
     fn seats_since(&self, rows: &mut Rows, first: u64) -> Result<Vec<u32>> {
-        let mut numbers = Vec::new();
-        for epoch in [self.epoch_at(rows, first)?, self.epoch_at(rows, self.epoch.generation)?] {
+        let (mut starts, mut numbers) = (vec![first, self.epoch.generation], Vec::new());
+        while let Some(&last) = starts.last().filter(|last| **last > first) {
+            starts.push(self.epoch_at(rows, last - 1)?.generation.max(first));
+        }
+        for start in BTreeSet::from_iter(starts) {
+            let epoch = self.epoch_at(rows, start)?;
             numbers.extend(epoch.devices.iter().map(|device| device.number));
             let later = epoch.devices_seated..self.epoch.devices_seated;
             numbers.extend(later.take(GENERATION_BRANCHES_MAX));
         }
         Ok(numbers)
+    }
+
+    /// Whether `device` was among the first that were seated in its generation.
+    fn is_among_first(&self, rows: &mut Rows, device: &Device) -> Result<bool> {
+        let generation = self.epoch_at(rows, device.joined)?.generation;
+        let before = self.epoch_at(rows, generation)?.devices_seated;
+        Ok((device.number.saturating_sub(before) as usize) < GENERATION_BRANCHES_MAX)
     }
 }
 

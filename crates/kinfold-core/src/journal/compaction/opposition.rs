@@ -82,7 +82,7 @@ impl Journal {
             return Ok(last);
         }
         for (author, to) in self.objections(rows)? {
-            if let Some(device) = self.former_device(rows, author)?
+            if let Some(device) = self.former_device(rows, author, &to)?
                 && let Some(removal) =
                     self.removal_of(rows, device.number)?.filter(|it| *it > since)
                 && self.opposes_waits(rows, &to)?

@@ -6,7 +6,7 @@ use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
 use crate::node::home::heard::Step;
 use crate::node::home::standing::MaySign;
-use crate::proposal::{Change, ProposalId};
+use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
@@ -129,7 +129,7 @@ impl Guardian<'_> {
         if eligible.iter().any(|id| id.recovery) {
             return Ok(());
         }
-        let answers = self.home.answers(journal)?;
+        let (answers, leader) = (self.home.answers(journal)?, self.leader(journal, poll));
         for (id, proposal) in poll.proposals.iter().rev() {
             let Some(change) = proposal.change() else { continue };
             let waits = journal.waits_of(proposal);
@@ -143,11 +143,9 @@ impl Guardian<'_> {
                 }
                 // Half of the quota is kept for what people approve.
                 None => {
-                    let quota = self.home.quota().for_proposal(proposal, poll);
-                    (self.home.has_room_for(journal, change)
-                        || quota.may_approve_unasked(journal, &self.home.rows))
+                    self.has_room_to_approve(journal, poll, proposal)
                         && eligible.is_empty()
-                        && approved.len() < APPROVALS_MAX / 2
+                        && (approved.len() < APPROVALS_MAX / 2 || leader == Some(*id))
                 }
             };
             if !self.put_off_for_readiness(journal, poll, *id)?
@@ -160,5 +158,25 @@ impl Guardian<'_> {
             }
         }
         Ok(())
+    }
+
+    /// The most approved of the proposals that no guardian holds back. Guardians that have spent their
+    /// approvals on different ones all add this one. Each such approval makes a new highest count,
+    /// so a guardian gives no more of them than a quorum has members.
+    fn leader(&self, journal: &Journal, poll: &Poll) -> Option<ProposalId> {
+        use Change::{CancelCompactions, RemoveDevice, Rotate, SeatDevice};
+        let plain = poll.proposals.iter().filter(|(_, it)| {
+            matches!(
+                it.change(),
+                Some(Rotate | SeatDevice(..) | RemoveDevice(_) | CancelCompactions)
+            ) && self.has_room_to_approve(journal, poll, it)
+        });
+        plain.map(|(id, _)| *id).max_by_key(|id| (poll.approvals(*id), *id))
+    }
+
+    fn has_room_to_approve(&self, journal: &Journal, poll: &Poll, proposal: &Proposal) -> bool {
+        let quota = self.home.quota().for_proposal(proposal, poll);
+        proposal.change().is_some_and(|change| self.home.has_room_for(journal, change))
+            || quota.may_approve_unasked(journal, &self.home.rows)
     }
 }

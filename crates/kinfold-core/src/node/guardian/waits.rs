@@ -47,7 +47,12 @@ impl Heard {
             journal.dirty |= waiting.owed_s > 0 || is_news;
             waiting.start(home.end_of_wait(0));
             if let Some(said) = &said {
-                waiting.hear(said.iter().map(|said| &said.body), quorum, home.end_of_wait(0));
+                let said = said.iter().filter_map(|said| {
+                    let mut seats =
+                        journal.epoch.circle.guardians.iter().chain(&journal.epoch.leavers);
+                    Some((seats.find(|seat| seat.key == said.author)?.phone(), &said.body))
+                });
+                waiting.hear(said, quorum, home.end_of_wait(0));
                 waiting.heard = heard;
             }
             self.wait_until(home, waiting.until_s);

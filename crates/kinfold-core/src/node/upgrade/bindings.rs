@@ -3,7 +3,7 @@
 use super::{contents_2, contents_3, contents_4};
 use crate::node::home::binding::eras::Reached;
 use crate::node::home::binding::{Binding, Bound, Keeper, Parts, Unbound, VAULT_VERSION};
-use crate::node::home::record::{Own, Record};
+use crate::node::home::record::{Consenting, Own, Record};
 use crate::rows::{RowKey, Rows, Table};
 use crate::{JournalId, Result};
 
@@ -30,6 +30,13 @@ impl Unbound {
             3 => contents_3::read(bytes),
             _ => contents_4::read(bytes),
         }
+    }
+}
+
+impl Consenting {
+    /// Up to 0.7.0, guardians approved the end of a wait without any consent, so a cancel may be late.
+    pub(super) fn presumed() -> Self {
+        Self { signed_up_to: Self::ANY_WAIT, ..Self::default() }
     }
 }
 

@@ -237,6 +237,7 @@ impl From<DeviceRecord> for record::DeviceFields {
             has_old_discards: old.ready,
             unsure: old.unsure,
             objections: old.objections,
+            consenting: record::Consenting::presumed(),
             challenged: moment(old.challenged_s),
             wants_challenge: old.wants_challenge,
             proved: old.proved.into_iter().map(|(seat, at_s)| (seat, moment(at_s))).collect(),

@@ -148,6 +148,7 @@ impl From<DeviceRecord> for record::DeviceFields {
             has_old_discards: old.ready,
             unsure: old.unsure,
             objections: old.objections,
+            consenting: record::Consenting::presumed(),
             challenged: old.challenged,
             wants_challenge: old.wants_challenge,
             challenges: old.challenges,

@@ -269,6 +269,7 @@ impl From<DeviceRecord> for record::DeviceFields {
             unsure: old.unsure,
             awaits_large: old.awaits_large,
             objections: old.objections,
+            consenting: record::Consenting::presumed(),
             challenged: old.challenged,
             setting: old.setting.map(Into::into),
             // The proofs that it has name nothing.

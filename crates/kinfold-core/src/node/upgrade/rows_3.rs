@@ -14,14 +14,6 @@ pub(in crate::node) fn upgrade_waits(home: &mut Home, journal: &Journal) -> Resu
             home.rows.delete(&row)?;
         }
     }
-    // Guardians may have approved the end of a wait that is over, so a cancel of it is late.
-    let waiting = journal.root.compactions.waiting.iter();
-    let over = waiting.filter(|it| it.left_s(home.steady_s()) == 0).map(|it| it.epoch).max();
-    if let Some(last) = over
-        && home.device(journal).is_some()
-    {
-        home.keeper.device_mut(journal.id)?.presume_consent(last);
-    }
     Ok(())
 }
 

@@ -51,7 +51,7 @@ fn a_cancel_that_was_passed_on_outlasts_its_seat_and_stops_no_later_compaction()
 }
 
 #[test]
-fn after_two_recoveries_in_a_row_the_release_needs_yeses_and_names_its_device() {
+fn a_cancel_is_carried_out_after_two_recoveries_in_a_row() {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 150_000);
     compacting(&mut world);
     pass_days(&mut world, 50, &ROSTER);
@@ -66,8 +66,7 @@ fn after_two_recoveries_in_a_row_the_release_needs_yeses_and_names_its_device() 
     [0, 0, 31, 8, 50]
         .into_iter()
         .for_each(|days| pass_days(&mut world, days, &[SPARE[1], 2, 3, 4]));
-    let asked = world.call(2, Node::questions).unwrap().remove(0);
-    assert!(asked.devices.iter().any(|it| it.is_removed && it.name == "phone-1"));
+    assert_eq!(world.call(2, Node::questions).unwrap(), []);
     assert!(world.get(SPARE[1], "photo", Scope::History).unwrap().contains(&bytes(1, 100_000)));
 }
 

@@ -153,17 +153,9 @@ impl Model for Objections {
 
             let is_no = |it: &Step| matches!(it, Object | ObjectToQuestion | Cancel);
             let objects = steps.iter().any(is_no);
-            // The word of a key is dropped two keys and a guardian change later.
-            let since = steps.rsplit(is_no).next().unwrap_or_default();
-            let may_be_dropped =
-                since.contains(&Deal) && since.iter().filter(|it| **it == NewKey).count() > 1;
             let is_held = journal.opposition(&mut rows).unwrap().objects;
-            let must_hold = objects && !is_unseated(steps);
-            require(
-                is_held == must_hold || (must_hold && may_be_dropped),
-                "a device's objection holds",
-            )?;
-            if objects && steps[begun..].contains(&Remove) && !steps.contains(&Deal) {
+            require(is_held == (objects && !is_unseated(steps)), "a device's objection holds")?;
+            if objects && steps[begun..].contains(&Remove) {
                 require(journal.is_opposed(&mut rows).unwrap(), "a removal hides no objection")?;
             }
             if !is_unseated(steps) {

@@ -57,7 +57,7 @@ impl Waits {
             left_s: vec![(0, left_s)],
         });
         let quorum = if self.0 == Rule::OneWord { 1 } else { QUORUM };
-        waiting.hear(said.collect::<Vec<_>>().iter(), quorum, 0);
+        waiting.hear(said.collect::<Vec<_>>().iter().enumerate(), quorum, 0);
         waiting.left_s(0)
     }
 }

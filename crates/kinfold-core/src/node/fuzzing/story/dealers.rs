@@ -4,11 +4,33 @@ use super::*;
 use crate::crypto::threshold::GroupSecret;
 use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
+use crate::journal::Journal;
+use crate::node::home::record::Intent;
 use crate::node::home::shares::{Label, Wrapped, derive_key};
 use crate::proposal::{Change, Motion, Proposal};
+use crate::roster::{Circle, Deal};
 use crate::rows::Table;
 use crate::statement::Body;
 use crate::{Head, Scope};
+
+impl Node {
+    /// Proposes a thief's `deal` as an operation, without which the device would take it for a cancelled one.
+    pub(super) fn propose_deal(
+        &mut self,
+        journal: &mut Journal,
+        circle: Circle,
+        deal: Deal,
+    ) -> Result<()> {
+        self.owner().queue(Intent::Deal(circle.clone()));
+        let proposer = self.home.device(journal).expect("it is a device").seat.key;
+        let open = self.home.keeper.own_mut().open.last_mut().expect("it is queued");
+        open.proposed = Some((journal.epoch.number, proposer));
+        let change = Change::Deal { circle, deal, heads: Vec::new() };
+        let motion = Motion::Change { proposer, nonce: open.nonce, change };
+        let body = Body::Proposal(Box::new(Proposal { prior: journal.epoch.state, motion }));
+        self.home.say(journal, proposer, journal.epoch.number, body).map(drop)
+    }
+}
 
 impl Stage {
     fn founded() -> Result<Self> {
@@ -30,11 +52,7 @@ impl Stage {
                 assert!(!peppers.is_empty());
                 deal.wrapped = key.encrypt(&id.0, &encode(&wrapped));
             }
-            let change = Change::Deal { circle, deal, heads: Vec::new() };
-            let proposer = node.home.device(journal).expect("it is a device").seat.key;
-            let motion = Motion::Change { proposer, nonce: 0, change };
-            let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-            node.home.say(journal, proposer, journal.epoch.number, body)?;
+            node.propose_deal(journal, circle, deal)?;
             Ok((secret, journal.root.chain))
         })?;
         (0..4).try_for_each(|_| self.finish_operations(device))?;

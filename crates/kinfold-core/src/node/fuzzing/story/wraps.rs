@@ -5,9 +5,8 @@ use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
 use crate::node::home::shares::{Label, Wrapped, derive_key, first_wrapped};
-use crate::proposal::{Change, Motion, Proposal};
 use crate::rows::Table;
-use crate::statement::{Body, Kind, Section, Statement};
+use crate::statement::{Kind, Section, Statement};
 use crate::{Busy, Error, Scope};
 
 impl Stage {
@@ -109,11 +108,7 @@ fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
             let wrapped = encode(&Wrapped { first_number: 0, keys, earlier: Some(junk()) });
             let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
             deal.wrapped = if opens { key.encrypt(&id.0, &wrapped) } else { Vec::new() };
-            let change = Change::Deal { circle, deal, heads: Vec::new() };
-            let proposer = node.home.device(journal).expect("it is a device").seat.key;
-            let motion = Motion::Change { proposer, nonce: 0, change };
-            let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-            node.home.say(journal, proposer, journal.epoch.number, body).map(drop)
+            node.propose_deal(journal, circle, deal)
         })?;
         (0..6).try_for_each(|_| stage.finish_operations(TABLET))?;
     }

@@ -65,6 +65,11 @@ pub(in crate::node) struct Consenting {
     pub told: Option<(Hash, u64)>,
 }
 
+impl Consenting {
+    /// As `signed_up_to`: each wait that has begun by the device's next fetch.
+    pub const ANY_WAIT: Option<u64> = Some(u64::MAX);
+}
+
 /// How things stood at a device's last challenge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(in crate::node) struct Setting {
@@ -242,11 +247,6 @@ impl DeviceRecord {
 
     pub fn withdraw_advance_consent(&mut self) {
         self.0.consenting.in_advance = None;
-    }
-
-    /// Guardians may have approved the end of each wait up to `last` without asking it.
-    pub fn presume_consent(&mut self, last: u64) {
-        self.0.consenting.signed_up_to = Some(last);
     }
 
     pub fn advance_revoking(&mut self, revoking: Revoking) {

@@ -161,7 +161,9 @@ impl GuardianRecord {
                 ))
             })?);
         }
-        requests.push((request.clone(), Answer::Open));
+        let was_declined = self.0.answers.to(request.id(), &[]) == Some(false);
+        requests
+            .push((request.clone(), if was_declined { Answer::Declined } else { Answer::Open }));
         Ok(requests.len() - 1)
     }
 

@@ -80,6 +80,13 @@ impl Owner<'_> {
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
         }
+        // One that is out already may still win, and its removal then follows it.
+        if operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
+            && self.is_undone_later(operation)
+        {
+            let why = "that phone's removal has been asked for since".into();
+            return self.refuse_change(journal, operation, why);
+        }
         if self.joins_deletion(journal, id, may_sign)? {
             return Ok(());
         }

@@ -14,7 +14,7 @@ use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
 use crate::roster::{Circle, Seat};
-use crate::{Event, OperationId, OperationState, Result};
+use crate::{Event, OperationId, OperationState, PeerKey, Result};
 
 pub(in crate::node) const NO_ROOM: &str = "the identity's commits have used their room: a guardian change, even to the \
                        same guardians, allows a few more operations";
@@ -49,6 +49,12 @@ impl Owner<'_> {
         self.home.dates_since(journal)?;
         self.put_urgent_first();
         while let Some(operation) = self.home.keeper.own().open.first().cloned() {
+            // Any other operation ends the epoch by itself.
+            if may_sign.is_some()
+                && matches!(operation.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete)
+            {
+                self.end_cancelled_change(journal)?;
+            }
             match &operation.intent {
                 Intent::Recover { request, .. } => {
                     self.advance_recovery(journal, &operation, request)?
@@ -67,24 +73,33 @@ impl Owner<'_> {
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
     /// and cancels behind them. An operation that seats such a device comes along, or it would undo the removal.
     fn put_urgent_first(&mut self) {
-        let (open, own) = (&self.home.keeper.own().open, self.home.keeper.phone().public());
-        let removes = |operation: &OpenOperation| match operation.intent {
-            Intent::RemoveDevice(phone) if phone.0 != own => Some(phone),
-            _ => None,
-        };
-        let urgent = open.iter().enumerate().filter(|(index, operation)| match &operation.intent {
-            Intent::SeatDevice(seat, _) => {
-                open[*index..].iter().any(|later| removes(later) == Some(seat.phone()))
-            }
-            _ => removes(operation).is_some(),
-        });
-        let urgent: Vec<_> = urgent.map(|(_, operation)| operation.id).collect();
+        let open = &self.home.keeper.own().open;
+        let urgent =
+            open.iter().filter(|it| self.removed_by(it).is_some() || self.is_undone_later(it));
+        let urgent = Vec::from_iter(urgent.map(|it| it.id));
         let can_wait = |it: &OpenOperation| {
             (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
         };
         if !open.is_sorted_by_key(can_wait) {
             self.home.keeper.own_mut().open.sort_by_key(can_wait);
         }
+    }
+
+    /// The other phone that `operation` removes.
+    fn removed_by(&self, operation: &OpenOperation) -> Option<PeerKey> {
+        match operation.intent {
+            Intent::RemoveDevice(phone) if phone.0 != self.home.keeper.phone().public() => {
+                Some(phone)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether `operation` seats another phone, which a later one removes.
+    fn is_undone_later(&self, operation: &OpenOperation) -> bool {
+        let mut later = self.home.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
+        matches!(&operation.intent, Intent::SeatDevice(seat, _)
+            if later.any(|it| self.removed_by(it) == Some(seat.phone())))
     }
 }
 

@@ -12,8 +12,8 @@ use crate::proposal::Proposal;
 use crate::statement::{Body, Kind, Slot};
 use crate::{Hash, JournalId, OperationId, OperationState, Result};
 
-/// A device's statement also has a failed check and a cancel.
-const OBJECTIONS_MAX: usize = REQUESTS_MAX - 2;
+/// A device's statement also has a failed check, an open cancel and a kept one.
+const OBJECTIONS_MAX: usize = REQUESTS_MAX - 3;
 
 impl Owner<'_> {
     /// Queues the owner's cancel. The phone may not have heard yet of what waits, so it is never
@@ -54,17 +54,17 @@ impl Owner<'_> {
     }
 
     /// The owner objects to `proposal`. Any commit lets its proposer ask again under a new code, so
-    /// only a cancel is sure to stop a deletion or a compaction.
+    /// only a cancel is sure to stop a deletion or a compaction. Returns whether it has cancelled.
     pub(in crate::node) fn cancel_if_destructive(
         &mut self,
         journal: &Journal,
         proposal: &Proposal,
-    ) -> Result<()> {
+    ) -> Result<bool> {
         let ends_waits = proposal.change().is_some_and(|it| journal.ended_by(it).next().is_some());
         if (proposal.destroys() || ends_waits) && self.home.device(journal).is_some() {
-            self.queue_cancel(journal)?;
+            return self.queue_cancel(journal).map(|_| true);
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Objects to each deletion and compaction that guardians are being asked about.
@@ -90,11 +90,15 @@ impl Owner<'_> {
         let poll = journal.poll(&mut self.home.rows)?;
         let made = poll.made_by(seat).find(|(nonce, _)| *nonce == open.nonce);
         let question = made.and_then(|(_, proposal)| proposal.question());
-        self.add_objection(journal, question.unwrap_or(Waiting::id_in(epoch + 1)))
+        if !self.add_objection(journal, question.unwrap_or(Waiting::id_in(epoch + 1)))? {
+            self.queue_cancel(journal)?;
+        }
+        Ok(())
     }
 
-    /// Objects to a question, or to a compaction or deletion that waits.
-    pub(in crate::node) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<()> {
+    /// Objects to a question, or to a compaction or deletion that waits. Returns whether there was room,
+    /// since none that stands makes way. A cancel always fits, in the place of an earlier one.
+    pub(in crate::node) fn add_objection(&mut self, journal: &Journal, id: Hash) -> Result<bool> {
         let (asked, waits) =
             (self.home.asked(journal)?, journal.names_of_waits(&mut self.home.rows)?);
         let record = self.home.keeper.record(journal.id)?;
@@ -109,12 +113,17 @@ impl Owner<'_> {
         let others =
             record.device.objections.iter().copied().filter(|old| *old != id && is_open(old));
         let mut objections = Vec::from_iter(others);
-        objections.sort_by_key(|old| (!Opposition::is_cancel(old), !waits.contains(old)));
-        objections.truncate(OBJECTIONS_MAX - 1);
+        if Opposition::is_cancel(&id) {
+            objections.retain(|old| !Opposition::is_cancel(old));
+        } else if objections.iter().filter(|old| !Opposition::is_cancel(old)).count()
+            >= OBJECTIONS_MAX
+        {
+            return Ok(record.device.objections.contains(&id));
+        }
         self.home.keeper.device_mut(journal.id)?.object(id, objections);
         self.home.due.insert(journal.id);
         self.home.emit(crate::Event::Asked(journal.id));
-        Ok(())
+        Ok(true)
     }
 
     /// The name of each device that has objections, with those. One that has been removed is marked,
@@ -127,7 +136,7 @@ impl Owner<'_> {
         for (author, to) in journal.objections(&mut self.home.rows)? {
             if let Some(device) = journal.epoch.device(author) {
                 objectors.push((self.home.card_of(journal, &device.seat)?.name, to));
-            } else if let Some(former) = journal.former_device(&mut self.home.rows, author)? {
+            } else if let Some(former) = journal.former_device(&mut self.home.rows, author, &to)? {
                 let mut phones = journal.epoch.devices.iter().map(|device| device.seat.phone());
                 let is_seated = phones.any(|phone| phone == former.seat.phone());
                 let name = self.home.first_card(journal.id, &former.seat).name;

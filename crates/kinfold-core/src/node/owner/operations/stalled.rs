@@ -87,8 +87,8 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Ends the epoch of a guardian change that was cancelled, since its newcomers may read the
-    /// journal for as long as it is proposed. So it does for a deletion or compaction that was withdrawn,
+    /// Ends the epoch of a guardian change that was cancelled, since it can get its yeses
+    /// for as long as it is proposed. So it does for a deletion or compaction that was withdrawn,
     /// against which this device's objection must otherwise reach every mailbox in every wake.
     pub(super) fn end_cancelled_change(&mut self, journal: &mut Journal) -> Result<()> {
         let Some(proposer) = self.home.device(journal).map(|device| device.seat.key) else {
@@ -96,17 +96,14 @@ impl Owner<'_> {
         };
         let poll = journal.poll(&mut self.home.rows)?;
         let made = || poll.made_by(proposer).filter_map(|(_, made)| made.change());
-        let is_stranger = |phone| journal.epoch.seats().all(|(_, seat)| seat.phone() != phone);
-        let has_stranger = |change: &Change| {
-            matches!(change, Change::Deal { circle, .. }
-                if circle.guardians.iter().any(|seat| is_stranger(seat.phone())))
-        };
         let objections = &self.home.keeper.record(journal.id)?.device.objections;
-        let is_withdrawn = |(_, made): (u64, &Proposal)| {
+        let is_withdrawn = |(nonce, made): (u64, &Proposal)| {
             let name = made.question().unwrap_or(Waiting::id_in(journal.epoch.number + 1));
-            made.destroys() && objections.contains(&name)
+            self.home.keeper.own().open.iter().all(|it| it.nonce != nonce)
+                && (matches!(made.change(), Some(Change::Deal { .. }))
+                    || (made.destroys() && objections.contains(&name)))
         };
-        if (made().any(has_stranger) || poll.made_by(proposer).any(is_withdrawn))
+        if poll.made_by(proposer).any(is_withdrawn)
             && made().count() < DEVICE_PROPOSALS_MAX
             && made().all(|change| *change != Change::Rotate)
             && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)

@@ -5,6 +5,7 @@
 
 use crate::consent::{Consent, Signed};
 use crate::journal::{Check, Journal, Waiting};
+use crate::node::home::heard::Want;
 use crate::node::home::record::{Consenting, Intent};
 use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
@@ -60,21 +61,37 @@ impl Owner<'_> {
         Ok(id)
     }
 
-    /// Whether operation `id` is such a deletion, and another waits already. It then consents to that.
+    /// Whether operation `id` is such a deletion, and another waits already. It then consents to that,
+    /// and is done once a peer has the consent.
     pub(in crate::node::owner) fn joins_deletion(
         &mut self,
-        journal: &Journal,
+        journal: &mut Journal,
         id: OperationId,
         may_sign: Option<MaySign>,
     ) -> Result<bool> {
         let is_final = self.home.consenting(journal.id).final_operation == Some(id);
-        let Some(deletion) = journal.deletion().filter(|_| is_final) else { return Ok(false) };
-        if may_sign.is_some() {
-            self.home.change_consenting(journal.id, |it| it.in_advance = Some(deletion.epoch))?;
+        let Some(&deletion) = journal.deletion().filter(|_| is_final) else { return Ok(false) };
+        if may_sign.is_none() {
+            return Ok(true);
+        }
+        self.home.change_consenting(journal.id, |it| it.in_advance = Some(deletion.epoch))?;
+        if !self.has_consented_to(journal, &deletion)? {
+            self.publish_consent(journal)?;
+            if self.has_consented_to(journal, &deletion)? {
+                self.heard.want(self.home, Want::AskAgain);
+            }
+        } else if self.heard.has_level_peer {
             let prior = journal.winner(&mut self.home.rows, deletion.epoch - 1)?.prior;
             self.home.set_state(id, OperationState::Done(prior));
         }
         Ok(true)
+    }
+
+    fn has_consented_to(&mut self, journal: &Journal, waiting: &Waiting) -> Result<bool> {
+        let own = self.home.device(journal);
+        let index = journal.epoch.devices.iter().position(|it| Some(it) == own.as_ref());
+        let case = journal.consents(&mut self.home.rows)?.case(waiting);
+        Ok(index.is_some_and(|index| case.devices[index].consents))
     }
 
     /// The owner gives up operation `id`. If it came with a consent, only a commit can undo that.
@@ -161,7 +178,11 @@ impl Owner<'_> {
         let open = self.home.keeper.own().open.iter().find(|it| Some(it.id) == wanted);
         let proposed_in = open.and_then(|it| it.proposed).map(|(epoch, _)| epoch);
         let approved = if is_cancelling { self.last_approved_wait(journal)? } else { None };
+        let has_fetched = self.heard.journal == journal.id && self.heard.has_fetched;
         self.home.change_consenting(journal.id, |it| {
+            if has_fetched && it.signed_up_to == Consenting::ANY_WAIT {
+                it.signed_up_to = Some(number);
+            }
             it.signed_up_to = it.signed_up_to.max(approved);
             it.in_advance = proposed_in.map(|epoch| epoch + 1).max(it.in_advance);
             let is_spent = |last: &mut u64| {
