@@ -1,16 +1,16 @@
 //! A phone's folder, and what else outlives the reopening of its node.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::{Config, DiskError, Event, Node, PeerKey, Vault, VaultContents};
+use kinfold_core::{Config, DiskError, Event, Node, PeerKey, Vault};
 use parking_lot::Mutex;
 
 use super::Notice;
+use super::app_vault::AppVault;
 use super::events::Notices;
-use crate::drive::Drive;
 use crate::driver::Start;
 use crate::folder::{At, Folder, check_name, folder_in_home};
 use crate::net::Credentials;
@@ -69,7 +69,7 @@ impl Home {
 
     /// Lets go of the locks that outlast a closed node.
     pub fn unlock(&mut self) {
-        self.vault.iter().for_each(|app| app.vault.lock().unlock());
+        self.vault.iter_mut().for_each(AppVault::unlock);
         self.lock.iter().for_each(Folder::unlock);
     }
 
@@ -113,53 +113,5 @@ impl Home {
         if let Err(error) = list.save(&self.folder.join(LIST_FILE)) {
             tracing::warn!(%error, "the relay list was not kept");
         }
-    }
-}
-
-/// The app's vault, lent to each node in turn.
-#[derive(Clone)]
-pub struct AppVault {
-    vault: Arc<Mutex<Box<dyn Vault>>>,
-    home: PathBuf,
-    drive: Arc<Drive>,
-}
-
-impl AppVault {
-    pub fn new(vault: Box<dyn Vault>, home: &Path) -> Self {
-        let drive = Arc::new(Drive::new(home.into()));
-        Self { vault: Arc::new(Mutex::new(vault)), home: home.into(), drive }
-    }
-
-    /// On Android, neither an app's file nor its preferences flush the drive.
-    fn flush(&self) -> Result<(), DiskError> {
-        if self.is_file() { Ok(()) } else { self.drive.flush().at(&self.home) }
-    }
-}
-
-impl Vault for AppVault {
-    fn load(&mut self) -> Result<VaultContents, DiskError> {
-        self.vault.lock().load()
-    }
-
-    fn store(&mut self, blob: &[u8]) -> Result<(), DiskError> {
-        self.vault.lock().store(blob)?;
-        self.flush()
-    }
-
-    fn room_bytes(&self) -> usize {
-        self.vault.lock().room_bytes()
-    }
-
-    fn append(&mut self, entry: &[u8]) -> Result<(), DiskError> {
-        self.vault.lock().append(entry)?;
-        self.flush()
-    }
-
-    fn tells_copies(&mut self) -> Result<bool, DiskError> {
-        self.vault.lock().tells_copies()
-    }
-
-    fn is_file(&self) -> bool {
-        self.vault.lock().is_file()
     }
 }

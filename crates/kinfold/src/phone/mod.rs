@@ -1,5 +1,6 @@
 //! A phone: a device of its owner's identity, and a guardian or friend of others.
 
+mod app_vault;
 mod data;
 mod events;
 mod home;
@@ -17,8 +18,8 @@ use std::time::{Duration, Instant};
 use kinfold_core::{Contact, Counters, Node, PeerKey};
 use parking_lot::Mutex;
 
+use self::app_vault::AppVault;
 pub use self::events::{Events, Notice};
-use self::home::AppVault;
 pub(crate) use self::home::Home;
 pub use self::options::PhoneOptions;
 pub use self::put::Put;

@@ -54,11 +54,12 @@ impl SealedVault {
     }
 
     /// What the earlier vault holds, unless it has been emptied.
-    fn load_earlier(&mut self) -> Result<VaultContents, DiskError> {
+    fn load_earlier(&mut self, held: Held) -> Result<VaultContents, DiskError> {
         match self.earlier.as_mut().map(|earlier| earlier.load()).transpose()? {
             Some(contents) if blob_of(&contents).is_some_and(|it| !it.is_empty()) => Ok(contents),
             _ => {
-                self.earlier = None;
+                // Amid a handover, it may show a write that has failed. So it is emptied again.
+                self.earlier.take_if(|_| held != Held::HandingOver);
                 Ok(VaultContents::Empty)
             }
         }
@@ -105,7 +106,8 @@ impl SealedVault {
 
 impl Vault for SealedVault {
     fn load(&mut self) -> Result<VaultContents, DiskError> {
-        let ((stored, held), earlier) = (self.load_file()?, self.load_earlier()?);
+        let (stored, held) = self.load_file()?;
+        let earlier = self.load_earlier(held)?;
         let is_in_use = held == Held::Sealed
             || (held == Held::Plain && matches!(stored, VaultContents::Current(_)));
         let contents = match (&earlier, held) {

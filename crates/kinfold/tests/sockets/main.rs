@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod app_vault;
 mod bucket;
 mod cluster;
 mod monitoring;
