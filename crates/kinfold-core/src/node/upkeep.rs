@@ -34,6 +34,8 @@ pub(super) struct Upkeep {
     pub unfinished: BTreeSet<JournalId>,
     /// The journals that have not held all that is offered since the disk was found full.
     pub may_not_fit: BTreeSet<JournalId>,
+    /// What the disk has free, if that is known.
+    pub free_bytes: Option<u64>,
 }
 
 impl Node {
@@ -53,6 +55,12 @@ impl Node {
     /// could not write down. A guardian then tells each owner whose saves it lacks.
     pub fn note_full_disk(&mut self) {
         self.home.upkeep.may_not_fit.extend(self.home.journals());
+    }
+
+    /// Says what the disk has free. Call it before each frame. The phone then turns large values away
+    /// before they fill the disk, which would fail all its calls.
+    pub fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
+        self.home.upkeep.free_bytes = free_bytes;
     }
 
     pub(super) fn set_upkeep(&mut self, online: bool) {

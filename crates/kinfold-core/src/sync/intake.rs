@@ -37,6 +37,8 @@ pub(crate) struct PhoneTerms<'a> {
     pub is_from_relay: bool,
     /// Whether it is catching up, and has to take back all that it held (R14).
     pub is_behind: bool,
+    /// Whether its disk has room for large values.
+    pub takes_chunks: bool,
     /// Whether a statement is one of its own that it has forgotten. That must be checked even with
     /// no room for it, since it proves a stale vault (R15).
     pub forgot: &'a dyn Fn(&Statement) -> bool,
@@ -173,7 +175,11 @@ impl Intake<'_> {
     }
 
     fn take_run(&mut self, run: Run) -> Result<Verdict> {
-        let terms = self.quota.fact_terms(self.journal, self.rows);
+        let quota = match self.phone {
+            Some(phone) if !phone.takes_chunks && run.log.lane == Lane::Bulk => self.quota.spent(),
+            _ => self.quota,
+        };
+        let terms = quota.fact_terms(self.journal, self.rows);
         let terms = Admission {
             from_source: self.is_from_source(),
             owed: self.phone.is_some_and(|it| it.is_behind) || self.is_vouched_for(&run),

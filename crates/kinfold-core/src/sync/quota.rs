@@ -51,6 +51,11 @@ impl<'a> Quota<'a> {
         Self { limits, held_bytes, is_relay: true, spared_bytes: 0 }
     }
 
+    /// The quota of a node with no room at all.
+    pub fn spent(self) -> Self {
+        Self { held_bytes: u64::MAX, ..self }
+    }
+
     /// The quota for a small proposal, such as a removal. The epoch's proposals go with its commit, so
     /// they do not count, or a thief's large ones would keep it from being approved.
     pub fn beside(self, poll: &Poll) -> Self {

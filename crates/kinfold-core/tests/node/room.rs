@@ -156,3 +156,28 @@ fn every_rotation_near_the_end_of_the_chains_room_is_done_or_refused() {
         }
     }
 }
+
+#[test]
+fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
+    let (mut world, guardian) = (World::new(1), GUARDIANS[0]);
+    let set_free = |world: &mut World, bytes| {
+        let set = |node: &mut Node| {
+            node.set_free_bytes(Some(bytes));
+            Ok(())
+        };
+        world.call(guardian, set).unwrap();
+    };
+    set_free(&mut world, 3 << 20);
+    world.only(&[OWNER, guardian, GUARDIANS[1], GUARDIANS[2]]);
+    let film = world.put(OWNER, "film", &bytes(1, 3 << 20));
+    world.run_for(60_000);
+    let note = world.put(OWNER, "note", b"short");
+    world.run_for(60_000);
+    assert!(world.counters(guardian).held_bytes < 100_000, "it took the film");
+    assert!(world.acked(OWNER, note) && !world.acked(OWNER, film));
+
+    world.only(&[]);
+    set_free(&mut world, 30 << 20);
+    world.wake(&[guardian, OWNER]);
+    assert!(world.acked(OWNER, film));
+}

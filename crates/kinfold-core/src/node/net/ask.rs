@@ -2,6 +2,7 @@
 
 use super::Net;
 use super::channel::{Channel, Effort, Question, State};
+use super::chunks::may_use_reserve;
 use super::link::Notice;
 use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
@@ -341,11 +342,8 @@ impl Net {
     /// for, what closings name or a base, that includes the reserve (R16).
     pub(super) fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
-        let may_use_reserve = journal.root.waiting > 0
-            || journal.based() < journal.epoch.removal
-            || home.keeper.record(journal.id).is_ok_and(|record| record.is_behind());
         let terms = quota.fact_terms(journal, &home.rows);
-        let room_bytes = match may_use_reserve {
+        let room_bytes = match may_use_reserve(home, journal) {
             true => terms.disk_bytes,
             false => quota.total_room_bytes(&home.rows),
         };

@@ -1,4 +1,5 @@
-//! Which chunks a phone asks for on a metered link. [`crate::sync`] has the sender's side.
+//! Which chunks a phone asks for on a metered link, and takes on a nearly full disk. [`crate::sync`]
+//! has the sender's side.
 
 use super::Net;
 use crate::journal::Journal;
@@ -6,6 +7,9 @@ use crate::limits::HEADS_MAX;
 use crate::node::Home;
 use crate::wire::Chunks;
 use crate::{Cause, Lane, Phase, Result, Role};
+
+/// Chunks leave this much of the disk free, or half of it if their journal may use the reserve.
+const FREE_BYTES_MIN: u64 = 4 << 20;
 
 impl Net {
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
@@ -96,4 +100,17 @@ impl Net {
             || record.lacks_only_own_saves()
             || (!record.is_behind() && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
+}
+
+/// Whether the phone lacks what it has vouched for, what closings name, or a base (R16).
+pub(super) fn may_use_reserve(home: &Home, journal: &Journal) -> bool {
+    journal.root.waiting > 0
+        || journal.based() < journal.epoch.removal
+        || home.keeper.record(journal.id).is_ok_and(|record| record.is_behind())
+}
+
+/// Whether a chunk would leave the disk room for the phone's own saves, and for everybody's small facts.
+pub(super) fn has_room_for_chunks(home: &Home, journal: &Journal) -> bool {
+    let share = if may_use_reserve(home, journal) { 2 } else { 1 };
+    home.upkeep.free_bytes.is_none_or(|free_bytes| free_bytes >= FREE_BYTES_MIN / share)
 }

@@ -2,6 +2,7 @@
 
 use super::Net;
 use super::channel::Channel;
+use super::chunks::has_room_for_chunks;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
@@ -82,6 +83,7 @@ impl Net {
         let is_from_relay = self.is_own_relay(home, peer)
             || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
+        let takes_chunks = has_room_for_chunks(home, journal);
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let intake = Intake {
@@ -96,6 +98,7 @@ impl Net {
                 identity: record.identity,
                 access_max,
                 is_from_relay,
+                takes_chunks,
                 is_behind: record.is_behind(),
                 forgot: &|statement: &Statement| record.forgot(statement),
             }),
