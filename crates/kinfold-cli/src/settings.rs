@@ -68,7 +68,7 @@ impl Settings {
         let mut file = tempfile::NamedTempFile::new_in(home).at(home)?;
         file.write_all(text.as_bytes()).and_then(|()| file.as_file().sync_all()).at(&path)?;
         file.persist_noclobber(&path).map_err(|failed| failed.error).at(&path)?;
-        Ok(())
+        std::fs::File::open(home).and_then(|folder| folder.sync_all()).at(home)
     }
 
     /// Takes back [`Self::create`], so that `init` can be tried again.

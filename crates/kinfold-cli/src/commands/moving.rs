@@ -128,7 +128,7 @@ fn move_out(globals: &Globals, request: MoveRequest, code: &str, path: &Path) ->
     if !input::same_code(code, &request.code()) {
         return Err(Kind::Refused.because("that is not this request's code"));
     }
-    if path.exists() {
+    if path.try_exists().at(path)? {
         return Err(Kind::Invalid.because("it exists; name a new file for the parcel")).at(path);
     }
     let mut phone = globals.phone()?;

@@ -124,7 +124,7 @@ impl List {
                 let operator = PeerKey(secret.public());
                 let version = match version {
                     Some(version) => version,
-                    None if !path.exists() => 1,
+                    None if !path.try_exists().at(&path)? => 1,
                     None => RelayList::load(&path, operator)?.version.saturating_add(1),
                 };
                 let list = RelayList::sign(version, relays, &secret)?;

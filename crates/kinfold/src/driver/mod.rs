@@ -220,10 +220,9 @@ impl Driver {
         self.waiters.recheck();
         if let Arrival::List(list) = &delivery.arrival {
             self.adopt(list);
-        } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node
-            && let Err(error) = network.receive(node, delivery)
-        {
-            self.check(&error);
+        } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node {
+            node.set_free_bytes(self.home.free_bytes());
+            network.receive(node, delivery).unwrap_or_else(|error| self.check(&error));
         }
     }
 
@@ -349,7 +348,7 @@ impl Driver {
 
 /// Opens a node, and repairs its store if that turns out to be damaged.
 fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Result<Live> {
-    if let Some(list) = home.kept_list() {
+    if let Some(list) = home.kept_list()? {
         settings.directory.adopt(&list);
     }
     let (relays, is_list_signed) =

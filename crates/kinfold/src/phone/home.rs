@@ -12,14 +12,14 @@ use super::Notice;
 use super::app_vault::AppVault;
 use super::events::Notices;
 use crate::driver::Start;
-use crate::folder::{At, Folder, check_name, folder_in_home};
+use crate::folder::{Folder, check_name, folder_in_home};
 use crate::net::Credentials;
-use crate::store::{Fenced, FileStore};
+use crate::store::{Fenced, FileStore, Sectors};
 use crate::vault::FileVault;
 use crate::{Hook, RelayList, Result};
 
 /// The newest signed relay list, in the home folder.
-const LIST_FILE: &str = "relays.toml";
+pub const LIST_FILE: &str = "relays.toml";
 /// An empty file, which a full disk still has room for. It is there from a write that found no room
 /// until the phone is next online.
 const FULL_FILE: &str = "was-full";
@@ -42,13 +42,17 @@ pub struct Home {
 }
 
 impl Home {
+    fn locked(&mut self) -> Result<&Folder, DiskError> {
+        // If the home has gone, a new phone must not take this one's place unasked.
+        self.lock.iter().try_for_each(|locked| check_name(&self.folder, locked.lock_file()))?;
+        let open = || Folder::open_bare(&self.folder, self.lock_wait);
+        let locked = self.lock.take().map_or_else(open, Ok)?;
+        Ok(self.lock.insert(locked))
+    }
+
     /// Opens the disks and the node on them.
     pub fn open(&mut self, start: Start) -> Result<(Node, Credentials)> {
-        match &self.lock {
-            // If the home has gone, a new phone must not take this one's place unasked.
-            Some(locked) => check_name(&self.folder, locked.lock_file())?,
-            None => self.lock = Some(Folder::open_bare(&self.folder, self.lock_wait)?),
-        }
+        self.locked()?;
         let open_vault = || -> Result<_, DiskError> {
             Ok(Fenced::new(match &self.vault {
                 Some(vault) => Box::new(vault.clone()),
@@ -103,8 +107,16 @@ impl Home {
     }
 
     /// A missing or damaged list is no error: relays hand it over again.
-    pub fn kept_list(&self) -> Option<RelayList> {
-        RelayList::load(&self.folder.join(LIST_FILE), self.operator?).ok()
+    pub fn kept_list(&mut self) -> Result<Option<RelayList>, DiskError> {
+        let Some(operator) = self.operator else { return Ok(None) };
+        let text = Sectors::open(self.locked()?)?.read_file(&self.folder.join(LIST_FILE))?;
+        Ok(toml::from_slice(&text).ok().filter(|list: &RelayList| list.is_signed_by(operator)))
+    }
+
+    /// What the disk of the data folder has free, if it says so.
+    pub fn free_bytes(&self) -> Option<u64> {
+        let disk = rustix::fs::statvfs(self.folder.join("data")).ok()?;
+        (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
     }
 
     /// A newer relay list was adopted.

@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 
 use self::app_vault::AppVault;
 pub use self::events::{Events, Notice};
-pub(crate) use self::home::Home;
+pub(crate) use self::home::{Home, LIST_FILE};
 pub use self::options::PhoneOptions;
 pub use self::put::Put;
 use self::put::PutRoom;

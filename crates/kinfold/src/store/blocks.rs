@@ -9,7 +9,7 @@ use kinfold_core::DiskError;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::sectors::Sectors;
+use super::sectors::{Sectors, unreadable};
 use super::space::Extent;
 use crate::drive::Drive;
 use crate::folder::{At, Folder, Inode, lay_out, open_private, without_access_times};
@@ -142,6 +142,17 @@ impl Blocks {
 
     pub fn truncate(&self, end: u32) -> Result<(), DiskError> {
         self.file.set_len(offset(end)).at(&self.path)
+    }
+
+    /// See [`Sectors::given_up`].
+    pub fn given_up(&self) -> u64 {
+        self.sectors.given_up()
+    }
+
+    /// Call it before going on without both copies of something. It fails if a read was given up since
+    /// that count was `before`.
+    pub fn check_all_read(&self, before: u64) -> Result<(), DiskError> {
+        if self.given_up() == before { Ok(()) } else { Err(unreadable(&self.path)) }
     }
 
     pub fn damaged(&self, fault: &str) -> DiskError {

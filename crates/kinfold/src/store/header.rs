@@ -59,7 +59,7 @@ pub(super) struct Found {
 
 impl Header {
     pub fn read(blocks: &Blocks) -> Result<Found, DiskError> {
-        let mut sound = Vec::new();
+        let (mut sound, given_up) = (Vec::new(), blocks.given_up());
         for block in [1, 0] {
             let mut bytes = [0; BLOCK_BYTES];
             if readable(blocks.read_block(block, &mut bytes))?.is_some() {
@@ -71,7 +71,10 @@ impl Header {
         // Beside a whole tree, it may be what another one has left.
         let stand_in = copy.clone().filter(|_| sound.len() < 2).map(|header| (header, 0));
         let newest = stand_in.into_iter().chain(sound).max_by_key(|(header, _)| header.serial);
-        let (header, block) = newest.ok_or_else(|| blocks.damaged("has no sound header"))?;
+        let Some((header, block)) = newest else {
+            blocks.check_all_read(given_up)?;
+            return Err(blocks.damaged("has no sound header"));
+        };
         Ok(Found { is_copied: copy.is_some_and(|copy| copy.is(&header)), header, block, are_same })
     }
 

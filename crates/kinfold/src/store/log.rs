@@ -23,7 +23,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::changes::Recent;
 use super::log_file::LogFile;
 use super::page::malformed;
-use super::sectors::Sectors;
+use super::sectors::{Sectors, unreadable};
 use crate::folder::Folder;
 
 pub(super) const FILES: [&str; 2] = ["store-log", "store-log-copy"];
@@ -70,10 +70,17 @@ impl Log {
                 (seed, end) = (checksum, next);
                 continue;
             }
+            let given_up = sectors.given_up();
             let spare_bytes = record_end(&copy.read(sectors, end, PREFIX_BYTES)?, 0);
             let fits = end.saturating_add(spare_bytes) as u64 <= copy.length;
             let spare = copy.read(sectors, end, if fits { spare_bytes } else { 0 })?;
             if checksum(&spare, seed).is_none() {
+                if let with_copy = sectors.given_up()
+                    && with_copy > given_up
+                    && file.read(sectors, end, next - end).map(|_| sectors.given_up())? > with_copy
+                {
+                    return Err(unreadable(&folder.path().join(FILES[0])));
+                }
                 break records[end..].iter().take(PREFIX_BYTES).all(|byte| *byte == 0);
             }
             records.splice(end..records.len().min(end + spare.len()), spare);

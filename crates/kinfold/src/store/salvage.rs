@@ -64,6 +64,7 @@ impl Tree {
         let mut space = Space::of(list.into_iter().flat_map(|list| list.extents));
         let border = self.header.border.iter().flat_map(|copy| copy.extents.clone());
         border.for_each(|extent| space.take(extent, Side::Second));
+        let given_up = self.blocks.given_up();
         let mut survey = Survey {
             tree: self,
             suspects,
@@ -74,6 +75,11 @@ impl Tree {
         };
         root.map_or(Ok(()), |root| survey.visit(&root))?;
         let Survey { mut space, lost, .. } = survey;
+        if lost.iter().any(|(keys, _)| Side::of(keys.start()) == Side::Second)
+            && lost.iter().any(|(keys, _)| Side::of(keys.end()) == Side::First)
+        {
+            self.blocks.check_all_read(given_up)?;
+        }
         space.save();
         self.space = Some(space);
         let (ranges, lost): (Vec<KeyRange>, Vec<_>) = lost.into_iter().unzip();

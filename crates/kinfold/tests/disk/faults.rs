@@ -4,7 +4,6 @@ use std::cell::Cell;
 use std::fs::File;
 use std::path::Path;
 use std::rc::Rc;
-use std::time::{Duration, SystemTime};
 
 use kinfold::crypto::Rng;
 use kinfold::store::{FileDepot, FileStore};
@@ -306,10 +305,7 @@ fn a_sector_is_given_up_only_after_several_openings_and_minutes() {
         disk.spoil_sector(&dir.join(name), offset);
         let read = || read_all(&mut FileStore::open(dir, 0)?);
         let fails = || assert!(matches!(read(), Err(DiskError::Failed(_))), "{name} at {offset}");
-        let set_age = |minutes: u64| {
-            let since = SystemTime::now() - Duration::from_secs(60 * minutes);
-            File::open(dir.join("unreadable")).unwrap().set_modified(since).unwrap();
-        };
+        let set_age = |minutes| crate::unreadable::set_age(dir, minutes);
         fails();
         set_age(3);
         (0..2).for_each(|_| fails());

@@ -5,18 +5,23 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use itertools::iproduct;
+use kinfold::store::{FileDepot, FileStore};
 use kinfold::vault::FileVault;
-use kinfold::{DiskError, Vault};
+use kinfold::{DiskError, Store, Vault};
+use kinfold_core::{Bin, Depot, JournalId};
+use rustix::io::Errno;
 use tempfile::tempdir;
 
-use crate::faulty::Disk;
+use crate::faulty::{Call, Disk};
 use crate::vault::{Found, found};
-use crate::{flip_bit, length, truncate};
+use crate::{Rows, flip_bit, length, open, pattern, read_all, truncate};
 
-/// Makes the read error that `dir` has noted an hour old.
-fn let_an_hour_pass(dir: &Path) {
-    if let Ok(note) = File::open(dir.join("unreadable")) {
-        note.set_modified(SystemTime::now() - Duration::from_secs(3600)).unwrap();
+/// Makes the read error that `dir` has noted so many minutes old. The note ends with its uptime.
+pub fn set_age(dir: &Path, minutes: i64) {
+    if let Ok(mut note) = fs::read(dir.join("unreadable")) {
+        let up_s = rustix::time::clock_gettime(rustix::time::ClockId::Boottime).tv_sec;
+        *note.last_chunk_mut().unwrap() = ((up_s - 60 * minutes) * 1000).to_le_bytes();
+        fs::write(dir.join("unreadable"), note).unwrap();
     }
 }
 
@@ -49,7 +54,7 @@ fn a_log_that_is_ahead_of_its_name_does_not_end_where_it_cannot_be_read() {
         }
         for _ in 0..6 {
             assert!(matches!(vault.load(), Err(DiskError::Failed(_))), "{cell}, {flipped:?}");
-            let_an_hour_pass(dir.path());
+            set_age(dir.path(), 60);
         }
         disk.recover();
         assert_eq!(found(&mut vault), Found::Current(b"012".into()));
@@ -63,9 +68,110 @@ fn a_cut_that_leaves_both_cells_of_a_new_entry_unreadable_costs_only_time() {
     places(&file, 2).into_iter().for_each(|at| disk.spoil_sector(&file, at));
     for _ in 0..3 {
         assert!(matches!(vault.load(), Err(DiskError::Failed(_))));
-        let_an_hour_pass(dir.path());
+        set_age(dir.path(), 60);
     }
     assert_eq!(found(&mut vault), Found::Current(b"012".into()));
     vault.append(b"3").unwrap();
     assert_eq!(found(&mut vault), Found::Current(b"0123".into()));
+}
+
+/// Large rows on both sides of the border, and a small one in the log.
+fn fill(dir: &Path) -> Rows {
+    let (mut store, mut rows) = (open(dir), Rows::new());
+    for (key, bytes) in [(0, 70_000), (1, 70_000), (2, 100)] {
+        store.put(&[key], &pattern(key.into(), bytes)).and_then(|()| store.commit()).unwrap();
+        rows.insert(vec![key], pattern(key.into(), bytes));
+    }
+    rows
+}
+
+/// Where the large row `key` starts in the tree's file.
+fn place_of(dir: &Path, key: u64) -> u64 {
+    let (tree, start) = (fs::read(dir.join("store-tree")).unwrap(), pattern(key, 16));
+    tree.windows(16).rposition(|it| it == start).unwrap() as u64
+}
+
+/// Opens the store again and again, and repairs it when it asks for that, as a phone does.
+fn keep_trying(dir: &Path, between: impl Fn()) {
+    for _ in 0..12 {
+        if let Ok(mut store) = FileStore::open(dir, 0)
+            && let Err(DiskError::Damaged(_)) = read_all(&mut store)
+        {
+            drop(store.salvage().and_then(|_| store.commit()));
+        }
+        between();
+    }
+}
+
+#[test]
+fn setting_the_clock_makes_no_bad_sector() {
+    let hour = Duration::from_secs(3600);
+    for time in [SystemTime::now() - hour, SystemTime::now() + hour] {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let (rows, dir) = (fill(dir.path()), dir.path());
+        disk.spoil_sector(&dir.join("store-tree"), place_of(dir, 1));
+        keep_trying(dir, || {
+            drop(File::open(dir.join("unreadable")).map(|it| it.set_modified(time)))
+        });
+        disk.recover();
+        assert!(read_all(&mut open(dir)) == Ok(rows));
+    }
+}
+
+#[test]
+fn an_error_of_any_length_in_both_copies_of_something_costs_nothing() {
+    for what in ["headers", "logs", "sides", "the tree", "everything"] {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let (rows, dir) = (fill(dir.path()), dir.path());
+        let places = match what {
+            "headers" => vec![("store-tree", 0), ("store-tree", 4096), ("store-header", 0)],
+            "logs" => vec![("store-log", 0), ("store-log-copy", 0)],
+            "sides" => [0, 1].map(|key| ("store-tree", place_of(dir, key))).into(),
+            _ => Vec::new(),
+        };
+        disk.set_fault(Some(Box::new(move |call, path| {
+            let is_hit = (what == "the tree" && path.ends_with("store-tree"))
+                || (what == "everything" && !path.ends_with("unreadable"));
+            (call == Call::Read && is_hit).then_some(Errno::IO)
+        })));
+        places.into_iter().for_each(|(name, at)| disk.spoil_sector(&dir.join(name), at));
+        keep_trying(dir, || set_age(dir, 60));
+        drop(disk);
+        keep_trying(dir, || {});
+        assert!(read_all(&mut open(dir)) == Ok(rows), "{what}");
+    }
+}
+
+#[test]
+fn a_depot_never_gives_up_a_file_of_which_it_can_read_nothing() {
+    let bin = Bin::Mailbox(JournalId([1; 32]));
+    for name in ["/index", "/log-"] {
+        let (disk, dir) = (Disk::new(), tempdir().unwrap());
+        let depot = FileDepot::open(dir.path()).unwrap();
+        let mut store = depot.open(bin).unwrap();
+        store.put(b"key", b"value").and_then(|()| store.commit()).unwrap();
+        depot.sync().unwrap();
+        drop((store, depot));
+        disk.set_fault(Some(Box::new(move |call, path| {
+            (call == Call::Read && path.to_string_lossy().contains(name)).then_some(Errno::IO)
+        })));
+        let read = || FileDepot::open(dir.path())?.open(bin)?.get(b"key");
+        for _ in 0..6 {
+            assert!(matches!(read(), Err(DiskError::Failed(_))), "{name}");
+            set_age(dir.path(), 60);
+        }
+        drop(disk);
+        assert_eq!(read(), Ok(Some(b"value".into())));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the row is gone")]
+fn known_issue_a_sector_that_comes_back_after_it_was_given_up_costs_nothing() {
+    let (disk, dir) = (Disk::new(), tempdir().unwrap());
+    let (rows, dir) = (fill(dir.path()), dir.path());
+    disk.spoil_sector(&dir.join("store-tree"), place_of(dir, 1));
+    keep_trying(dir, || set_age(dir, 60));
+    disk.recover();
+    assert!(read_all(&mut open(dir)) == Ok(rows), "the row is gone");
 }

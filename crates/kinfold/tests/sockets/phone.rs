@@ -375,3 +375,17 @@ async fn an_opening_waits_for_one_that_was_cancelled() {
     drop(until);
     assert!(again.await.is_ok(), "the cancelled opening still has the home");
 }
+
+#[tokio::test]
+async fn an_unreadable_list_of_relays_is_not_taken_for_none() {
+    let home = tempfile::tempdir().unwrap();
+    let open = || {
+        let operator = Some(kinfold::PeerKey([1; 32]));
+        Phone::open(PhoneOptions { operator, ..PhoneOptions::new(home.path()) })
+    };
+    let list = home.path().join("relays.toml");
+    std::os::unix::fs::symlink(&list, &list).unwrap();
+    assert!(matches!(open().await, Err(Error::Disk(_))));
+    std::fs::remove_file(&list).and_then(|()| std::fs::write(&list, b"\xffrot")).unwrap();
+    assert!(open().await.is_ok());
+}

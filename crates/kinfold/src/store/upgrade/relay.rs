@@ -47,7 +47,7 @@ pub(in crate::store) fn open_taking_over(
 pub(in crate::store) fn copy_old_store(data: &Path, to: &Path) -> Result<()> {
     for entry in fs::read_dir(data).at(data)? {
         let entry = entry.at(data)?;
-        if entry.path().is_file() {
+        if fs::metadata(entry.path()).at(&entry.path())?.is_file() {
             let copy = to.join(entry.file_name());
             fs::copy(entry.path(), &copy).at(&copy)?;
         }
