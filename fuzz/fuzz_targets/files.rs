@@ -6,7 +6,7 @@ use std::path::Path;
 
 use kinfold::store::FileStore;
 use kinfold::vault::FileVault;
-use kinfold_core::{DiskError, EntryKind, Row, Store, Vault, VaultContents};
+use kinfold_core::{DiskError, Row, Store, Vault, VaultContents};
 use kinfold_fuzz::Target;
 use kinfold_fuzz::folders::{damage, edits};
 
@@ -50,7 +50,7 @@ fn write(data: &Path, vault: &Path) -> Result<(), DiskError> {
     }
     let mut vault = FileVault::open(vault)?;
     BLOBS[..2].iter().try_for_each(|blob| vault.store(blob))?;
-    vault.append(&BLOBS[2][BLOBS[1].len()..], EntryKind::Binding)
+    vault.append(&BLOBS[2][BLOBS[1].len()..])
 }
 
 /// A store gives the rows of one of its commits, or reports damage and salvages only true rows.

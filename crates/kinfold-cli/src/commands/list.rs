@@ -9,7 +9,8 @@ use tempfile::SpooledTempFile;
 use super::data::{Reading, VERSION_DIGITS, hint_if_outdated, saved_when, version_json};
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
-use crate::control::{Client, Page};
+use crate::control::Client;
+use crate::control::pending::Page;
 use crate::failure::Result;
 use crate::output::{json_line, table, word};
 

@@ -8,13 +8,12 @@ mod calls;
 mod client;
 mod door;
 mod host;
-mod pending;
+pub mod pending;
 
 pub use calls::{Part, Scrubbed};
 pub use client::Client;
 pub use door::run_folder;
 pub use host::Host;
-pub use pending::Page;
 
 /// How much of a large value goes in one call. It fits in a socket's buffer, so a command that is
 /// suspended amid a value leaves none of it in the host's memory.
