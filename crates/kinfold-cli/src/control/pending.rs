@@ -13,7 +13,7 @@ pub struct Page {
 }
 
 /// Looks at the next `count` keys that start with `from`. A pending delete is a key with no versions.
-pub(super) fn page(
+pub fn page(
     node: &mut Node,
     from: &Key,
     after: Option<&str>,
