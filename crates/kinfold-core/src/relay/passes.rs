@@ -15,8 +15,8 @@ use crate::{Contact, JournalId, Pass, PeerKey, Result, Time, mailboxes};
 
 /// What a relay needs in order to require passes.
 pub struct PassTerms {
-    /// The key that signs passes.
-    pub operator: PeerKey,
+    /// The operator's keys that sign passes.
+    pub issuers: Vec<PeerKey>,
     /// The relay's own key, with which it signs for a journal that came without the operator's pass.
     pub secret: SigningSecret,
     /// The journals that need no pass here, because the relay held them before it required any.
@@ -101,8 +101,9 @@ impl Passes {
     }
 
     pub fn accepts(&self, pass: &Pass, id: JournalId) -> bool {
-        let counts = |PassTerms { operator, secret, .. }: &PassTerms| {
-            [*operator, PeerKey(secret.public())].contains(&pass.issuer)
+        let counts = |PassTerms { issuers, secret, .. }: &PassTerms| {
+            issuers.contains(&pass.issuer)
+                || pass.issuer == PeerKey(secret.public())
                 || read(&self.relays).contains(&pass.issuer)
         };
         pass.journal == id && self.terms.get().is_some_and(counts) && pass.is_genuine()
@@ -111,7 +112,7 @@ impl Passes {
     /// Keeps the pass with which a mailbox was founded, if it is the operator's. That one outlasts
     /// every change to the list of relays.
     pub fn keep(&self, rows: &mut Rows, pass: &Pass) -> Result<()> {
-        match self.terms.get().is_some_and(|terms| terms.operator == pass.issuer) {
+        match self.terms.get().is_some_and(|terms| terms.issuers.contains(&pass.issuer)) {
             true => rows.put(&row(), pass),
             false => Ok(()),
         }
@@ -120,7 +121,7 @@ impl Passes {
     /// The pass for the members of a mailbox. An open relay has none, or strangers could get one.
     pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Option<Pass>> {
         let Some(terms) = self.terms.get() else { return Ok(None) };
-        let kept = rows.get::<Pass>(&row())?.filter(|pass| pass.issuer == terms.operator);
+        let kept = rows.get::<Pass>(&row())?.filter(|pass| terms.issuers.contains(&pass.issuer));
         Ok(Some(kept.unwrap_or_else(|| Pass::issue(id, &terms.secret))))
     }
 }

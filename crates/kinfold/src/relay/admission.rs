@@ -117,13 +117,14 @@ impl Admitting {
         cells.iter().for_each(Postgres::take_duties);
         (self.cells, self.followed) = (cells, Default::default());
         mailboxes.answer_for(service.old_keys.iter().map(|it| it.key).collect());
-        if let Some(operator) = options.pass_issuer()? {
+        if let Some(issuer) = options.pass_issuer()? {
             if has_files && self.admitted.is_none() {
                 self.admitted = Some(admit(options, mailboxes)?);
             }
             let (admitted, secret) =
                 (self.admitted.clone().unwrap_or_default(), service.secret.clone());
-            mailboxes.require_passes(PassTerms { operator, secret, admitted });
+            let issuers = [issuer].into_iter().chain(options.operator).collect();
+            mailboxes.require_passes(PassTerms { issuers, secret, admitted });
         }
         if has_files && self.seen.is_none() {
             self.read_bans(options)?;
@@ -138,7 +139,7 @@ impl Admitting {
         let listed = service.settings.directory.relays();
         let relays = listed.iter().chain(&service.options.relays).map(|relay| relay.key);
         let old = service.old_keys.iter().map(|it| it.key);
-        mailboxes.trust_relays(relays.chain(old).chain(service.options.operator));
+        mailboxes.trust_relays(relays.chain(old));
         let has_left = |relay: &&Contact| listed.iter().all(|it| it.key != relay.key);
         mailboxes
             .name_former_relays(service.options.relays.iter().filter(has_left).cloned().collect());

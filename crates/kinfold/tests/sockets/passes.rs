@@ -218,7 +218,7 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
         require_passes(options);
         options.pass_key = Some(PeerKey(issuer.public()));
     };
-    let cluster = Cluster::start_with(1, with_key).await;
+    let mut cluster = Cluster::start_with(1, with_key).await;
     let guardians = cluster.guardians().await;
     for (name, signer) in [("ann", &issuer), ("bo", &operator())] {
         let owner = cluster.phone(name).await;
@@ -227,6 +227,26 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
         owner.set_pass(&Pass::issue(journal, signer)).await.unwrap();
         assert_eq!(causes(&owner).await, []);
     }
+
+    // A guardian gets both passes, and so fills a relay that has never heard of the first.
+    assert_eq!(causes(&guardians[0]).await, []);
+    guardians[0].close().await.unwrap();
+    let mut options = cluster.relay_options(1);
+    with_key(&mut options);
+    let new = Relay::start(options).await.unwrap();
+    let mut options = cluster.relay_options(0);
+    with_key(&mut options);
+    let list = options.relay_list.insert(cluster.home("relays.toml"));
+    kinfold::RelayList::sign(1, vec![new.contact()], &operator()).unwrap().save(list).unwrap();
+    cluster.relays[0].close().await.unwrap();
+    cluster.relays[0] = Relay::start(options).await.unwrap();
+    let mut options = cluster.phone_options("guardian-0");
+    options.operator = Some(PeerKey(operator().public()));
+    let guardian = Phone::open(options).await.unwrap();
+    for _ in 0..2 {
+        assert!(!causes(&guardian).await.contains(&Cause::NoPass));
+    }
+    assert!(held_bytes(&new).await > 0);
 }
 
 #[tokio::test]

@@ -217,7 +217,10 @@ fn talk_to_relay(
             .fact_ids(story().journal)
             .map(|_| counters)
     };
-    play(&disk.snapshot().to_disk(), Some(PassTerms { operator, secret, admitted }))?;
+    play(
+        &disk.snapshot().to_disk(),
+        Some(PassTerms { issuers: vec![operator], secret, admitted }),
+    )?;
     play(disk, None)
 }
 

@@ -18,7 +18,11 @@ fn mailboxes_of(world: &World, relay: usize) -> &Mailboxes {
 
 fn require_passes(world: &World, relay: usize, admitted: Vec<JournalId>) {
     let (operator, secret) = (PeerKey(secret(OPERATOR).public()), secret(relay));
-    mailboxes_of(world, relay).require_passes(PassTerms { operator, secret, admitted });
+    mailboxes_of(world, relay).require_passes(PassTerms {
+        issuers: vec![operator],
+        secret,
+        admitted,
+    });
 }
 
 fn forbid_direct_links(world: &mut World) {
