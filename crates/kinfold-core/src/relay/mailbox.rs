@@ -450,7 +450,10 @@ impl Mailbox {
         } else if taken.is_short_of_room {
             caller.send_full(self.id, taken.is_full);
             self.listener(journal, rows, caller)?.refused_at_bytes = Some(relay.used_bytes());
-        } else if taken.has_missed || caller.session.parked.iter().any(|(id, _)| *id == self.id) {
+        } else if taken.has_missed
+            || taken.refused > 0
+            || caller.session.parked.iter().any(|(id, _)| *id == self.id)
+        {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {

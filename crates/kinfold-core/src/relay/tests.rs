@@ -162,6 +162,19 @@ fn a_confirmed_upload_outlives_the_relays_process() {
 }
 
 #[test]
+fn a_frame_is_not_confirmed_in_silence_if_any_of_it_was_refused() {
+    let (mailboxes, now) = (open(&MemoryDisk::default()).0, Time::at(NOW_S));
+    let mut call = found(&mailboxes, 1).save(|_| 5);
+    let mut visit = Visit::new(&mailboxes, (PeerKey(call.phone.public()), DialRank(0)), None, now);
+    let mut frame = call.take_frames(0).concat();
+    *frame.last_mut().unwrap() ^= 1;
+    visit.receive(&frame, now);
+    visit.work(now, Blocking::Allowed).and_then(|_| mailboxes.sync(now)).unwrap();
+    let answer = visit.take_frames(now).iter().try_for_each(|frame| call.receive(frame, 0));
+    assert!(answer.as_ref().is_err_and(|it| it.contains("was answered Missed")), "{answer:?}");
+}
+
+#[test]
 fn a_puppet_fetches_from_a_relay_that_has_stood_still() {
     let mailboxes = open(&MemoryDisk::default()).0;
     let mut band = found(&mailboxes, 1);
