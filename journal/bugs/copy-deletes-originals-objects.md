@@ -3,6 +3,7 @@
 **Found by** the reader of the manual's warnings (a model). **Case:** `tools/cases/buckets/copy-deletes-originals-objects.sh`, which fails on 0.8.0.
 
 **How it showed.** A copy of a relay's folder ran on the same bucket and forgot a mailbox. It deleted the objects that the original named. So did an empty folder with the same key.
+The tester of services (a model) found a third way: running relays deleted the objects of a wiped cell whose restore was under way.
 
 **Cause.** The marker named a key, and not a store. Each store took all objects without a note of its own for strays.
 

@@ -12,7 +12,7 @@ use kinfold_fleet::sites::{Plan, Server, State};
 use self::story::{Family, Hands, Objects};
 use crate::cluster::Cluster;
 use crate::crowd::Crowd;
-use crate::support::{PROGRAM, Rig, until};
+use crate::support::{PROGRAM, Rig, output, until};
 
 /// Leaves out the crowd's rows.
 const OF_FAMILY: &str = "WHERE substr(name, 1, 32) IN (TABLE family)";
@@ -90,6 +90,31 @@ fn a_service_outlasts_a_crash_after_a_write_a_bucket_that_hangs_and_a_lost_objec
         family.delete(&cluster, &rig).await;
     });
     crowd.finish(rig.dir.path());
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_bucket_that_keeps_versions_is_given_no_value() {
+    let rig = Rig::start(Plan::new(1, 1));
+    let (s3, script) = (rig.layout().bucket, rig.dir.path().join("versioning"));
+    fs::write(&script, "s3.bucket.versioning -name kinfold -enable\n").unwrap();
+    let master = format!("-master={}:{}.{}", s3.ip(), s3.port() + 4, s3.port() + 5);
+    let said = output(
+        Command::new("weed").args(["shell", &master]).stdin(fs::File::open(script).unwrap()),
+    );
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut cluster = Cluster::start(0).await;
+        cluster.contacts = vec![rig.contact().unwrap()];
+        let family = Family::found(&cluster).await;
+        family.upload(0, 1_000_000).await;
+        until("the refusal", || {
+            assert!(rig.objects(family.journal).is_empty(), "{said}");
+            let log = fs::read_to_string(rig.folder(Server::Relay(0)).join("log")).unwrap();
+            log.contains("Turn its versioning off").then_some(())
+        });
+        assert_eq!(rig.total("bucket_up"), 0);
+        family.catch_up(1, &[]).await;
+    });
 }
 
 fn wrong_settings_are_named(rig: &Rig) {

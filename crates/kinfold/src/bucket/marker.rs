@@ -55,14 +55,19 @@ impl Client {
 
     fn add_marker(&self, generations: &[u64]) -> Result<(), Trouble> {
         let text = writers::marker_text(generations);
-        self.shared.runtime.block_on(self.put_under(self.path("markers"), text))
+        self.shared.runtime.block_on(self.put_under(self.path("markers"), text)).map(drop)
     }
 
-    /// Each has its own key, because some servers stall on writes that race.
-    pub(super) async fn put_under(&self, folder: Path, text: String) -> Result<(), Trouble> {
+    /// Returns its path and version. Each has its own key, because some servers stall on writes that race.
+    pub(super) async fn put_under(
+        &self,
+        folder: Path,
+        text: String,
+    ) -> Result<(Path, Option<String>), Trouble> {
         let name = entropy().map_err(|error| Trouble::Down(error.to_string()))?;
         let path = folder.join(hex::encode(&name[..8]));
-        self.within(TRANSFER_WAIT, self.shared.store.put(&path, text.into())).await.map(drop)
+        let put = self.within(TRANSFER_WAIT, self.shared.store.put(&path, text.into())).await?;
+        Ok((path, put.version))
     }
 
     pub(super) async fn text_of(&self, marker: &ObjectMeta) -> object_store::Result<String> {

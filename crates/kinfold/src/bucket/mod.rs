@@ -11,6 +11,7 @@ mod options;
 #[cfg(test)]
 mod tests;
 mod trouble;
+mod versions;
 mod workers;
 mod writers;
 
@@ -19,7 +20,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey};
@@ -71,6 +72,7 @@ struct Shared {
     refused_delete: Refusal,
     /// The tags that the bucket is known to have among its writers, and the marker that it had then.
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
+    keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     counts: Counts,
 }
 
@@ -107,6 +109,7 @@ impl OpenBucket {
             refused_put: Refusal::default(),
             refused_delete: Refusal::default(),
             enrolled: Mutex::default(),
+            keeps_versions: Default::default(),
             counts: Counts::default(),
         });
         Ok(Self {
@@ -138,6 +141,7 @@ impl Client {
         let Shared { store, counts, enrolled, marker, .. } = &*self.shared;
         let (path, length) = (self.object_path(id, name), bytes.len() as u64);
         self.find_marker().await?;
+        self.require_erasure().await?;
         let (tag, marker) = (writers::tag_of(&name), marker.lock().clone().map(|it| it.location));
         let is_enrolled = {
             let (tags, then) = &mut *enrolled.lock();
@@ -196,7 +200,7 @@ impl Client {
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
         let Shared { store, counts, .. } = &*self.shared;
         counts.reads.fetch_add(1, Relaxed);
-        let begin = async {
+        let begin = async || {
             let error = match store
                 .get_opts(&path, GetOptions::new().with_range(Some(range.clone())))
                 .await
@@ -210,8 +214,13 @@ impl Client {
                 _ => Err(error),
             }
         };
-        let Some(answer) = self.within(ANSWER_WAIT, begin).await? else {
+        let mut answer = self.within(ANSWER_WAIT, begin()).await?;
+        // The folder may have been unmounted just then.
+        if answer.is_none() {
             self.find_marker().await?;
+            answer = self.within(ANSWER_WAIT, begin()).await?;
+        }
+        let Some(answer) = answer else {
             counts.missing.fetch_add(1, Relaxed);
             return Err(Miss::Lost);
         };

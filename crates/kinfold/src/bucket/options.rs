@@ -36,6 +36,8 @@ pub struct BucketOptions {
     pub ca_file: Option<PathBuf>,
     /// For how long facts are kept: [`Keep::Always`].
     pub keep: Keep,
+    /// Whether a rule of the bucket soon erases old versions, so that it may keep them: false.
+    pub versions_expire: bool,
 }
 
 impl BucketOptions {

@@ -26,6 +26,10 @@ pub(crate) enum Trouble {
          If it is new, run `kinfold relay --mark-bucket` with the same settings"
     )]
     Unmarked,
+    #[error(
+        "it keeps deleted objects. Turn its versioning off, or have old versions expire and set `versions_expire`"
+    )]
+    Versioned,
 }
 
 /// How the last request of one kind has failed, if it has.
@@ -47,10 +51,9 @@ impl Refusal {
 impl From<object_store::Error> for Trouble {
     /// Of a server's answer it keeps only the status and the code. The rest may repeat the request's headers.
     fn from(error: object_store::Error) -> Self {
-        let causes = || std::iter::successors(Some(&error as &dyn Error), |it| (*it).source());
-        let request = causes().find_map(|cause| cause.downcast_ref::<RetryError>());
+        let request = request_of(&error);
         let Some((request, status)) = request.zip(request.and_then(RetryError::status)) else {
-            let cause = causes().last().map(ToString::to_string).unwrap_or_default();
+            let cause = causes(&error).last().map(ToString::to_string).unwrap_or_default();
             return match cause {
                 _ if cause.contains("certificate") => {
                     Self::Refused(format!("{cause}. Check `url` and `ca_file`"))
@@ -72,4 +75,18 @@ impl From<object_store::Error> for Trouble {
             _ => Self::Down(answer),
         }
     }
+}
+
+pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
+    request_of(error)
+        .and_then(RetryError::status)
+        .is_some_and(|it| [400, 501].contains(&it.as_u16()))
+}
+
+fn request_of(error: &object_store::Error) -> Option<&RetryError> {
+    causes(error).find_map(|cause| cause.downcast_ref())
+}
+
+fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
+    std::iter::successors(Some(error as &dyn Error), |it| (*it).source())
 }

@@ -39,7 +39,7 @@ impl Client {
     pub(super) async fn enrol(&self, tag: Tag) -> Result<(), Trouble> {
         let folder = self.path("writers").join(hex::encode(tag));
         match self.all_under(&folder).await?[..] {
-            [] => self.put_under(folder, OLD_MARKER.into()).await,
+            [] => self.put_under(folder, OLD_MARKER.into()).await.map(drop),
             _ => Ok(()),
         }
     }
