@@ -32,6 +32,8 @@ bootstrap:
     # Without these two, a failover can lose confirmed writes.
     synchronous_mode: quorum
     synchronous_mode_strict: true
+    # What a standby lacks was never confirmed. By default, lacking 1 MB of it would keep every standby from taking over.
+    maximum_lag_on_failover: 1000000000000000
     postgresql:
       use_pg_rewind: true
       remove_data_directory_on_rewind_failure: true

@@ -37,6 +37,8 @@ pub fn recipe(
         "retry_timeout": 9,
         "synchronous_mode": "quorum",
         "synchronous_mode_strict": true,
+        // What a standby lacks was never confirmed.
+        "maximum_lag_on_failover": 1_000_000_000_000_000u64,
         "postgresql": {
             "use_pg_rewind": true,
             "remove_data_directory_on_rewind_failure": true,

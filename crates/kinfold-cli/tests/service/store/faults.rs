@@ -5,6 +5,7 @@ use std::thread;
 use kinfold::service::Postgres;
 use kinfold::{Cells, DiskError};
 use kinfold_fleet::sites::{Server, State};
+use rustix::process::{Pid, Signal, kill_process};
 
 use super::{Mailbox, await_cells, connect, journal, start_cells};
 use crate::support::{Rig, until};
@@ -49,6 +50,26 @@ fn a_cell_with_one_site_confirms_nothing_and_holds_up_no_other() {
     }
     a_slow_commit_is_not_given_up_while_the_cell_is_whole(&rig, &store);
     leaves_come_from_the_primary_if_the_nearest_copy_fails(&rig);
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_standby_takes_over_though_it_lacks_megabytes_that_were_never_confirmed() {
+    let rig = start_cells(1);
+    let (store, site) = (connect(&rig, 0), rig.primary(0).unwrap());
+    assert!(Mailbox::open(&store, journal(1)).unwrap().put(b"row", b"1").unwrap());
+    for sender in rig.sql(0, "select pid from pg_stat_replication").unwrap().lines() {
+        kill_process(Pid::from_raw(sender.parse().unwrap()).unwrap(), Signal::STOP).unwrap();
+    }
+    // The sleep lets Patroni publish how far the primary has come.
+    let write = "set synchronous_commit = local;
+        create table unconfirmed as select generate_series(1, 200000); select pg_sleep(5)";
+    rig.sql(0, write).unwrap();
+    rig.set_site(site, State::Down).unwrap();
+    let rows = until("a failover", || Mailbox::open(&store, journal(1)).ok()?.all().ok());
+    assert_eq!(rows[&b"row"[..]], b"1");
+    let packaged = include_str!("../../../../../packaging/patroni.yml");
+    assert!(packaged.contains("maximum_lag_on_failover: 1000000000000000"));
 }
 
 fn a_slow_commit_is_not_given_up_while_the_cell_is_whole(rig: &Rig, store: &Postgres) {
