@@ -145,6 +145,18 @@ tests:
         exp_alerts:
           - exp_labels: { cell: one, severity: ticket }
             exp_annotations: { summary: "One commit in 100 takes over half a second in cell one." }
+  - name: a copy of a cell meets a bad page
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_cell_damage_total{instance="a",cell="one",copy="b"}', values: 0x9 1x9 }
+    alert_rule_test:
+      - { alertname: KinfoldCellDamaged, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldCellDamaged
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: page, cell: one, copy: b }
+            exp_annotations: { summary: "Cell one is damaged in site b." }
+
   - name: the bucket loses objects, and then goes
     interval: 1m
     input_series:

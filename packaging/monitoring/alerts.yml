@@ -58,6 +58,10 @@ groups:
         for: 1m
         labels: { severity: page }
         annotations: { summary: "No relay can commit to cell {{ $labels.cell }}." }
+      - alert: KinfoldCellDamaged
+        expr: sum by (cell, copy) (increase(kinfold_cell_damage_total[1h])) > 0
+        labels: { severity: page }
+        annotations: { summary: "Cell {{ $labels.cell }} is damaged in site {{ $labels.copy }}." }
       - alert: KinfoldRelayCutOff
         expr: kinfold_cell_up == 0 and on (cell) kinfold_cell_up == 1
         for: 5m

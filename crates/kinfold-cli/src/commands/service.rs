@@ -166,6 +166,9 @@ fn cell_lines(cell: &CellStatus) -> Vec<String> {
             (None, None) => "standby, following no primary".into(),
         };
         lines.push(format!("  {}: {state}", copy.site));
+        if let count @ 1.. = copy.checksum_failures {
+            lines.push(format!("    Its disk is bad: {count} reads have failed their checksum."));
+        }
     }
     let unfinished = |number| {
         format!("  Partition {number} is leaving. If its move was killed, run that again.")

@@ -83,6 +83,8 @@ pub struct Swap {
     pub from: HeadVersion,
     /// Without one, the head is only checked, and stays as it is.
     pub edit: Option<Edit>,
+    /// An edit that takes room loses if the store held more than this before the commit.
+    pub held_bytes_max: u64,
 }
 
 /// The result of [`Cells::commit`].

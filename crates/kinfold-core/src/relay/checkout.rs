@@ -57,6 +57,8 @@ struct State {
     successor: Option<(Opened, Tick)>,
     /// How many swaps it has sent with no such pause, and when it sent the last.
     streak: (u32, u64),
+    /// The least [`Swap::held_bytes_max`] that any work on it has needed.
+    held_bytes_max: u64,
 }
 
 /// A head that a commit has read, and has shown to be in two sites.
@@ -111,7 +113,12 @@ impl Checkout {
         version: HeadVersion,
         draft: Box<dyn Draft>,
     ) -> Arc<Self> {
-        let state = Mutex::new(State { version, draft: Some(draft), ..State::default() });
+        let state = Mutex::new(State {
+            version,
+            draft: Some(draft),
+            held_bytes_max: u64::MAX,
+            ..State::default()
+        });
         Arc::new(Self { id, cell, generation: version.generation, read, state })
     }
 
@@ -174,7 +181,12 @@ impl Checkout {
         lock(&self.state).streak.0 = 0;
     }
 
-    /// Its part in that commit.
+    pub fn require_held_under(&self, bytes: u64) {
+        let mut state = lock(&self.state);
+        state.held_bytes_max = state.held_bytes_max.min(bytes);
+    }
+
+    /// Its part in the next commit.
     pub fn send(&self, now_ms: u64) -> Option<Swap> {
         let mut state = lock(&self.state);
         let step = state.next.take()?;
@@ -185,7 +197,7 @@ impl Checkout {
         if edit.is_some() {
             state.streak = (state.streak.0 + 1, now_ms);
         }
-        Some(Swap { id: self.id, from: state.version, edit })
+        Some(Swap { id: self.id, from: state.version, edit, held_bytes_max: state.held_bytes_max })
     }
 
     /// Takes the cell's answer to what was sent, if there is one. Its commit `began_at` that tick.

@@ -448,8 +448,7 @@ fn uploads_that_await_their_commit_count_against_a_services_limit() {
 }
 
 #[test]
-#[should_panic(expected = "over its limit")]
-fn known_issue_uploads_to_two_relays_at_once_keep_to_a_services_limit() {
+fn uploads_to_two_relays_at_once_keep_to_a_services_limit() {
     upload_two_films_to_a_small_service([0, 1]);
 }
 

@@ -12,6 +12,8 @@ use super::session::{Query, Values};
 
 /// A larger commit returns no slab, because every save would wait for those bytes. Any copy can send them afterwards.
 const SLAB_SWAPS_MAX: usize = 48;
+/// No cell takes this much before a relay hears of it. So with more room, commits need not take turns.
+const SLACK_BYTES_MAX: i64 = 8 << 30;
 
 /// One array for each of the function's parameters.
 #[derive(Default)]
@@ -45,6 +47,7 @@ struct Planned {
     from: HeadVersion,
     to: HeadVersion,
     taken: Option<Box<Taken>>,
+    held_bytes_max: u64,
 }
 
 impl Shared {
@@ -62,7 +65,13 @@ impl Shared {
         let known = (planned.len() <= SLAB_SWAPS_MAX)
             .then(|| self.known_slabs(planned.iter().map(|swap| swap.id)));
         let bytes = pieces.map(|piece| piece.len()).sum();
-        let sql = "select commit_1($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11, $12,
+        let held_bytes_max = self.cell_bytes_max(number, &planned);
+        // No partition has generation 0, so those swaps lose.
+        let sql = "select commit_1($1, $2, $3,
+            case when holds_over_1($22)
+                then array(select case when growth > 0 then 0 else it end from unnest($4::bigint[], $7::bigint[]) swap (it, growth))
+                else $4 end,
+            $5, $6, $7, $8, $9, $10, $11, $12,
             $13, $14, $15, $16, $17, $18, $19, $20, $21)";
         let values: Values = &[
             &batch.ids,
@@ -84,6 +93,7 @@ impl Shared {
             &batch.checked_ids,
             &batch.checked_generations,
             &batch.checked_tags,
+            &held_bytes_max,
         ];
         let read: Query = ("select * from lost_heads_1($1, $2)", &[&cell.writer, &known]);
         let (rows, term) =
@@ -108,9 +118,19 @@ impl Shared {
         let swapped = swapped.collect();
         Ok(Committed { term, swapped, relays: cell.seen.lock().relays as u64 })
     }
+
+    /// The cell's part of what the store may hold for all these swaps to win, unless it is far below that.
+    fn cell_bytes_max(&self, cell: Cell, planned: &[Planned]) -> Option<i64> {
+        let grows = |it: &&Planned| it.taken.as_ref().is_some_and(|it| it.edit.growth_bytes > 0);
+        let bytes_max =
+            i64::try_from(planned.iter().filter(grows).map(|it| it.held_bytes_max).min()?).ok()?;
+        let held = Vec::from_iter(self.cells.iter().map(|it| it.seen.lock().held_bytes));
+        let slack_bytes = (bytes_max - held.iter().sum::<i64>()).div_euclid(held.len() as i64);
+        (slack_bytes < SLACK_BYTES_MAX).then_some(held[usize::from(cell)] + slack_bytes)
+    }
 }
 
-fn plan(Swap { id, from, edit }: Swap) -> Result<Planned, DiskError> {
+fn plan(Swap { id, from, edit, held_bytes_max }: Swap) -> Result<Planned, DiskError> {
     let foreign = |_| DiskError::Failed("an edit was made for another store".into());
     let taken = edit.map(|edit| edit.downcast::<Taken>().map_err(foreign)).transpose()?;
     let to = match taken.as_ref().map(|taken| &taken.edit) {
@@ -120,7 +140,7 @@ fn plan(Swap { id, from, edit }: Swap) -> Result<Planned, DiskError> {
         }
         Some(_) => HeadVersion { count: from.count + 1, tag: random()?, ..from },
     };
-    Ok(Planned { id, from, to, taken })
+    Ok(Planned { id, from, to, taken, held_bytes_max })
 }
 
 impl<'a> Columns<'a> {
@@ -132,7 +152,7 @@ impl<'a> Columns<'a> {
 }
 
 impl<'a> Batch<'a> {
-    fn add(&mut self, Planned { id, from, to, taken }: &'a Planned) {
+    fn add(&mut self, Planned { id, from, to, taken, .. }: &'a Planned) {
         let Some(Taken { edit, .. }) = taken.as_deref() else {
             self.checked_ids.push(&id.0);
             self.checked_generations.push(from.generation as i64);

@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zeroize::Zeroizing;
 
 use super::ServiceOptions;
+use super::damage::Damage;
 use super::options::parse_connection;
 use super::primary::{Primary, check_settings};
 use super::session::{DEADLINE, Session};
@@ -37,6 +38,7 @@ pub struct Copy {
     pub site: String,
     /// Whether the last search got no answer from it.
     pub is_silent: AtomicBool,
+    pub damage: Damage,
     label: Arc<str>,
     deadline: Duration,
     config: Config,
@@ -60,6 +62,7 @@ impl Copies {
             let copy = Copy {
                 site: site.clone(),
                 is_silent: false.into(),
+                damage: Damage::default(),
                 label,
                 deadline,
                 config,
@@ -150,7 +153,14 @@ impl Copy {
         if let Some(password) = self.password()?.filter(|_| config.get_password().is_none()) {
             config.password(password.as_bytes());
         }
-        Session::open(&config, self.tls.clone(), self.label.clone(), self.deadline).await
+        Session::open(
+            &config,
+            self.tls.clone(),
+            self.label.clone(),
+            self.deadline,
+            self.damage.clone(),
+        )
+        .await
     }
 
     fn password(&self) -> Result<Option<Zeroizing<String>>> {

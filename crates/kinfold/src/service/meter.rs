@@ -38,6 +38,8 @@ pub(crate) struct CellReading {
     pub partitions: i64,
     pub mailboxes: i64,
     pub held_bytes: i64,
+    /// Each site, and how many requests its copy has failed for damage.
+    pub damage: Vec<(String, u64)>,
 }
 
 impl Meter {
@@ -92,6 +94,12 @@ impl Postgres {
                 partitions: seen.partitions,
                 mailboxes: seen.mailboxes,
                 held_bytes: seen.held_bytes,
+                damage: cell
+                    .copies
+                    .all
+                    .iter()
+                    .map(|it| (it.site.clone(), it.damage.count()))
+                    .collect(),
             }
         });
         readings.collect()

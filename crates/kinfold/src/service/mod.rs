@@ -7,6 +7,7 @@ mod batch;
 mod buffered;
 mod cell;
 mod copies;
+mod damage;
 mod draft;
 mod heads;
 mod leaves;

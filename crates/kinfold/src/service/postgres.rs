@@ -95,7 +95,8 @@ impl Postgres {
             let watch = async |(number, cell)| {
                 let first = Mutex::new(Some(tell.clone()));
                 let tell = |outcome| drop(first.lock().take().map(|it| it.send(outcome)));
-                Watch { store: &store, number, cell }.run(tell).await
+                let watch = Watch { store: &store, number, cell };
+                tokio::join!(watch.run(tell), cell.keep_mending())
             };
             runtime
                 .block_on(stop.run_until_cancelled(join_all((0..).zip(&store.cells).map(watch))));

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
+use futures_util::TryFutureExt;
 use itertools::Itertools;
 use tokio_postgres::tls::MakeTlsConnect;
 use tokio_postgres::types::{FromSql, FromSqlOwned, ToSql};
@@ -19,6 +20,7 @@ use tokio_postgres::{AsyncMessage, Client, Config, Notification, Row, Socket, St
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use super::buffered::Buffered;
+use super::damage::Damage;
 use crate::{Error, Result};
 
 /// How long a relay waits for an answer by default. Inside a site that is cut off, TCP works and commits hang.
@@ -51,6 +53,7 @@ pub struct Driven {
     /// Names the cell, the site and the address.
     pub label: Arc<str>,
     pub deadline: Duration,
+    damage: Damage,
     /// Gets what the session listens for.
     pub on_notification: Box<dyn FnMut(Notification) + Send>,
 }
@@ -61,10 +64,11 @@ impl Session {
         tls: MakeRustlsConnect,
         label: Arc<str>,
         deadline: Duration,
+        damage: Damage,
     ) -> Result<Self> {
         let (client, connection) = within(&label, deadline, config.connect(Buffered(tls))).await?;
         let (connection, on_notification) = (Box::new(connection), Box::new(drop));
-        let mut socket = Driven { connection, label, deadline, on_notification };
+        let mut socket = Driven { connection, label, deadline, damage, on_notification };
         socket.run(client.batch_execute(SETTINGS)).await?;
         Ok(Self { client, socket, statements: Vec::new() })
     }
@@ -118,7 +122,7 @@ impl Driven {
         &mut self,
         request: impl Future<Output = Result<T, tokio_postgres::Error>>,
     ) -> Result<T> {
-        let (Self { connection, label, deadline, on_notification }, mut request) =
+        let (Self { connection, label, deadline, damage, on_notification }, mut request) =
             (self, pin!(request));
         let driven = poll_fn(|context| {
             if let Poll::Ready(answer) = request.as_mut().poll(context) {
@@ -137,6 +141,9 @@ impl Driven {
                 Poll::Ready(answer) => Poll::Ready(answer.map(Some)),
                 Poll::Pending => ended,
             }
+        });
+        let driven = driven.inspect_err(|error| {
+            error.as_db_error().into_iter().for_each(|it| damage.note(label, it))
         });
         let answer = within(label, *deadline, driven).await?;
         answer.ok_or_else(|| Error::Io(format!("{label}: the connection was closed")))

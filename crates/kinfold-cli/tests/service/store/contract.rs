@@ -19,6 +19,7 @@ fn two_relays_share_two_cells() {
     of_two_swaps_one_wins_and_the_other_leaves_nothing(&rig, &stores);
     a_leaf_that_is_gone_is_damage_only_if_the_newest_head_names_it(&rig, &stores);
     a_swap_loses_to_a_commit_that_is_under_way_and_does_not_wait_for_it(&rig, &stores[0]);
+    a_swap_that_takes_room_loses_once_another_relay_has_taken_that(&stores, 80);
     seats_are_found_in_all_cells(&stores);
     records_and_lists_are_shared(&stores);
     a_commit_is_news_to_the_other(&stores);
@@ -34,6 +35,18 @@ fn two_relays_share_two_cells() {
     until("one lease each", || is_shared().then_some(()));
     drop(first);
     until("the lease to pass on", || (second.leads(0) && second.leads(1)).then_some(()));
+}
+
+/// Its relay has yet to hear of the other's upload, since it reads each cell's size only once a second.
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "over its limit")]
+fn known_issue_uploads_to_two_cells_at_once_keep_to_a_services_limit() {
+    let rig = start_cells(2);
+    for _ in 0..20 {
+        let stores = [0, 1].map(|relay| connect(&rig, relay));
+        a_swap_that_takes_room_loses_once_another_relay_has_taken_that(&stores, 1000);
+    }
 }
 
 fn a_mailbox_is_an_ordered_map(rig: &Rig, stores: &[Postgres; 2]) {
@@ -115,7 +128,8 @@ fn of_two_swaps_one_wins_and_the_other_leaves_nothing(rig: &Rig, stores: &[Postg
         loser.opened.draft.seat(PeerKey([1; 32]), true).unwrap();
         assert!(!loser.put(b"large value", &[0; 200_000]).unwrap() && !reader.swap().unwrap());
         assert_eq!(leaves(), "3");
-        let check = Swap { id: journal(1), from: reader.opened.version, edit: None };
+        let check =
+            Swap { id: journal(1), from: reader.opened.version, edit: None, held_bytes_max: 0 };
         reader.opened =
             stores[1].commit(0, vec![check]).unwrap().swapped.remove(0).found().unwrap();
         assert!(reader.opened.version == winner.opened.version && reader.all() == winner.all());
@@ -177,6 +191,24 @@ fn a_swap_loses_to_a_commit_that_is_under_way_and_does_not_wait_for_it(
     assert!(put(b"third"));
 }
 
+fn a_swap_that_takes_room_loses_once_another_relay_has_taken_that(
+    stores: &[Postgres; 2],
+    taken_in: u16,
+) {
+    let open = |relay: usize, partition| Mailbox::open(&stores[relay], journal(partition)).unwrap();
+    let (mut first, mut second) = (open(0, taken_in), open(1, 81));
+    second.held_bytes_max = stores[0].held_bytes().max(stores[1].held_bytes());
+    assert!(first.put(b"film", &vec![1; 4_000_000]).unwrap());
+    assert!(!second.put(b"row", b"").unwrap(), "the store is over its limit");
+    first.held_bytes_max = 0;
+    first.forget();
+    assert!(first.swap().unwrap());
+    let mut again = Mailbox { held_bytes_max: 1 << 30, ..open(1, 81) };
+    assert!(again.put(b"row", b"").unwrap());
+    again.forget();
+    assert!(again.swap().unwrap());
+}
+
 fn seats_are_found_in_all_cells(stores: &[Postgres; 2]) {
     let phone = PeerKey([2; 32]);
     for (partition, is_seated) in [(3, true), (4, true), (900, true), (4, false), (900, true)] {
@@ -227,7 +259,12 @@ fn a_commit_is_news_to_the_other(stores: &[Postgres; 2]) {
     let swaps = ids.iter().map(|id| {
         let mut mailbox = Mailbox::open(&stores[0], *id).unwrap();
         mailbox.rows().put(b"row", b"").and_then(|()| mailbox.rows().commit()).unwrap();
-        Swap { id: *id, from: mailbox.opened.version, edit: mailbox.opened.draft.take() }
+        Swap {
+            id: *id,
+            from: mailbox.opened.version,
+            edit: mailbox.opened.draft.take(),
+            held_bytes_max: u64::MAX,
+        }
     });
     stores[0].commit(0, swaps.collect()).unwrap();
     let mut first = Mailbox::open(&stores[0], ids[0]).unwrap();

@@ -1,6 +1,7 @@
 //! The cells, as relays and operators use them.
 
 mod contract;
+mod damage;
 mod faults;
 mod killed;
 mod members;
@@ -53,11 +54,17 @@ struct Mailbox {
     store: Postgres,
     id: JournalId,
     opened: Opened,
+    held_bytes_max: u64,
 }
 
 impl Mailbox {
     fn open(store: &Postgres, id: JournalId) -> Result<Self, DiskError> {
-        Ok(Self { store: store.clone(), id, opened: store.open(&[id]).remove(0)? })
+        Ok(Self {
+            store: store.clone(),
+            id,
+            opened: store.open(&[id]).remove(0)?,
+            held_bytes_max: u64::MAX,
+        })
     }
 
     fn rows(&mut self) -> &mut dyn Store {
@@ -77,7 +84,12 @@ impl Mailbox {
     fn swap(&mut self) -> Result<bool, DiskError> {
         self.rows().commit()?;
         let Opened { cell, version, draft, .. } = &mut self.opened;
-        let swap = Swap { id: self.id, from: *version, edit: draft.take() };
+        let swap = Swap {
+            id: self.id,
+            from: *version,
+            edit: draft.take(),
+            held_bytes_max: self.held_bytes_max,
+        };
         let Swapped::Won(after) = self.store.commit(*cell, vec![swap])?.swapped[0] else {
             return Ok(false);
         };

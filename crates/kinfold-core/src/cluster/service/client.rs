@@ -52,12 +52,19 @@ impl State {
         self.partitions[partition(key)].0
     }
 
-    fn swap(&mut self, cell: Cell, Swap { id, from, edit }: Swap) -> Option<HeadVersion> {
-        if self.cell_at(&id.0) != cell || self.version(id, &self.head(id)) != from {
+    /// `held_bytes` is what the store held before the commit.
+    fn swap(&mut self, cell: Cell, swap: Swap, held_bytes: u64) -> Option<HeadVersion> {
+        let Swap { id, from, edit, held_bytes_max } = swap;
+        let (head, states) =
+            (self.head(id), edit.and_then(|edit| edit.downcast::<Vec<Content>>().ok()));
+        let grows =
+            |states: &[Content]| states.last().is_some_and(|it| it.bytes() > head.content.bytes());
+        let lacks_room = held_bytes > held_bytes_max && states.as_ref().is_some_and(|it| grows(it));
+        if self.cell_at(&id.0) != cell || self.version(id, &head) != from || lacks_room {
             self.trips.lost_swaps += 1;
             return None;
         }
-        if let Some(states) = edit.and_then(|edit| edit.downcast::<Vec<Content>>().ok()) {
+        if let Some(states) = states {
             self.swap_in(id, *states);
         }
         Some(self.version(id, &self.head(id)))
@@ -100,8 +107,9 @@ impl Cells for Client {
         let term = state.barrier(self.site, cell)?;
         let is_change = swaps.iter().any(|swap| swap.edit.is_some());
         let lands = state.cell(cell).unanswered.pop_front_if(|_| is_change);
+        let held_bytes = state.held_bytes;
         let made = swaps.into_iter().filter(|_| lands != Some(false));
-        let swapped = made.map(|swap| match (swap.id, state.swap(cell, swap)) {
+        let swapped = made.map(|swap| match (swap.id, state.swap(cell, swap, held_bytes)) {
             (_, Some(version)) => Swapped::Won(version),
             (id, None) => Swapped::Lost(self.opened(&state, id).ok().filter(|it| it.cell == cell)),
         });

@@ -9,6 +9,7 @@ use crate::relay::cache::Cache;
 use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Successor, Tick};
 use crate::relay::commits::{is_passing, unless_passing};
 use crate::relay::objects::Bulk;
+use crate::relay::uncommitted::Room;
 use crate::relay::{Inbox, Mailboxes, Opened};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{Access, proposed_phones};
@@ -296,6 +297,7 @@ impl Mailbox {
         let (bytes_before, bulk) = (replica.journal.total_bytes(), Bulk::of(&replica.journal));
         let is_shared = relay.depot.is_shared();
         let digest_before = is_shared.then(|| replica.journal.digest());
+        let room = is_shared.then(|| Room::of(relay)).flatten();
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
         let result = result?;
@@ -313,6 +315,9 @@ impl Mailbox {
         let growth_bytes = journal.total_bytes().saturating_sub(bytes_before);
         // Starting again stores no goods, but the digest shows it.
         self.effects.is_change |= digest_before.is_some_and(|it| it != journal.digest());
+        if let Some(room) = room.filter(|_| growth_bytes > 0) {
+            self.checkout()?.require_held_under(room.held_bytes_max(growth_bytes));
+        }
         if is_large || is_shared {
             self.save(relay)?;
         }

@@ -158,6 +158,15 @@ impl Figures {
         gauge("journals", |it| it.mailboxes, "Mailboxes in the cell");
         gauge("held_bytes", |it| it.held_bytes, "The size of the cell's mailboxes");
         gauge("lease", |it| it.has_lease.into(), "Whether this relay sweeps the cell");
+        let damage = Family::<[(&str, String); 2], Counter>::default();
+        for cell in &readings {
+            for (site, count) in &cell.damage {
+                damage
+                    .get_or_create(&[("cell", cell.name.clone()), ("copy", site.clone())])
+                    .inc_by(*count);
+            }
+        }
+        self.0.register("cell_damage", "Requests that a copy has failed for damage", damage);
         let (registry, meter) = (&mut self.0, cells.meter().clone());
         registry.register(
             "cell_commit_seconds",

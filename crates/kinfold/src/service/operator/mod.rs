@@ -4,6 +4,7 @@ mod backup;
 mod founding;
 mod held;
 mod members;
+mod mending;
 #[cfg(test)]
 mod model;
 mod moving;

@@ -59,6 +59,8 @@ pub struct CopyStatus {
     pub behind_bytes: Option<i64>,
     /// Why it is out of reach, or why a relay would refuse it.
     pub fault: Option<String>,
+    /// How many reads from its disk PostgreSQL has found damaged.
+    pub checksum_failures: i64,
 }
 
 impl ServiceOperator {
@@ -83,13 +85,18 @@ impl CellStatus {
             site,
             behind_bytes: None,
             fault: None,
+            checksum_failures: 0,
         });
         let mut status =
             Self { name: copies.cell.clone(), copies: blank.collect(), ..Self::default() };
         let reached = join_all(copies.all.iter().map(|copy| copy.reach(None))).await;
         for (index, reached) in reached.into_iter().enumerate() {
             let ask = async {
-                match reached? {
+                let mut reached = reached?;
+                let sql =
+                    "select coalesce(sum(checksum_failures), 0)::bigint from pg_stat_database";
+                status.copies[index].checksum_failures = reached.0.value(sql, &[]).await?;
+                match reached {
                     (mut standby, None) => check_settings(&mut standby).await,
                     (session, Some(term)) => {
                         status

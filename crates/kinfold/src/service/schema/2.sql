@@ -56,3 +56,10 @@ begin
         order by place
     );
 end $$;
+
+-- Whether the cell holds more than this. The commits that ask take turns, so each sees what those before it have added.
+create function holds_over_1(bytes bigint) returns boolean language plpgsql strict as $$
+begin
+    perform pg_advisory_xact_lock_shared(fence()), pg_advisory_xact_lock(fence() + 4);
+    return (select held_bytes > bytes from sums);
+end $$;
