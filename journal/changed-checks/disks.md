@@ -11,3 +11,4 @@
 | `a_flip_in_any_block_costs_no_small_pending_save`, `every_row_is_copied_and_the_old_files_go` | They do not look for `store-tree-border`. The first finds those pages by their copy in the tree. | That file is gone. |
 | `a_sector_is_given_up_only_after_several_openings_and_minutes`, `a_block_of_the_last_checkpoint_is_not_reused_before_the_next` | Other offsets, for the same row and the same demands. | Pages lie elsewhere. |
 | `a_sector_is_given_up_only_after_several_openings_and_minutes` | It ages the note by the uptime in it, and not by the file's time. | [The wall clock no longer counts](../bugs/long-read-error-loses-saves.md). |
+| The two `known_issue_` tests of hard links in `tests/disk/vault.rs` | They are plain tests, and take their snapshots a tick of the clock later. A new one expects a snapshot without its lock to pass for the vault. | [The folder's birth tells](../bugs/snapshot-upgraded-first.md). |

@@ -28,7 +28,7 @@ use kinfold_core::{DiskError, Vault, VaultContents};
 
 use self::halves::{Halves, Newest};
 pub(crate) use self::origin::Origin;
-use self::origin::{Place, tells_copies};
+use self::origin::{Place, is_linked_into, tells_copies};
 use self::progress::Progress;
 pub use self::sealed::SealedVault;
 use self::slot::FORMAT;
@@ -45,6 +45,8 @@ pub struct FileVault {
     /// `None` until the folder has been read, and after an error.
     found: Option<Found>,
     folder: Folder,
+    /// Whether the folder's lock is another's.
+    is_snapshot: bool,
 }
 
 /// What the folder holds.
@@ -65,7 +67,9 @@ impl FileVault {
     ///
     /// Fails with [`DiskError::InUse`] if it is open already, here or in another process.
     pub fn open(dir: &Path) -> Result<Self, DiskError> {
-        Ok(Self { found: None, folder: Folder::open(dir)? })
+        let folder = Folder::open(dir)?;
+        let is_snapshot = is_linked_into(folder.lock_file(), &folder).at(dir)?;
+        Ok(Self { found: None, folder, is_snapshot })
     }
 
     fn path(&self, serial: u64) -> PathBuf {
@@ -86,7 +90,7 @@ impl FileVault {
             self.folder.remove(&name_of(names.remove(0)))?;
         }
         let Some(&named) = names.last() else { return Ok((Found::default(), None)) };
-        let progress = Progress::of(&self.folder)?;
+        let progress = self.progress()?;
         // Only a name that was synced with each write can show that a bad sector hides none.
         let sectors = (progress >= Progress::Naming).then(|| Sectors::open(&self.folder));
         let (drive, path) = (self.folder.drive(), self.path(named));
@@ -95,6 +99,12 @@ impl FileVault {
         let (Place { file, folder }, lock) = (halves.place, self.folder.lock_file());
         let is_original = match slot.format {
             ..FORMAT_IN_PLACE if progress >= Progress::InPlace => false,
+            // These have no mark of their folder.
+            ..FORMAT
+                if self.is_snapshot && is_linked_into(&halves.file, &self.folder).at(dir)? =>
+            {
+                false
+            }
             1 => file.made_in_format_1(slot.mark, &halves.file, lock).at(dir)?,
             _ => file.made(slot.mark) && slot.folder_mark.is_none_or(|mark| folder.made(mark)),
         };
@@ -145,8 +155,8 @@ impl FileVault {
         match slot.format {
             // At once, so that it is bound to its folder, and no older program goes on beside this one.
             ..FORMAT => unless_full(self.store(&slot.blob.0))?,
-            _ if Progress::of(&self.folder)? == Progress::Named => {}
-            _ => unless_full(self.folder.sync().and_then(|()| Progress::Named.note(&self.folder)))?,
+            _ if self.progress()? == Progress::Named => {}
+            _ => unless_full(self.folder.sync().and_then(|()| self.note(Progress::Named)))?,
         }
         Ok((VaultContents::Current(std::mem::take(&mut slot.blob.0)), entries))
     }
@@ -162,8 +172,8 @@ impl FileVault {
 
     /// Gives the file named by `named` the name of its last write.
     fn finish(&self, halves: Halves, named: u64, serial: u64) -> Result<Found, DiskError> {
-        if Progress::of(&self.folder)? == Progress::Named {
-            Progress::Naming.note(&self.folder)?;
+        if self.progress()? == Progress::Named {
+            self.note(Progress::Naming)?;
         }
         let (before, after) = (name_of(named), name_of(serial));
         self.folder.rename_unsynced(&before, &after)?;
@@ -193,7 +203,7 @@ impl Vault for FileVault {
         };
         copies.iter().try_for_each(|copy| self.folder.remove(&name_of(*copy)))?;
         self.found = Some(self.finish(halves, named, serial)?);
-        Progress::Named.note(&self.folder)
+        self.note(Progress::Named)
     }
 
     fn room_bytes(&self) -> usize {
@@ -210,7 +220,7 @@ impl Vault for FileVault {
         let serial = named.checked_add(1).ok_or(DiskError::Full)?;
         halves.append(self.folder.drive(), &self.path(named), entry)?;
         self.found = Some(self.finish(halves, named, serial)?);
-        Progress::Named.note(&self.folder)
+        self.note(Progress::Named)
     }
 
     fn unlock(&mut self) {

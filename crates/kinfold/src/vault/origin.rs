@@ -35,6 +35,11 @@ impl Place {
     }
 }
 
+/// Whether `file` was born before `folder`, and so was linked into it, as into a snapshot.
+pub(super) fn is_linked_into(file: &File, folder: &Folder) -> io::Result<bool> {
+    Ok((1..birth_ns(folder.drive().folder()?)?).contains(&birth_ns(file)?))
+}
+
 /// Whether a file in `folder` can be told from a copy that has taken its place.
 pub(super) fn tells_copies(folder: &Folder) -> io::Result<bool> {
     let probe = || Ok(tempfile::tempfile_in(folder.path())?.metadata()?.ino());

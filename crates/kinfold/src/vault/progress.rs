@@ -1,11 +1,12 @@
 //! What the length of the vault's lock says about its folder. A length needs no room on a full disk,
-//! and a snapshot of hard links shares it.
+//! and a snapshot of hard links shares it. So a snapshot only reads it, to see if its original was converted.
 //!
 //! It needs no sync either: after a power loss, whatever name can be read is on disk.
 
 use kinfold_core::DiskError;
 
-use crate::folder::{At, Folder, unless_full};
+use super::FileVault;
+use crate::folder::{At, unless_full};
 
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub(super) enum Progress {
@@ -19,16 +20,20 @@ pub(super) enum Progress {
     Named = 5,
 }
 
-impl Progress {
-    pub fn of(folder: &Folder) -> Result<Self, DiskError> {
-        let length = folder.lock_file().metadata().at(folder.path())?.len();
-        let mut steps = [Self::Named, Self::Naming, Self::InPlace].into_iter();
-        Ok(steps.find(|step| *step as u64 <= length).unwrap_or(Self::Unconverted))
+impl FileVault {
+    pub(super) fn progress(&self) -> Result<Progress, DiskError> {
+        let length = self.folder.lock_file().metadata().at(self.folder.path())?.len();
+        let steps = [Progress::Named, Progress::Naming].into_iter().filter(|_| !self.is_snapshot);
+        let mut steps = steps.chain([Progress::InPlace]);
+        Ok(steps.find(|step| *step as u64 <= length).unwrap_or(Progress::Unconverted))
     }
 
-    pub fn note(self, folder: &Folder) -> Result<(), DiskError> {
-        let noted = folder.lock_file().set_len(self as u64).at(folder.path());
+    pub(super) fn note(&self, progress: Progress) -> Result<(), DiskError> {
+        if self.is_snapshot {
+            return Ok(());
+        }
+        let noted = self.folder.lock_file().set_len(progress as u64).at(self.folder.path());
         // Without that one, the next opening only syncs the name again.
-        if self == Self::Named { unless_full(noted) } else { noted }
+        if progress == Progress::Named { unless_full(noted) } else { noted }
     }
 }

@@ -332,11 +332,14 @@ fn a_file_of_format_1_outlives_new_metadata_and_still_notices_a_copy() {
 
 /// 0.6.0 replaced a file that had become too small, and left it whole. This is what a snapshot of
 /// hard links from before that gives, if it comes back after the upgrade or before.
-fn link_to_a_replaced_file(is_upgraded: bool) -> Found {
+fn link_to_a_replaced_file(is_upgraded: bool, has_lock: bool) -> Found {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
     store_in_format(2, &dir, b"older");
-    shell(home.path(), "cp -al vault backup");
+    shell(home.path(), "sleep 0.05; cp -al vault backup");
+    if !has_lock {
+        shell(home.path(), "rm backup/lock");
+    }
     store_in_format(2, &dir, b"newer");
     if is_upgraded {
         assert_eq!(load(&dir), Found::Current(b"newer".into()));
@@ -347,28 +350,42 @@ fn link_to_a_replaced_file(is_upgraded: bool) -> Found {
 
 #[test]
 fn a_link_to_a_file_of_format_2_that_was_replaced_is_a_copy() {
-    assert_eq!(link_to_a_replaced_file(true), Found::Copied(b"older".into()));
+    assert_eq!(link_to_a_replaced_file(true, true), Found::Copied(b"older".into()));
 }
 
-/// The folder is just what it would be if 0.6.0 had never stored the newer blob.
+/// Without birth times, nothing tells a snapshot from the folder of an earlier release.
+fn has_birth_times() -> bool {
+    cfg!(target_os = "linux") && tempdir().unwrap().path().metadata().unwrap().created().is_ok()
+}
+
+#[test]
+fn a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_a_copy() {
+    let found = link_to_a_replaced_file(false, true);
+    assert!(found == Found::Copied(b"older".into()) || !has_birth_times());
+}
+
+/// Only the clock then says that the folder is younger than its file, and the clock may have been set.
 #[test]
 #[should_panic(expected = "the link passes for the vault")]
-fn known_issue_a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_a_copy() {
-    let found = link_to_a_replaced_file(false);
+fn known_issue_a_link_to_a_replaced_vault_that_comes_back_without_its_lock_is_a_copy() {
+    let found = link_to_a_replaced_file(false, false);
     assert_eq!(found, Found::Copied(b"older".into()), "the link passes for the vault");
 }
 
-/// Before format 4, nothing shows which of a file's two names is the live one.
 #[test]
-#[should_panic(expected = "the live vault is taken for a copy")]
-fn known_issue_a_snapshot_of_hard_links_that_is_upgraded_first_costs_the_live_phone_its_seats() {
-    let home = tempdir().unwrap();
-    let dir = home.path().join("vault");
-    store_in_format_1(&dir, true);
-    shell(home.path(), "cp -al vault snapshot");
-    // The upgrade is one write, and a phone's first change is the next.
-    store(&home.path().join("snapshot"), b"blob");
-    assert_eq!(load(&dir), Found::Current(b"blob".into()), "the live vault is taken for a copy");
+fn a_snapshot_of_hard_links_that_is_upgraded_first_costs_the_live_phone_no_seat() {
+    for format in (1..=3).filter(|_| has_birth_times()) {
+        let home = tempdir().unwrap();
+        let (dir, snapshot) = (home.path().join("vault"), home.path().join("snapshot"));
+        match format {
+            1 => store_in_format_1(&dir, true),
+            _ => store_in_format(format, &dir, b"blob"),
+        }
+        shell(home.path(), "sleep 0.05; cp -al vault snapshot");
+        assert_eq!(load(&snapshot), Found::Copied(b"blob".into()));
+        store(&snapshot, b"afresh");
+        assert_eq!(load(&dir), Found::Current(b"blob".into()));
+    }
 }
 
 /// A file that was born in the same tick as the lock has the lock's time for its mark.
