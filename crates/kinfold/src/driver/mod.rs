@@ -25,7 +25,7 @@ use self::inbox::Inbox;
 use self::live::Live;
 pub use self::waiters::SyncReport;
 use self::waiters::Waiters;
-use crate::net::{Arrival, Delivery, Network, Settings};
+use crate::net::{Arrival, Delivery, Listener, Network, Settings};
 use crate::phone::Home;
 use crate::{Error, RelayList, Result, files};
 
@@ -107,7 +107,7 @@ impl Driver {
         self.suspensions += 1;
         let node = std::mem::replace(&mut self.node, Err(Down::Suspended));
         let closed = node.map_or(Ok(()), Live::close);
-        self.home.unlock();
+        self.let_go();
         closed
     }
 
@@ -115,7 +115,14 @@ impl Driver {
     pub fn resume(&mut self) -> Result<()> {
         let Err(Down::Suspended) = self.node else { return Ok(()) };
         self.home.relock()?;
-        self.reopen(false).inspect_err(|_| self.home.unlock())
+        let listens = self.settings.listener.iter().try_for_each(Listener::resume);
+        listens.and_then(|()| self.reopen(false)).inspect_err(|_| self.let_go())
+    }
+
+    /// Frees all that another process needs to open the phone.
+    fn let_go(&mut self) {
+        self.settings.listener.iter().for_each(Listener::suspend);
+        self.home.unlock();
     }
 
     /// Keeps the node online until `switch` is cancelled, also through a repair.

@@ -2,14 +2,16 @@
 
 use std::fmt;
 use std::future::poll_fn;
+use std::io;
 use std::net::SocketAddr;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::Handle;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -17,8 +19,8 @@ use super::bounds::BACKLOG;
 use super::door::{Door, Entry, Handshakes, Hosts};
 use super::host::Host;
 use super::reader::Reader;
-use crate::Result;
 use crate::files::cannot;
+use crate::{DiskError, Result};
 
 /// How long accepting pauses when it has no descriptor.
 const PAUSE: Duration = Duration::from_millis(50);
@@ -54,7 +56,28 @@ impl Listener {
     /// Refuses all further connections, and leaves those that there are.
     #[cfg(feature = "relay")]
     pub(crate) fn close_port(&self) {
-        self.port.incoming.0.lock().take();
+        self.port.close();
+    }
+
+    /// Frees a port that was asked for by its number, unless something else has this listener too.
+    pub(crate) fn suspend(&self) {
+        if self.port.is_fixed && Arc::strong_count(&self.port) == 1 {
+            self.port.close();
+        }
+    }
+
+    /// Takes the port back, if it was freed.
+    pub(crate) fn resume(&self) -> Result<()> {
+        let Port { address, incoming, runtime, .. } = &*self.port;
+        let (mut socket, _entered) = (incoming.0.lock(), runtime.enter());
+        if socket.listener.is_none() {
+            socket.listener = Some(listen(*address).map_err(|error| match error.kind() {
+                io::ErrorKind::AddrInUse => DiskError::InUse(address.to_string()).into(),
+                _ => cannot(format!("listen on {address}"))(error),
+            })?);
+            socket.waiting.take().into_iter().for_each(Waker::wake);
+        }
+        Ok(())
     }
 
     pub(crate) fn handshakes(&self) -> Arc<Mutex<Handshakes>> {
@@ -93,36 +116,52 @@ impl fmt::Debug for Listener {
 /// not only when the runtime gets round to ending the task.
 pub struct Port {
     pub address: SocketAddr,
+    is_fixed: bool,
     incoming: Incoming,
+    runtime: Handle,
     _task: AbortOnDropHandle<()>,
 }
 
 /// The connections that come to a [`Port`].
 #[derive(Clone)]
-pub struct Incoming(Arc<Mutex<Option<TcpListener>>>);
+pub struct Incoming(Arc<Mutex<Socket>>);
+
+struct Socket {
+    listener: Option<TcpListener>,
+    /// The task that waits for a connection.
+    waiting: Option<Waker>,
+}
 
 impl Port {
     pub fn open<F>(address: SocketAddr, serve: impl FnOnce(Incoming) -> F) -> Result<Self>
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let listen = || {
-            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-            socket.set_reuseaddr(true)?;
-            socket.bind(address)?;
-            Ok((socket.local_addr()?, socket.listen(BACKLOG)?))
-        };
-        let (address, socket) = listen().map_err(cannot(format!("listen on {address}")))?;
-        let incoming = Incoming(Arc::new(Mutex::new(Some(socket))));
+        let bound = listen(address).and_then(|socket| Ok((socket.local_addr()?, socket)));
+        let is_fixed = address.port() != 0;
+        let (address, socket) = bound.map_err(cannot(format!("listen on {address}")))?;
+        let incoming =
+            Incoming(Arc::new(Mutex::new(Socket { listener: Some(socket), waiting: None })));
         let task = AbortOnDropHandle::new(tokio::spawn(serve(incoming.clone())));
-        Ok(Self { address, incoming, _task: task })
+        Ok(Self { address, is_fixed, incoming, runtime: Handle::current(), _task: task })
+    }
+
+    fn close(&self) {
+        self.incoming.0.lock().listener = None;
     }
 }
 
 impl Drop for Port {
     fn drop(&mut self) {
-        self.incoming.0.lock().take();
+        self.close();
     }
+}
+
+fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 impl Incoming {
@@ -130,7 +169,9 @@ impl Incoming {
         let mut is_told = false;
         loop {
             let accepted = poll_fn(|context| {
-                self.0.lock().as_ref().map_or(Poll::Pending, |socket| socket.poll_accept(context))
+                let mut socket = self.0.lock();
+                socket.waiting = Some(context.waker().clone());
+                socket.listener.as_ref().map_or(Poll::Pending, |it| it.poll_accept(context))
             });
             match accepted.await {
                 Ok(accepted) => return accepted,

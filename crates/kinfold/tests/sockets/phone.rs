@@ -389,3 +389,27 @@ async fn an_unreadable_list_of_relays_is_not_taken_for_none() {
     std::fs::remove_file(&list).and_then(|()| std::fs::write(&list, b"\xffrot")).unwrap();
     assert!(open().await.is_ok());
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn a_suspended_phone_frees_its_port_and_answers_there_again() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    // No other test has this address of the loopback, and the system hands out no port as low.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let address = ([127, high + 1, middle, low], 4711).into();
+    let cluster = Cluster::start(0).await;
+    let open = async || {
+        let mut options = cluster.phone_options("ann");
+        options.listener = Some(kinfold::Listener::bind(address)?);
+        Phone::open(options).await
+    };
+    let app = open().await.unwrap();
+    app.suspend().await.unwrap();
+    let extension = eventually("the port to be free", async || open().await.ok()).await;
+    extension.suspend().await.unwrap();
+    app.resume().await.unwrap();
+    let mut visitor = tokio::net::TcpStream::connect(address).await.unwrap();
+    visitor.shutdown().await.unwrap();
+    let hung_up = tokio::time::timeout(PATIENCE, visitor.read_to_end(&mut Vec::new())).await;
+    assert!(hung_up.is_ok(), "nothing takes connections");
+}
