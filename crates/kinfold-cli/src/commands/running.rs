@@ -151,8 +151,20 @@ impl Sync {
             true => Kind::Full,
             false => Kind::Busy,
         };
-        Err(kind.because(reasons(&wake.shortfalls)))
+        let way_out = way_out_of_copy(&mut phone, &wake).unwrap_or_default();
+        Err(kind.because(reasons(&wake.shortfalls) + way_out))
     }
+}
+
+/// A copy of a draft cannot know whether its original has founded the identity, but its user can.
+fn way_out_of_copy(phone: &mut Client, wake: &SyncReport) -> Option<&'static str> {
+    let own = super::own_journal(phone).ok()?;
+    wake.shortfalls.iter().find(|it| it.cause == Cause::Denied && it.journals.contains(&own))?;
+    let status = phone.status(own).ok()?;
+    (status.phase == kinfold::Phase::SeatLost && status.identity.is_none()).then_some(
+        "; this phone was put back from a copy, so if its identity was never founded, run \
+         `kinfold export-stale` and then `kinfold abandon`",
+    )
 }
 
 /// How far a wake that has caught up is known to have come.

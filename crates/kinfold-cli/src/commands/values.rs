@@ -9,7 +9,7 @@ use serde_bytes::ByteBuf;
 
 use super::own_journal;
 use crate::control::{Client, PIECE_BYTES, Part, STREAMED_BYTES};
-use crate::failure::{About, Kind, Result};
+use crate::failure::{About, Failure, Kind, Result};
 use crate::output::{Output, counted};
 
 /// Keys or versions in one call.
@@ -40,7 +40,7 @@ pub fn save(
     };
     let mut piece = next_piece()?;
     if piece.len() < STREAMED_BYTES {
-        return phone.put(key, piece, replaces);
+        return phone.put(key, piece, replaces).map_err(in_doubt);
     }
     phone.check_fits(expected_bytes)?;
     phone.begin_put(key, replaces)?;
@@ -48,7 +48,16 @@ pub fn save(
         phone.write(piece)?;
         piece = next_piece()?;
     }
-    phone.finish_put()
+    phone.finish_put().map_err(in_doubt)
+}
+
+/// A disk or a process that fails in a save's last step may do so after the write.
+fn in_doubt(mut failure: Failure) -> Failure {
+    if failure.kind == Kind::Failed {
+        failure.message +=
+            "; the value may or may not have been saved, and `kinfold get` tells which";
+    }
+    failure
 }
 
 /// Writes the value `version` to `sink`.

@@ -160,14 +160,7 @@ fn every_rotation_near_the_end_of_the_chains_room_is_done_or_refused() {
 #[test]
 fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
     let (mut world, guardian) = (World::new(1), GUARDIANS[0]);
-    let set_free = |world: &mut World, bytes| {
-        let set = |node: &mut Node| {
-            node.set_free_bytes(Some(bytes));
-            Ok(())
-        };
-        world.call(guardian, set).unwrap();
-    };
-    set_free(&mut world, 3 << 20);
+    set_free(&mut world, guardian, 3 << 20);
     world.only(&[OWNER, guardian, GUARDIANS[1], GUARDIANS[2]]);
     let film = world.put(OWNER, "film", &bytes(1, 3 << 20));
     world.run_for(60_000);
@@ -177,7 +170,44 @@ fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
     assert!(world.acked(OWNER, note) && !world.acked(OWNER, film));
 
     world.only(&[]);
-    set_free(&mut world, 30 << 20);
+    set_free(&mut world, guardian, 30 << 20);
     world.wake(&[guardian, OWNER]);
     assert!(world.acked(OWNER, film));
+}
+
+fn set_free(world: &mut World, phone: usize, bytes: u64) {
+    let set = |node: &mut Node| {
+        node.set_free_bytes(Some(bytes));
+        Ok(())
+    };
+    world.call(phone, set).unwrap();
+}
+
+/// Whether a recovery by three guardians ends, if one has no room for a film that the other two hold.
+fn recovers_past_a_film(makes_room: bool) -> bool {
+    let (mut world, phones) = (World::new(1), [2, 3, 4, SPARE[0]]);
+    set_free(&mut world, 2, 1 << 20);
+    world.only(&[OWNER, 2, 3, 4]);
+    world.put(OWNER, "film", &bytes(1, 1 << 20));
+    world.run_for(60_000);
+    world.only(&phones);
+    let recovery = world.recover(SPARE[0], &[2, 3, 4]);
+    for round in 0..10 {
+        if makes_room && round == 5 {
+            set_free(&mut world, 2, 30 << 20);
+        }
+        world.wake(&phones);
+    }
+    world.done(SPARE[0], recovery)
+}
+
+#[test]
+fn a_recovery_that_waits_for_a_guardians_room_ends_once_it_has_some() {
+    assert!(recovers_past_a_film(true));
+}
+
+#[test]
+#[should_panic = "the recovery waits"]
+fn known_issue_a_recovery_ends_though_a_needed_guardian_has_no_room_for_a_film() {
+    assert!(recovers_past_a_film(false), "the recovery waits");
 }
