@@ -33,7 +33,7 @@ impl Support {
 /// What a guardian has heard from the guardians whom a proposed deal gives shares (R10).
 #[derive(Clone, Copy, Debug)]
 pub struct Readiness {
-    /// Whether one has said that its share does not open.
+    /// Whether one has said that its share does not open, or a newcomer has failed.
     pub has_refusal: bool,
     /// Whether one who stays has said nothing.
     pub has_silence: bool,

@@ -10,6 +10,7 @@ mod commits;
 mod compaction;
 mod cut;
 mod deletion;
+mod failures;
 mod letters;
 mod liars;
 mod logs;

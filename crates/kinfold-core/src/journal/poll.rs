@@ -26,6 +26,8 @@ pub(crate) struct Poll {
     pub ready: BTreeSet<(ProposalId, SeatKey)>,
     /// The present guardians whose share of a guardian change does not open. None is revoked.
     pub shareless: BTreeSet<(ProposalId, SeatKey)>,
+    /// The seats of each guardian change that have refused it, or [have failed](Journal::has_failed).
+    pub failed: BTreeSet<(ProposalId, SeatKey)>,
     pub votes: Vec<(SeatKey, Vote<ProposalId>)>,
     pub closings: Vec<Statement>,
 }
@@ -67,13 +69,17 @@ impl Poll {
         tally(&self.closings).to_follow()
     }
 
-    /// The proposals that a quorum has approved, and whose new guardians are ready.
+    /// The proposals that a quorum has approved, and whose new guardians are ready. The word of one
+    /// that has failed since counts as a revoked approval does: only once the change may have won.
     pub fn eligible(&self, journal: &Journal) -> Vec<ProposalId> {
         let old = &journal.epoch.circle;
         let ready = |id: ProposalId, proposal: &Proposal| {
             let Some(Change::Deal { circle, .. }) = proposal.change() else { return true };
+            let is_accepted = self.support(id).is_accepted;
+            let is_ready =
+                |word| self.ready.contains(&word) && (is_accepted || !self.failed.contains(&word));
             let (ready, unready): (Vec<_>, Vec<_>) =
-                circle.guardians.iter().partition(|seat| self.ready.contains(&(id, seat.key)));
+                circle.guardians.iter().partition(|seat| is_ready((id, seat.key)));
             ready.len() >= circle.quorum() && unready.iter().all(|s| old.guardian(s.key).is_some())
         };
         let eligible = (self.proposals.iter()).filter(|(id, proposal)| {
@@ -109,14 +115,21 @@ impl Journal {
                 }
                 Body::Proposal(proposal) => drop(poll.proposals.insert(proposal.id(), *proposal)),
                 Body::Ready(id) => drop(poll.ready.insert((id, author))),
-                Body::Unready(id)
-                    if self.epoch.circle.guardian(author).is_some() && !self.is_revoked(author) =>
-                {
-                    poll.shareless.insert((id, author));
+                Body::Unready(id) => {
+                    poll.failed.insert((id, author));
+                    if self.epoch.circle.guardian(author).is_some() && !self.is_revoked(author) {
+                        poll.shareless.insert((id, author));
+                    }
                 }
                 Body::Closing(_) | Body::ClosingWithHandover(_) => poll.closings.push(statement),
                 Body::Stance(stance) => self.poll_requests(rows, &mut poll, author, stance)?,
                 _ => {}
+            }
+        }
+        for (id, proposal) in &poll.proposals {
+            let Some(Change::Deal { circle, .. }) = proposal.change() else { continue };
+            for seat in &circle.guardians {
+                poll.failed.extend(self.has_failed(rows, seat.key)?.then_some((*id, seat.key)));
             }
         }
         // What a proven liar or a revoked seat says counts as not delivered, which is always safe.

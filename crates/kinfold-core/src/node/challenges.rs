@@ -1,6 +1,5 @@
 //! What a device notes about its challenges, to tell what the answers and the silences mean.
 
-use super::health::proof_slot;
 use super::home::record::{Moment, Setting};
 use super::{DAY_S, Home, Node};
 use crate::journal::Journal;
@@ -105,22 +104,6 @@ impl Home {
             || last.is_some_and(|last| last.dealt != journal.epoch.dealt))
     }
 
-    /// The version for a report that `seat` is lost, unless there is one since its last proof. A
-    /// report takes that proof's version, so a vault that is lost after a copy's report says so anew.
-    pub(in crate::node) fn unreported_version(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-    ) -> Result<Option<u64>> {
-        let mut version = 0;
-        for device in &journal.epoch.devices {
-            let proof = journal.item(&mut self.rows, proof_slot(seat, device.seat.key))?;
-            version = version.max(proof.map_or(0, |proof| proof.version));
-        }
-        let report = journal.item(&mut self.rows, Slot::of_lost_seat(seat))?;
-        Ok(report.is_none_or(|report| report.version < version).then_some(version))
-    }
-
     /// On a device: whether the phone in `seat` has said that the seat is lost, and has met no
     /// challenge since.
     pub(in crate::node) fn has_disowned(
@@ -134,7 +117,7 @@ impl Home {
         let since_s = self.setting(journal)?.and_then(|last| time_of(&last.reported, seat));
         let proved = self.answered(journal, seat)?.zip(since_s);
         Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
-            || self.unreported_version(journal, seat)?.is_none())
+            || journal.unreported_version(&mut self.rows, seat)?.is_none())
     }
 
     fn setting(&self, journal: &Journal) -> Result<Option<Setting>> {

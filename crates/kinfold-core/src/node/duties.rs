@@ -199,7 +199,7 @@ impl Node {
     fn report_lost_seat(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let lost = self.home.keeper.record(journal.id)?.lost.iter();
         if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
-            && let Some(version) = self.home.unreported_version(journal, seat)?
+            && let Some(version) = journal.unreported_version(&mut self.home.rows, seat)?
         {
             let statement = Statement::new(seat, 0, version, Body::SeatLost);
             journal.keep_statement(

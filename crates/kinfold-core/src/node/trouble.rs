@@ -4,7 +4,7 @@ use super::Node;
 use super::home::record::Intent;
 use super::home::standing::MaySign;
 use crate::journal::Journal;
-use crate::statement::{Body, Kind, Slot, Stance};
+use crate::statement::{Body, Stance};
 use crate::{Member, PeerKey, Result, Role, SeatKey, Trouble};
 
 impl Node {
@@ -62,8 +62,7 @@ impl Node {
             return Ok(());
         }
         let needs = record.is_behind().then(|| [&record.guardian.held[..], &record.shown].concat());
-        let said = journal.statement(&mut self.home.rows, behind_slot(seat))?.map(|said| said.body);
-        if said.unwrap_or(Body::Behind(None)) != Body::Behind(needs.clone()) {
+        if journal.needs_of(&mut self.home.rows, seat)? != needs {
             self.home.say(journal, seat, 0, Body::Behind(needs))?;
         }
         Ok(())
@@ -92,9 +91,7 @@ impl Node {
         if stance.is_some_and(|stance| stance.bad_share) {
             return Ok(Some(Trouble::BadShare));
         }
-        if let Some(said) = journal.statement(&mut self.home.rows, behind_slot(seat))?
-            && let Body::Behind(Some(needs)) = said.body
-        {
+        if let Some(needs) = journal.needs_of(&mut self.home.rows, seat)? {
             // What this phone holds, it will pass on.
             let held = journal.find_all(&mut self.home.rows, &needs)?.is_some();
             return Ok(Some(if held { Trouble::CatchingUp } else { Trouble::DataLost }));
@@ -106,8 +103,4 @@ impl Node {
         let trouble = silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned));
         Ok(trouble.or(is_full.then_some(Trouble::Full)))
     }
-}
-
-fn behind_slot(seat: SeatKey) -> Slot {
-    Slot::new(0, Kind::Behind, seat, 0)
 }

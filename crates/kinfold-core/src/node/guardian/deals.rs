@@ -12,7 +12,7 @@ use crate::{Result, SeatKey};
 
 impl Guardian<'_> {
     /// Whether proposal `id` is a deal that still waits for a guardian's word. Its week begins with
-    /// the first call. No deal is eligible without its newcomers, so only those who stay count here.
+    /// the first call. No deal is eligible without its newcomers, so it waits only for those who stay.
     pub(super) fn put_off_for_readiness(
         &mut self,
         journal: &Journal,
@@ -27,8 +27,11 @@ impl Guardian<'_> {
             has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
                 && !self.home.is_reported_lost(journal, seat.key)?;
         }
+        let mut newcomers =
+            circle.guardians.iter().filter(|it| journal.epoch.seat(it.key).is_none());
         let readiness = Readiness {
-            has_refusal: poll.left_without_share(id).next().is_some(),
+            has_refusal: poll.left_without_share(id).next().is_some()
+                || newcomers.any(|it| poll.failed.contains(&(id, it.key))),
             has_silence,
             is_accepted: poll.support(id).is_accepted,
         };

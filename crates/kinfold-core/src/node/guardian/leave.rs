@@ -41,6 +41,12 @@ impl Guardian<'_> {
         Ok(())
     }
 
+    /// Whether this phone is about to drop its copy. It then vouches for nothing more: it gives no
+    /// receipt, closing or proof, and takes nothing over.
+    pub(super) fn is_to_drop(&self, id: JournalId) -> Result<bool> {
+        Ok(self.home.keeper.record(id)?.guardian.notice.is_some_and(|it| it != Notice::Keeps))
+    }
+
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
         if self.home.keeper.record(journal.id)?.has_left() || !self.wait_to_be_free(journal)? {
             return Ok(());
@@ -76,7 +82,7 @@ impl Guardian<'_> {
     fn wait_to_be_free(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
         let notice = record.guardian.notice;
-        if notice.is_some_and(|it| it != Notice::Keeps) {
+        if self.is_to_drop(journal.id)? {
             return Ok(notice == Some(Notice::DropsNow) || !self.owes_notice(journal)?);
         }
         let stays = journal.root.chain == 0
@@ -92,24 +98,43 @@ impl Guardian<'_> {
         Ok(is_relieved && !(stays && self.may_be_guardian(journal)?))
     }
 
-    /// Whether the owner has yet to be told that this guardian drops its copy.
+    /// Whether the owner has yet to be told that this guardian drops its copy. Only a seat in the
+    /// roster can say that for good, so a phone that may still get one keeps its keys until it knows.
     fn owes_notice(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
         let seat = record.guardian_in(&journal.epoch.circle).map(|(_, seat)| seat);
+        let has_other_key =
+            record.unseated.is_some() || (seat.is_none() && !record.seats.is_empty());
+        if has_other_key && self.may_be_newcomer(journal)? {
+            return Ok(true);
+        }
         let Some(seat) = seat.filter(|seat| !journal.is_revoked(*seat)) else { return Ok(false) };
         let mut stances = journal.stances(&mut self.home.rows)?.into_iter();
         let is_said = stances
             .any(|(by, said)| by == seat && said.resigned_until_s == Some(Notice::Drops.until_s()));
-        Ok(!(is_said && self.heard.has_level_peer))
+        let devices = journal.epoch.devices.iter().map(|device| device.seat.phone());
+        let is_heard = (self.home.home_of(journal.id).chain(devices))
+            .any(|it| self.heard.level_peers.contains(&it));
+        if !is_heard {
+            self.heard.want(self.home, Want::SharedPeer);
+        }
+        Ok(!(is_said && is_heard))
     }
 
     /// Whether this phone has a guardian's seat, or may have been given one that it has not heard of.
     fn may_be_guardian(&mut self, journal: &Journal) -> Result<bool> {
         let record = self.home.keeper.record(journal.id)?;
-        let is_own = |seat: &Seat| record.keys().any(|key| *key == seat.key);
-        if journal.epoch.circle.guardians.iter().any(is_own) {
-            return Ok(true);
-        }
+        let is_seated = record.keys().any(|key| journal.epoch.circle.guardian(*key).is_some());
+        Ok(is_seated || self.may_be_newcomer(journal)?)
+    }
+
+    /// Whether a genesis or a guardian change that this phone does not hold yet may seat it.
+    fn may_be_newcomer(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.home.keeper.record(journal.id)?;
+        let is_own = |seat: &Seat| {
+            record.keys().any(|key| *key == seat.key)
+                && journal.epoch.circle.guardian(seat.key).is_none()
+        };
         // A guardian change needs a newcomer's word, but a genesis needs none.
         let mut may_be_seated = journal.root.chain == 0
             && (record.seats.len() > 1 || matches!(record.invited, Some((Role::Guardian, _))));
@@ -128,7 +153,12 @@ impl Guardian<'_> {
         // Unless it is behind, it holds each change that it has confirmed in this epoch.
         let is_current = journal.root.chain >= record.chain.max(1) + u64::from(record.is_behind())
             && self.heard.has_drained;
-        Ok(!is_current || journal.poll(&mut self.home.rows)?.proposals.values().any(seats_it))
+        // One that is to drop its copy takes the word of a peer that has all the commits it knows of.
+        let shown_chain =
+            self.heard.denied_chain.or(self.heard.has_drained.then_some(journal.root.chain));
+        let has_asked = self.is_to_drop(journal.id)? && shown_chain >= Some(known.max(1));
+        Ok(!(is_current || has_asked)
+            || journal.poll(&mut self.home.rows)?.proposals.values().any(seats_it))
     }
 
     /// Whether a guardian change has ended a guardian's seat of this phone.
@@ -146,18 +176,28 @@ impl Guardian<'_> {
         Ok(false)
     }
 
-    /// Whether all of the new guardians hold the data, or a quorum has for 30 days.
+    /// Whether a quorum of the new guardians holds the data, and either all have taken over or it has
+    /// held the data for 30 days.
     fn wait_for_relief(&mut self, journal: &Journal) -> Result<bool> {
+        let relievers = journal.relievers(&mut self.home.rows)?;
+        // From then on a leaver is not told who has caught up.
         if journal.root.leavers_free {
-            return Ok(true);
+            return Ok(relievers.len() >= journal.epoch.quorum());
+        }
+        let mut holders = 0;
+        for seat in relievers {
+            holders += usize::from(journal.needs_of(&mut self.home.rows, seat)?.is_none());
         }
         let free_at_s = self.home.keeper.record(journal.id)?.guardian.free_at_s;
         // The days of an earlier guardian change count for nothing in a later one.
-        let due_s = (journal.taken_over_count(&mut self.home.rows)? >= journal.epoch.quorum())
+        let due_s = (holders >= journal.epoch.quorum())
             .then(|| free_at_s.unwrap_or(self.home.end_of_wait(GRACE_S)));
         if due_s != free_at_s {
             self.home.keeper.guardian_mut(journal.id)?.wait_for_relief(due_s);
         }
-        Ok(due_s.is_some_and(|at_s| self.heard.wait_until(self.home, at_s)))
+        // One of them may have failed while this phone slept.
+        Ok(due_s.is_some_and(|at_s| self.heard.wait_until(self.home, at_s))
+            && self.wait_to_be_heard(journal.id)?
+            && !self.heard.put_off_vote(self.home))
     }
 }

@@ -53,7 +53,7 @@ impl Guardian<'_> {
             }
             Ok(())
         })?;
-        if journal.epoch.has_ended() {
+        if journal.epoch.has_ended() || self.is_to_drop(journal.id)? {
             return Ok(());
         }
         self.give_receipts(journal, decided.as_ref())?;
@@ -65,14 +65,19 @@ impl Guardian<'_> {
 
     /// Its part in agreement. Each step can complete a commit, after which there is more to do.
     fn agree(&mut self, journal: &mut Journal, proof: MaySign) -> Result<()> {
+        let vouches = !self.is_to_drop(journal.id)?;
         loop {
             let chain = journal.root.chain;
-            self.close_past_epochs(journal)?;
+            if vouches {
+                self.close_past_epochs(journal)?;
+            }
             self.hand_over_again(journal)?;
             self.publish_stance(journal)?;
             self.publish_waits(journal)?;
             self.confirm_deals(journal, proof)?;
-            self.vote(journal)?;
+            if vouches {
+                self.vote(journal)?;
+            }
             journal.try_commit(&mut self.home.rows)?;
             if journal.epoch.has_ended() || journal.root.chain == chain {
                 return Ok(());

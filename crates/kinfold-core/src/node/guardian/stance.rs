@@ -28,6 +28,7 @@ impl Guardian<'_> {
             journal.dirty = true;
         }
         if self.home.keeper.record(id)?.guardian.taken_over < dealt
+            && !self.is_to_drop(id)?
             && !self.home.lacks_handovers(journal)?
         {
             self.take_over_deal(journal)?;
@@ -111,8 +112,7 @@ impl Guardian<'_> {
         let Some(closings) =
             self.heard.closings_to_take_over(self.home, journal, journal.epoch.number)?
         else {
-            let is_awaited =
-                journal.taken_over_count(&mut self.home.rows)? < journal.epoch.quorum();
+            let is_awaited = journal.relievers(&mut self.home.rows)?.len() < journal.epoch.quorum();
             if is_awaited {
                 self.heard.want(self.home, Want::FetchClosed);
             }

@@ -7,7 +7,7 @@ use super::Home;
 use super::timers::Timer;
 use crate::journal::Journal;
 use crate::statement::Statement;
-use crate::{Cause, Head, JournalId, Lane, Result};
+use crate::{Cause, Head, JournalId, Lane, PeerKey, Result};
 
 /// A phone that stays open looks at its waits this often. Its timers stand still while it sleeps.
 const LOOK_EVERY_S: u64 = 3600;
@@ -22,8 +22,8 @@ pub(in crate::node) struct Heard {
     pub has_fetched: bool,
     /// A peer has sent all that it has, and none is known to have more.
     pub has_drained: bool,
-    /// A peer has answered, and has been given all that it lacked.
-    pub has_level_peer: bool,
+    /// The peers that have answered, and have been given all that they lacked.
+    pub level_peers: Vec<PeerKey>,
     /// On a holder: a peer has answered that the owner's devices dial too.
     pub has_shared_peer: bool,
     /// If a mailbox has yet to answer, until when a vote waits for it.
@@ -99,7 +99,7 @@ impl Heard {
             Want::AskAgain => {
                 self.since_s = Some(home.steady_s());
                 (self.has_fetched, self.has_drained) = (false, false);
-                (self.has_level_peer, self.has_shared_peer) = (false, false);
+                (self.level_peers, self.has_shared_peer) = (Vec::new(), false);
                 (self.vote_ms, self.put_off_ms, self.is_calm) = Default::default();
                 self.offers_fit.take_if(|fit| *fit);
             }

@@ -79,13 +79,13 @@ impl Net {
             let heads = question.has.iter().flat_map(|has| &has.heads);
             heads.filter(|head| !question.leaves_out(head)).copied()
         });
+        let level = channels.iter().filter(|it| it.is_level() && !it.is_outdated);
         let mut heard = Heard {
             journal: id,
             since_s: waits.since_s,
             has_fetched: waits.has_fetched,
             has_drained: waits.has_drained,
-            has_level_peer: waits.has_fetched
-                && channels.iter().any(|it| it.is_level() && !it.is_outdated),
+            level_peers: level.filter(|_| waits.has_fetched).map(|it| it.reader.peer).collect(),
             has_shared_peer: home.keeper.record(id).is_ok_and(|record| record.role != Role::Device)
                 && (waits.has_met_phone || has_shared_mailbox()),
             vote_ms: waits.vote_ms(home.now.monotonic_ms).filter(|_| !self.has_heard_all(topic)),

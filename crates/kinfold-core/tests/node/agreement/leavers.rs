@@ -1,5 +1,7 @@
 //! A guardian erases no key or fact that the chain may still need (R10).
 
+mod failed;
+
 use kinfold_core::*;
 
 use super::closings::{NEW, assert_recovers, lose, set_metered, wipe, wipe_relays, with_a_note};

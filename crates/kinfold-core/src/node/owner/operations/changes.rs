@@ -30,7 +30,7 @@ impl Owner<'_> {
             let done = match operation.intent {
                 Intent::Deal(_) | Intent::Withdraw(_) => {
                     journal.epoch.number > number + 1
-                        || journal.taken_over_count(&mut self.home.rows)? >= journal.epoch.quorum()
+                        || journal.relievers(&mut self.home.rows)?.len() >= journal.epoch.quorum()
                 }
                 _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
             };

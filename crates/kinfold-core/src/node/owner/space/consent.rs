@@ -80,7 +80,7 @@ impl Owner<'_> {
             if self.has_consented_to(journal, &deletion)? {
                 self.heard.want(self.home, Want::AskAgain);
             }
-        } else if self.heard.has_level_peer {
+        } else if !self.heard.level_peers.is_empty() {
             let prior = journal.winner(&mut self.home.rows, deletion.epoch - 1)?.prior;
             self.home.set_state(id, OperationState::Done(prior));
         }
