@@ -120,7 +120,7 @@ The rule passed its model check, but the real programs broke it in three ways:
 | An acknowledged photo was lost. It was on one side of a forked log, and the device with the other side was lost after one slow wake. | The write that ended the copy went in the main lane, and settled without the orphan in the bulk lane. |
 | Of 40 copies that a mark passed over, 25 still showed. | Each key took a new stream, until the seat had all its branches. |
 
-Each may have a cure. But the rule hides values unasked on indirect evidence, and two of the finds are worse than the narrow case that it was for. So that case is a known issue.
+Each may have a cure. But the rule hides values unasked on indirect evidence, and two of the finds are worse than the narrow case that it was for. So that case was a known issue of 0.8.0. [Lists of replaced saves](lists-of-replaced-saves.md) ended it.
 
 ## The checks
 

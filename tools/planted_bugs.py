@@ -481,6 +481,10 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_copy_that_arrives_after_the_last_pass_is_ended_too",
         Edit("node/owner/copying/outdated.rs", "if !copies.is_empty() {", "if false {"),
     ),
+    "a-listed-copy-stays": (
+        "stale_copies_end_though_no_device_of_the_former_identity_is_left",
+        Edit("node/owner/copying/outdated.rs", "listed.contains(&of.id)", "false"),
+    ),
     "a-thiefs-delete-ends-a-copy": (
         "a_later_delete_in_the_former_journal_ends_no_copy_unasked",
         Edit("node/owner/copying/outdated.rs", "self.has_uncovered_write(key)?", "false"),

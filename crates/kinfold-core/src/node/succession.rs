@@ -9,12 +9,14 @@ use super::owner::copying::{CLAIMS, Copied};
 use super::owner::values::body::Value;
 use super::owner::values::write::Lost;
 use super::{Home, Node};
+use crate::chain::Beginning;
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
+use crate::rows::Rows;
 use crate::token::Claim;
 use crate::{
-    Busy, Error, Event, FormerIdentity, Head, Invitation, JournalId, Key, Lane, Phase, Result,
-    Role, Scope, Succeeded, Succession,
+    Busy, Error, Event, FormerIdentity, Head, IdentityId, Invitation, JournalId, Key, Lane, Phase,
+    Result, Role, Scope, Succeeded, Succession,
 };
 
 /// What a device must hold before it copies.
@@ -158,40 +160,58 @@ impl Node {
         Ok(secret.map(|secret| Claim::new(claimed, id, secret)))
     }
 
-    /// What a phone with a former identity does after its duties in the `tended` journal.
+    /// What a successor's device does after its duties in the `tended` journal.
     pub(super) fn tend_succession(&mut self, tended: JournalId) -> Result<()> {
+        let Some(own) = self.home.own_journal() else { return Ok(()) };
         let former = self.home.former().map(|former| former.journal);
-        let Some((former, own)) = former.zip(self.home.own_journal()) else { return Ok(()) };
-        if tended == former {
-            self.object_in_former(former)?;
+        if former == Some(tended) {
+            self.object_in_former(tended)?;
+        } else if tended != own || (former.is_none() && self.succeeds(own)?.is_none()) {
+            return Ok(());
         }
         // Before a fetch it may not know that it has lost the seat with which it would save. What
         // is on its way of the former journal may spare it some doubts.
-        if [former, own].contains(&tended)
-            && self.heard(own).has_fetched
-            && !self.heard(former).is_fetching
-        {
+        if self.heard(own).has_fetched && former.is_none_or(|it| !self.heard(it).is_fetching) {
             self.copy_if_owed()?;
             if_readable(self.review_copies(former, own))?;
         }
         Ok(())
     }
 
-    /// Holds what the other devices have copied or set aside against the former journal.
-    fn review_copies(&mut self, former: JournalId, own: JournalId) -> Result<()> {
+    /// The identity that the genesis of this phone's `own` journal claims to succeed.
+    fn succeeds(&mut self, own: JournalId) -> Result<Option<IdentityId>> {
+        if self.state.succeeds.is_none_or(|(of, _)| of != own)
+            && self.home.standing(own).takes_part()
+        {
+            self.state.succeeds = self.with(own, |node, journal| match journal.root.chain {
+                0 => Ok(None),
+                _ => Ok(Some((own, claimed_by(journal, &mut node.home.rows)?))),
+            })?;
+        }
+        Ok(self.state.succeeds.filter(|(of, _)| *of == own).and_then(|(_, former)| former))
+    }
+
+    /// Holds what has been copied or set aside against the lists and the `former` journal.
+    fn review_copies(&mut self, former: Option<JournalId>, own: JournalId) -> Result<()> {
         if self.heard(own).is_fetching
-            || [former, own].iter().any(|it| self.home.standing(*it).is_repairing())
+            || former.into_iter().chain([own]).any(|it| self.home.standing(it).is_repairing())
         {
             return Ok(());
         }
-        self.with(former, |node, former| {
+        let review = |node: &mut Self, former: Option<&mut Journal>| {
             node.with(own, |node, own| {
                 node.owner().writer(own)?;
-                let settled = node.owner().settle_doubts(former, own);
-                node.owner().seal(own).and(settled)?;
+                if let Some(former) = &former {
+                    let settled = node.owner().settle_doubts(former, own);
+                    node.owner().seal(own).and(settled)?;
+                }
                 node.owner().end_outdated_copies(former, own)
             })
-        })
+        };
+        match former {
+            Some(id) => self.with(id, |node, former| review(node, Some(former))),
+            None => review(self, None),
+        }
     }
 
     /// It may have been set aside before it had said its no.
@@ -396,6 +416,13 @@ pub(super) fn if_readable<T>(read: Result<T>) -> Result<Option<T>> {
         Err(error @ Error::Disk(_)) => Err(error),
         read => Ok(read.ok()),
     }
+}
+
+fn claimed_by(journal: &Journal, rows: &mut Rows) -> Result<Option<IdentityId>> {
+    Ok(match journal.beginning(rows, 0)? {
+        Beginning::Genesis(genesis) => genesis.former.map(|it| it.identity),
+        Beginning::Commit(_) => None,
+    })
 }
 
 fn last_state(journal: &Journal) -> FormerIdentity {

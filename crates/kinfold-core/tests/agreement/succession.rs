@@ -25,7 +25,19 @@ const EDITS: [&[u8]; 2] = [&[2], &[4, 8]];
 const LATER: u8 = 16;
 const FOUNDER_PASSES_MAX: usize = 2;
 
-struct Copies(Option<Trap>);
+struct Copies(Option<Trap>, Late);
+
+/// Whether a copy may be made with no mark, or arrive when the second device is gone.
+#[derive(Clone, Copy, PartialEq)]
+enum Late {
+    Never,
+    /// Nothing is done about that, as in 0.8.0.
+    Unchecked,
+    /// Each pass lists the saves beyond the marks that it knows to be replaced.
+    Listed,
+    /// A mark ends each copy of its log's earlier positions that it has not made itself.
+    PassedOver,
+}
 
 /// A wrong way to copy.
 #[derive(Clone, Copy, PartialEq)]
@@ -137,6 +149,18 @@ impl State {
 impl Copies {
     fn has(&self, trap: Trap) -> bool {
         self.0 == Some(trap)
+            || (self.1 != Late::Never && matches!(trap, Trap::NoWait | Trap::ChecksOnce))
+    }
+
+    /// What a pass lists as replaced. Any device that is left ends the copies of that.
+    fn list(&self, state: &State, device: usize, seen: &[Fact]) -> u8 {
+        let held = state.held[device];
+        let replaced = state.gone(held) & !last_mark(seen).unwrap_or(0);
+        match self.1 {
+            Late::Never | Late::Unchecked => 0,
+            Late::PassedOver if held & EDITS[FOUNDER][0] != 0 => replaced | (FIRST & !held),
+            Late::Listed | Late::PassedOver => replaced,
+        }
     }
 
     /// What a device copies that has `seen` these facts, and what it sets aside.
@@ -202,7 +226,8 @@ impl Model for Copies {
             }
             Step::Copy(FOUNDER) if passes < FOUNDER_PASSES_MAX && !state.is_founder_lost => {
                 let held = state.held[FOUNDER];
-                let mark = Fact { mark: Some(held), ..Fact::default() };
+                let ends = self.list(state, FOUNDER, &state.facts);
+                let mark = Fact { mark: Some(held), ends, ..Fact::default() };
                 // Its own edit follows these copies, and so replaces them in any case.
                 let copy = Fact { anew: 0, ..self.copy(state, FOUNDER, &state.facts).0 };
                 next.facts.extend(if self.has(Trap::MarkFirst) {
@@ -214,7 +239,9 @@ impl Model for Copies {
             Step::Copy(SECOND) if passes > 0 && !has_copied[SECOND] => {
                 let seen = &state.facts[..state.arrived];
                 (last_mark(seen).is_some() || self.has(Trap::NoWait)).then_some(())?;
-                next.added = Some(self.copy(state, SECOND, seen));
+                let (mut added, orphans) = self.copy(state, SECOND, seen);
+                added.ends |= self.list(state, SECOND, seen);
+                next.added = Some((added, orphans));
             }
             Step::EditLater { deletes }
                 if passes > 0 && !state.is_founder_lost && !state.is_made(LATER) =>
@@ -235,6 +262,8 @@ impl Model for Copies {
             }
             // Losing it later only loses pending saves, as with any device.
             Step::LoseFounder if state.facts.len() <= 2 => {
+                // Without its mark it has not joined, and what it replaced is lost with it.
+                (self.1 == Late::Never || state.arrived == state.facts.len()).then_some(())?;
                 next.facts.truncate(state.arrived);
                 next.is_founder_lost = true;
             }
@@ -264,7 +293,14 @@ impl Model for Copies {
 
 #[test]
 fn no_value_is_lost_or_comes_back() {
-    exhaust(Copies(None));
+    exhaust(Copies(None, Late::Never));
+}
+
+#[test]
+fn only_lists_of_hashes_end_the_right_copies_once_their_replacer_is_gone() {
+    exhaust(Copies(None, Late::Listed));
+    refute(Copies(None, Late::Unchecked), STAYS_GONE);
+    refute(Copies(None, Late::PassedOver), KEEPS);
 }
 
 #[test]
@@ -283,6 +319,6 @@ fn each_wrong_way_to_copy_is_caught() {
         (Trap::IndexOnly, STAYS_GONE),
         (Trap::ChecksOnce, STAYS_GONE),
     ] {
-        refute(Copies(Some(trap)), property);
+        refute(Copies(Some(trap), Late::Never), property);
     }
 }

@@ -1,5 +1,6 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
+mod lists;
 mod marks;
 mod placing;
 
@@ -397,14 +398,12 @@ fn a_copy_that_arrives_after_the_last_pass_is_ended_too() {
 }
 
 #[test]
-#[should_panic(expected = "a replaced value is back")]
-fn known_issue_a_copy_of_a_dropped_save_is_ended_though_its_replacer_has_abandoned_the_former() {
+fn a_copy_of_a_dropped_save_is_ended_though_its_replacer_has_abandoned_the_former() {
     copy_late(true, true, true);
 }
 
 #[test]
-#[should_panic(expected = "a deleted value is back")]
-fn known_issue_a_copy_made_with_no_mark_is_ended_though_its_replacer_has_abandoned_the_former() {
+fn a_copy_made_with_no_mark_is_ended_though_its_replacer_has_abandoned_the_former() {
     let mut world = World::new(0);
     world.put(OWNER, "secret", b"old");
     world.run();

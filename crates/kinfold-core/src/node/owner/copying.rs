@@ -9,6 +9,7 @@ mod marks;
 pub(in crate::node) mod origin;
 mod outdated;
 mod placing;
+mod replaced;
 mod twins;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -51,6 +52,8 @@ pub(in crate::node) struct Pass {
     live: Cut,
     /// Those of them that have spared it a copy.
     relied: Cut,
+    /// The former saves beyond the marks that it has found to be replaced.
+    replaced: Vec<SaveId>,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -109,6 +112,7 @@ impl Owner<'_> {
             last_log: None,
             live: self.live(successor)?,
             relied: Cut::default(),
+            replaced: Vec::new(),
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -152,6 +156,7 @@ impl Copying<'_, '_> {
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
             let Some(Entry { key, versions, .. }) = self.next_entry()? else {
+                self.write_lists()?;
                 return self.write_mark().map(|()| true);
             };
             match self.pass.stages[0] {
@@ -208,6 +213,7 @@ impl Copying<'_, '_> {
         if uncovered.is_empty() && !self.has_uncovered_write(key)? {
             return Ok(());
         }
+        self.note_replaced(key, current)?;
         let newest = self.owner.newest(self.successor, key)?;
         let (held, orphans) =
             self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;

@@ -40,12 +40,14 @@ pub(super) struct OwnerState {
     pub indexing: Option<Indexing>,
     pub spools: Spools,
     pub reader: Reader,
+    /// Its journal, once it has read that genesis, and the identity that this claims to succeed.
+    pub succeeds: Option<(JournalId, Option<crate::IdentityId>)>,
 }
 
 impl OwnerState {
     pub fn new() -> Self {
         let (spools, reader) = Default::default();
-        Self { unsigned: None, index_waits: true, indexing: None, spools, reader }
+        Self { unsigned: None, index_waits: true, indexing: None, spools, reader, succeeds: None }
     }
 }
 
