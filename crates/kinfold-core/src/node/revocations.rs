@@ -56,6 +56,19 @@ impl Node {
         Ok(())
     }
 
+    /// On a successor's device: begins to deliver those that it has inherited, as after a removal (R20).
+    pub(super) fn inherit_revocations(&mut self, journal: &Journal) -> Result<()> {
+        let revoking = self.home.keeper.record(journal.id)?.device.revoking;
+        if (revoking.days_left, revoking.day) == (0, 0)
+            && self.owner().has_inherited_notes(journal)?
+        {
+            let revoking = Revoking { days_left: REVOKING_DAYS + 1, ..revoking };
+            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking);
+            self.home.due.insert(journal.id);
+        }
+        Ok(())
+    }
+
     /// Sends those of the notes whose turn it is, so that no number of a thief's notes keeps another
     /// out. Returns whether there are any notes.
     fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<bool> {

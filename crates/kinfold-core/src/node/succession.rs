@@ -69,7 +69,10 @@ impl Node {
         let former = self.former_journal()?.ok_or_else(none)?;
         let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
         let objects = self.with(former.journal, |node, it| node.owner().opposes_destruction(it))?;
-        let why = if !matches!(phase, Phase::Active | Phase::Halted) {
+        let why = if phase == Phase::Deleted && !partial {
+            "the copies have been deleted with the successor: `partial` erases the former identity's \
+             data too"
+        } else if !matches!(phase, Phase::Active | Phase::Halted | Phase::Deleted) {
             "this phone is no working device of the successor yet, so it keeps the former identity"
         } else if former.has_uncopied && !partial {
             "the former identity has saves that are not copied: sync, and `succeed` copies them, or \
@@ -82,6 +85,7 @@ impl Node {
         } else {
             self.home.keeper.own_mut().former = None;
             self.home.keeper.record_mut(former.journal)?.retire();
+            self.home.due.extend(self.home.own_journal());
             return self
                 .with(former.journal, |node, it| node.net.review_access(&mut node.home, it));
         };
@@ -166,8 +170,12 @@ impl Node {
         let former = self.home.former().map(|former| former.journal);
         if former == Some(tended) {
             self.object_in_former(tended)?;
+            self.revoke_for_former(tended, own)?;
         } else if tended != own || (former.is_none() && self.succeeds(own)?.is_none()) {
             return Ok(());
+        }
+        if self.home.keeper.record(own)?.is_deleted() {
+            return self.erase_abandoned(own);
         }
         // Before a fetch it may not know that it has lost the seat with which it would save. What
         // is on its way of the former journal may spare it some doubts.
@@ -178,7 +186,7 @@ impl Node {
         Ok(())
     }
 
-    /// The identity that the genesis of this phone's `own` journal claims to succeed.
+    /// The identity that the genesis of one of this phone's `own` journals claims to succeed.
     fn succeeds(&mut self, own: JournalId) -> Result<Option<IdentityId>> {
         if self.state.succeeds.is_none_or(|(of, _)| of != own)
             && self.home.standing(own).takes_part()
@@ -201,6 +209,7 @@ impl Node {
         let review = |node: &mut Self, former: Option<&mut Journal>| {
             node.with(own, |node, own| {
                 node.owner().writer(own)?;
+                node.inherit_revocations(own)?;
                 if let Some(former) = &former {
                     let settled = node.owner().settle_doubts(former, own);
                     node.owner().seal(own).and(settled)?;
@@ -212,6 +221,37 @@ impl Node {
             Some(id) => self.with(id, |node, former| review(node, Some(former))),
             None => review(self, None),
         }
+    }
+
+    /// Delivers the revocations of the `former` identity's removed devices, until the successor can.
+    fn revoke_for_former(&mut self, former: JournalId, own: JournalId) -> Result<()> {
+        let record = self.home.keeper.record(own)?;
+        if (record.device.ready && record.founding.is_none())
+            || !self.home.standing(former).has_caught_up()
+        {
+            return Ok(());
+        }
+        let state = std::mem::replace(&mut self.state, OwnerState::new());
+        let delivered = self.with(former, |node, former| {
+            node.owner().open_former(former)?;
+            node.deliver_revocations(former)
+        });
+        self.state = state;
+        if_readable(delivered).map(drop)
+    }
+
+    /// Erases the abandoned identities that led to a `deleted` one, since they have the same values.
+    fn erase_abandoned(&mut self, deleted: JournalId) -> Result<()> {
+        let mut claimed = self.succeeds(deleted)?;
+        while let Some((&id, _)) = self.home.keeper.records().iter().find(|(_, it)| {
+            claimed.is_some() && it.identity == claimed && it.has_left() && !it.has_let_go()
+        }) && !self.home.is_former(id)
+        {
+            self.home.keeper.record_mut(id)?.let_go();
+            self.home.due.insert(id);
+            claimed = self.succeeds(id)?;
+        }
+        Ok(())
     }
 
     /// It may have been set aside before it had said its no.

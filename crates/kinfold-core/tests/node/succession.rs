@@ -1,5 +1,7 @@
 //! A successor for an identity that has lost its quorum (R20).
 
+mod duties;
+
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
 

@@ -25,6 +25,7 @@ use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
 use crate::ids::encode;
 use crate::journal::{Cut, Journal};
+use crate::limits::WARD_NOTES_MAX;
 use crate::node::Home;
 use crate::node::home::heard::Heard;
 use crate::rows::Rows;
@@ -156,6 +157,7 @@ impl Copying<'_, '_> {
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
             let Some(Entry { key, versions, .. }) = self.next_entry()? else {
+                self.copy_removed_notes()?;
                 self.write_lists()?;
                 return self.write_mark().map(|()| true);
             };
@@ -335,6 +337,26 @@ impl Copying<'_, '_> {
             let note = encode(&Note { revocations: Vec::new(), ..note });
             let parents = self.owner.seen(self.successor)?;
             self.write_own(Lane::Main, key, &note, parents)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the notes of removed devices whole, so that the successor goes on revoking their seats.
+    fn copy_removed_notes(&mut self) -> Result<()> {
+        for first in (0..).step_by(WARD_NOTES_MAX) {
+            let (saves, _) = self.read(|owner, former| owner.removed_notes(former, first))?;
+            if saves.is_empty() {
+                break;
+            }
+            for save in saves {
+                let Some(note) = self.read(|owner, former| owner.note(former, &save))? else {
+                    continue;
+                };
+                let key = Key::new(wards::INHERITED, format!("{:.32}", save.fact));
+                if !note.revocations.is_empty() && !self.rely_on_key(&key)? {
+                    self.write_own(Lane::Main, &key, &encode(&note), Vec::new())?;
+                }
+            }
         }
         Ok(())
     }

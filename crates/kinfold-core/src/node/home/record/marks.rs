@@ -91,6 +91,12 @@ impl Record {
         self.retire();
     }
 
+    /// It was a device, and now keeps no more than a friend who has left.
+    pub fn let_go(&mut self) {
+        (self.0.role, self.0.device) = (Role::Friend, Default::default());
+        self.be_relieved();
+    }
+
     /// The identity has been deleted. Forgets all but how to find the mailboxes.
     pub fn forget_identity(&mut self, identity: IdentityId, chain: u64, told_s: u64) {
         self.0 = RecordFields {

@@ -20,6 +20,8 @@ use crate::token::{Inviter, Offer, Terms};
 use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, SeatKey};
 
 pub(in crate::node) const CONTEXT: &str = "kinfold:wards";
+/// Where a successor has the notes of the devices that its former identity had removed (R20).
+pub(in crate::node) const INHERITED: &str = "kinfold:wards:removed";
 /// The bits of a note's digest that stand for its mailboxes. The others stand for its seats.
 const MAILBOX_BITS: u64 = u32::MAX as u64;
 
@@ -95,7 +97,9 @@ impl Owner<'_> {
         first: u64,
     ) -> Result<(Vec<Head>, u64)> {
         let (mut keys, mut saves, mut count) = (Keys::at(journal, CONTEXT, ""), Vec::new(), 0);
-        while let Some(key) = keys.key(&mut self.home.rows)?.filter(|key| key.context == CONTEXT) {
+        while let Some(key) =
+            keys.key(&mut self.home.rows)?.filter(|key| key.context.starts_with(CONTEXT))
+        {
             for newest in keys.newest(&mut self.home.rows)? {
                 let (place, log) =
                     (newest.place, journal.root.branches[newest.place.branch].tip.log);
@@ -108,7 +112,9 @@ impl Owner<'_> {
                     }
                     true
                 };
-                if journal.removal_of(&mut self.home.rows, log.seat)?.is_some() {
+                if key.context == INHERITED
+                    || journal.removal_of(&mut self.home.rows, log.seat)?.is_some()
+                {
                     keep(newest);
                     visit_older(journal, &mut self.home.rows, &key, place, keep)?;
                 }
@@ -116,6 +122,11 @@ impl Owner<'_> {
             keys.skip();
         }
         Ok((saves, count))
+    }
+
+    pub(in crate::node) fn has_inherited_notes(&mut self, journal: &Journal) -> Result<bool> {
+        let first = Keys::at(journal, INHERITED, "").key(&mut self.home.rows)?;
+        Ok(first.is_some_and(|key| key.context == INHERITED))
     }
 
     /// The note that `save` wrote, unless it is malformed or a compaction has dropped it.
