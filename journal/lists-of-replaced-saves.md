@@ -33,6 +33,9 @@ And the former identity may be a successor itself, in which a value's twin is hi
 **A wrong guess.** A device that joins after the successor has compacted a deleted copy seemed able to copy that value again, with `--partial` on a metered link.
 We wrote a refusal for that. Its test showed that such a device is still catching up and cannot save, so the refusal went.
 
+On the real code, 250 seeded histories of three devices lost no value and brought none back. They mix edits, metered links, `--partial` and `abandon --former`.
+`tests/node/successors_copies/histories.rs` runs the first 24.
+
 ## Costs
 
 A list takes 8 bytes for each replaced save or dropped chunk, and stays for good. Each device of a successor with lists opens every write once more, and all of them again for each new list.

@@ -1,5 +1,6 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
+mod histories;
 mod lists;
 mod marks;
 mod placing;
