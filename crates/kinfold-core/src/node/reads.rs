@@ -96,11 +96,10 @@ impl Node {
             let Some(place) = journal.find(&mut node.home.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
                 let parked = node.owner().state_if_parked(journal, save)?;
-                return Ok(parked.unwrap_or(if unsure {
-                    SaveState::Pending
-                } else {
-                    SaveState::Lost
-                }));
+                // Only its author knows that a save which it lacks is not just on its way.
+                let own = own || node.owner().is_own_log(journal, save.log)? == Some(true);
+                let state = if own && !unsure { SaveState::Lost } else { SaveState::Pending };
+                return Ok(parked.unwrap_or(state));
             };
             Ok(match node.owner().state_at(journal, place)? {
                 SaveState::Acknowledged if !shown => {

@@ -24,6 +24,17 @@ fn a_save_is_acknowledged_though_no_two_phones_meet() {
 }
 
 #[test]
+fn a_save_that_a_device_has_yet_to_fetch_is_not_lost() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let save = world.put(OWNER, "note", b"hello");
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    assert_eq!(world.call(SECOND, |node| node.save_state(&save)), Ok(SaveState::Pending));
+    world.wake(&[SECOND]);
+    assert!(world.acked(SECOND, save));
+}
+
+#[test]
 fn without_relays_phones_carry_facts_and_receipts_for_each_other() {
     let mut world = World::new(0);
     world.only(&[]);

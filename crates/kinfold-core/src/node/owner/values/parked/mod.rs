@@ -79,7 +79,11 @@ impl Owner<'_> {
     }
 
     /// Whether this phone wrote `log`. It cannot tell while it lacks the commit that gave that seat.
-    fn is_own_log(&mut self, journal: &Journal, log: LogId) -> Result<Option<bool>> {
+    pub(in crate::node) fn is_own_log(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+    ) -> Result<Option<bool>> {
         if journal.tenure(&mut self.home.rows, log.seat)?.is_none() {
             return Ok(None);
         }
