@@ -61,11 +61,15 @@ fn make_mark(globals: &Globals) -> Option<(File, PathBuf)> {
     let is_pipe = output.file_type().is_fifo() || output.file_type().is_socket();
     let pipe = is_pipe.then(|| prefix(&output))?;
     let folder = run_folder(&globals.home().ok()?).ok()?;
-    // It gets its name only once it is locked.
-    let mark = tempfile::Builder::new().prefix("new").tempfile_in(&folder).ok()?;
-    mark.as_file().lock().ok()?;
+    let mark = new_mark(&folder).ok()?;
     let path = folder.join(pipe + mark.path().file_name()?.to_str()?);
     Some((mark.persist(&path).ok()?, path))
+}
+
+/// It gets its name only once it is locked.
+fn new_mark(folder: &Path) -> io::Result<tempfile::NamedTempFile> {
+    let mark = tempfile::Builder::new().prefix("new").tempfile_in(folder)?;
+    mark.as_file().lock().map(|()| mark)
 }
 
 fn prefix(pipe: &Metadata) -> String {
@@ -117,6 +121,11 @@ struct Fed {
 impl Fed {
     fn new(pipe: Steady, home: &Path) -> Result<Self> {
         let (folder, found) = (run_folder(home)?, pipe.metadata()?);
+        // Where no mark can be made or seen, that there is none says nothing.
+        new_mark(&folder)
+            .and_then(|_| fs::read_dir(&folder))
+            .at(&folder)
+            .about("a pipe cannot be checked for a failed `get`, so nothing was saved")?;
         let (began, earlier) = (SystemTime::now(), failures(&folder));
         // A pipe with no name is as old as its pipeline, in which `put` may start late. Writing to it
         // may change its other times.
