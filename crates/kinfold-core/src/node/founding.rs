@@ -2,15 +2,16 @@
 
 use zeroize::Zeroizing;
 
-use super::Node;
 use super::home::record::Record;
 use super::home::shares::{Label, derive_key};
+use super::{Home, Node};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::crypto::{DataKey, Signature};
 use crate::journal::{Journal, Verdict};
 use crate::roster::Genesis;
 use crate::statement::{Kind, Section};
+use crate::wire::Message;
 use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, Role, SeatKey};
 
 impl Node {
@@ -69,9 +70,28 @@ impl Node {
                 node.owner().keep_key(journal, label, &key)?;
             }
             node.home.keeper.record_mut(journal.id)?.found(identity, beginning);
+            node.home.keep_home(journal.id);
             node.net.note_founded(&mut node.home, journal.id)?;
+            node.net.reopen_all(&mut node.home, journal)?;
             Ok(identity)
         })
+    }
+
+    /// A genesis for its draft proves that this phone's vault is from before it signed that (R15).
+    pub(super) fn notice_founding(&mut self, id: JournalId, messages: &[Message]) -> Result<()> {
+        for message in messages {
+            if let Message::Commit(0, genesis) = message
+                && self.home.is_draft(id)
+            {
+                self.with(id, |node, journal| {
+                    match journal.offer_beginning(&mut node.home.rows, 0, genesis, || 0)? {
+                        Verdict::Stored => node.home.lose_seats(id),
+                        _ => Ok(()),
+                    }
+                })?;
+            }
+        }
+        Ok(())
     }
 
     /// Gives a draft its rows and its first key, when it is new or its data folder was lost. Also
@@ -108,5 +128,11 @@ impl Node {
     fn first_data_key(&self, founding: SeatKey) -> Result<DataKey> {
         let seed = Zeroizing::new(self.home.keeper.secret(founding)?.to_bytes());
         Ok(DataKey::derive("kinfold 1 first data key", &*seed))
+    }
+}
+
+impl Home {
+    pub(in crate::node) fn is_draft(&self, id: JournalId) -> bool {
+        self.keeper.record(id).is_ok_and(|record| record.founding.is_some())
     }
 }

@@ -139,14 +139,32 @@ impl Node {
     }
 
     /// Takes the messages of one frame about journal `id`.
-    fn handle(&mut self, link: LinkId, id: JournalId, messages: Vec<Message>) -> Result<()> {
+    fn handle(&mut self, link: LinkId, id: JournalId, mut messages: Vec<Message>) -> Result<()> {
+        self.notice_founding(id, &messages)?;
         let asks = messages.iter().any(|message| matches!(message, Message::Ask(_)));
         let is_held = self.home.keeper.record(id).is_ok_and(|record| record.founding.is_none());
         if !is_held || self.home.standing(id).is_repairing() {
             // No commits that it might be given would change that.
             let denied = asks.then_some(Message::Denied { chain: u64::MAX });
             denied.into_iter().for_each(|denied| self.net.send(link, id, &denied));
-            return Ok(());
+            // A draft hears whether a mailbox holds its journal, and nothing that would make it give.
+            messages.retain(|it| {
+                matches!(
+                    it,
+                    Message::Denied { .. }
+                        | Message::Busy { .. }
+                        | Message::Unadmitted { .. }
+                        | Message::Holds(_)
+                        | Message::Changed(_)
+                        | Message::Refilling(_)
+                )
+            });
+            if messages.is_empty()
+                || !self.home.is_draft(id)
+                || self.net.channel(id, link).is_none()
+            {
+                return Ok(());
+            }
         }
         self.with(id, |node, journal| {
             let notices = node.net.receive(&mut node.home, journal, link, messages)?;

@@ -88,7 +88,9 @@ impl Net {
             || topic.mailboxes.iter().any(|key| !self.peers.contains_key(key))
         {
             topic.mailboxes.clear();
-            home.keep_home(id);
+            if !home.is_draft(id) {
+                home.keep_home(id);
+            }
             home.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
         self.confirm_home(home, id)?;

@@ -61,7 +61,11 @@ pub(in crate::node) struct PeerEvidence {
 
 impl Net {
     pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
-        let followed = home.keeper.records().keys().filter(|id| self.has_part(home, **id));
+        let followed = home
+            .keeper
+            .records()
+            .keys()
+            .filter(|id| self.has_part(home, **id) || self.checks_draft(home, **id));
         // A former journal may have no peer left, so it counts only while a no has to go out.
         let followed = followed.filter(|id| !home.is_former(**id) || home.says_no_in(**id));
         let contact = |key| Contact { key, address: self.address_of(home, key) };
@@ -247,7 +251,9 @@ impl Net {
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             state => *state != PeerState::Failed(Cause::Unreachable),
         });
-        self.keep_home_peers(home, (id, topic), &mut peers);
+        if !home.is_draft(id) {
+            self.keep_home_peers(home, (id, topic), &mut peers);
+        }
         if home.own_journal() == Some(id) || home.is_former(id) {
             // A guardian may look for a cancel or an objection in any one mailbox of the home.
             if home.says_no_in(id)
@@ -292,6 +298,9 @@ impl Net {
             Some(Cause::Busy) => PeerState::Failed(Cause::Busy),
             _ if channel.due.is_some() || !link.session.is_idle() => PeerState::Working,
             _ if matches!(channel.state, State::New) => return None,
+            Some(Cause::Denied) if home.is_draft(id) && channel.denied_chain == 0 => {
+                PeerState::Level
+            }
             Some(Cause::Denied) if is_invited && self.denies_with_reason(home, id, channel) => {
                 level
             }

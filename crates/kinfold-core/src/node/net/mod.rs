@@ -156,12 +156,18 @@ impl Net {
     /// Whether this phone syncs the journal when it wakes.
     pub(super) fn follows(&self, home: &Home, id: JournalId) -> bool {
         self.has_part(home, id)
+            || self.checks_draft(home, id)
             || home.keeper.record(id).is_ok_and(|record| home.tells_of_end(record))
     }
 
     /// Whether it has, or awaits, a seat in a journal that is founded.
     fn has_part(&self, home: &Home, id: JournalId) -> bool {
         home.keeper.record(id).is_ok_and(|record| !record.has_left() && record.founding.is_none())
+    }
+
+    /// Whether it must ask its mailboxes if this draft is one. Its disk may be from before the founding.
+    fn checks_draft(&self, home: &Home, id: JournalId) -> bool {
+        !home.config.relays.is_empty() && home.is_draft(id)
     }
 
     /// A phone that has left a journal serves only its commits.
