@@ -9,6 +9,8 @@
 **Fix.** Before each frame, the library tells the node what the disk has free. Under 4 MiB the node takes no chunk, and answers `full` as it does at its limit. So the owner is told,
 and notes, votes and the phone's own saves go on. A journal whose facts an agreement or a repair waits for may go down to 2 MiB.
 
+The first fix then never asked again while the phone stayed online, which an earlier tester's case showed. Such a phone now looks at its disk every 2 s, and asks once it has room.
+
 **Test.** `a_nearly_full_disk_turns_large_values_away_and_takes_notes`.
 
 **Given up.** Asking for no chunks after a failed write needs a rule for when to try again, and each try fails all calls once more. Lowering the whole limit would stop notes too.

@@ -36,6 +36,8 @@ pub(super) struct Upkeep {
     pub may_not_fit: BTreeSet<JournalId>,
     /// What the disk has free, if that is known.
     pub free_bytes: Option<u64>,
+    /// The journals whose chunks were turned away because that was too little.
+    pub await_room: BTreeSet<JournalId>,
 }
 
 impl Node {
@@ -61,6 +63,12 @@ impl Node {
     /// before they fill the disk, which would fail all its calls.
     pub fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
         self.home.upkeep.free_bytes = free_bytes;
+        self.net.use_new_room(&mut self.home);
+    }
+
+    /// Whether it has turned any away. It should then be told every few seconds, also without a frame.
+    pub fn awaits_room(&self) -> bool {
+        !self.home.upkeep.await_room.is_empty()
     }
 
     pub(super) fn set_upkeep(&mut self, online: bool) {

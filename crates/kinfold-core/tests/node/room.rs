@@ -169,9 +169,8 @@ fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
     assert!(world.counters(guardian).held_bytes < 100_000, "it took the film");
     assert!(world.acked(OWNER, note) && !world.acked(OWNER, film));
 
-    world.only(&[]);
     set_free(&mut world, guardian, 30 << 20);
-    world.wake(&[guardian, OWNER]);
+    world.run_for(10_000);
     assert!(world.acked(OWNER, film));
 }
 

@@ -31,6 +31,8 @@ use crate::{Error, RelayList, Result, files};
 
 /// A batch takes no more work once it has run this long, so that its first caller gets an answer.
 const BATCH_FULL: Duration = Duration::from_millis(20);
+/// How often a phone that has turned a large value away looks whether its disk has room again.
+const ROOM_POLL: Duration = Duration::from_secs(2);
 /// The wait before reopening a node doubles from here with each failure in a row.
 pub const REOPEN_MIN: Duration = Duration::from_millis(20);
 /// It grows no further, and a node that lives this long starts again from the shortest.
@@ -203,6 +205,9 @@ impl Driver {
             let start = Instant::now();
             if let Ok(live) = &mut self.node {
                 live.node.set_time(self.clock.now());
+                if live.node.awaits_room() {
+                    live.node.set_free_bytes(self.home.free_bytes());
+                }
             }
             while let Some(input) = next.take().filter(|_| !killed.is_cancelled()) {
                 match input {
@@ -298,7 +303,10 @@ impl Driver {
             Err(Down::Failed { retry, .. }) => Some(*retry),
             Err(Down::Suspended) => None,
         };
-        node.into_iter().chain(self.waiters.deadline()).min()
+        let awaits_room =
+            self.node.as_ref().is_ok_and(|it| it.network.is_some() && it.node.awaits_room());
+        let poll = awaits_room.then(|| Instant::now() + ROOM_POLL);
+        node.into_iter().chain(poll).chain(self.waiters.deadline()).min()
     }
 
     /// Drops the node if `error` says that its disk failed.

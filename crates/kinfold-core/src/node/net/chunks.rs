@@ -12,6 +12,14 @@ use crate::{Cause, Lane, Phase, Result, Role};
 const FREE_BYTES_MIN: u64 = 4 << 20;
 
 impl Net {
+    /// Asks again for the chunks that were turned away, once the disk has room for several.
+    pub(in crate::node) fn use_new_room(&mut self, home: &mut Home) {
+        if home.upkeep.free_bytes.is_some_and(|free_bytes| free_bytes < FREE_BYTES_MIN / 8 * 9) {
+            return;
+        }
+        std::mem::take(&mut home.upkeep.await_room).into_iter().for_each(|id| self.doubt_all(id));
+    }
+
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
     /// that has lost its copy, until an agreement waits for it.
     pub(super) fn chunks_to_ask(&mut self, home: &mut Home, journal: &Journal) -> Result<Chunks> {

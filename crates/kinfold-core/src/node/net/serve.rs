@@ -111,6 +111,7 @@ impl Net {
         }
         if taken.is_short_of_room {
             home.counters.full_sent += 1;
+            home.upkeep.await_room.extend((!takes_chunks).then_some(id));
             state.session.send(id, &Message::Full { is_final: taken.is_full });
             self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
         }
