@@ -29,3 +29,9 @@ the bug, so a device now uses only answers to its own last challenges. Test: `a_
 - Waiting for every guardian without end, which lets one sleeper hold up each change after a recovery.
 - Keeping every key. A key that an old copy cannot derive needs fresh bytes, so the vault would grow by 15 KB a year for each device of each ward.
 - Dropping a key once a quorum has answered a later challenge. That does not show that they hold this guardian's answer. It would take each proof to name all the others.
+
+## Passing nobody over
+
+This was weighed again for 0.9.0, on paper, and not built. A deal would be refused until its sleeper answers or is replaced. But while no deal wins, the sleeper's old vault is as good as it was, and
+so are the old vaults of all the others and the share of a guardian whom the owner wants to replace. A roster needs five guardians, so she could not shed a stolen phone without finding two new ones.
+Passing over exposes fewer shares than a quorum, and refusing can leave a quorum exposed.

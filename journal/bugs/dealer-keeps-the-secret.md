@@ -51,3 +51,5 @@ on a real save, which it opens while the thief has its seat. The others cover a 
 - **No save until the owner deals again.** Every recovery would need a second round of yeses before its first save.
 - **One secret in the proposal.** A recovery's proposal follows from its request, whose author does not know the guardians' keys. And a thief that removes itself would choose it.
 - **One secret from the closings.** Replicas combine different closings into the same commit, so they would get different keys.
+- **`busy` until the next deal, weighed again for 0.9.0.** The founder is a dealer, so nearly every recovery, and the founder's `replace-key`, would stop all saves. A deal needs yeses, and waits up to two weeks
+  if a guardian is lost. A recovery by three of five would then give a phone that cannot save, in order to shut out a thief who has also broken into a guardian's vault.

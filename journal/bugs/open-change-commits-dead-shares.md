@@ -18,3 +18,11 @@ refuses it, naming that guardian. A revoked seat gets no share on purpose, so it
 **Left.** A quorum could approve before it had heard that guardian (unready-on-other-relay-is-missed). Guardians now [wait a week for its word](../deals-wait-for-everyone.md).
 The change still wins if the word takes longer, or if a quorum had approved before the upgrade
 (`known_issue_a_deal_with_a_dead_share_is_refused_though_its_guardian_sleeps_for_over_a_week`). `status` then shows `bad_share` until the next deal.
+
+## Narrowed in 0.9.0
+
+A guardian that holds a proposed deal as it is upgraded from 0.6.0 or 0.5.0 never passes anyone over for that deal. Its proposer gives it up after 30 days, or 7 if another operation waits, and names the sleeper
+(`a_deal_that_was_open_at_the_upgrade_passes_nobody_over_and_is_given_up`). That costs a save nothing.
+
+It still wins if a quorum had approved it, or first sees it after the upgrade, since a proposal does not say which release made it. Passing nobody over in any deal would cure the second,
+but [costs more than it gains](deal-opens-to-old-vaults.md#passing-nobody-over).

@@ -54,4 +54,4 @@ and a wake before it shows a view. Its other statements stay: none of them settl
 
 **Phones that 0.6.0 has run on a second genesis** drop it at the upgrade, and save again under the right key each value that nobody has written since
 (`saves_under_a_second_genesis_are_made_again_under_the_right_key`). The originals stay, and are reported as facts that no key opens. A recovery that
-unsaid key shares have already stopped is not mended. By reading, a second recovery brings every share again.
+unsaid key shares have already stopped is [mended since 0.9.0](displaced-key-shares-stayed.md).

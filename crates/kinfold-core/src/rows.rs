@@ -159,6 +159,8 @@ pub(crate) enum Table {
     PendingWakes = 77,
     /// On a device: heads that peers have named, and that it had not fetched then.
     Lacked = 78,
+    /// On a guardian: the peers that hold its stance, during a recovery with a waiting period.
+    StanceHolders = 79,
     /// Number 0, in a mailbox: how far a metered member has needed each log's chunks.
     NeededChunks = 80,
     /// Number 0, in a mailbox: how far guardians have called each log settled.

@@ -98,6 +98,9 @@ impl Node {
             if !self.home.standing(id).is_repairing() {
                 self.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.home, it))?;
             }
+            if !self.home.standing(id).is_repairing() {
+                self.with(id, |node, it| rows_3::hold_open_deals(&mut node.home, it))?;
+            }
         }
         if self.home.keeper.is_upgrading() && !self.home.standing(id).is_repairing() {
             self.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;

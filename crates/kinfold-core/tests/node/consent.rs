@@ -2,6 +2,7 @@
 
 mod loose_ends;
 mod noes;
+mod waiting_period;
 
 use kinfold_core::*;
 

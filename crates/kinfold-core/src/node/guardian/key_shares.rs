@@ -8,7 +8,7 @@ use crate::node::home::shares::{Label, encode_peppered, handover_context, key_sh
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
 use crate::rows::Table;
-use crate::statement::{Body, Kind, Slot};
+use crate::statement::{Body, Kind, Slot, Statement};
 use crate::{Result, SeatKey};
 
 impl Guardian<'_> {
@@ -23,6 +23,12 @@ impl Guardian<'_> {
             self.share_epoch(journal, &epoch)?;
             journal.root.local.shared = number + 1;
             journal.dirty = true;
+        }
+        if journal.epoch.generation == journal.epoch.number
+            && journal.epoch.dealt < journal.epoch.number
+        {
+            // A recovery may still wait for shares that an unsaid statement has displaced.
+            self.share_epoch(journal, &journal.epoch.clone())?;
         }
         match decided {
             // A new deal is in the store only once it is committed.
@@ -108,10 +114,9 @@ impl Guardian<'_> {
             labels.extend((epoch.dealt..epoch.number).map(Label::Data));
         }
         for (page, labels) in (0..).zip(labels.chunks(KEY_SHARES_PAGE_MAX)) {
-            if journal
-                .item(&mut self.home.rows, Slot::new(epoch.number, Kind::KeyShares, seat, page))?
-                .is_some()
-            {
+            let slot = Slot::new(epoch.number, Kind::KeyShares, seat, page);
+            let given = journal.statement(&mut self.home.rows, slot)?;
+            if given.as_ref().is_some_and(|given| !is_for_a_rival(given, epoch)) {
                 continue;
             }
             let deal = self.home.deal_at(journal, epoch.dealt)?;
@@ -136,8 +141,22 @@ impl Guardian<'_> {
                 ))
             });
             let body = Body::KeyShares { page, sealed: sealed.collect() };
-            self.home.say(journal, seat, epoch.number, body)?;
+            if given.is_none() {
+                self.home.say(journal, seat, epoch.number, body)?;
+                continue;
+            }
+            // Key shares have no version, so it takes one to replace them.
+            let version = self.home.keeper.note_statement(journal.id, journal.root.chain)?;
+            let again = Statement::new(seat, epoch.number, version, body);
+            let again = again.sign(journal.id, self.home.keeper.secret(seat)?);
+            journal.keep_statement(&mut self.home.rows, &again)?;
         }
         Ok(())
     }
+}
+
+/// Whether `shares` are sealed to a device that `epoch` lacks, and so were made for a proposal that lost.
+fn is_for_a_rival(shares: &Statement, epoch: &Epoch) -> bool {
+    matches!(&shares.body, Body::KeyShares { sealed, .. }
+        if sealed.iter().any(|(device, _)| epoch.device(*device).is_none()))
 }

@@ -92,19 +92,32 @@ impl Guardian<'_> {
             || (self.heard.wait_until(self.home, until_s) && self.heard.has_fetched))
     }
 
-    /// Starts the wait of each yes, once it is heard after the stance that names its request.
+    /// Starts the wait of each yes, once a peer holds the stance that names its request.
     fn time_yeses(&mut self, journal: &Journal) -> Result<()> {
         let is_untimed = |(request, answer): &(Request, Answer)| {
             *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
         };
+        let has_untimed =
+            self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed);
+        let (has_left, was_shared) =
+            self.home.with_stance_holders(journal, |it| (it.has_left, it.was_shared()))?;
+        // A peer answers before it is given the stance.
+        self.heard.has_shared_peer &= was_shared || !has_untimed;
         if (journal.epoch.circle.wait_s > 0 && self.wait_to_be_heard(journal.id)?)
-            && self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed)
+            && has_untimed
+            && has_left
         {
             let timed = self.home.timed_yes(journal);
             self.home.keeper.guardian_mut(journal.id)?.time_yeses(is_untimed, timed);
             self.home.due.insert(journal.id);
         }
         Ok(())
+    }
+
+    /// Whether a peer has shown the stance since `until_s`, or all have had the chance to lack it.
+    fn has_looked_for_stance(&mut self, journal: &Journal, until_s: u64) -> Result<bool> {
+        Ok(self.home.with_stance_holders(journal, |it| it.seen_s >= until_s)?
+            || !(self.heard.put_off_vote(self.home) || self.heard.is_fetching))
     }
 
     /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
@@ -148,6 +161,7 @@ impl Guardian<'_> {
             won = Some((request, Answer::Approved));
         }
         requests.retain(|asked| asked.0.generation >= generation || Some(asked) == won.as_ref());
+        let is_lost = self.home.with_stance_holders(journal, |it| it.restart_if_lost())?;
         for (request, answer) in &mut requests {
             match *answer {
                 // Nobody can see it yet, and the roster that sets its wait has yet to come.
@@ -158,7 +172,11 @@ impl Guardian<'_> {
                     *answer = Answer::Approved;
                 }
                 Answer::Waiting(UNTIMED) => {}
-                Answer::Waiting(until_s) if self.heard.wait_until(self.home, until_s) => {
+                Answer::Waiting(_) if is_lost => *answer = Answer::Waiting(UNTIMED),
+                Answer::Waiting(until_s)
+                    if self.heard.wait_until(self.home, until_s)
+                        && self.has_looked_for_stance(journal, until_s)? =>
+                {
                     *answer = Answer::Approved;
                 }
                 // 0.5.0 may have timed it by a wall clock that was far ahead.

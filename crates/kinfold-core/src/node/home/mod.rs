@@ -9,6 +9,7 @@ pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;
 pub(super) mod shares;
+mod stance_holders;
 pub(super) mod standing;
 pub(super) mod stretches;
 pub(super) mod timers;

@@ -2,6 +2,7 @@
 
 mod push_token;
 mod receive;
+mod stance;
 
 pub(in crate::node) use self::receive::Notice;
 use super::Net;

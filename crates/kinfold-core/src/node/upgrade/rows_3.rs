@@ -3,6 +3,7 @@
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Home;
+use crate::proposal::{Change, ProposalId};
 use crate::rows::Table;
 
 /// For the waits that began under an earlier release, whose guardians asked for no consent.
@@ -15,6 +16,28 @@ pub(in crate::node) fn upgrade_waits(home: &mut Home, journal: &Journal) -> Resu
         }
     }
     Ok(())
+}
+
+/// A metered guardian of 0.6.0 may have dropped the seal key of any deal that is open. So none of those
+/// passes over a silent guardian.
+pub(in crate::node) fn hold_open_deals(home: &mut Home, journal: &Journal) -> Result<()> {
+    for (id, proposal) in journal.poll(&mut home.rows)?.proposals {
+        if matches!(proposal.change(), Some(Change::Deal { .. }))
+            && !home.waits_for_all(journal, id)?
+        {
+            let guardian = home.keeper.guardian_mut(journal.id)?;
+            guardian.hold_deal(journal.epoch.number, id.hash.short(), u64::MAX);
+        }
+    }
+    Ok(())
+}
+
+impl Home {
+    /// Whether deal `id` is one of those.
+    pub(in crate::node) fn waits_for_all(&self, journal: &Journal, id: ProposalId) -> Result<bool> {
+        let mut held = self.keeper.record(journal.id)?.guardian.held_deals.iter();
+        Ok(held.any(|it| (it.proposal, it.until_s) == (id.hash.short(), u64::MAX)))
+    }
 }
 
 /// 0.6.0 did not mark a store that had only the first pages of a parcel. Rows come in order,

@@ -303,3 +303,45 @@ fn an_acceptance_that_an_earlier_release_admitted_expires_too() -> Result<()> {
     }
     Ok(())
 }
+
+#[test]
+fn a_deal_that_was_open_at_the_upgrade_passes_nobody_over_and_is_given_up() -> Result<()> {
+    let mut stage = Stage::founded()?;
+    let (id, holders) = (stage.story.journal, stage.holders(GUARDIANS));
+    stage.node(OWNER).propose(Operation::SetHolders(holders))?;
+    let awake = [&[OWNER], &GUARDIANS[1..]].concat();
+    for &phone in &awake {
+        stage.wake(&[phone, RELAY])?;
+        stage.node(phone).home.keeper.guardian_mut(id)?.forge().held_deals.clear();
+        stage.node(phone).home.keeper.binding_version = 3;
+        stage.node(phone).upgrade_journal(id)?;
+        for question in stage.node(phone).questions()?.iter().filter(|_| phone != OWNER) {
+            stage.node(phone).answer(id, question.id, true)?;
+        }
+    }
+    for phone in awake.repeat(10) {
+        stage.sleep(2 * crate::node::DAY_S);
+        stage.wake(&[phone, RELAY])?;
+    }
+    let (_, state) = stage.node(OWNER).operations().remove(0);
+    assert!(matches!(&state, OperationState::Refused(why) if why.contains("phone 2")), "{state:?}");
+    Ok(())
+}
+
+#[test]
+fn key_shares_for_a_recovery_that_lost_are_given_again_for_the_one_that_won() -> Result<()> {
+    let mut stage = Stage::founded()?;
+    stage.write(OWNER, "note")?;
+    let id = stage.story.journal;
+    stage.node(GUARDIANS[0]).with(id, |node, journal| {
+        let record = node.home.keeper.record(id)?;
+        let (_, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
+        let loser = &journal.epoch.circle.friends[0];
+        let sealed = loser.seal.seal(&mut node.home.rng, b"", b"").expect("its key is good");
+        let body = Body::KeyShares { page: 0, sealed: vec![(loser.key, sealed)] };
+        node.home.say(journal, seat, 1, body)
+    })?;
+    stage.recover_with(&GUARDIANS[..3])?;
+    assert!(stage.reads(NEW_PHONE, "note")?);
+    Ok(())
+}

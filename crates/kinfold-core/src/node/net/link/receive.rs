@@ -63,6 +63,7 @@ impl Net {
             state.used_ms = home.now.monotonic_ms;
         }
         self.note_word(home, journal, link, &message);
+        self.note_stance(home, journal, link, &message)?;
         match message {
             Message::Ask(ask) => self.on_ask(home, journal, link, &ask)?,
             Message::Holds(digest) => self.on_holds(home, journal, link, digest),

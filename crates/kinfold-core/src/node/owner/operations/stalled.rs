@@ -62,7 +62,12 @@ impl Owner<'_> {
             );
             return self.withdraw(journal, circle, why).map(|()| true);
         }
-        for seat in circle.guardians.iter().filter(|seat| journal.epoch.seat(seat.key).is_none()) {
+        let waits_for_all = self.home.waits_for_all(journal, id)?;
+        for seat in circle
+            .guardians
+            .iter()
+            .filter(|seat| waits_for_all || journal.epoch.seat(seat.key).is_none())
+        {
             if !poll.ready.contains(&(id, seat.key)) {
                 names.push(format!("{:?}", self.home.first_card(journal.id, seat).name));
             }
