@@ -18,7 +18,7 @@ for index in $(seq 0 $last); do
     [ ! -e "$dir/cores" ] || enter="$enter taskset -c $(sed -n "$((index + 1))p" "$dir/cores")"
     $enter "$kinfold" fleet machine "$scenario" --addresses "$dir/addresses" --index "$index" \
         --listen "$listen" --relays "$relays" --data "$dir/data/$index" --out "$dir/out/$index" \
-        ${cells:+--cells "$cells"} 2>"$dir/$index.log" &
+        ${cells:+--cells "$cells" --key-file "$dir/fleet.key"} 2>"$dir/$index.log" &
     pids="$pids $!"
 done
 echo "$pids" >"$dir/pids"

@@ -22,6 +22,7 @@ mod roll;
 mod sample;
 pub mod scenario;
 mod schedule;
+mod secrets;
 pub(crate) mod service;
 mod setup;
 mod storm;
@@ -76,8 +77,12 @@ pub struct Options {
     pub relays: Option<usize>,
     /// Make the relays one service with this many cells. The addresses before theirs are then
     /// an S3 server, three etcds, and three copies of each cell
-    #[arg(long, value_parser = value_parser!(u16).range(1..=64))]
+    #[arg(long, value_parser = value_parser!(u16).range(1..=64), requires = "key_file")]
     pub cells: Option<u16>,
+    /// A secret key, without which no machine can read the service's passwords. All need the same
+    /// one. A missing file is made
+    #[arg(long, value_name = "FILE", requires = "cells")]
+    pub key_file: Option<PathBuf>,
     /// The interface to listen on. Hosts do not authenticate each other, so keep it private
     #[arg(long, default_value_t = Ipv4Addr::LOCALHOST.into())]
     pub listen: IpAddr,
@@ -96,6 +101,7 @@ struct Machine {
     servers: Vec<Server>,
     /// 0 if the relays are separate.
     cells: usize,
+    key_file: Option<PathBuf>,
     /// What phones are given. A service is one relay to them.
     relays: Vec<Contact>,
     listen: SocketAddr,
@@ -164,7 +170,7 @@ impl Machine {
         relays: usize,
         absent: &Absent,
     ) -> anyhow::Result<Self> {
-        let Options { index, data, out, .. } = options;
+        let Options { index, data, out, key_file, .. } = options;
         ensure!(!absent.contains(&(index as u64)), "the run began before this machine answered");
         let cells = options.cells.unwrap_or(0).into();
         let listed = service::servers(cells, relays);
@@ -188,6 +194,7 @@ impl Machine {
             relays: of_each.enumerate().map(contact).collect(),
             servers,
             cells,
+            key_file,
             listen: SocketAddr::new(options.listen, addresses[index].1),
             gates: address(&addresses[0], GATES_PORT_STEP),
             meter: Meter::open(&out, Figures { scenario: scenario.clone(), ..fresh })?,

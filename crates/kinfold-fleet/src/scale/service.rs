@@ -5,20 +5,18 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use itertools::Itertools;
-use tokio::net::{TcpListener, TcpStream};
+use tokio::net::TcpStream;
 use tokio::task::block_in_place;
 use tokio::time::{sleep, timeout};
 
-use super::gate::{self, Question};
 use super::meter::Meter;
 use super::records::{self, Column, Row};
 use super::scenario::{Outage, Phase};
-use super::{Machine, bind, clock, relay_secret};
+use super::{Machine, clock, gate, relay_secret, secrets};
 use crate::relaying::SITES;
 use crate::sites::lone::{Lone, Shared};
-use crate::sites::{Layout, Secrets, Server};
+use crate::sites::{Layout, Server};
 
-const SECRETS_FILE: &str = "secrets.json";
 /// It is there once the server has done its part in founding the service.
 const FOUNDED_FILE: &str = "founded";
 /// How long hosts wait for a new service.
@@ -76,7 +74,7 @@ pub(super) async fn run(machine: &Machine, layout: &Layout) -> anyhow::Result<()
     crate::generate::merge(&mut relay_settings, scenario.relay.clone());
     let shared = Shared {
         layout,
-        secrets: secrets(machine, layout).await?,
+        secrets: secrets::get(machine, layout).await?,
         cells: machine.cells,
         key: hex::encode(relay_secret(scenario, 0).to_bytes()),
         relay_settings: &relay_settings,
@@ -99,32 +97,6 @@ pub(super) async fn run(machine: &Machine, layout: &Layout) -> anyhow::Result<()
     tokio::select! {
         result = gate::follow(machine, part) => result,
         failure = measure(machine, &lone) => failure,
-    }
-}
-
-/// The first machine makes them, and hands them to whoever asks.
-async fn secrets(machine: &Machine, layout: &Layout) -> anyhow::Result<Secrets> {
-    let path = machine.data.join(SECRETS_FILE);
-    let secrets = match records::load(&path)? {
-        Some(kept) => kept,
-        None if machine.index == 0 => Secrets::new(layout)?,
-        None => gate::ask(&super::address(&machine.addresses[0], 0), &Question::Secrets).await,
-    };
-    records::store(&path, &secrets)?;
-    if machine.index == 0 {
-        tokio::spawn(hand_out(bind(machine.listen).await?, secrets.clone()));
-    }
-    Ok(secrets)
-}
-
-async fn hand_out(listener: TcpListener, secrets: Secrets) {
-    loop {
-        let (Ok((stream, _)), secrets) = (listener.accept().await, secrets.clone()) else {
-            continue;
-        };
-        tokio::spawn(async {
-            gate::reply(gate::hear(stream).await?.0, async { Ok(secrets) }).await
-        });
     }
 }
 
