@@ -34,7 +34,7 @@ struct List {
 #[derive(PartialEq, Serialize, Deserialize)]
 pub(super) struct Placing {
     version: u64,
-    mailboxes: BTreeSet<PeerKey>,
+    pub mailboxes: BTreeSet<PeerKey>,
 }
 
 /// Where a journal stands in the relay's lists.
@@ -46,8 +46,10 @@ pub(super) struct Listing {
     pub has_moved: bool,
     /// Some list has or may have, since the one that was asked about.
     pub had_moved: bool,
-    /// Since then, the journal has had a mailbox that the newest list does not give it.
+    /// Since then, the journal has or may have had a mailbox that the newest list does not give it.
     pub has_lost_one: bool,
+    /// The mailbox has taken no list into account so far, and the relay has not seen every version.
+    pub has_missed_first: bool,
     /// Unless the relay knows no list.
     pub placing: Option<Placing>,
 }
@@ -186,11 +188,18 @@ impl Mailboxes {
         };
         let later = unseen.iter().flat_map(|list| list.mailboxes(id));
         let former = BTreeSet::from_iter(first.into_iter().chain(later).map(present));
+        // Nothing says which mailboxes the journal had before the first list. A new partner is lost, and so
+        // shows a change. A mailbox that is now alone has no such sign.
+        let is_unplaced = before.is_none() && record.relays.picked.is_empty();
+        let has_lost_one = |it: &Placing| {
+            !former.is_subset(&it.mailboxes) || (is_unplaced && it.mailboxes.len() == 1)
+        };
         Some(Listing {
+            has_missed_first: is_unplaced && (skips || versions.first() > Some(&1)),
             number,
             has_moved: lists.last().is_some_and(moves),
             had_moved: unseen.iter().any(moves) || (before.is_some() && skips),
-            has_lost_one: placing.as_ref().is_some_and(|it| !former.is_subset(&it.mailboxes)),
+            has_lost_one: placing.as_ref().is_some_and(has_lost_one),
             placing,
         })
     }

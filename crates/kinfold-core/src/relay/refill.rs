@@ -20,7 +20,7 @@ use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
-use crate::{Head, JournalId, PeerKey, Result, Time};
+use crate::{Contact, Head, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 const STORE_EVERY_S: u64 = 3600;
@@ -188,6 +188,18 @@ impl Gaps {
         self.save(rows)
     }
 
+    /// Notes that a stopped relay's journal was last given to the `picked` relays. Its downtime
+    /// is made up for only if all its mailboxes are among those.
+    pub fn end_among(&mut self, rows: &mut Rows, picked: &[&Contact], now: Time) -> Result<()> {
+        let former =
+            rows.get::<Placing>(&placing_row())?.map(|it| it.mailboxes).unwrap_or_default();
+        let has_left = |key: &PeerKey| picked.iter().all(|relay| relay.key != *key);
+        match self.has_moved || former.iter().any(has_left) {
+            true => self.begin(rows, Gap::Missed, now),
+            false => Ok(()),
+        }
+    }
+
     /// Opens the gaps of an imported mailbox. Its downtime is left out, which all mailboxes together close.
     /// Returns whether that one had missed facts.
     pub fn take_over(&mut self, rows: &mut Rows, imported: &Self) -> Result<bool> {
@@ -267,7 +279,9 @@ impl Gaps {
         let before = rows.get::<Placing>(&placing_row())?;
         let listing = relay.listing(id, (self.listing, before.as_ref()), &Record::load(rows)?);
         let Some(listing) = listing else { return Ok(()) };
-        let is_back = !listing.has_moved && (self.has_moved || listing.had_moved);
+        // An earlier release followed lists, but kept no note of them.
+        let has_skipped = listing.has_missed_first && self.device != DeviceUse::Unknown;
+        let is_back = !listing.has_moved && (self.has_moved || listing.had_moved || has_skipped);
         (self.listing, self.has_moved) = (listing.number, listing.has_moved);
         let may_have_been_down = self.open.contains_key(&Gap::Downtime) || relay.depot.is_shared();
         if is_back {

@@ -304,3 +304,22 @@ fn an_idle_mailbox_outlasts_the_sweep_of_a_relay_that_has_yet_to_get_the_old_key
         assert_eq!(relay.next_journal(None).unwrap().is_some(), is_kept);
     }
 }
+
+#[test]
+fn a_mailbox_that_has_lost_its_partner_since_it_was_last_asked_is_out_of_date() {
+    let (mut world, service) = before();
+    let (list, key) = (world.peers[OWNER].config.relays.clone(), world.peers[RELAYS[0]].key);
+    mailboxes_of(&world, RELAYS[0]).follow_list(key, 1, &list);
+    world.put(OWNER, "note", b"old");
+    world.wake(&ROSTER);
+    world.only(&[]);
+    world.set_online(RELAYS[1], false);
+    for peer in ROSTER.into_iter().chain([RELAYS[0]]) {
+        let config = &mut world.peers[peer].config;
+        config.relays.retain(|it| it.key == key);
+        config.is_list_signed = true;
+        world.restart(peer);
+    }
+    import(&mut world, &service, RELAYS[0]);
+    assert_needs_a_quorum(&mut world);
+}

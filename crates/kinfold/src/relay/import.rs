@@ -55,6 +55,12 @@ impl Import {
             return Err(Error::Invalid(why.into()));
         }
         let (key, relays, folder) = (self.from.public_key()?, self.list()?, self.open_folder()?);
+        // A mailbox notes what a list means for it only when it is next opened.
+        if let Ok(Some(list)) = self.signed_list()
+            && list.relays.iter().any(|relay| relay.key == key)
+        {
+            folder.mailboxes.follow_list(key, list.version, &list.relays);
+        }
         let old_bucket =
             self.from.bucket.as_ref().map(|it| OpenBucket::new(it, key)).transpose()?;
         if let Some(OpenBucket { client, .. }) = &old_bucket {
@@ -115,16 +121,18 @@ impl Import {
         Ok(folder)
     }
 
+    fn signed_list(&self) -> Result<Option<RelayList>> {
+        let named = self.from.relay_list.as_ref().zip(self.from.operator);
+        named.map(|(path, operator)| RelayList::load(path, operator)).transpose()
+    }
+
     /// A list that lacks the relay is most likely a newer one, and would not show what each journal waits for.
     fn list(&self) -> Result<Vec<Contact>> {
         if !self.relays.is_empty() {
             return Ok(self.relays.clone());
         }
         let (from, key): (_, PeerKey) = (&self.from, self.from.public_key()?);
-        let relays = match from.relay_list.as_ref().zip(from.operator) {
-            Some((path, operator)) => RelayList::load(path, operator)?.relays,
-            None => from.relays.clone(),
-        };
+        let relays = self.signed_list()?.map_or_else(|| from.relays.clone(), |list| list.relays);
         let why = "the relay's settings have no list with that relay in it. Give `--relay` for each \
                    relay of the list that phones have used, even if there is only this one";
         relays

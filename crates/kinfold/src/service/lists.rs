@@ -28,7 +28,11 @@ pub enum List {
 
 /// One list, as a relay has last read each partition's part of it.
 #[derive(Default)]
-pub struct Followed(BTreeMap<usize, (Source, Vec<[u8; 32]>)>);
+pub struct Followed {
+    parts: BTreeMap<usize, (Source, Vec<[u8; 32]>)>,
+    /// The cells in which the last read has failed, and that are in the log for that.
+    failing: BTreeSet<Cell>,
+}
 
 /// The cell that served a partition, its generation, and the stamp of that cell's list.
 type Source = (Cell, u64, i64);
@@ -61,7 +65,11 @@ impl List {
 
 impl Postgres {
     /// The whole list, if it may have changed. A partition that no cell in reach serves keeps its last part.
-    pub fn follow(&self, list: List, Followed(parts): &mut Followed) -> Option<Vec<JournalId>> {
+    pub fn follow(
+        &self,
+        list: List,
+        Followed { parts, failing }: &mut Followed,
+    ) -> Option<Vec<JournalId>> {
         let mut has_changed = false;
         for (cell, line) in (0..).zip(&self.shared.cells) {
             let stamp = list.stamp(*line.seen.lock());
@@ -71,14 +79,20 @@ impl Postgres {
                 (place.is_served && place.cell == cell)
                     && parts.get(number).is_none_or(|(last, _)| *last != source(*place))
             }));
-            if !due.is_empty()
-                && let Ok(mut read) = self.read(list, cell)
+            if due.is_empty() {
+                continue;
+            }
+            let read = self.read(list, cell).inspect(|_| _ = failing.remove(&cell));
+            if let Err(error) = &read
+                && failing.insert(cell)
             {
-                for (number, place) in due {
-                    let Some(names) = read.remove(&number) else { continue };
-                    parts.insert(number, (source(place), names));
-                    has_changed = true;
-                }
+                tracing::error!(%error, ?list, "keeping the last list");
+            }
+            let mut read = read.unwrap_or_default();
+            for (number, place) in due {
+                let Some(names) = read.remove(&number) else { continue };
+                parts.insert(number, (source(place), names));
+                has_changed = true;
             }
         }
         has_changed

@@ -62,6 +62,12 @@ struct Import<'a> {
     now: Time,
 }
 
+impl Stopped<'_> {
+    fn picked(&self, id: JournalId) -> Vec<&Contact> {
+        mailboxes(&id.0, self.relays, Config::default().mailboxes)
+    }
+}
+
 impl Mailboxes {
     /// Takes one mailbox into a shared store. After [`DiskError::Unavailable`] or a crash, call it again.
     pub fn import(&self, from: &Stopped, id: JournalId, now: Time) -> Result<Imported> {
@@ -70,7 +76,9 @@ impl Mailboxes {
             let mut rows = Rows::new(store);
             hidden_rows::move_in_mailbox(&mut rows)?;
             let journal = Journal::load(&mut rows, id)?;
-            let gaps = Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
+            let mut gaps =
+                Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
+            gaps.end_among(&mut rows, &from.picked(id), now)?;
             Import { service: self, from, journal, rows, gaps, now }.run()
         });
         self.shrink(now)?;
@@ -132,7 +140,7 @@ impl Import<'_> {
     /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`.
     fn finish(&self, heads: &[Head]) -> Result<bool> {
         let (&Self { service, from, now, .. }, id) = (self, self.journal.id);
-        let picked = mailboxes(&id.0, from.relays, Config::default().mailboxes);
+        let picked = from.picked(id);
         // A spare or a former mailbox never had all, and its gaps say nothing of the others.
         let is_picked = picked.iter().any(|relay| relay.key == from.key);
 

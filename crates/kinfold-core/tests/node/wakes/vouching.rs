@@ -435,3 +435,24 @@ fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_throug
     let is_short = !sync(&mut world, SECOND).is_empty();
     assert!(is_short || world.settled(SECOND, "note") == [b"new"], "caught up without the save");
 }
+
+#[test]
+fn a_first_list_may_have_taken_away_the_mailbox_that_was_up() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.peers[SECOND].config.is_list_signed = true;
+    leave_the_first_relay_alone(&mut world);
+    tell_list(&world, RELAY, 1, &[RELAY]);
+    assert_eq!(sync(&mut world, SECOND), [(Cause::Refilling, Some(RELAY))]);
+    world.wake(&[2, 3, 4]);
+    assert_eq!(sync(&mut world, SECOND), []);
+    assert_eq!(world.settled(SECOND, "note"), [b"new"]);
+}
+
+#[test]
+fn a_relay_whose_first_list_is_not_the_operators_first_has_skipped_one() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    tell_both(&world, 2);
+    assert_eq!(sync(&mut world, SECOND), BOTH);
+}
