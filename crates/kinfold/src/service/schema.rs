@@ -36,10 +36,32 @@ pub const RENEW: &str = "select pg_advisory_xact_lock(fence());
     update partitions set generation = (select new_generation());
     update cell set partitions_stamp = fresh(), origin = origin(); notify kinfold";
 
-/// Makes the tables, or brings them up to date.
+/// Makes the tables if there are none. Only `init` may, since a dump may be on its way into an empty database.
+pub async fn create(session: &mut Session) -> Result<()> {
+    migrate_with(session, &[]).await
+}
+
+/// Brings the tables up to date, if there are any.
 pub async fn migrate(session: &mut Session) -> Result<()> {
+    refuse_half_loaded(session).await?;
+    if version(session).await? == 0 {
+        return Ok(());
+    }
     migrate_with(session, &[]).await?;
     refuse_newer(session).await
+}
+
+/// A dump adds each table's primary key after its rows. A new generation would not cover the rows that are still to come.
+async fn refuse_half_loaded(session: &mut Session) -> Result<()> {
+    let sql = "select exists(
+        select from pg_class it where relnamespace = to_regnamespace('kinfold') and relkind = 'r'
+            and relname = any('{migrations,cell,partitions,writers,heads,slabs,leaves,seats,records,banned,admitted}')
+            and not exists(select from pg_index where indrelid = it.oid and indisprimary)
+    )";
+    match session.value(sql, &[]).await? {
+        true => Err(session.fail("a table lacks its primary key: finish loading the dump, or wipe the cell")),
+        false => Ok(()),
+    }
 }
 
 /// The same as a program would that also knows the `later` migrations.
@@ -70,13 +92,16 @@ pub async fn refuse_newer(session: &mut Session) -> Result<()> {
 
 pub async fn require_cell(session: &mut Session, service: PeerKey, name: &str) -> Result<()> {
     match is_cell(session, service, name).await? {
-        true => Ok(()),
+        true => refuse_half_loaded(session).await,
         false => Err(session.refuse("it is new or was wiped: run `kinfold service init`")),
     }
 }
 
 /// Whether the database has been made a cell. It refuses one that is another cell, or of another service.
 pub async fn is_cell(session: &mut Session, service: PeerKey, name: &str) -> Result<bool> {
+    if version(session).await? == 0 {
+        return Ok(false);
+    }
     let Some(row) = session.rows("select service, name from cell", &[]).await?.pop() else {
         return Ok(false);
     };

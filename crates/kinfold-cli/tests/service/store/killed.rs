@@ -4,7 +4,7 @@ use std::process::Command;
 
 use kinfold::limits::Limits;
 use kinfold::service::{Followed, List, Postgres};
-use kinfold::{JournalId, Mailboxes, Time};
+use kinfold::{JournalId, Mailboxes, PeerKey, RelayOptions, Time};
 
 use super::operator::status;
 use super::{Mailbox, connect, journal, start_cells};
@@ -161,4 +161,24 @@ fn a_killed_backup_leaves_no_file() {
     rig.sql(0, sql).unwrap();
     kill_asleep(&rig, &["backup", folder.path().join("file").to_str().unwrap()], 0);
     assert_eq!(folder.path().read_dir().unwrap().count(), 0);
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn nobody_touches_a_database_while_a_dump_is_on_its_way_into_it() {
+    let rig = start_cells(1);
+    let options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
+    let half_loaded = "alter table kinfold.partitions drop constraint partitions_pkey;
+        delete from kinfold.partitions; update kinfold.cell set origin = ''";
+    for (state, is_untouched) in [
+        (half_loaded, "select origin = '' from kinfold.cell"),
+        ("drop schema kinfold cascade", "select to_regnamespace('kinfold') is null"),
+    ] {
+        rig.sql(0, state).unwrap();
+        let store = Postgres::connect(options.service.as_ref().unwrap(), key, 0);
+        assert!(store.iter().flat_map(Postgres::health).all(|(_, health)| health.is_err()));
+        assert_eq!(status(&rig)["unserved_partitions"], 1024);
+        assert_eq!(rig.sql(0, is_untouched).unwrap(), "t");
+    }
 }

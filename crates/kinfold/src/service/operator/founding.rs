@@ -31,6 +31,7 @@ impl ServiceOperator {
         for copies in &self.cells {
             let mut cell = hold(copies).await?;
             copies.check().await?;
+            schema::create(cell.session()).await?;
             are_blank.push(cell.session().rows("select from cell", &[]).await?.is_empty());
             cells.push(cell);
         }

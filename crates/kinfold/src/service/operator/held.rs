@@ -18,6 +18,9 @@ use crate::service::session::{Session, Values, column};
 /// One statement may delete a whole partition.
 const DEADLINE: Duration = Duration::from_secs(120);
 
+/// The number is `fence() + 3`, but an empty database lacks that function.
+const LOCK: &str = "select pg_try_advisory_lock(7741532117)";
+
 /// Has relays read the table of partitions at once.
 pub const ANNOUNCE: &str = "update cell set partitions_stamp = fresh(); notify kinfold";
 
@@ -84,7 +87,7 @@ pub enum State {
 impl Held {
     pub async fn new(mut primary: Primary, name: &str) -> Result<Self> {
         schema::migrate(&mut primary.session).await?;
-        if !primary.session.value("select pg_try_advisory_lock(fence() + 3)", &[]).await? {
+        if !primary.session.value(LOCK, &[]).await? {
             return Err(primary.session.fail("another `kinfold service` command is running"));
         }
         primary.confirm().await?;
