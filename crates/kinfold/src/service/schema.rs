@@ -59,7 +59,8 @@ async fn refuse_half_loaded(session: &mut Session) -> Result<()> {
             and not exists(select from pg_index where indrelid = it.oid and indisprimary)
     )";
     match session.value(sql, &[]).await? {
-        true => Err(session.fail("a table lacks its primary key: finish loading the dump, or wipe the cell")),
+        true => Err(session
+            .fail("a table lacks its primary key: finish loading the dump, or wipe the cell")),
         false => Ok(()),
     }
 }

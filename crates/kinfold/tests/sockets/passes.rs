@@ -252,13 +252,21 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
 #[tokio::test]
 async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload() {
     let mut cluster = Cluster::start(1).await;
+    // Only a list from the start shows the relay that the journal has had no other mailbox.
+    let (mut first, list) = (cluster.relay_options(0), cluster.home("relays.toml"));
+    let signed = kinfold::RelayList::sign(1, vec![cluster.relays[0].contact()], &operator());
+    signed.unwrap().save(&list).unwrap();
+    (first.operator, first.relay_list) = (Some(PeerKey(operator().public())), Some(list.clone()));
+    first.admission = Some(kinfold::Admission::Open);
+    cluster.relays[0].close().await.unwrap();
+    cluster.relays[0] = Relay::start(first).await.unwrap();
     let mut options = cluster.phone_options("ann");
     options.operator = Some(PeerKey(operator().public()));
     let (ann, guardians) = (Phone::open(options).await.unwrap(), cluster.guardians().await);
     found(&ann, &guardians).await;
     ann.put(&"film".into(), &vec![7; 1 << 20]).await.unwrap();
     acknowledge(&ann, &guardians).await;
-    let (mut options, list) = (cluster.relay_options(0), cluster.home("relays.toml"));
+    let mut options = cluster.relay_options(0);
     require_passes(&mut options);
     options.old_key_files = vec![std::mem::replace(&mut options.key_file, cluster.home("new.key"))];
     options.relay_list = Some(list.clone());
