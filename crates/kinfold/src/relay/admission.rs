@@ -1,7 +1,7 @@
 //! Who may found a mailbox: the setting, and the files of admitted and of banned journals.
 //!
 //! Both files have one journal's id on each line. They lie beside the key, so they outlast a wipe.
-//! A service keeps both lists in its cells instead.
+//! A service keeps both lists in its cells instead, and its commands keep a copy of the admitted in that file.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -38,9 +38,7 @@ impl RelayOptions {
         if let Some(cells) = self.open_cells()? {
             return cells.set_listed(List::Banned, &[journal], is_banned);
         }
-        // Two commands at once must not lose a ban.
-        let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
-        let _only = only.map_err(cannot(format!("open {}", self.key_file.display())))?;
+        let _only = self.lock_lists()?;
         let Listed { journals, fault } = read(&self.banned_path())?.unwrap_or_default();
         let mut banned = fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)?;
         let changes = if is_banned { banned.insert(journal) } else { banned.remove(&journal) };
@@ -72,6 +70,27 @@ impl RelayOptions {
             fault.map_or(Ok(journals), Err)
         };
         Ok([list(self.admitted_path())?, list(self.banned_path())?])
+    }
+
+    /// Adds to the copy of a service's admitted journals, and returns all of it. The key's folder may be read-only.
+    pub(crate) fn keep_admitted(&self, more: &[JournalId]) -> Result<Vec<JournalId>> {
+        let _only = self.lock_lists()?;
+        let Listed { journals, fault } = read(&self.admitted_path())?.unwrap_or_default();
+        let mut all = fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)?;
+        let before = all.len();
+        all.extend(more);
+        if all.len() > before
+            && let Err(error) = write(&self.admitted_path(), &all)
+        {
+            tracing::warn!(%error, "a wiped cell will forget who needs no pass: set `admitted_file`");
+        }
+        Ok(Vec::from_iter(all))
+    }
+
+    /// Two commands at once must not lose a line.
+    fn lock_lists(&self) -> Result<File> {
+        let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
+        only.map_err(cannot(format!("open {}", self.key_file.display())))
     }
 
     fn admitted_path(&self) -> PathBuf {

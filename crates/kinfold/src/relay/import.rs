@@ -77,6 +77,7 @@ impl Import {
         }
         let [admitted, banned] = self.from.read_lists()?;
         patiently(|| cells.set_listed(List::Admitted, &admitted, true))?;
+        service.keep_admitted(&admitted)?;
         let banned = patiently(|| cells.import_bans(&banned))?;
 
         let from = Stopped {

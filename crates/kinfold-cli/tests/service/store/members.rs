@@ -3,12 +3,13 @@
 use std::fs;
 use std::process::Command;
 
+use kinfold::service::List;
 use serde_json::{Value, json};
 
 use super::killed::{OPEN, kill_before, kill_move, open};
 use super::operator::{refusal, status};
 use super::{connect, journal, start_cells};
-use crate::support::{PROGRAM, Rig};
+use crate::support::{PROGRAM, Rig, until};
 
 /// Runs the program with settings that lack `cell1`. Returns its report, or what it said if it failed.
 fn without_cell1(rig: &Rig, line: &str) -> Result<Value, String> {
@@ -98,4 +99,20 @@ fn a_lost_cell_is_forgotten_and_has_no_right_if_it_comes_back() {
         assert!(!before.contains(&after.opened.version.generation));
         assert_eq!((after.opened.cell, after.all().unwrap().len()), (0, rows));
     }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_journal_still_needs_no_pass_after_a_restore_or_a_wipe() {
+    let rig = start_cells(1);
+    let (store, file) = (connect(&rig, 0), rig.dir.path().join("file").display().to_string());
+    rig.operate(&["backup", &file]).unwrap();
+    until("the list", || store.set_listed(List::Admitted, &[journal(1)], true).ok());
+    drop(store);
+    let admitted = || rig.sql(0, "select encode(name, 'hex') from kinfold.admitted").unwrap();
+    rig.operate(&["restore", &file]).unwrap();
+    assert_eq!(admitted(), journal(1).to_string());
+    rig.sql(0, "drop schema kinfold cascade").unwrap();
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(admitted(), journal(1).to_string());
 }

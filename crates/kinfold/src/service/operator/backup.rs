@@ -75,7 +75,7 @@ impl ServiceOperator {
             }
             cell.open(number, moves, None).await?;
         }
-        Ok(())
+        self.merge_admitted(&mut cells).await
     }
 }
 

@@ -36,9 +36,12 @@ impl ServiceOperator {
             cells.push(cell);
         }
         let is_new = !are_blank.contains(&false);
-        let is_first = is_new && !self.key_file.exists();
-        let key =
-            if is_new { PeerKey(open_key_file(&self.key_file)?.public()) } else { self.key()? };
+        let is_first = is_new && !self.options.key_file.exists();
+        let key = if is_new {
+            PeerKey(open_key_file(&self.options.key_file)?.public())
+        } else {
+            self.key()?
+        };
         let names = Vec::from_iter(self.cells.iter().map(|copies| &copies.cell));
         for (cell, name) in cells.iter_mut().zip(&names) {
             schema::is_cell(cell.session(), key, name).await?;
@@ -82,6 +85,7 @@ impl ServiceOperator {
             }
             cell.change(ANNOUNCE).await?;
         }
+        self.merge_admitted(&mut cells).await?;
         Ok(reopened + orphans.len())
     }
 }

@@ -1,5 +1,6 @@
 //! What an operator does to a service's cells. Relays may run meanwhile, and a command that is killed can be run again.
 
+mod admitted;
 mod backup;
 mod founding;
 mod held;
@@ -11,7 +12,6 @@ mod moving;
 mod status;
 mod unnamed;
 
-use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use kinfold_core::PeerKey;
@@ -30,7 +30,7 @@ const PRIMARY_WAIT: Duration = Duration::from_secs(60);
 /// The operator's commands for one service.
 pub struct ServiceOperator {
     cells: Vec<Copies>,
-    key_file: PathBuf,
+    options: RelayOptions,
     needs_passes: bool,
 }
 
@@ -40,7 +40,7 @@ impl ServiceOperator {
         let missing = || Error::Invalid("the settings have no `[service]`".into());
         Ok(Self {
             cells: Copies::of(options.service.as_ref().ok_or_else(missing)?, "kinfold operator")?,
-            key_file: options.key_file.clone(),
+            options: options.clone(),
             needs_passes: matches!(options.pass_issuer(), Ok(Some(_))),
         })
     }
@@ -89,7 +89,7 @@ impl ServiceOperator {
     }
 
     fn key(&self) -> Result<PeerKey> {
-        Ok(PeerKey(super::open_shared_key(&self.key_file)?.public()))
+        Ok(PeerKey(super::open_shared_key(&self.options.key_file)?.public()))
     }
 }
 
