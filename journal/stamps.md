@@ -41,6 +41,6 @@ The cost is that a first guardian's `sync` exits with 5 until the founder's firs
 
 ## What is left
 
-- If other phones have raised the version again before the one with the later stamp asks, nothing shows.
+- If other phones have raised the version again before the one with the later stamp asks, nothing shows. [That is fixed now](bugs/restored-mailbox-made-up-versions.md).
 
 A false stamp needs a seat, as `Outdated` does, and does no more harm: no vote, receipt or recovery waits for a current mailbox. A phone keeps one stamp for each relay's key, so a bad relay's reach no other.

@@ -215,6 +215,11 @@ pub trait Cells: Send + Sync {
         self.stint().folder
     }
 
+    /// It differs for each start of the process that has journal `id` on its disk, which may have been put back meanwhile.
+    fn run(&self, _id: JournalId) -> u64 {
+        self.stint().id
+    }
+
     /// Whether this `generation` of a shared store began with a wipe or a restore.
     fn has_replaced_another(&self, _generation: u64) -> bool {
         false

@@ -423,7 +423,7 @@ impl Mailbox {
             }
         }
         if taken.has_stored || taken.has_stored_facts {
-            Gaps::count_version(rows)?;
+            Gaps::count_version(rows, relay.depot.run(self.id))?;
             self.await_commit();
         }
         let mut may_have_room = false;

@@ -38,6 +38,9 @@ pub(super) struct Gaps {
     device: DeviceUse,
     #[serde(skip)]
     lineage: Lineage,
+    /// The store's present run.
+    #[serde(skip)]
+    run: u64,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,8 +72,13 @@ impl Gaps {
         let Listing { number: listing, has_moved, placing, .. } =
             relay.listing(id, (0, None), &Record::default()).unwrap_or_default();
         placing.map_or(Ok(()), |placing| rows.put(&placing_row(), &placing))?;
-        let mut gaps =
-            Self { stint: relay.stint(generation, now), listing, has_moved, ..Self::default() };
+        let mut gaps = Self {
+            stint: relay.stint(generation, now),
+            listing,
+            has_moved,
+            run: relay.depot.run(id),
+            ..Self::default()
+        };
         gaps.renew(rows, None, now)?;
         gaps.save(rows).map(|()| gaps)
     }
@@ -84,6 +92,7 @@ impl Gaps {
     ) -> Result<Self> {
         let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
         (gaps.device, gaps.lineage) = load_lineage(rows)?;
+        gaps.run = relay.depot.run(id);
         let stint = relay.stint(generation, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let (mut has_changed, listing) = (before != stint, gaps.listing);
@@ -158,10 +167,10 @@ impl Gaps {
     }
 
     /// Notes that the mailbox has stored something.
-    pub fn count_version(rows: &mut Rows) -> Result<()> {
-        let mut row = load_lineage(rows)?;
-        row.1.stamp.version += 1;
-        rows.put(&lineage_row(), &row)
+    pub fn count_version(rows: &mut Rows, run: u64) -> Result<()> {
+        let (device, mut lineage) = load_lineage(rows)?;
+        let is_new = lineage.count(run);
+        save_lineage(rows, (device, lineage), is_new)
     }
 
     fn lose(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
@@ -170,12 +179,12 @@ impl Gaps {
     }
 
     fn renew(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
-        self.lineage.renew(seen, (self.stint, now.wall_s, now.boot));
+        self.lineage.renew(seen, self.run, (self.stint, now.wall_s, now.boot));
         self.save_lineage(rows)
     }
 
     fn save_lineage(&self, rows: &mut Rows) -> Result<()> {
-        rows.put(&lineage_row(), &(self.device, &self.lineage))
+        save_lineage(rows, (self.device, self.lineage.clone()), true)
     }
 
     /// The witnesses so far must speak again, since they have left something out.
@@ -227,7 +236,7 @@ impl Gaps {
     /// Notes that the mailbox holds all that `imported` did, so only a later stamp from there shows a loss.
     pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
         self.device = self.device.min(imported.device);
-        self.lineage.succeed(Some(imported.stamp()), (self.stint, now.wall_s, now.boot));
+        self.lineage.succeed(&imported.lineage, self.run, (self.stint, now.wall_s, now.boot));
         self.save_lineage(rows)
     }
 
@@ -307,7 +316,21 @@ pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> 
 }
 
 fn load_lineage(rows: &mut Rows) -> Result<(DeviceUse, Lineage)> {
-    Ok(rows.get(&lineage_row())?.unwrap_or((DeviceUse::Unknown, Lineage::default())))
+    let (device, lineage) =
+        rows.get(&lineage_row())?.unwrap_or((DeviceUse::Unknown, Lineage::default()));
+    Ok((device, lineage.join(rows.get(&lineage_row().next())?.unwrap_or_default())))
+}
+
+fn save_lineage(
+    rows: &mut Rows,
+    (device, lineage): (DeviceUse, Lineage),
+    with_past: bool,
+) -> Result<()> {
+    let (present, past) = lineage.split();
+    if with_past {
+        rows.put(&lineage_row().next(), &past)?;
+    }
+    rows.put(&lineage_row(), &(device, present))
 }
 
 fn row() -> RowKey {

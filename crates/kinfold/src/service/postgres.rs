@@ -285,6 +285,10 @@ impl Cells for Postgres {
         self.shared.place(&id.0).generation
     }
 
+    fn run(&self, id: JournalId) -> u64 {
+        self.shared.cell(self.cell_of(id)).seen.lock().started_us as u64
+    }
+
     fn has_replaced_another(&self, generation: u64) -> bool {
         super::partitions::lost_ms(generation) > 0
     }

@@ -41,6 +41,8 @@ pub struct Seen {
     /// The log that the slowest standby has yet to flush.
     pub lag_bytes: i64,
     pub has_lease: bool,
+    /// When the primary started.
+    pub started_us: i64,
     /// The primary's wall clock in milliseconds, and when it was read.
     pub clock: Option<(i64, Instant)>,
 }
@@ -173,7 +175,7 @@ impl Watch<'_> {
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
                 (extract(epoch from clock_timestamp()) * 1000)::bigint,
                 (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders()),
-                imported_stamp
+                imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint
             from cell, sums";
         let row = session.row(sql, &[]).await?;
         let mut seen = Seen {
@@ -187,6 +189,7 @@ impl Watch<'_> {
             partitions: self.cell.seen.lock().partitions,
             lag_bytes: column(&row, 7)?,
             has_lease,
+            started_us: column(&row, 9)?,
             clock: Some((column(&row, 6)?, Instant::now())),
         };
         if seen.partitions_stamp != self.cell.seen.lock().partitions_stamp {

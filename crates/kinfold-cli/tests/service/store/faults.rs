@@ -144,3 +144,18 @@ fn no_barrier_vouches_for_a_read_from_before_the_primary_restarted_itself() {
     until("the relay to notice", || store.commit(0, Vec::new()).err());
     assert_ne!(until("a commit", || store.commit(0, Vec::new()).ok()).term, read);
 }
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn relays_agree_on_a_cells_run_and_it_ends_with_the_primary() {
+    let rig = start_cells(1);
+    let stores = [0, 1].map(|relay| connect(&rig, relay));
+    let run = || {
+        let [one, other] = stores.each_ref().map(|store| store.run(journal(0)));
+        (one == other).then_some(one)
+    };
+    let (before, copies) =
+        (until("one run", run), rig.servers(|it| matches!(it, Server::Copy { .. })));
+    [State::Down, State::Up].into_iter().for_each(|state| rig.set(&copies, state).unwrap());
+    until("the next run", || run().filter(|it| *it != before));
+}

@@ -91,6 +91,11 @@ impl Cells for Client {
         self.service.cell_of(id)
     }
 
+    fn run(&self, id: JournalId) -> u64 {
+        let cell = usize::from(self.cell_of(id));
+        self.service.state().cells[cell].term
+    }
+
     fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>> {
         let mut state = self.service.state();
         state.trips.opens += 1;

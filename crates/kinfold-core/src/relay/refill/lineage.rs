@@ -1,6 +1,9 @@
 //! How a mailbox learns from a phone that it has gone back, though nobody has told its store.
 //!
 //! Each question brings the last [`Stamp`] that the mailbox gave that phone. The model check drives this code.
+//!
+//! A store that is put back starts again. So each of its runs counts its versions in a generation of its own, and
+//! no two states of a mailbox share a stamp.
 
 #[cfg(test)]
 mod model;
@@ -11,14 +14,22 @@ use crate::Hash;
 use crate::wire::Stamp;
 
 /// A phone that brings a generation from before this many costs one needless refill.
-const FORMER_MAX: usize = 8;
+const FORMER_MAX: usize = 64;
+/// An import takes over this many, so that those of both old mailboxes fit.
+const TAKEN_MAX: usize = 24;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Lineage {
     pub stamp: Stamp,
     /// Earlier generations, each with the last version that the mailbox has or is being refilled for.
     former: Vec<Stamp>,
+    /// The store's run in which the generation began.
+    #[serde(skip)]
+    run: u64,
 }
+
+/// The part of a [`Lineage`] that changes only with its generation: the run, and all former ones but the last.
+pub(super) type Past = (u64, Vec<Stamp>);
 
 impl Lineage {
     /// Whether the mailbox still has what it had at `seen`, or knows that it may not.
@@ -28,20 +39,45 @@ impl Lineage {
     }
 
     /// Begins a generation for a refill, which makes up for all earlier ones and for any that a phone has `seen`.
-    pub fn renew(&mut self, seen: Option<Stamp>, salt: impl Serialize) {
-        self.succeed(seen, salt);
+    pub fn renew(&mut self, seen: Option<Stamp>, run: u64, salt: impl Serialize) {
+        self.begin(seen, run, salt);
         self.former.iter_mut().for_each(|it| it.version = !0);
     }
 
-    /// Begins a generation that has all of this one, and what another mailbox had at `taken`.
-    pub fn succeed(&mut self, taken: Option<Stamp>, salt: impl Serialize) {
+    /// Begins a generation that has all of this one, and all that an `imported` mailbox had.
+    pub fn succeed(&mut self, imported: &Self, run: u64, salt: impl Serialize) {
+        let former = imported.former.iter().take(TAKEN_MAX).rev().copied();
+        self.begin(former.chain([imported.stamp]), run, salt);
+    }
+
+    /// Notes that the mailbox has stored something. Returns whether that has begun a generation.
+    pub fn count(&mut self, run: u64) -> bool {
+        let is_new = self.run != run;
+        if is_new {
+            self.begin(None, run, ());
+        }
+        self.stamp.version += 1;
+        is_new
+    }
+
+    pub fn split(mut self) -> (Self, Past) {
+        let past = (self.run, self.former.split_off(self.former.len().min(1)));
+        (self, past)
+    }
+
+    pub fn join(mut self, (run, former): Past) -> Self {
+        self.former.extend(former);
+        Self { run, ..self }
+    }
+
+    fn begin(&mut self, taken: impl IntoIterator<Item = Stamp>, run: u64, salt: impl Serialize) {
         for stamp in taken.into_iter().chain([self.stamp]) {
             let known = self.former.extract_if(.., |it| it.generation == stamp.generation);
             let version = known.fold(stamp.version, |version, it| version.max(it.version));
             self.former.insert(0, Stamp { version, ..stamp });
         }
         self.former.truncate(FORMER_MAX);
-        let [a, b, c, d, ..] = Hash::of("kinfold 1 generation", &(&self, salt)).0;
-        self.stamp = Stamp { generation: [a, b, c, d], version: 0 };
+        let [a, b, c, d, ..] = Hash::of("kinfold 1 generation", &(&self, run, salt)).0;
+        (self.stamp, self.run) = (Stamp { generation: [a, b, c, d], version: 0 }, run);
     }
 }

@@ -33,6 +33,38 @@ fn a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back() {
 }
 
 #[test]
+fn so_it_does_if_another_has_raised_the_version_again() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let disk = world.peers[RELAY].disk.snapshot();
+    world.put(SECOND, "other", b"pending");
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.only(&[]);
+    world.pass(1);
+    world.peers[RELAY].disk.restore_data(&disk);
+    world.restart(RELAY);
+    for byte in 0..9 {
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert_eq!(sync(&mut world, SECOND), LOST);
+}
+
+#[test]
+fn restarts_cost_a_phone_that_has_slept_through_them_no_refill() {
+    let mut world = World::new(1);
+    assert_eq!(sync(&mut world, SECOND), []);
+    for byte in 0..60 {
+        world.only(&[]);
+        world.pass(1);
+        world.restart(RELAY);
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert_eq!(sync(&mut world, SECOND), []);
+}
+
+#[test]
 fn a_new_version_costs_no_write() {
     let mut world = World::new(1);
     world.only(&[]);

@@ -12,6 +12,7 @@ enum Without {
     Generation,
     StoresWord,
     FormerGenerations,
+    Runs,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -30,9 +31,9 @@ struct State {
     /// Each phone's last stamp, and the saves that the mailbox then had.
     seen: [Option<(Stamp, u8)>; 2],
     faults: u8,
-    /// The mailbox has gone back unannounced, and then has taken a save too.
+    /// The mailbox has gone back unannounced.
     is_unaware: bool,
-    has_gone_on: bool,
+    was_put_back: bool,
     has_misled: bool,
     has_refilled_in_vain: bool,
     /// The phones whose stamps a refill has made up for.
@@ -44,19 +45,24 @@ enum Step {
     Save,
     Copy,
     PutBack { is_announced: bool },
+    Restart,
     Refill,
     Ask(usize),
 }
 
 impl Without {
+    fn run(self, state: &State) -> u64 {
+        if self == Self::Runs { 0 } else { state.faults.into() }
+    }
+
     fn lose(self, state: &mut State, seen: Option<Stamp>) {
         let ended = [seen, Some(state.mailbox.lineage.stamp)].map(|it| it.map(|it| it.generation));
         for (covered, seen) in state.covered.iter_mut().zip(state.seen) {
             *covered |= seen.is_some_and(|(it, _)| ended.contains(&Some(it.generation)));
         }
-        state.mailbox.lineage.renew(seen, state.faults);
+        state.mailbox.lineage.renew(seen, self.run(state), state.faults);
         state.mailbox.lineage.former.retain(|_| self != Self::FormerGenerations);
-        (state.mailbox.is_lost, state.is_unaware, state.has_gone_on) = (true, false, false);
+        (state.mailbox.is_lost, state.is_unaware) = (true, false);
     }
 
     fn ask(self, state: &mut State, phone: usize) {
@@ -64,14 +70,13 @@ impl Without {
             let is_same = seen.generation == state.mailbox.lineage.stamp.generation;
             let skips = self == if is_same { Self::Version } else { Self::Generation };
             if !skips && !state.mailbox.lineage.accounts_for(seen) {
-                state.has_refilled_in_vain |= state.covered[phone];
+                state.has_refilled_in_vain |= state.covered[phone] || !state.was_put_back;
                 self.lose(state, Some(seen));
             }
         }
-        let owed = match (state.is_unaware, state.has_gone_on) {
-            (false, _) => state.acknowledged,
-            (true, false) => state.seen[phone].map_or(0, |(_, saves)| saves),
-            (true, true) => 0,
+        let owed = match state.is_unaware {
+            false => state.acknowledged,
+            true => state.seen[phone].map_or(0, |(_, saves)| saves),
         };
         let Mailbox { lineage, saves, is_lost } = &state.mailbox;
         state.has_misled |= !is_lost && owed & !saves != 0;
@@ -96,7 +101,7 @@ impl Model for Without {
         steps.extend((!state.is_unaware).then_some(Step::Copy));
         steps.extend(state.mailbox.is_lost.then_some(Step::Refill));
         let faults = [true, false].map(|is_announced| Step::PutBack { is_announced });
-        steps.extend(faults.into_iter().filter(|_| state.faults < 2));
+        steps.extend(faults.into_iter().chain([Step::Restart]).filter(|_| state.faults < 2));
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
@@ -105,21 +110,22 @@ impl Model for Without {
             Step::Save => {
                 next.mailbox.saves |= state.acknowledged + 1;
                 next.acknowledged |= state.acknowledged + 1;
-                next.mailbox.lineage.stamp.version += 1;
-                next.has_gone_on = state.is_unaware;
+                next.mailbox.lineage.count(self.run(state));
             }
             Step::Copy => next.copy = state.mailbox.clone(),
             Step::PutBack { is_announced } => {
                 (next.mailbox, next.faults) = (state.copy.clone(), state.faults + 1);
-                (next.is_unaware, next.has_gone_on, next.covered) =
-                    (!is_announced, false, [false; 2]);
+                (next.is_unaware, next.covered) = (!is_announced, [false; 2]);
+                next.was_put_back = true;
                 if is_announced && *self != Self::StoresWord {
                     self.lose(&mut next, None);
                 }
             }
+            Step::Restart => next.faults += 1,
             Step::Refill => {
-                next.mailbox.lineage.stamp.version +=
-                    u64::from(state.mailbox.saves != state.acknowledged);
+                if state.mailbox.saves != state.acknowledged {
+                    next.mailbox.lineage.count(self.run(state));
+                }
                 (next.mailbox.saves, next.mailbox.is_lost) = (state.acknowledged, false);
             }
             Step::Ask(phone) => self.ask(&mut next, phone),
@@ -150,7 +156,7 @@ fn a_mailbox_that_went_back_is_not_current_for_a_phone_that_has_seen_more() {
 
 #[test]
 fn each_condition_is_needed() {
-    for rule in [Without::Version, Without::Generation, Without::StoresWord] {
+    for rule in [Without::Version, Without::Generation, Without::StoresWord, Without::Runs] {
         assert_eq!(broken(rule), ["no phone is misled"]);
     }
     assert_eq!(broken(Without::FormerGenerations), ["one refill is enough"]);
