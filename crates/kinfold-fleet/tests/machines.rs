@@ -147,6 +147,7 @@ fn run(
     fs::write(folder.join("scenario.toml"), scenario)?;
     let start = |index: usize| {
         let options = Options {
+            key_file: None,
             scenario: folder.join("scenario.toml"),
             addresses: folder.join("addresses"),
             index,

@@ -1,6 +1,7 @@
 #!/bin/bash
 # A phone that has seen a later version notices a relay's disk that was put back, even if others have raised the version again.
 source "$(dirname "$0")/../../../known-issues/faults/json.bash"
+# shellcheck disable=SC2034 # json.bash reads RPID.
 restart() { for i in 0 1; do relay_down $i; "$@" $i; : >r$i/out; "$K" relay --config r$i/relay.toml >r$i/out 2>>r$i/log & RPID[$i]=$!
   for _ in $(seq 600); do [ -s r$i/out ] && break; sleep 0.1; done; done; }
 snapshot() { cp -a r$1/data r$1/snapshot; }
