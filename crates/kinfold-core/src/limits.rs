@@ -131,8 +131,7 @@ pub const PROOF_AGE_S_MAX: u64 = 3 * 24 * 3600;
 pub const INVITATION_DAYS: u8 = 30;
 /// How long a deal waits for a guardian's seal key, and then for its word on its share: 7 days.
 pub const DEAL_PATIENCE_S: u64 = 7 * 24 * 3600;
-/// On how many days online a device delivers a removed phone's revocations in each wake. A seat that
-/// the phone had accepted may be proposed for half of them, and agreed on in the other half.
+/// For how many days after its invitation a new seat can be proposed.
 pub const REVOKING_DAYS: u8 = 2 * INVITATION_DAYS;
 /// The most notes of removed phones that it takes in one wake. Further ones have their turn in later wakes.
 pub const WARD_NOTES_MAX: usize = 1024;

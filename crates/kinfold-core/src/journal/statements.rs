@@ -205,8 +205,22 @@ impl Journal {
             (None, Body::Objections(to)) => {
                 self.former_device(rows, statement.author, to)?.map(|_| statement.author.0)
             }
+            // Or the change would seat a stolen phone as a sound one.
+            (None, Body::Revoked) => {
+                self.is_proposed(rows, statement.author)?.then_some(statement.author.0)
+            }
             (key, _) => key,
         })
+    }
+
+    /// Whether an open guardian change names `seat`, as a guardian or a friend.
+    fn is_proposed(&self, rows: &mut Rows, seat: SeatKey) -> Result<bool> {
+        let open = self.statements(rows, Section::of(self.epoch.number), Kind::Proposal)?;
+        Ok(open.iter().any(|said| {
+            let Body::Proposal(proposal) = &said.body else { return false };
+            matches!(proposal.change(), Some(Change::Deal { circle, .. })
+                if circle.seats().any(|it| it.key == seat))
+        }))
     }
 
     /// A receipt replaces an older one, so it must count for at least as much from the start.

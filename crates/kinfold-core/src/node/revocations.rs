@@ -3,12 +3,11 @@
 //! The phone may be in a thief's hands, so this cannot wait for it. It has left each seat's
 //! revocation in its owner's journal, and the owner's other devices deliver those.
 
-use super::home::record::Revoking;
 use super::home::timers::Timer;
 use super::net::errands::Load;
-use super::{DAY_S, Home, Node};
+use super::{Home, Node};
 use crate::journal::Journal;
-use crate::limits::REVOKING_DAYS;
+use crate::limits::HOLDERS_MAX;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
 use crate::{JournalId, Result, Role};
@@ -17,40 +16,33 @@ use crate::{JournalId, Result, Role};
 const ROUND_S: u64 = 10 * 60;
 
 impl Node {
-    /// On a device: delivers the revocations of removed phones, in each wake of its first days
-    /// online after a removal, and once a day from then on. Nobody confirms them: a mailbox may be
-    /// wiped, or a ward may seat the phone at any later time.
+    /// On a device: delivers the revocations of removed phones, in each wake. Nobody confirms them:
+    /// a mailbox may be wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {
         let device = &self.home.keeper.record(journal.id)?.device;
         if !device.ready || self.home.device(journal).is_none() {
             return Ok(());
         }
         let before = device.revoking;
-        let (mut revoking, day) = (before, self.home.steady_s() / DAY_S);
+        let mut revoking = before;
         let looked = revoking.epoch.unwrap_or(0);
         if looked < journal.epoch.removal {
             revoking.epoch = Some(journal.epoch.removal);
             if self.home.has_removed_since(journal, looked)? {
-                // The day's count falls with its first wake, and the rest of that day counts too.
-                (revoking.days_left, revoking.day) = (REVOKING_DAYS + 1, 0);
+                revoking = revoking.begun();
             }
         }
-        let is_due = revoking.days_left > 0 || ![0, day].contains(&revoking.day);
         let round = (journal.epoch.removal, self.home.steady_s() / ROUND_S);
-        if is_due
+        if revoking.has_begun()
             && self.net.errands.round != Some(round)
             && self.heard(journal.id).has_drained
             && self.owner().has_opened(journal, &journal.root.settled)?
+            && self.send_revocations(journal, round)?
         {
-            if self.send_revocations(journal, round)? {
-                self.home.arm(Timer::Due(journal.id), ROUND_S * 1000);
-            }
-            let days_left = revoking.days_left.saturating_sub((revoking.day != day).into());
-            revoking = Revoking { days_left, day, ..revoking };
+            self.home.arm(Timer::Due(journal.id), ROUND_S * 1000);
         }
         self.net.retry_errands(&mut self.home, journal.id);
         if revoking != before {
-            self.home.keeper.keep_clock();
             self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking);
         }
         Ok(())
@@ -59,11 +51,8 @@ impl Node {
     /// On a successor's device: begins to deliver those that it has inherited, as after a removal (R20).
     pub(super) fn inherit_revocations(&mut self, journal: &Journal) -> Result<()> {
         let revoking = self.home.keeper.record(journal.id)?.device.revoking;
-        if (revoking.days_left, revoking.day) == (0, 0)
-            && self.owner().has_inherited_notes(journal)?
-        {
-            let revoking = Revoking { days_left: REVOKING_DAYS + 1, ..revoking };
-            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking);
+        if !revoking.has_begun() && self.owner().has_inherited_notes(journal)? {
+            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking.begun());
             self.home.due.insert(journal.id);
         }
         Ok(())
@@ -177,6 +166,13 @@ impl Node {
             {
                 kept.push(revocation.clone());
             }
+        }
+        // A thief could propose and revoke seats without end, so the oldest of those go.
+        let is_spare =
+            |it: &Statement| !journal.is_revoked(it.author) && !record.seats.contains(&it.author);
+        let excess = kept.iter().filter(|it| is_spare(it)).count().saturating_sub(HOLDERS_MAX);
+        if journal.root.chain >= record.chain {
+            kept.extract_if(.., |it| is_spare(it)).take(excess).for_each(drop);
         }
         for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Revoked)? {
             kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));

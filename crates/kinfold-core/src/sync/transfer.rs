@@ -52,8 +52,14 @@ pub(super) struct Answer {
 
 impl Transfer {
     /// The commits from `chain` on, the statements in `slots`, and the facts beyond `facts`.
-    pub fn new(chain: u64, slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
+    pub fn new(chain: u64, mut slots: Vec<Slot>, facts: Option<Cut>, chunks: Option<Cut>) -> Self {
         let (has_begun, answer, again, supply, from_peer, awaited, rank) = Default::default();
+        // A newcomer's revocation is refused until its proposal is there, so it follows that again.
+        if let Some(at) = slots.iter().rposition(|slot| slot.kind == Kind::Proposal) {
+            let revocations = slots[..at].iter().copied().filter(|slot| slot.kind == Kind::Revoked);
+            let revocations = Vec::from_iter(revocations);
+            slots.splice(at + 1..at + 1, revocations);
+        }
         let slots = slots.into();
         Self {
             chain,

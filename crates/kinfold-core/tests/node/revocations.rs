@@ -189,7 +189,7 @@ fn the_ward_seats_the_new_phone_and_the_old_one_lets_go() {
 }
 
 #[test]
-fn it_is_delivered_again_after_the_mailboxes_were_wiped_and_in_the_end_once_a_day() {
+fn it_is_delivered_again_after_the_mailboxes_were_wiped_and_in_each_wake_for_good() {
     let (mut world, _) = world_with_bob(2, &[BOBS_OTHER]);
     remove(&mut world);
     world.only(&[]);
@@ -211,7 +211,7 @@ fn it_is_delivered_again_after_the_mailboxes_were_wiped_and_in_the_end_once_a_da
         world.frames.iter().any(|(_, _, frame)| frame.windows(32).any(|bytes| bytes == ward.0))
     };
     let days = Vec::from_iter((0..70).map(|_| [2 * 24 * 3600, 0].map(&mut delivers)));
-    assert_eq!(days, [vec![[true, true]; 59], vec![[true, false]; 11]].concat());
+    assert_eq!(days, [[true, true]; 70]);
 }
 
 #[test]
@@ -347,8 +347,7 @@ fn a_seat_that_is_given_long_after_the_removal_is_revoked_in_the_next_wake() {
 }
 
 #[test]
-#[should_panic(expected = "it still counts")]
-fn known_issue_a_seat_that_appears_over_60_days_after_the_removal_is_revoked_in_the_next_wake() {
+fn a_seat_that_appears_over_60_days_after_the_removal_is_revoked_in_the_next_wake() {
     assert!(is_a_late_seat_revoked(70, 0), "it still counts");
 }
 
@@ -591,4 +590,60 @@ fn nor_does_one_that_is_revoked_after_a_mailbox_has_named_what_it_lacks() {
     world.run_for(60_000);
     assert!(is_revoked(&mut world, STOLEN));
     assert_eq!(world.peers[STOLEN].node.as_mut().unwrap().outcome().shortfalls, []);
+}
+
+/// Bob's phone has confirmed a seat in a guardian change that has no yes yet.
+fn confirmed_as_a_newcomer() -> (World, OperationId) {
+    let mut world = World::unfounded(2, |_| {});
+    world.journal = world.found(OWNER, &[SECOND], &[3, 4, 5, 6, SPARE[1]], 0);
+    world.found(STOLEN, &[BOBS_OTHER], &BOBS_GUARDIANS, 0);
+    world.only(&Vec::from_iter(0..PHONES));
+    world.only(&[]);
+    let change = crate::agreement::change_guardians(&mut world, &OTHERS, &[STOLEN]);
+    world.only(&[&[OWNER, STOLEN][..], &OTHERS, &BOBS_GUARDIANS].concat());
+    (world, change)
+}
+
+#[test]
+fn a_change_whose_newcomer_is_revoked_is_refused() {
+    let (mut world, change) = confirmed_as_a_newcomer();
+    world.only(&[]);
+    world.approve_all(&OTHERS);
+    world.wake(&[3, 4]);
+    remove(&mut world);
+    world.only(&OTHERS);
+    assert_eq!(world.status(3).epoch, Some(0));
+    world.only(&[&[OWNER][..], &OTHERS].concat());
+    let state = world.operation(OWNER, change);
+    assert!(matches!(state, OperationState::Refused(why) if why.contains("phone-2")));
+}
+
+#[test]
+fn a_revoked_newcomer_is_seated_as_revoked_if_the_change_was_accepted() {
+    let (mut world, _) = confirmed_as_a_newcomer();
+    world.only(&[]);
+    world.approve_all(&OTHERS);
+    world.wake(&[3, 4, 5]);
+    remove(&mut world);
+    // This device gets the proposal and the revocation in one answer.
+    world.wake(&[SECOND]);
+    world.only(&[]);
+    for relay in PHONES..PHONES + 2 {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    world.only(&OTHERS);
+    world.wake(&[SECOND, OWNER]);
+    assert!(is_revoked(&mut world, OWNER));
+}
+
+#[test]
+fn a_newcomer_stays_revoked_when_its_change_is_proposed_again_in_the_next_epoch() {
+    let (mut world, change) = confirmed_as_a_newcomer();
+    remove(&mut world);
+    world.propose(SECOND, Operation::Rotate);
+    world.only(&[&[SECOND][..], &OTHERS].concat());
+    assert_eq!(world.status(3).epoch, Some(1));
+    world.only(&[&[OWNER][..], &OTHERS].concat());
+    assert!(matches!(world.operation(OWNER, change), OperationState::Refused(_)));
 }

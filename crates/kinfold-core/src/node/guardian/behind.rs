@@ -38,12 +38,12 @@ impl Home {
         if journal.root.chain < chain {
             return Ok(false);
         }
+        let closers = journal.epoch_at(&mut self.rows, epoch.number.saturating_sub(1))?.quorum();
         let mut said = |number, kind| journal.statements(&mut self.rows, Section::of(number), kind);
         let shares = said(epoch.number, Kind::KeyShares)?;
         let sharers = BTreeSet::from_iter(shares.iter().map(|statement| statement.author));
         Ok(sharers.len() < epoch.quorum()
-            || (owes_closing
-                && may_fall_short(&said(epoch.number - 1, Kind::Closing)?, epoch.quorum())))
+            || (owes_closing && may_fall_short(&said(epoch.number - 1, Kind::Closing)?, closers)))
     }
 }
 

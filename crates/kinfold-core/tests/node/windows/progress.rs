@@ -275,3 +275,27 @@ fn a_metered_guardian_leaves_its_lost_copy_while_the_others_acknowledge_each_sav
     }
     assert!(world.status(4).bytes < 10_000);
 }
+
+#[test]
+fn a_metered_guardian_judges_the_closings_of_a_guardian_change_by_the_old_threshold() {
+    let (mut world, leaver) = (World::unfounded(2, |_| {}), SPARE[1]);
+    let old = [&GUARDIANS[..], &[leaver]].concat();
+    world.journal = world.found(OWNER, &[], &old, 0);
+    world.put(OWNER, "photo", &bytes(1, PHOTO_BYTES));
+    world.only(&[&[OWNER][..], &old].concat());
+    crate::agreement::change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.only(&[]);
+    world.approve_all(&old);
+    world.wake(&[2, 3, 4, leaver, 2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(0));
+    // Only the last of the four closings names this, so a take-over may need a fifth.
+    world.put(OWNER, "note", b"late");
+    world.wake(&[OWNER, leaver, 2, 3, 4]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    world.peers[6].metered = true;
+    world.peers[6].disk.wipe();
+    world.restart(6);
+    world.wake(&[6]);
+    assert!(world.status(6).bytes > PHOTO_BYTES as u64);
+}

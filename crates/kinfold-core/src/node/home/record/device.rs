@@ -96,9 +96,18 @@ pub(in crate::node) struct Moment {
 pub(in crate::node) struct Revoking {
     /// The last epoch in which it has looked for removals.
     pub epoch: Option<u64>,
-    /// The days online on which it is still to deliver them, and the last on which it did.
-    pub days_left: u8,
-    pub day: u64,
+    /// Both are 0 until it has any to deliver. Up to 0.8.0 they counted days.
+    begun: (u8, u64),
+}
+
+impl Revoking {
+    pub fn has_begun(self) -> bool {
+        self.begun != (0, 0)
+    }
+
+    pub fn begun(self) -> Self {
+        Self { begun: (1, 0), ..self }
+    }
 }
 
 /// Its saves.

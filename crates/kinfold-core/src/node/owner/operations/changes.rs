@@ -1,5 +1,7 @@
 //! Proposing the change that an operation asks for, and following it to its commit (R9).
 
+use std::collections::BTreeSet;
+
 use super::{NO_ROOM, check};
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::DEVICE_PROPOSALS_MAX;
@@ -8,7 +10,7 @@ use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::MaySign;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::Device;
-use crate::statement::{Body, Kind, Section};
+use crate::statement::Body;
 use crate::sync::Quota;
 use crate::{Error, OperationState, Result, SeatKey};
 
@@ -230,7 +232,7 @@ impl Owner<'_> {
     }
 
     /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its
-    /// key or resigned. Its word does not say which.
+    /// key, resigned or been revoked.
     ///
     /// The newcomer may have confirmed before that, so the change could still win. It is refused
     /// only once a rotation, or anything else, has won in its place.
@@ -241,31 +243,29 @@ impl Owner<'_> {
         intent: &Intent,
     ) -> Result<Intent> {
         let Intent::Deal(circle) = intent else { return Ok(intent.clone()) };
-        let section = Section::of(journal.epoch.number);
-        let mut names = Vec::new();
-        for said in journal.statements(&mut self.home.rows, section, Kind::Unready)? {
-            // It was signed by the phone that its own proposal names.
-            if let Body::Unready(id) = said.body
-                && let Some(Change::Deal { circle: named, .. }) =
-                    poll.proposal(id).and_then(Proposal::change)
-                && let Some(seat) = named.guardians.iter().find(|seat| seat.key == said.author)
+        let (mut gone, mut revoked) = (BTreeSet::new(), BTreeSet::new());
+        for (id, key) in &poll.failed {
+            // A refusal was signed by the phone that its own proposal names.
+            if let Some(Change::Deal { circle: named, .. }) =
+                poll.proposal(*id).and_then(Proposal::change)
+                && let Some(seat) = named.guardians.iter().find(|seat| seat.key == *key)
                 && circle.guardians.contains(seat)
                 && journal.epoch.seat(seat.key).is_none()
             {
                 self.home.forget_acceptance(journal, seat)?;
-                names.push(format!("{:?}", self.home.first_card(journal.id, seat).name));
+                let name = format!("{:?}", self.home.first_card(journal.id, seat).name);
+                if journal.is_revoked(seat.key) { &mut revoked } else { &mut gone }.insert(name);
             }
         }
+        let (names, what) = match revoked.is_empty() {
+            true => (gone, "lost the key of the new seat or resigned"),
+            false => (revoked, "had that phone removed"),
+        };
         if names.is_empty() {
             return Ok(intent.clone());
         }
-        names.sort();
-        names.dedup();
-        let why = format!(
-            "{} lost the key of the new seat or resigned after accepting, and must accept a new \
-             invitation",
-            names.join(" and ")
-        );
+        let names = Vec::from_iter(names).join(" and ");
+        let why = format!("{names} {what} after accepting, and must accept a new invitation");
         let withdraw = Intent::Withdraw(self.home.forget_acceptances(journal, circle, why)?);
         self.home.keeper.own_mut().open[0].intent = withdraw.clone();
         Ok(withdraw)
