@@ -17,3 +17,11 @@ That half does not count when a removed phone asks whether it has noted a seat, 
 
 **What remains.** If the note is stale, the new phone's app has none of the present relays, and Bob's and Cy's journals share no mailbox, nothing names Cy's. Bob must then tell Cy.
 Test: `known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes`.
+
+These cures for that were argued for 0.9.0, and none was built.
+
+| Option | Verdict |
+| --- | --- |
+| Cy fetches revocations from Bob's mailboxes | Only the stolen phone could tell her which journal is Bob's and where it has moved. Each wake would also follow a journal for each guardian of each ward. |
+| Bob's guardians carry the revocation | They have the present list, but would learn whom Bob guards, and would dial any address that a thief had noted. |
+| Bob's phone asks its own mailbox for the operator's list, and works out Cy's mailboxes from that | The likeliest. Relays already hand the list over. But this phone has no operator's key to check it with, so a bad relay would choose whom it dials. It does not help if Cy has another operator. |
