@@ -6,7 +6,7 @@ mod story;
 use std::fs;
 use std::process::Command;
 
-use kinfold::JournalId;
+use kinfold::{BucketOptions, Import, JournalId, Relay, RelayOptions};
 use kinfold_fleet::sites::{Plan, Server, State};
 
 use self::story::{Family, Hands, Objects};
@@ -115,6 +115,30 @@ fn a_bucket_that_keeps_versions_is_given_no_value() {
         assert_eq!(rig.total("bucket_up"), 0);
         family.catch_up(1, &[]).await;
     });
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn only_the_first_relay_of_a_service_marks_a_bucket() {
+    let rig = Rig::start(Plan::new(1, 1));
+    let mut options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    let unmounted = rig.dir.path().join("unmounted");
+    options.bucket = Some(BucketOptions { folder: Some(unmounted.clone()), ..Default::default() });
+    (options.listen, options.metrics) = (([127, 0, 0, 1], 0).into(), None);
+    let (started, old) = tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let old = Cluster::start(1).await;
+        old.relays[0].close().await.unwrap();
+        (Relay::start(options.clone()).await.map(drop), old)
+    });
+    let import =
+        Import { from: old.relay_options(0), relays: old.contacts.clone(), is_final_copy: None };
+    for outcome in [started, import.run(&options, |_, _| {}).map(drop)] {
+        assert!(
+            outcome.as_ref().is_err_and(|it| it.to_string().contains("no marker")),
+            "{outcome:?}"
+        );
+    }
+    assert_eq!(fs::read_dir(unmounted).unwrap().count(), 0);
 }
 
 fn wrong_settings_are_named(rig: &Rig) {

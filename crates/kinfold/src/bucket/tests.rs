@@ -92,6 +92,25 @@ fn a_store_and_its_copy_spare_each_others_objects_until_one_is_given_the_bucket(
 }
 
 #[test]
+fn an_owner_deletes_what_another_of_its_own_generations_has_written() {
+    let (folder, renewed) = (Folder::new(), 9);
+    let client = &folder.open(ORIGINAL).client;
+    client.take_over(&[ORIGINAL, renewed]).unwrap();
+    let [_, of_copy] = [ORIGINAL, COPY].map(|generation| put(client, generation).unwrap());
+    assert_eq!(left_by(client, renewed), [of_copy].into());
+}
+
+/// A copy of the disk's blocks keeps the original's generation.
+#[test]
+#[should_panic(expected = "has deleted the original's object")]
+fn known_issue_a_block_level_copy_spares_the_originals_objects() {
+    let folder = Folder::new();
+    let (original, copy) = (&folder.open(ORIGINAL).client, &folder.open(ORIGINAL).client);
+    let name = put(original, ORIGINAL).unwrap();
+    assert!(left_by(copy, ORIGINAL).contains(&name), "it has deleted the original's object");
+}
+
+#[test]
 fn the_objects_of_0_8_0_belong_to_the_store_that_was_not_copied_since() {
     let second = |it: u64| (it << 31) + 5;
     for (is_of_service, original, copy) in [(false, 0, COPY), (true, second(1000), second(1001))] {

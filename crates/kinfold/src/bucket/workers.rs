@@ -10,7 +10,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Client, Trouble, identify};
 use crate::files::cannot;
-use crate::service::samples;
+use crate::service::{Postgres, samples};
 use crate::{Error, Result};
 
 /// Each holds one object in memory at most.
@@ -25,6 +25,9 @@ const SLICE_S: u64 = 600;
 /// operator has this long to give the bucket back.
 const MARKER_AGE_S_MIN: i64 = 2 * 24 * 3600;
 
+/// For so many turns, a new service's other relays wait for the first one's marker.
+const MARKER_TURNS: u32 = 20;
+
 /// What the workers need of the relay. They let go of it soon after they are stopped.
 pub(crate) trait Employer: Send + Sync + 'static {
     fn mailboxes(&self) -> &Mailboxes;
@@ -34,12 +37,35 @@ pub(crate) trait Employer: Send + Sync + 'static {
 }
 
 impl Client {
+    /// A relay with no mailboxes marks its bucket. In a service only the first does, since the others may see another folder.
+    pub fn mark_if_first(&self, mailboxes: &Mailboxes, cells: Option<&Postgres>) -> Result<()> {
+        let generations = Vec::from_iter(samples().map(|id| mailboxes.generation(id)));
+        if mailboxes.next_journal(None) != Ok(None) || (cells.is_some() && generations.contains(&0))
+        {
+            return Ok(());
+        }
+        let is_unmarked = || match self.check() {
+            Err(Trouble::Unmarked) => Ok(true),
+            checked => checked.map(|()| false).map_err(|trouble| self.error(&trouble)),
+        };
+        // A wrong setting must not use up the service's one turn.
+        is_unmarked()?;
+        if cells.map_or(Ok(true), Postgres::note_marked)? {
+            return self.mark_if_new(&generations).map_err(|trouble| self.error(&trouble));
+        }
+        for _ in 0..MARKER_TURNS {
+            if !is_unmarked()? || !self.rest(WATCH_TURN) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
     /// The first check. It fails on a wrong setting. A bucket that is only out of reach stops just a
     /// relay with no mailboxes, whose address has never been seen to work.
     pub fn begin(&self, mailboxes: &Mailboxes) -> Result<()> {
         let is_new = mailboxes.next_journal(None) == Ok(None);
-        let generations = Vec::from_iter(samples().map(|id| mailboxes.generation(id)));
-        match if is_new { self.mark_if_new(&generations) } else { self.check() } {
+        match self.check() {
             Err(Trouble::Down(_) | Trouble::Silent) if !is_new => Ok(()),
             checked => checked.map_err(|trouble| self.error(&trouble)),
         }

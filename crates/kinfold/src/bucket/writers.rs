@@ -52,19 +52,23 @@ impl Client {
     ) -> Result<Vec<ObjectName>, Trouble> {
         let (mut own, others): (Vec<_>, Vec<_>) =
             names.iter().partition(|name| tag_of(name) == tag(generation));
-        if !others.is_empty() && self.is_owned_by(generation).await? {
+        if !others.is_empty()
+            && let Some(marker) = self.marker_of(generation).await?
+        {
             let writers = self.all_under(&self.path("writers")).await?;
             let writers = writers.iter().filter_map(|it| it.location.as_ref().rsplit('/').nth(1));
-            let writers = BTreeSet::from_iter(writers);
+            let writers = BTreeSet::from_iter(writers.filter(|tag| !marker.lines().contains(tag)));
             own.extend(others.iter().filter(|it| !writers.contains(&*hex::encode(tag_of(it)))));
         }
         Ok(own)
     }
 
-    async fn is_owned_by(&self, generation: u64) -> Result<bool, Trouble> {
+    /// The marker that makes `generation` an owner. The other tags in it are those of the same store.
+    async fn marker_of(&self, generation: u64) -> Result<Option<String>, Trouble> {
         let tag = hex::encode(tag(generation));
         for marker in self.all_under(&self.path("markers")).await? {
-            let is_owner = match &*self.within(ANSWER_WAIT, self.text_of(&marker)).await? {
+            let text = self.within(ANSWER_WAIT, self.text_of(&marker)).await?;
+            let is_owner = match &*text {
                 // It names no owner, so it is that of the store which has not been copied since.
                 OLD_MARKER if self.is_of_service => {
                     began_s(generation) as i64 <= marker.last_modified.timestamp()
@@ -73,9 +77,9 @@ impl Client {
                 text => text.lines().contains(&&*tag),
             };
             if is_owner {
-                return Ok(true);
+                return Ok(Some(text));
             }
         }
-        Ok(false)
+        Ok(None)
     }
 }

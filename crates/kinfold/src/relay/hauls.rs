@@ -9,7 +9,7 @@ use tokio_util::sync::DropGuard;
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
 use crate::bucket::{Employer, OpenBucket};
-use crate::service::samples;
+use crate::service::{Postgres, samples};
 use crate::store::FileDepot;
 use crate::{Error, Result};
 
@@ -38,11 +38,13 @@ impl Employer for Loan {
 pub fn start(
     service: &Arc<Service>,
     mailboxes: &Arc<Mailboxes>,
+    cells: Option<&Postgres>,
     user: &Sender<()>,
     is_first: bool,
 ) -> Result<Option<DropGuard>> {
     let Some(OpenBucket { client, .. }) = &service.bucket else { return Ok(None) };
     if is_first {
+        client.mark_if_first(mailboxes, cells)?;
         client.begin(mailboxes)?;
     }
     let loan = Loan { service: service.clone(), mailboxes: mailboxes.clone(), _user: user.clone() };
@@ -69,6 +71,7 @@ impl RelayOptions {
             return Ok(Vec::from_iter(FileDepot::number_in(&self.data, &self.folder_note())?));
         };
         cells.health().try_for_each(|(_, health)| health)?;
+        cells.note_marked()?;
         let all = samples().map(|id| Some(cells.generation(id)).filter(|it| *it != 0));
         let why = "not all partitions are served: see `kinfold service status`";
         all.collect::<Option<_>>().ok_or_else(|| Error::Invalid(why.into()))

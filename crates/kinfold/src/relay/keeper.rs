@@ -120,7 +120,13 @@ impl Keeper {
         admitting: &mut Admitting,
     ) -> Result<Result<()>> {
         let (service, (_user, users)) = (self.service.clone(), mpsc::channel());
-        let hauls = match hauls::start(&service, &mailboxes, &_user, self.started.is_some()) {
+        let hauls = match hauls::start(
+            &service,
+            &mailboxes,
+            admitting.cells.as_ref(),
+            &_user,
+            self.started.is_some(),
+        ) {
             Err(error) if self.started.is_some() => return Ok(Err(error)),
             started => started?,
         };

@@ -12,6 +12,7 @@ mod draft;
 mod heads;
 mod leaves;
 mod lists;
+mod marking;
 mod meter;
 mod news;
 mod operator;

@@ -4,6 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
+use kinfold::service::{Followed, List};
 use kinfold::{Cells, DiskError, PeerKey};
 use kinfold_fleet::sites::Server;
 
@@ -86,6 +87,17 @@ fn known_issue_a_forgotten_mailbox_leaves_no_bytes_in_a_cells_files() {
         let bytes = fs::read(entry.path()).unwrap_or_default();
         assert!(memchr::memmem::find(&bytes, VALUE).is_none(), "{entry:?} still has the bytes");
     }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "without its bans")]
+fn known_issue_a_relay_that_has_never_read_a_cells_bans_does_not_take_them_for_none() {
+    let rig = start_cells(1);
+    let store = connect(&rig, 0);
+    rig.sql(0, "alter table kinfold.banned rename to unreadable").unwrap();
+    assert_eq!(store.follow(List::Banned, &mut Followed::default()), None);
+    assert!(Mailbox::open(&store, journal(1)).is_err(), "it serves the cell without its bans");
 }
 
 /// The primary's file of a table or an index, of which it then has no page in memory.

@@ -63,3 +63,6 @@ begin
     perform pg_advisory_xact_lock_shared(fence()), pg_advisory_xact_lock(fence() + 4);
     return (select held_bytes > bytes from sums);
 end $$;
+
+-- Whether the service has had a bucket with a marker. No relay then marks another by itself.
+alter table cell add has_marked boolean not null default false;
