@@ -14,7 +14,10 @@ The tester of the operator's tools (a model) found the first two rows. In each, 
 **Cause.** Having a relay's key, or a quorum's word from before it stopped, stood for having its mail.
 
 **Rule.** `Record::accounts_for` decides. A relay's mail is accounted for if this mailbox has imported it, or has had a gap for it since it stopped. It also is if that
-whole relay was imported, and the old list is not known to have given it this journal. The table `imported` says that, so that journals founded after the import need no refill.
+whole relay was imported before the mailbox was founded, or was imported and is known to have been no mailbox of this journal. An earlier copy does not count.
+
+The tester of the service's fixes (a model) broke our first rule in three ways. It took an unknown old list for one without that relay, counted an earlier copy, and opened a needless gap for a journal founded
+between two imports. Those cases are in `tools/cases/operator/`.
 
 **Tests.** In `tests/service/import.rs`, `guardians_who_woke_while_the_other_relay_ran_do_not_vouch_for_its_mail` and `the_same_folders_prove_nothing_once_the_service_has_lost_what_they_gave`.
 In `tests/node/imports.rs`, those of an earlier copy, a dropped mailbox and a list. The damaged mailbox and the same second have no test of their own.

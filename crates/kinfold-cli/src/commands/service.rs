@@ -14,13 +14,7 @@ use crate::output::Report;
 #[derive(clap::Subcommand)]
 pub enum Service {
     /// Make the service's key and the tables of each new cell. It is safe to run again
-    Init {
-        /// A cell that is gone for good. Its partitions start empty in the others. Repeat it for each
-        #[arg(long, value_name = "CELL")]
-        forget: Vec<String>,
-        #[command(flatten)]
-        settings: Settings,
-    },
+    Init(Settings),
     /// Show each cell's primary, standbys and partitions
     Status(Settings),
     /// Move partitions to a cell while relays run
@@ -102,8 +96,8 @@ impl Service {
             Report::new(json!({ "renewed": true })).line(what).hint(hint)
         };
         Ok(match self {
-            Self::Init { forget, settings } => {
-                let given = settings.operator()?.init_without(&forget).await?;
+            Self::Init(settings) => {
+                let given = settings.operator()?.init().await?;
                 Report::new(json!({ "new_partitions": given }))
                     .line(format!("The cells are ready. Partitions that are new: {given}."))
             }

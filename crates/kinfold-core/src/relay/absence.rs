@@ -103,6 +103,12 @@ impl Mailboxes {
         lock(&self.absences).imported = keys;
     }
 
+    /// The imported relays, for as long as it answers for any old key.
+    pub(super) fn imported_relays(&self) -> BTreeSet<PeerKey> {
+        let absences = lock(&self.absences);
+        absences.imported.iter().copied().filter(|_| !absences.old_keys.is_empty()).collect()
+    }
+
     pub(super) fn is_imported(&self, key: PeerKey) -> bool {
         lock(&self.absences).imported.contains(&key)
     }

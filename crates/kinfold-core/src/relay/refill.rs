@@ -80,6 +80,7 @@ impl Gaps {
             ..Self::default()
         };
         gaps.renew(rows, None, now)?;
+        Record::found(rows, relay.imported_relays())?;
         gaps.save(rows).map(|()| gaps)
     }
 

@@ -6,8 +6,8 @@ use std::process::Command;
 use kinfold::service::List;
 use serde_json::{Value, json};
 
-use super::killed::{OPEN, kill_before, kill_move, open};
-use super::operator::{refusal, status};
+use super::killed::kill_before;
+use super::operator::refusal;
 use super::{connect, journal, start_cells};
 use crate::support::{PROGRAM, Rig, until};
 
@@ -76,29 +76,12 @@ fn an_emptied_cell_gets_nothing_after_a_killed_restore_or_a_wipe() {
 
 #[test]
 #[ignore = "needs ./test-service"]
-fn a_lost_cell_is_forgotten_and_has_no_right_if_it_comes_back() {
+fn renewing_all_cells_refuses_if_one_is_missing_that_no_list_names() {
     let rig = start_cells(2);
-    let store = connect(&rig, 0);
-    rig.operate(&["move", "2", "--to", "cell1"]).unwrap();
-    let before = [1, 2].map(|partition| {
-        open(&store, partition).fill(1);
-        open(&store, partition).opened.version.generation
-    });
-    kill_move(&rig, 1, OPEN);
-    assert!(without_cell1(&rig, "service init").unwrap_err().contains("--forget cell1"));
-    assert!(refusal(&rig, &["init", "--forget", "cell1"]).contains("out of `service.cells`"));
-    for count in [514, 0] {
-        let report = without_cell1(&rig, "service init --forget cell1").unwrap();
-        assert_eq!(report["new_partitions"], count);
-    }
-
-    rig.operate(&["init"]).unwrap();
-    assert_eq!(status(&rig)["cells"][1]["partitions"], json!([]));
-    for (partition, rows) in [(1, 8), (2, 0)] {
-        let mut after = open(&store, partition);
-        assert!(!before.contains(&after.opened.version.generation));
-        assert_eq!((after.opened.cell, after.all().unwrap().len()), (0, rows));
-    }
+    rig.sql(0, "update kinfold.cell set all_cells = '{cell0}'").unwrap();
+    assert!(
+        without_cell1(&rig, "service renew").unwrap_err().contains("no cell has partition 512")
+    );
 }
 
 #[test]

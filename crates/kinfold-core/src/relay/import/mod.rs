@@ -120,7 +120,7 @@ impl Import<'_> {
             || self.service.step(id, self.now, |_, Replica { rows, .. }| {
                 let Record { sources, relays, .. } = Record::load(rows)?;
                 Ok(sources.get(&key) == Some(&digest)
-                    && (!self.from.is_earlier || relays.earlier.contains(&key)))
+                    && self.from.is_earlier == relays.earlier.contains(&key))
             })?;
         if is_known {
             return Ok(Imported::Known);
@@ -164,11 +164,13 @@ impl Import<'_> {
             if from.is_earlier {
                 gaps.begin(rows, Gap::Lost, now)?;
                 record.relays.earlier.insert(from.key);
+            } else {
+                record.relays.earlier.remove(&from.key);
             }
             record.sources.insert(from.key, self.journal.digest());
             record.relays.picked.extend(picked.iter().map(|relay| relay.key));
             let mut awaited = record.relays.picked.union(&record.relays.missed);
-            if awaited.all(|key| record.sources.contains_key(key))
+            if awaited.all(|key| record.has_all_of(key))
                 && let Some(since) = record.awaits_since.take()
             {
                 gaps.end_missed(rows, since)?;

@@ -27,8 +27,10 @@ pub(in crate::relay) struct OldRelays {
     pub picked: BTreeSet<PeerKey>,
     /// Those for whose missing mail a gap has begun since they stopped.
     pub missed: BTreeSet<PeerKey>,
-    /// Those of which an earlier copy was imported.
+    /// Those of which an earlier copy was imported last.
     pub earlier: BTreeSet<PeerKey>,
+    /// Those that were imported before the mailbox was founded.
+    before_founding: BTreeSet<PeerKey>,
 }
 
 impl Record {
@@ -41,12 +43,28 @@ impl Record {
         rows.put(&row(), self).and_then(|()| rows.put(&row().next(), &self.relays))
     }
 
-    /// Whether the mail of the relay with `key` is in, or has had its gap. If all of that relay `is_imported`
-    /// and nothing came from it, it had no mail, unless it should have had.
+    /// Notes in a mailbox that has just been founded which relays are `imported` by now.
+    pub fn found(rows: &mut Rows, imported: BTreeSet<PeerKey>) -> Result<()> {
+        if imported.is_empty() {
+            return Ok(());
+        }
+        let relays = OldRelays { before_founding: imported, ..OldRelays::default() };
+        Self { relays, ..Self::default() }.save(rows)
+    }
+
+    /// Whether no import of the relay with `key` could bring more.
+    pub fn has_all_of(&self, key: &PeerKey) -> bool {
+        (self.sources.contains_key(key) && !self.relays.earlier.contains(key))
+            || self.relays.before_founding.contains(key)
+    }
+
+    /// Whether the mail of the relay with `key` is in, or has had its gap. A relay that `is_imported`, and is
+    /// known to have been no mailbox of this journal, had none.
     pub fn accounts_for(&self, key: PeerKey, is_imported: bool) -> bool {
-        self.sources.contains_key(&key)
-            || self.relays.missed.contains(&key)
-            || (is_imported && !self.relays.picked.contains(&key))
+        let OldRelays { picked, missed, .. } = &self.relays;
+        self.has_all_of(&key)
+            || missed.contains(&key)
+            || (is_imported && !picked.is_empty() && !picked.contains(&key))
     }
 
     /// Notes that the relay with `key` has stopped. Guardians who spoke before that knew nothing of its

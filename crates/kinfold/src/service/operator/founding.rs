@@ -8,10 +8,7 @@ use super::members::{note_emptied, require_whole};
 use super::{ServiceOperator, hold};
 use crate::service::partitions::RANDOM_BITS;
 use crate::service::schema;
-use crate::{Error, Result, open_key_file};
-
-/// More moves than any cell has counted, which are the seconds since 2023. So a lost cell that comes back has no right left.
-const MOST_MOVES: &str = "select greatest(0, extract(epoch from now()) - 1.7e9)::integer";
+use crate::{Result, open_key_file};
 
 impl ServiceOperator {
     /// Makes the service's key and each cell's tables, if they are missing. Partitions that no cell has, as at first
@@ -19,14 +16,6 @@ impl ServiceOperator {
     ///
     /// The first time that it finds passes required, it notes the journals that are held, which never need one.
     pub async fn init(&self) -> Result<usize> {
-        self.init_without(&[]).await
-    }
-
-    /// The same, and the service forgets the `lost` cells. Their partitions start empty in the others.
-    pub async fn init_without(&self, lost: &[String]) -> Result<usize> {
-        if let Some(name) = lost.iter().find(|name| self.index_of(name).is_ok()) {
-            return Err(Error::Invalid(format!("take cell {name} out of `service.cells` first")));
-        }
         let (mut cells, mut are_blank) = (Vec::new(), Vec::new());
         for copies in &self.cells {
             let mut cell = hold(copies).await?;
@@ -46,7 +35,7 @@ impl ServiceOperator {
         for (cell, name) in cells.iter_mut().zip(&names) {
             schema::is_cell(cell.session(), key, name).await?;
         }
-        let members = require_whole(&mut cells, lost).await?;
+        let members = require_whole(&mut cells).await?;
         let all = Vec::from_iter(members.all.iter().chain(names.iter().copied()).unique());
         for (cell, name) in cells.iter_mut().zip(&names) {
             let sql =
@@ -56,9 +45,7 @@ impl ServiceOperator {
         }
         note_emptied(&mut cells, &members.emptied).await?;
 
-        let moves =
-            if lost.is_empty() { 0 } else { cells[0].session().value(MOST_MOVES, &[]).await? };
-        let reopened = reopen_stranded(&mut cells, lost, moves).await?;
+        let reopened = reopen_stranded(&mut cells).await?;
         let owners = self.finish_moves(&mut cells).await?;
         let orphans = Vec::from_iter(owners.iter().positions(Option::is_none));
         let takers = (0..cells.len()).min_set_by_key(|&cell| {
@@ -70,7 +57,7 @@ impl ServiceOperator {
             takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
         {
             let sql = format!(
-                "insert into partitions select unnest(array{numbers:?}), 'open', null, {moves},
+                "insert into partitions select unnest(array{numbers:?}), 'open', null, 0,
                     (select new_generation() & {mask}); {ANNOUNCE}"
             );
             cells[*cell].change(&sql).await?;
@@ -90,18 +77,15 @@ impl ServiceOperator {
     }
 }
 
-/// Serves each closed partition that no move can finish where it is, under a new generation. Returns how many.
-async fn reopen_stranded(cells: &mut [Held], lost: &[String], moves_min: i32) -> Result<usize> {
-    let mut count = 0;
-    for (cell, part) in survey(cells).await?.iter().filter_map(|rows| rows.first()) {
-        match &part.state {
-            // Only some of its rows have come, from a backup or from a cell that has lost it since.
-            State::Arriving => cells[*cell].empty(part.number).await?,
-            State::Leaving { to } if lost.contains(to) => {}
-            _ => continue,
-        }
-        cells[*cell].open(part.number, part.moves.max(moves_min), None).await?;
-        count += 1;
+/// Empties and opens each partition of which only some rows have come, from a backup or from a cell that has
+/// been wiped since. Returns how many.
+async fn reopen_stranded(cells: &mut [Held]) -> Result<usize> {
+    let all = survey(cells).await?;
+    let firsts = all.iter().filter_map(|rows| rows.first());
+    let stranded = Vec::from_iter(firsts.filter(|(_, part)| part.state == State::Arriving));
+    for (cell, part) in &stranded {
+        cells[*cell].empty(part.number).await?;
+        cells[*cell].open(part.number, part.moves, None).await?;
     }
-    Ok(count)
+    Ok(stranded.len())
 }

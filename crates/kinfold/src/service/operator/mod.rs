@@ -50,7 +50,16 @@ impl ServiceOperator {
     pub async fn renew(&self, cell: Option<&str>) -> Result<()> {
         let cells = match cell {
             Some(name) => vec![self.hold_cell(&self.cells[self.index_of(name)?]).await?],
-            None => self.hold_cells().await?,
+            None => {
+                let mut cells = self.hold_cells().await?;
+                // An `init` of 0.8.0 may have struck a cell off the list.
+                if let Some(number) = held::survey(&mut cells).await?.iter().position(Vec::is_empty)
+                {
+                    let why = "use the newest settings, or name one cell with `--cell`";
+                    return Err(Error::Invalid(format!("no cell has partition {number}: {why}")));
+                }
+                cells
+            }
         };
         for mut cell in cells {
             cell.change(schema::RENEW).await?;
@@ -80,7 +89,7 @@ impl ServiceOperator {
         for copies in &self.cells {
             all.push(self.hold_cell(copies).await?);
         }
-        members::require_whole(&mut all, &[]).await.map(|_| all)
+        members::require_whole(&mut all).await.map(|_| all)
     }
 
     async fn hold_cell(&self, copies: &Copies) -> Result<Held> {
