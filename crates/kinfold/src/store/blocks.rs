@@ -1,5 +1,6 @@
 //! The tree's file: pages in whole blocks, each checked against the checksum in its address.
 
+use std::cell::Cell;
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
@@ -33,6 +34,8 @@ pub(super) struct Blocks {
     path: PathBuf,
     drive: Arc<Drive>,
     sectors: Arc<Sectors>,
+    /// The file is known to have this many blocks.
+    count_min: Cell<u32>,
 }
 
 impl Address {
@@ -62,7 +65,14 @@ impl Blocks {
         let path = folder.path().join(name);
         let file = open_private(&path).map(without_access_times).at(&path)?;
         let inode = Inode::of(&file).at(&path)?;
-        Ok(Self { file, inode, path, drive: folder.drive().clone(), sectors })
+        Ok(Self {
+            file,
+            inode,
+            path,
+            drive: folder.drive().clone(),
+            sectors,
+            count_min: Cell::new(0),
+        })
     }
 
     /// The bytes at `address`.
@@ -93,7 +103,12 @@ impl Blocks {
         for extent in &address.extents {
             let part;
             (part, rest) = rest.split_at(extent.len() * BLOCK_BYTES);
+            // A hole would count as a free block, and yet have no room on a full disk.
+            if extent.start > self.count_min.get() {
+                self.extend(extent.start)?;
+            }
             self.file.write_all_at(part, offset(extent.start)).at(&self.path)?;
+            self.count_min.set(self.count_min.get().max(extent.end));
         }
         Ok(address)
     }
@@ -141,6 +156,7 @@ impl Blocks {
     }
 
     pub fn truncate(&self, end: u32) -> Result<(), DiskError> {
+        self.count_min.set(0);
         self.file.set_len(offset(end)).at(&self.path)
     }
 

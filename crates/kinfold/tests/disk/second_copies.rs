@@ -152,3 +152,17 @@ fn a_store_of_0_8_0_serves_on_a_full_disk_and_gains_the_protection_once_it_has_r
         }
     }
 }
+
+/// A free block that is a hole would take room when it is used, which a delete on a full disk must not.
+#[test]
+fn keeping_the_sides_apart_leaves_no_hole_in_the_file() {
+    use std::os::unix::fs::MetadataExt;
+    let dir = tempdir_in_memory();
+    let mut store = open(dir.path());
+    for save in 0..30 {
+        commit(&mut store, save).unwrap();
+        while save == 15 && !store.tidy().unwrap() {}
+        let tree = dir.path().join("store-tree").metadata().unwrap();
+        assert!(tree.blocks() * 512 >= tree.len(), "after save {save}");
+    }
+}
