@@ -3,12 +3,13 @@
 use std::fs;
 use std::process::Command;
 
+use kinfold::service::List;
 use serde_json::{Value, json};
 
-use super::killed::{OPEN, kill_before, kill_move, open};
-use super::operator::{refusal, status};
+use super::killed::kill_before;
+use super::operator::refusal;
 use super::{connect, journal, start_cells};
-use crate::support::{PROGRAM, Rig};
+use crate::support::{PROGRAM, Rig, until};
 
 /// Runs the program with settings that lack `cell1`. Returns its report, or what it said if it failed.
 fn without_cell1(rig: &Rig, line: &str) -> Result<Value, String> {
@@ -75,27 +76,26 @@ fn an_emptied_cell_gets_nothing_after_a_killed_restore_or_a_wipe() {
 
 #[test]
 #[ignore = "needs ./test-service"]
-fn a_lost_cell_is_forgotten_and_has_no_right_if_it_comes_back() {
+fn renewing_all_cells_refuses_if_one_is_missing_that_no_list_names() {
     let rig = start_cells(2);
-    let store = connect(&rig, 0);
-    rig.operate(&["move", "2", "--to", "cell1"]).unwrap();
-    let before = [1, 2].map(|partition| {
-        open(&store, partition).fill(1);
-        open(&store, partition).opened.version.generation
-    });
-    kill_move(&rig, 1, OPEN);
-    assert!(without_cell1(&rig, "service init").unwrap_err().contains("--forget cell1"));
-    assert!(refusal(&rig, &["init", "--forget", "cell1"]).contains("out of `service.cells`"));
-    for count in [514, 0] {
-        let report = without_cell1(&rig, "service init --forget cell1").unwrap();
-        assert_eq!(report["new_partitions"], count);
-    }
+    rig.sql(0, "update kinfold.cell set all_cells = '{cell0}'").unwrap();
+    assert!(
+        without_cell1(&rig, "service renew").unwrap_err().contains("no cell has partition 512")
+    );
+}
 
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_journal_still_needs_no_pass_after_a_restore_or_a_wipe() {
+    let rig = start_cells(1);
+    let (store, file) = (connect(&rig, 0), rig.dir.path().join("file").display().to_string());
+    rig.operate(&["backup", &file]).unwrap();
+    until("the list", || store.set_listed(List::Admitted, &[journal(1)], true).ok());
+    drop(store);
+    let admitted = || rig.sql(0, "select encode(name, 'hex') from kinfold.admitted").unwrap();
+    rig.operate(&["restore", &file]).unwrap();
+    assert_eq!(admitted(), journal(1).to_string());
+    rig.sql(0, "drop schema kinfold cascade").unwrap();
     rig.operate(&["init"]).unwrap();
-    assert_eq!(status(&rig)["cells"][1]["partitions"], json!([]));
-    for (partition, rows) in [(1, 8), (2, 0)] {
-        let mut after = open(&store, partition);
-        assert!(!before.contains(&after.opened.version.generation));
-        assert_eq!((after.opened.cell, after.all().unwrap().len()), (0, rows));
-    }
+    assert_eq!(admitted(), journal(1).to_string());
 }

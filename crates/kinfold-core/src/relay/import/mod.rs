@@ -62,6 +62,12 @@ struct Import<'a> {
     now: Time,
 }
 
+impl Stopped<'_> {
+    fn picked(&self, id: JournalId) -> Vec<&Contact> {
+        mailboxes(&id.0, self.relays, Config::default().mailboxes)
+    }
+}
+
 impl Mailboxes {
     /// Takes one mailbox into a shared store. After [`DiskError::Unavailable`] or a crash, call it again.
     pub fn import(&self, from: &Stopped, id: JournalId, now: Time) -> Result<Imported> {
@@ -70,7 +76,9 @@ impl Mailboxes {
             let mut rows = Rows::new(store);
             hidden_rows::move_in_mailbox(&mut rows)?;
             let journal = Journal::load(&mut rows, id)?;
-            let gaps = Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
+            let mut gaps =
+                Gaps::load(&mut rows, from.mailboxes, (id, opened.version.generation), now)?;
+            gaps.end_among(&mut rows, &from.picked(id), now)?;
             Import { service: self, from, journal, rows, gaps, now }.run()
         });
         self.shrink(now)?;
@@ -112,7 +120,7 @@ impl Import<'_> {
             || self.service.step(id, self.now, |_, Replica { rows, .. }| {
                 let Record { sources, relays, .. } = Record::load(rows)?;
                 Ok(sources.get(&key) == Some(&digest)
-                    && (!self.from.is_earlier || relays.earlier.contains(&key)))
+                    && self.from.is_earlier == relays.earlier.contains(&key))
             })?;
         if is_known {
             return Ok(Imported::Known);
@@ -132,7 +140,7 @@ impl Import<'_> {
     /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`.
     fn finish(&self, heads: &[Head]) -> Result<bool> {
         let (&Self { service, from, now, .. }, id) = (self, self.journal.id);
-        let picked = mailboxes(&id.0, from.relays, Config::default().mailboxes);
+        let picked = from.picked(id);
         // A spare or a former mailbox never had all, and its gaps say nothing of the others.
         let is_picked = picked.iter().any(|relay| relay.key == from.key);
 
@@ -156,11 +164,13 @@ impl Import<'_> {
             if from.is_earlier {
                 gaps.begin(rows, Gap::Lost, now)?;
                 record.relays.earlier.insert(from.key);
+            } else {
+                record.relays.earlier.remove(&from.key);
             }
             record.sources.insert(from.key, self.journal.digest());
             record.relays.picked.extend(picked.iter().map(|relay| relay.key));
             let mut awaited = record.relays.picked.union(&record.relays.missed);
-            if awaited.all(|key| record.sources.contains_key(key))
+            if awaited.all(|key| record.has_all_of(key))
                 && let Some(since) = record.awaits_since.take()
             {
                 gaps.end_missed(rows, since)?;
