@@ -242,6 +242,7 @@ fn a_flip_in_any_block_costs_no_small_pending_save() {
         let shared = BTreeSet::from_iter(elsewhere.filter_map(|(_, it)| starts.get(it).copied()));
         let is_shared = |block: &[u8]| block[..64] != [0; 64] && shared.contains(&block[..64]);
         let blocks = (0..).zip(tree.chunks(4096)).skip(2);
+        assert!(blocks.clone().any(|(_, it)| is_shared(it)), "no page of the border was found");
         let step = (tree.len() as u64 / 4096).div_ceil(blocks_max);
         let blocks = Vec::from_iter(blocks.filter(|(at, it)| at % step == 0 || is_shared(it)));
         let files = fs::read_dir(&data).unwrap().map(|entry| entry.unwrap().path());
