@@ -75,10 +75,13 @@ impl Import {
             client.begin(&mailboxes)?;
             mailboxes.use_bucket(Arc::new(client.clone()), Keep::Always);
         }
-        let [admitted, banned] = self.from.read_lists()?;
+        let [admitted, listed] = self.from.read_lists()?;
         patiently(|| cells.set_listed(List::Admitted, &admitted, true))?;
         service.keep_admitted(&admitted)?;
-        let banned = patiently(|| cells.import_bans(&banned))?;
+        let banned = patiently(|| cells.import_bans(&listed))?;
+        for journal in listed.iter().filter(|id| !banned.contains(id)) {
+            tracing::warn!(%journal, "not banning it, since the service may have lifted that ban");
+        }
 
         let from = Stopped {
             mailboxes: &folder.mailboxes,

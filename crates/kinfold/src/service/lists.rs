@@ -118,9 +118,10 @@ impl Postgres {
         Ok(journals.iter().zip(answers).filter(|it| it.1).map(|(id, _)| *id).collect())
     }
 
-    /// Whether the relay with this `key` is in [`List::Imported`].
+    /// Whether the relay with this `key` is in [`List::Imported`], or 0.8.0 may have imported it.
     pub(crate) fn has_imported(&self, key: PeerKey) -> Result<bool> {
-        let sql = "select exists(select from imported where name = $1) from served where number = partition_of($1)";
+        let sql = "select exists(select from imported where name = $1) or (select has_unknown_past from cell)
+            from served where number = partition_of($1)";
         self.ask_primary(sql, JournalId(key.0))
     }
 

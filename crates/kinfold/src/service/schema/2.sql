@@ -5,6 +5,10 @@ create table lifted (name bytea primary key);
 create table imported (name bytea primary key);
 alter table cell add imported_stamp bigint not null default 1;
 
+-- Whether it had mailboxes under 0.8.0, which noted neither lifts nor imports.
+alter table cell add has_unknown_past boolean not null default false;
+update cell set has_unknown_past = exists(select from writers where mailboxes <> 0);
+
 -- The cells that a command has set out to leave with no partition. Only those may be missing from the settings.
 alter table cell add emptied_cells text[] not null default '{}';
 
@@ -48,7 +52,11 @@ begin
     perform from cell for update;
     perform set_listed_2(
         writer, commit_number, 'banned',
-        array(select id from unnest(ids) id where not exists(select from lifted where name = id)), true
+        array(
+            select id from unnest(ids) id where not exists(select from lifted where name = id)
+                and not ((select has_unknown_past from cell) and exists(select from heads where name = id))
+        ),
+        true
     );
     return array(
         select exists(select from banned where name = id) from unnest(ids) with ordinality it (id, place)
