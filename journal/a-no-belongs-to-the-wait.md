@@ -25,6 +25,8 @@ proposal, as in 0.8.0, and if a late guardian approves by itself. The earlier mo
 | Keep the no, and tell nobody | A device puts all due waits into one release, so one declined wait would block all later ones, unexplained. Guardians therefore state their barred waits, in topic 8. |
 | A new field in the vault | It would take a new format. The list of answers holds tagged names, as a device's objections do. |
 
+The first version judged from the guardians' statements whether a wait could be over. [That was wrong](bugs/newcomer-reviews-before-it-hears.md): a newcomer now needs each leaver's word too.
+
 ## Homes of 0.8.0
 
 Their noes name proposals. The end of each epoch can be derived again, and so can a release that is still open, so those noes carry over exactly. A release of a past epoch is gone.

@@ -30,6 +30,8 @@ pub enum Bar {
     No,
     /// It came too late to know whether the guardian before it did.
     Doubt,
+    /// It came during the wait, and the guardians who left have yet to say that none of them did.
+    Unheard,
 }
 
 impl Answers {
@@ -81,6 +83,11 @@ impl Answers {
         oldest.take(closed.saturating_sub(CLOSED_ANSWERS_MAX)).for_each(drop);
     }
 
+    /// The guardians who left have said that they had no bar against `wait`.
+    pub(crate) fn hear_leavers(&mut self, wait: u64) {
+        self.bars.retain(|it, bar| (*it, *bar) != (wait, Bar::Unheard));
+    }
+
     /// Forgets each wait that `has_ended`.
     pub(crate) fn forget_waits(&mut self, has_ended: impl Fn(u64) -> bool) {
         self.bars.retain(|wait, _| !has_ended(*wait));
@@ -102,6 +109,7 @@ type Stored = Vec<(Hash, bool)>;
 
 const NO: &[u8; 24] = b"kinfold 1 declined wait ";
 const DOUBT: &[u8; 24] = b"kinfold 1 doubtful wait ";
+const UNHEARD: &[u8; 24] = b"kinfold 1 unheard leaver";
 const REVIEWED: &[u8; 24] = b"kinfold 1 reviewed wait ";
 
 impl From<Stored> for Answers {
@@ -111,6 +119,7 @@ impl From<Stored> for Answers {
             match name.0.split_last_chunk().map(|(tag, wait)| (tag, u64::from_be_bytes(*wait))) {
                 Some((tag, wait)) if tag == NO => _ = answers.bars.insert(wait, Bar::No),
                 Some((tag, wait)) if tag == DOUBT => _ = answers.bars.insert(wait, Bar::Doubt),
+                Some((tag, wait)) if tag == UNHEARD => _ = answers.bars.insert(wait, Bar::Unheard),
                 Some((tag, wait)) if tag == REVIEWED => answers.reviewed = Some(wait),
                 _ => answers.questions.push((name, yes)),
             }
@@ -121,8 +130,12 @@ impl From<Stored> for Answers {
 
 impl From<Answers> for Stored {
     fn from(Answers { mut questions, bars, reviewed }: Answers) -> Self {
-        let bars =
-            bars.into_iter().map(|(wait, bar)| (if bar == Bar::No { NO } else { DOUBT }, wait));
+        let tag = |bar| match bar {
+            Bar::No => NO,
+            Bar::Doubt => DOUBT,
+            Bar::Unheard => UNHEARD,
+        };
+        let bars = bars.into_iter().map(|(wait, bar)| (tag(bar), wait));
         for (tag, wait) in bars.chain(reviewed.map(|wait| (REVIEWED, wait))) {
             let mut name = Hash([0; 32]);
             name.0.copy_from_slice(&[&tag[..], &wait.to_be_bytes()].concat());

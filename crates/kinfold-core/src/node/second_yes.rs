@@ -7,7 +7,7 @@ use crate::proposal::{Change, Proposal};
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::statement::{Body, Kind, Section};
-use crate::{DeviceNote, Hash, Result, Subject};
+use crate::{DeviceNote, Hash, Result, SeatKey, Subject};
 
 impl Home {
     /// Whether this phone has counted out each wait that `change` would end.
@@ -50,11 +50,41 @@ impl Home {
         for waiting in journal.root.compactions.waiting.iter().filter(|it| before.is_new(it.epoch))
         {
             let first = journal.epoch_at(&mut self.rows, waiting.epoch)?.circle;
-            let is_late = first.guardian(seat).is_none() && self.may_be_over(journal, waiting)?;
+            let inherited = match first.guardian(seat) {
+                Some(_) => None,
+                None if self.may_be_over(journal, waiting)? => Some(Bar::Doubt),
+                None => Some(Bar::Unheard),
+            };
             let old = self.bar_of_old_answers(journal, waiting, &before)?;
-            answers.review(waiting.epoch, old.or(is_late.then_some(Bar::Doubt)));
+            answers.review(waiting.epoch, old.or(inherited));
+        }
+        for waiting in &journal.root.compactions.waiting {
+            if answers.bars(&[waiting.epoch])
+                && self.have_leavers_cleared(journal, seat, waiting.epoch)?
+            {
+                answers.hear_leavers(waiting.epoch);
+            }
         }
         Ok(answers)
+    }
+
+    /// Whether the last guardian change brought `seat`, and each of its leavers has named `wait` since.
+    fn have_leavers_cleared(
+        &mut self,
+        journal: &Journal,
+        seat: SeatKey,
+        wait: u64,
+    ) -> Result<bool> {
+        let dealt = journal.epoch.dealt;
+        let before = journal.epoch_at(&mut self.rows, dealt.saturating_sub(1))?;
+        let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Waits)?;
+        let clearing = said.iter().filter(|it| {
+            matches!(&it.body, Body::Waits { epoch, left_s }
+                if *epoch >= dealt && left_s.iter().any(|(of, _)| *of == wait))
+        });
+        let cleared = Vec::from_iter(clearing.map(|it| it.author));
+        Ok(before.circle.guardian(seat).is_none()
+            && journal.epoch.leavers.iter().all(|it| cleared.contains(&it.key)))
     }
 
     /// Writes `answers` to the vault if they have changed.

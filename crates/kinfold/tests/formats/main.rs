@@ -124,6 +124,16 @@ fn a_cancel_is_late_on_a_device_that_has_not_fetched_since_guardians_needed_no_c
 }
 
 #[test]
+fn a_vault_of_0_8_0_shuts_that_release_out_from_its_first_change() {
+    let home = copy_of(&fixtures().join("0.8.0/owner"));
+    let mut phone = open(home.path(), Opening::InPlace);
+    phone.propose(kinfold_core::Operation::CancelDeletion).unwrap();
+    phone.close().unwrap();
+    let contents = FileVault::open(&home.path().join("vault")).unwrap().load().unwrap();
+    assert!(matches!(contents, VaultContents::Current(blob) if blob[0] > 5));
+}
+
+#[test]
 fn they_count_what_their_rows_take() {
     for (folder, _) in releases() {
         let home = folder.path().join("guardian");

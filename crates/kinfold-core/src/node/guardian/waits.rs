@@ -74,7 +74,7 @@ impl Guardian<'_> {
             let (said_in, was_over) = waiting.said.unwrap_or((waiting.epoch, false));
             said_in < waiting.since.max(dealt) || was_over != (waiting.left_s(now_s) == 0)
         };
-        let Some((_, seat)) = me else { return Ok(()) };
+        let Some((_, seat)) = me else { return self.clear_waits_as_leaver(journal) };
         self.home.publish_dates(journal, seat)?;
         self.publish_bars(journal, seat)?;
         if !journal.root.compactions.waiting.iter().any(is_news)
@@ -89,6 +89,23 @@ impl Guardian<'_> {
         }
         left_s.truncate(COMPACTIONS_MAX);
         self.home.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
+        Ok(())
+    }
+
+    /// A leaver can decline no more. It names the waits that it had no bar against, for the newcomers.
+    fn clear_waits_as_leaver(&mut self, journal: &mut Journal) -> Result<()> {
+        let record = self.home.keeper.record(journal.id)?;
+        let seat =
+            journal.epoch.leavers.iter().map(|it| it.key).find(|it| record.seats.contains(it));
+        let free = journal.root.compactions.waiting.iter().take(COMPACTIONS_MAX);
+        let free = free.filter(|it| !record.guardian.answers.bars(&[it.epoch]));
+        let left_s = Vec::from_iter(free.map(|it| (it.epoch, it.left_s(self.home.steady_s()))));
+        let Some(seat) = seat.filter(|_| !left_s.is_empty()) else { return Ok(()) };
+        let said = journal.statement(&mut self.home.rows, Slot::new(0, Kind::Waits, seat, 0))?;
+        let (epoch, dealt) = (journal.epoch.number, journal.epoch.dealt);
+        if !matches!(said.map(|it| it.body), Some(Body::Waits { epoch, .. }) if epoch >= dealt) {
+            self.home.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
+        }
         Ok(())
     }
 

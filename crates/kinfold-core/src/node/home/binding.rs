@@ -33,7 +33,10 @@ use crate::ids::{decode, encode, encode_into, encoded_bytes};
 use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
-/// The version of the vault's contents.
+/// The version that a vault is written with. It has the layout of 5, but keeps out a program that
+/// would overlook a guardian's noes.
+const WRITTEN_VERSION: u32 = 6;
+/// The version whose layout the vault's contents have.
 pub(in crate::node) const VAULT_VERSION: u32 = 5;
 
 /// The vault in memory.
@@ -167,7 +170,7 @@ impl Keeper {
                 Self::with(vault, unbound, bound, stored)
             }
             0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
-            VAULT_VERSION => {
+            VAULT_VERSION | WRITTEN_VERSION => {
                 let (mut unbound, rest) =
                     take_from_bytes::<Unbound>(rest).map_err(|_| unreadable())?;
                 let ((bound, logged), start) = (log::read(rest)?, blob.len() - rest.len());
@@ -181,7 +184,7 @@ impl Keeper {
                 Self {
                     has_entries: !logged.redos.is_empty(),
                     redos: logged.redos,
-                    may_log: true,
+                    may_log: version == WRITTEN_VERSION,
                     ..Self::with(vault, unbound, bound, std::mem::take(&mut *blob))
                 }
             }
@@ -422,7 +425,7 @@ impl Keeper {
 
     fn store_vault(&mut self) -> Result<()> {
         (self.has_entries, self.clock_stored, self.clock_changed) = (false, self.clock(), false);
-        let blob = self.blob(&(VAULT_VERSION, &self.unbound));
+        let blob = self.blob(&(WRITTEN_VERSION, &self.unbound));
         Ok(self.vault.store(&blob.0)?)
     }
 

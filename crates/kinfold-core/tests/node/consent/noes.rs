@@ -127,3 +127,20 @@ fn a_no_is_refused_once_the_phone_has_approved_by_itself() {
     let declined = world.call(2, |node| node.answer(asked.journal, asked.id, false));
     assert!(matches!(declined, Err(Error::Refused(_))));
 }
+
+#[test]
+fn a_newcomer_approves_by_itself_only_on_the_word_of_the_guardian_who_left() {
+    for declines in [false, true] {
+        let (mut world, newcomer) = (founded(&[]), SPARE[0]);
+        agree(&mut world, OWNER, Operation::Delete);
+        world.set_online(6, !declines);
+        let mut holders = world.call(OWNER, Node::holders).unwrap();
+        holders.guardians.retain(|it| *it != world.peers[6].key);
+        holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &[newcomer]));
+        commit(&mut world, Operation::SetHolders(holders));
+        pass_days(&mut world, 31, &[2, 3]);
+        decline_all(&mut world, if declines { &[2, 3, 6] } else { &[2, 3] });
+        pass_days(&mut world, 0, &[OWNER, 2, 3, 4, 5, 6, newcomer]);
+        assert_eq!(world.status(4).phase == Phase::Active, declines);
+    }
+}

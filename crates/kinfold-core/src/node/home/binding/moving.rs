@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Bound, Keeper, Stamp, Unbound, VAULT_VERSION, eras};
+use super::{Bound, Keeper, Stamp, Unbound, WRITTEN_VERSION, eras};
 use crate::crypto::{DataKey, Erased, Rng, Sealed, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::{
@@ -177,7 +177,7 @@ impl Keeper {
         let contents = self.blob(&self.unbound);
         let phone = PeerKey(self.phone().public());
         let packed =
-            Packed { phone, mailboxes, ..Packed::new(VAULT_VERSION, &contents.0, &unlock, rng) };
+            Packed { phone, mailboxes, ..Packed::new(WRITTEN_VERSION, &contents.0, &unlock, rng) };
         packed.seal(to, rng)?;
         self.blank(Moving::Leaving { to, packed, unlock }, Vec::new(), rng)
     }
@@ -374,7 +374,7 @@ impl Keeper {
 /// Fails unless this release reads vault contents of `version`.
 pub(in crate::node) fn check_version(version: u32) -> Result<()> {
     match version {
-        3..=VAULT_VERSION => Ok(()),
+        3..=WRITTEN_VERSION => Ok(()),
         _ => Err(newer()),
     }
 }
