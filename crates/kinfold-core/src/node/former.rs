@@ -78,19 +78,6 @@ impl Node {
         Ok(false)
     }
 
-    /// Whether its one unasked copy should wait until it has fetched the `former` journal again.
-    /// That may never happen, so the saves of its own that it still holds do not wait.
-    pub(super) fn awaits_former(
-        &mut self,
-        former: &Journal,
-        copied: Option<&Copied>,
-    ) -> Result<bool> {
-        let record = self.home.keeper.record(former.id)?;
-        let own = record.device.saves().filter(|it| copied.is_none_or(|all| !all.has(it)));
-        let own = Vec::from_iter(own.copied());
-        Ok(record.is_behind() && former.not_held(&mut self.home.rows, &own)? == own)
-    }
-
     /// Adds to a successor's `status` its values in doubt, and what this phone has yet to copy there or
     /// has lost before it could.
     pub(super) fn with_backlog(&mut self, mut status: Status) -> Result<Status> {

@@ -382,9 +382,6 @@ impl Node {
                     return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                if demand == Demand::Mark && node.awaits_former(former, copied.as_ref())? {
-                    return Err(Error::Busy(Busy::CatchingUp));
-                }
                 node.owner().begin_pass(own, copied)
             })
         })?;

@@ -114,10 +114,9 @@ fn an_empty_former_journal_is_no_proof_that_all_is_copied() {
 
         world.only(&[&GUARDIANS[..2], &NEXT, &[SECOND]].concat());
         world.run_for(60_000);
-        if is_asked {
-            assert!(world.status(SECOND).pending_facts > 0);
-            world.call(SECOND, |node| node.succeed(false)).unwrap();
-        }
+        assert!(world.status(SECOND).pending_facts > 0);
+        assert!(is_refused(world.call(SECOND, |node| node.abandon_former(false))));
+        world.call(SECOND, |node| node.succeed(false)).unwrap();
         wake(&mut world, &[SECOND]);
         assert_eq!(world.settled(SECOND, "note"), [b"precious"]);
         world.call(SECOND, |node| node.abandon_former(false)).unwrap();

@@ -127,6 +127,10 @@ impl Owner<'_> {
     /// Whether a `mark` of 0.8.0 may be here without its device's earlier pass. A pass could move
     /// its device to a later stream, and the founder's first one saved the claim.
     fn has_overtaken(&mut self, successor: &Journal, key: &Key, mark: Head) -> Result<bool> {
+        // Copies that a compaction has dropped look missing too, and copying them again would undo deletes.
+        if successor.has_released(&mut self.home.rows)? {
+            return Ok(false);
+        }
         let LogId { seat, stream, .. } = mark.log;
         let claims = self.entries(successor, CLAIMS, "", None, 1, Scope::Latest)?;
         let mut claims = claims.iter().flat_map(|it| &it.versions).map(|it| it.save.log);
