@@ -182,10 +182,10 @@ fn set_free(world: &mut World, phone: usize, bytes: u64) {
     world.call(phone, set).unwrap();
 }
 
-/// Whether a recovery by three guardians ends, if one has no room for a film that the other two hold.
-fn recovers_past_a_film(makes_room: bool) -> bool {
+/// Whether a recovery by three guardians ends, if one is short of room and lacks a film of 1 MiB.
+fn recovers_past_a_film(free_bytes: u64, makes_room: bool) -> bool {
     let (mut world, phones) = (World::new(1), [2, 3, 4, SPARE[0]]);
-    set_free(&mut world, 2, 1 << 20);
+    set_free(&mut world, 2, free_bytes);
     world.only(&[OWNER, 2, 3, 4]);
     world.put(OWNER, "film", &bytes(1, 1 << 20));
     world.run_for(60_000);
@@ -202,11 +202,16 @@ fn recovers_past_a_film(makes_room: bool) -> bool {
 
 #[test]
 fn a_recovery_that_waits_for_a_guardians_room_ends_once_it_has_some() {
-    assert!(recovers_past_a_film(true));
+    assert!(recovers_past_a_film(100_000, true));
 }
 
 #[test]
 #[should_panic = "the recovery waits"]
 fn known_issue_a_recovery_ends_though_a_needed_guardian_has_no_room_for_a_film() {
-    assert!(recovers_past_a_film(false), "the recovery waits");
+    assert!(recovers_past_a_film(100_000, false), "the recovery waits");
+}
+
+#[test]
+fn a_recovery_ends_if_the_film_just_fits() {
+    assert!(recovers_past_a_film(1_900_000, false));
 }

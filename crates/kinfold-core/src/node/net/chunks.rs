@@ -119,6 +119,6 @@ pub(super) fn may_use_reserve(home: &Home, journal: &Journal) -> bool {
 
 /// Whether a chunk would leave the disk room for the phone's own saves, and for everybody's small facts.
 pub(super) fn has_room_for_chunks(home: &Home, journal: &Journal) -> bool {
-    let share = if may_use_reserve(home, journal) { 2 } else { 1 };
+    let share = if may_use_reserve(home, journal) { 16 } else { 1 };
     home.upkeep.free_bytes.is_none_or(|free_bytes| free_bytes >= FREE_BYTES_MIN / share)
 }

@@ -82,10 +82,21 @@ impl Owner<'_> {
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
         }
-        // One that is out already may still win, and its removal then follows it.
+        // One that is out already may still win, and its removal then follows it. So may another
+        // addition, and a removal that came first would be refused.
+        let poll = journal.poll(&mut self.home.rows)?;
         if operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
             && self.is_undone_later(operation)
+            && !poll.proposals.values().any(|it| match (it.change(), &operation.intent) {
+                (Some(Change::SeatDevice(out, _)), Intent::SeatDevice(own, _)) => {
+                    out.phone() == own.phone()
+                }
+                _ => false,
+            })
         {
+            if may_sign.is_none() {
+                return Ok(());
+            }
             let why = "that phone's removal has been asked for since".into();
             return self.refuse_change(journal, operation, why);
         }
