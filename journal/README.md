@@ -167,3 +167,12 @@ Each `.patch` is a design that lost its trial, and an entry names it.
 - [Model-checking the changes to R9, R10 and R17](rule-changes-checked.md)
 - [The checks of 0.8.0's final code](checks-of-0.8.0.md)
 - [What the simulator missed](what-the-simulator-missed.md)
+
+## The fixes of 0.9.0
+
+- [A no belongs to the wait](a-no-belongs-to-the-wait.md)
+- [A seat that has failed is not counted on](failed-seats.md)
+- [Lists of replaced saves](lists-of-replaced-saves.md)
+- [Mending a cell](mending-a-cell.md)
+- [Second copies that are there when they are needed](second-copies.md)
+- [Who may delete an object](who-may-delete-an-object.md)

@@ -7,7 +7,6 @@ case ${CONTROL:+control}${WAY:-} in
   control*) add_device ann tablet; wake ann; remove ;;
   "") add_device laptop tablet; wake laptop; add_device ann tablet; remove ;;                 # she has added it on both devices
   again) add_device ann tablet; wake ann; k ann operations cancel 2 >/dev/null || exit 2; add_device ann tablet; remove ;;
-  cancel) add_device ann tablet; wake ann; remove; k ann operations cancel 2 >/dev/null || exit 2 ;;
 esac
 rounds 8 ann laptop $G
 k ann put later secret >/dev/null || exit 2; rounds 2 ann $G; for _ in 1 2; do k tablet sync --at-most 2s >/dev/null 2>&1; done

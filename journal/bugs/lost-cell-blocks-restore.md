@@ -1,0 +1,12 @@
+# After one cell is lost for good, `restore` refuses the cell that is left
+**Promise.** P250, and service.md: "The service needs the same key, but may have other cells". It was a lead in the list of leads.
+**Trigger.** One of two cells is lost. The operator takes it out of the settings, and restores the backup.
+**Expected.** The remaining cell serves all partitions. It does in the control, which wipes the sound cell first.
+**Came.** Exit 2, "`service.cells` has no cell named cell1, but the service has". `init` says the same, and `balance` and `move` say to run one of those two. 512 partitions stay unserved. The ways out, which no message names, are a new cell of the same name or wiping the sound one.
+**Cause.** `restore` calls `init`, whose check of `all_cells` (`crates/kinfold/src/service/operator/founding.rs:56`) has no override.
+**Repeats.** 2 of 2. The control passes.
+**Cure to try.** The refusal guards against old settings, so keep it by default. Give the operator a way to say that a cell is gone, and name it in the message. The case then needs that flag.
+
+Found by the tester of services (a model).
+
+**Open.** No cure has been tried yet. The case is in known-issues/cases/services/.

@@ -1,0 +1,13 @@
+# A late guardian combines the commit anew, and its copy settles what the thief wrote after the recovery
+
+- **Promise:** P63, P10. Related to K11, but no guardian or fact is lost and nothing forks, so the base does not need that closing.
+- **Trigger:** Relay 1 has two closings and goes down. g1 commits through relay 0, and three guardians hold the commit. Relay 1 returns and relay 0 goes down. The thief saves. g4 and the new phone wake.
+- **Expected:** Ann's value after the recovery.
+- **Got:** The thief's, with `--settled`.
+- **Cause:** g4 closes with the thief's fact, and `try_commit` (`journal/commits.rs:107`) makes a commit for the same proposal with other closings. `take_over` and `plan_base` trust "the commit's own" closings, which differ between replicas.
+- **Repeats:** 3 of 3. **Control** (g1 reaches the stale relay first): exits 0, 3 of 3.
+- **Cure:** It may be hard: g4 sees the same as if g1 had never closed. A guardian that already sees a closing for a removal could name, of the leaving devices, only what it had vouched for before.
+
+Found by the tester of thefts (a model).
+
+**Open.** No cure has been tried yet. The case is in known-issues/cases/theft/.
