@@ -176,3 +176,4 @@ Each `.patch` is a design that lost its trial, and an entry names it.
 - [Mending a cell](mending-a-cell.md)
 - [Second copies that are there when they are needed](second-copies.md)
 - [Who may delete an object](who-may-delete-an-object.md)
+- [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)
