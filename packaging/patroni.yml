@@ -1,5 +1,5 @@
-# The copy of cell `one` in site `a`, on a machine with 128 GB of memory. docs/deploying.md explains the set-up.
-# For another copy, change `one-a` and `etcd-a`. For another cell, change `scope` too.
+# The copy of cell `one` in site `a`, on a machine with 64 GB of memory. docs/deploying.md explains the set-up.
+# For another copy, swap `one-a` with its name, and change `etcd-a`. For another cell, change `scope` too.
 scope: one
 # Relays tell a standby's site by the end of this name.
 name: one-a
@@ -34,6 +34,8 @@ bootstrap:
     synchronous_mode_strict: true
     # What a standby lacks was never confirmed. By default, lacking 1 MB of it would keep every standby from taking over.
     maximum_lag_on_failover: 1000000000000000
+    # A primary that has stopped may return with an old disk, so a standby takes over.
+    primary_start_timeout: 0
     postgresql:
       use_pg_rewind: true
       remove_data_directory_on_rewind_failure: true
@@ -45,7 +47,7 @@ bootstrap:
         max_slot_wal_keep_size: 1TB
         max_wal_size: 32GB
         # A quarter of the memory.
-        shared_buffers: 32GB
+        shared_buffers: 16GB
         autovacuum_naptime: 10s
 
 postgresql:
@@ -56,6 +58,13 @@ postgresql:
   authentication:
     superuser: { username: postgres, password: CHANGE-ME, sslmode: verify-ca, sslrootcert: /etc/patroni/ca.pem }
     replication: { username: replicator, password: CHANGE-ME, sslmode: verify-ca, sslrootcert: /etc/patroni/ca.pem }
+  # Without these two, a failover can lose confirmed writes.
+  bin_name: { postgres: /etc/patroni/postgres.sh }
+  # It takes this copy's `connect_address`, and then the others'.
+  pre_promote: >-
+    /etc/patroni/may_promote.py
+    'user=postgres passfile=/etc/patroni/superuser.pgpass sslmode=verify-ca sslrootcert=/etc/patroni/ca.pem'
+    one-a.internal:5432 one-b.internal:5432 one-c.internal:5432
   basebackup: { checkpoint: fast }
   pg_hba: ["hostssl all,replication all all scram-sha-256"]
   parameters:

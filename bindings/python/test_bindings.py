@@ -327,12 +327,15 @@ class AppVault(OnePhone):
 
     async def test_a_phone_resumes_after_its_vault_fails(self) -> None:
         undeclared = (RuntimeError(), asyncio.CancelledError(), SystemExit(), KeyboardInterrupt())
+        doubts = []
         for failure in (kinfold.VaultError.Locked(), *undeclared):
             self.vault.failure = failure
-            with self.assertRaises(KinfoldError.Disk):
+            with self.assertRaises(KinfoldError.Disk) as failed:
                 await self.owner.put(NOTE, b"not confirmed")
+            doubts.append(failed.exception.may_have_saved)
             self.vault.failure = None
             await self.resume()
+        self.assertIn(True, doubts)
 
     async def test_a_store_that_nothing_awaits_has_stored_nothing(self) -> None:
         async def store(_: bytes) -> None:

@@ -14,4 +14,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A deletion erases each abandoned identity that claims link to it, in either direction, and each abandoned draft. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `deleting_a_successor_erases_a_former_identity_only_once_that_is_abandoned`. The case is in tools/cases/succession/.

@@ -28,7 +28,7 @@ It keeps all but two guardians away until the second request, and asserts the sa
 **Test.** `a_recovery_whose_base_fits_nowhere_ends_with_a_base_from_other_closings`, with and without a relay. It was the expected failure. The test of
 abandoning now keeps the third guardian away until the second request, since the first would otherwise end.
 
-**Cost.** One log, and one repair of the journal on the new device. A base whose closings name over 1,408 heads in all is not replaced, and `abandon` remains the way out there.
+**Cost.** One log, and one repair of the journal on the new device.
 
 **Given up.** Taking back any base that is not known to be settled: a quorum may hold it.
 Letting the new device use the guardians' reserve: a thief who has one recovery's phone could fill it for the next. Keeping both bases:

@@ -6,4 +6,8 @@ Found by the tester of cancels and disks (a model). 0.8.0 has it too.
 
 **Cause.** With the addition out of the queue, the removal comes first, and finds no such device.
 
-**Open.** No cure has been tried yet. [Its sibling](withdrawn-addition-voids-removal.md) names one. The case is in known-issues/cases/theft/.
+**Fix.** While any proposal would seat that phone, its removal is taken, and waits for the epoch's end. That also holds if the cancel came first, or if another device made the proposal.
+
+**Tests.** `a_removal_follows_a_cancelled_addition_that_wins_all_the_same`, and the case in tools/cases/seats/.
+
+**Cost.** Later operations wait behind it for that one commit, which needs no yes.

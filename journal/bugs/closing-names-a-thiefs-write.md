@@ -43,3 +43,6 @@ must now name all that a quorum of the last epoch's closings name, where it had 
 **A second case,** slow-photo-settles-thiefs-write, was found by the tester of seats and agreement (a model). A late closing stood in for one of the commit's whose large value was only still on its way.
 After a removal, a phone now uses a late closing only once it has heard its mailboxes, and no peer is still to bring what the commit's own name. Test: `a_late_closing_does_not_stand_in_for_one_whose_photo_is_on_its_way`.
 A fact that only a sleeping guardian has still looks lost.
+
+**The fork is cured since** (K11). The attempt had changed the base. The cure changes the late closing, which leaves out what the commit and its guardians' trails rule out:
+[the design note](../closings-after-a-removal.md). The test is now `a_late_closing_leaves_out_a_thiefs_fork_of_a_fact_that_was_lost`. The cost is one letter of up to 90 KB from each guardian that closes for a removal with unsettled facts.

@@ -20,7 +20,7 @@ keeps two numbers for each rescued log. Two copies of one save both count agains
 
 **What is left.**
 
-- Chunks that 0.6.0 or 0.5.0 wrote name no parents. So a value that is pending at the upgrade, and behind damage before any peer has it, still counts twice (`old-film-counts-twice`).
+- Chunks that 0.6.0 or 0.5.0 wrote name no parents. So a value that is pending at the upgrade, and behind damage before any peer has it, is stored twice. [It counts only once](half-uploaded-film-takes-quota-for-good.md).
 - A rescue that is killed notes nothing, and the next one no longer sees the rows that it had deleted. If the damaged save then comes back, one fact can still be reported as lost.
   Noting positions before the commit would hide a real loss instead.
 

@@ -8,7 +8,7 @@
 
 **Fix.** A copy first checks that it fits, and that each chunk of its original can be read.
 
-**Left.** Chunks that 0.8.0 has left in this way stay, since nothing shows that their write will never come. A further successor does not copy them.
+**Left.** Chunks that 0.8.0 had left in this way stayed, until [a later fix](old-copy-keeps-its-chunks.md).
 
 **Cost.** A pass decrypts each large value twice.
 

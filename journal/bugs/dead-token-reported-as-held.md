@@ -10,4 +10,9 @@
 
 Found by the tester of apps (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/pushes/.
+**Fix.** "Held" is true only of the link on which a relay said it, so a phone sends its token in every wake. That works with relays of 0.8.0 too.
+The cure above was rejected: a relay reads a phone's record seconds after it hears the phone, when a short wake has ended.
+
+**Test.** `a_dead_token_is_dropped_and_its_phone_is_told`, now also with no restart of the relay.
+
+**Cost.** A wake of a phone with a token sends that token to each relay that takes it, and waits up to 100 ms for the relay's next plan. The relay reads one record more, and writes none.

@@ -32,6 +32,8 @@ the bug, so a device now uses only answers to its own last challenges. Test: `a_
 
 ## Passing nobody over
 
-This was weighed again for 0.9.0, on paper, and not built. A deal would be refused until its sleeper answers or is replaced. But while no deal wins, the sleeper's old vault is as good as it was, and
+This was built for 0.9.0 (K17 and K40), and undone. In the known issue's test the change is then never done. A deal is refused until its sleeper answers or is replaced. But while no deal wins, the sleeper's old vault is as good as it was, and
 so are the old vaults of all the others and the share of a guardian whom the owner wants to replace. A roster needs five guardians, so she could not shed a stolen phone without finding two new ones.
 Passing over exposes fewer shares than a quorum, and refusing can leave a quorum exposed.
+
+No deal that wins can do better. A guardian that has slept since the copy was made has the same secrets as the copy, so a share that it can open, the copy can too.

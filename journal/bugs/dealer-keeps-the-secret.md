@@ -53,3 +53,9 @@ on a real save, which it opens while the thief has its seat. The others cover a 
 - **One secret from the closings.** Replicas combine different closings into the same commit, so they would get different keys.
 - **`busy` until the next deal, weighed again for 0.9.0.** The founder is a dealer, so nearly every recovery, and the founder's `replace-key`, would stop all saves. A deal needs yeses, and waits up to two weeks
   if a guardian is lost. A recovery by three of five would then give a phone that cannot save, in order to shut out a thief who has also broken into a guardian's vault.
+
+## Tried, and undone (K16)
+
+That last cure was then built, in its mildest form: saves answer `busy` only once the dealer has left and a removal or recovery has followed the deal. Of the 80 node tests with `recover` in their names, 12 failed, and none without it.
+One is `a_thief_who_removes_the_others_rotates_and_fills_the_quota_cannot_stop_a_recovery`. An owner who has lost her first phone could not save until a second round of yeses, with no thief anywhere.
+So one ordinary fault would pay for a theft that takes two break-ins.

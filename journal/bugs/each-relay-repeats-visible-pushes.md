@@ -10,4 +10,16 @@
 
 Found by the tester of apps (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/pushes/.
+**Fix.** A journal's mailboxes plan the same visible pushes and count them all, but each sends only its own (`relay/waking/question.rs`). The first by the list's ranking shows a question. The other shows it again after 8 hours, if the phone is still unheard. Relays take turns at the reminder.
+
+| Other rule | Why not |
+| --- | --- |
+| The second shows it after 90 s | A sleeping phone still gets both. |
+| Only the first ever shows it | A relay that is down for days hides the question for good. |
+| Each has half the counts | An objection would often wait 8 hours behind its question. |
+
+The second cannot tell a first that has pushed from one that is down, so no rule gives both the bound and a prompt push.
+
+**Tests.** `separate_relays_together_keep_the_bounds_and_each_shows_every_journal`, `separate_relays_take_turns_at_the_weekly_reminder`, and the case in tools/cases/relays/.
+
+**Cost.** While a journal's first mailbox is down, its visible pushes are 8 hours late. The silent push for the same question is not. Reminders from separate relays are 4 hours further apart.

@@ -9,4 +9,11 @@
 
 Found by the tester of services (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/services/.
+**Fix.** While a gap awaits that relay's import, the mailbox keeps such stamps, and the import judges them. One that the imported mailbox cannot account for is a loss, as before.
+The guardians who had spoken for the gap must speak again, since the stamp may also be the service's own, from before a restore.
+
+**Given up.** Not judging the stamp at all. The phone then replaces it with the service's, and an import of a folder that had gone back goes unnoticed.
+
+**Tests.** `a_stamp_that_comes_before_its_relays_import_is_judged_by_that`, and `early-dial-outlasts-import`.
+
+**Cost.** One more row, of up to 32 stamps, in a mailbox that is asked too early.

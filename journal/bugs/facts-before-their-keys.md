@@ -11,4 +11,9 @@
 
 Nothing is lost, and the next question brings the shares. Meanwhile R5 has saves answer `busy`, so that they [replace nothing unseen](write-replaces-what-was-not-shown.md).
 
-**Open.** A cure would send a device each commit with the key shares of its epoch. That has not been tried. It would send most shares twice, since they usually come before the commit.
+**Fix.** A transfer to a device sends each commit with those key shares of its epoch that the comparison has not covered (`sync/key_shares.rs`). Each further page begins with any that have come since.
+The first guess was that this would send most shares twice. It does not, since the sender leaves out those that it has compared.
+
+**Tests.** `a_device_that_missed_rotations_can_save_throughout_its_next_wake` and `a_device_can_save_throughout_a_fetch_that_rotations_overtake`. The crowd of the service's tests no longer repeats a `busy` save.
+
+**Cost.** Shares that arrive amid a transfer can be both pushed and sent. A peer of 0.8.0, or a mailbox that has yet to get the shares back itself, can still send facts first.

@@ -12,4 +12,6 @@
 
 Found by the tester of the phones' fixes (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/stalls/.
+**Fix.** The process that opened a port shuts its socket down before closing it, which ends the listening for every descriptor. That holds on Linux and Android.
+
+**Test.** `tools/cases/phones/forked-worker-keeps-the-port.py`, which failed before. It costs nothing.

@@ -1,13 +1,14 @@
-# A ward's small saves still fail all of an online guardian's calls
+# A ward's small saves failed all of a guardian's calls
 
-- **Promise:** P47, P91. A gap in 1feb919b, in plain use.
-- **Trigger:** as in `record/friends-film-takes-phone-down`, but the 30 MB are 1,000 values of 30 kB.
-- **Expected:** the guardian answers `full`, and her own reads work.
-- **Got:** the disk fills, the node reopens again and again, and 0 of 40 reads of her own note work under `serve`.
-- **Cause:** `sync/intake.rs:179` applies the free room only to `Lane::Bulk`.
-- **Repeats:** 3 of 3. The control (100 values) passes.
-- **Cure:** a lower floor for other people's small facts. Mind `free-room-floor-blocks-recovery`.
+**Found by** a tester of [the fix for films](friends-film-takes-phone-down.md) (a model).
 
-Found by the tester of cancels and disks (a model).
+**How it showed.** Ann had 20 MB free and stayed online. Her ward imported 1,000 files of 30 KB. Her own reads and saves then failed.
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/disks/.
+**Cause.** Only chunks had to leave room on the disk. The phone took small facts until a write failed, which drops the node, and each new node fetched them again.
+
+**Fix.** One function gives the floor for each lane. Other people's small facts leave 1.5 MiB, and are answered `full`, so their owner is told. The phone asks again once it has room.
+There is no such floor for its own journal, or for one whose facts an agreement or a repair waits for.
+
+**Tests.** `a_wards_notes_leave_a_guardians_disk_room_for_its_own_calls`, and the case in tools/cases/disks/.
+
+**Cost.** A guardian with under 1.5 MiB free acknowledges no new saves.

@@ -48,9 +48,8 @@ shared a run with that save, and the run did not fit. Its copy was acknowledged,
 From half of the quota on, a delete that follows no pending save now goes straight into the spare log. Its parents are the same, so it means the same.
 Test: `deletes_are_acknowledged_though_the_save_after_them_does_not_fit`. It costs such a device one more log, and a signature for each such delete.
 
-**Left open.** A delete behind a pending save, or in a journal that its device took for less than half full, can still need a copy. The key is then deleted
+**Since cured by [allotments](two-devices-overfill.md), with which the put fits.** A delete behind a pending save, or in a journal that its device took for less than half full, can still need a copy. The key is then deleted
 everywhere, while `save_state` says pending and `delete --wait` waits until space has come back.
-Test: `known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowledged`.
 
 **Given up.**
 
@@ -60,5 +59,5 @@ Test: `known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowled
 - Starting at four fifths, where devices warn: the seed's journal was 3 bytes short of that. No share is right for all cases, and none at all would give
   nearly every device another log.
 
-**Why there is no fix.** An offline device must return the delete's head without knowing whether holders have room. If that fact descends from the pending put, no guardian
+**Why no choice of parents cures it.** An offline device must return the delete's head without knowing whether holders have room. If that fact descends from the pending put, no guardian
 of a full journal can store it (R1), and "pending" is the truth. If it does not, it can be acknowledged without the put even in a journal with room.

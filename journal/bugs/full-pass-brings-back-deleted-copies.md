@@ -13,4 +13,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A compaction drops a copy only once a settled tally names its original. Waiting for a mark instead would keep the deleted values in a journal that is too full for the pass to end. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_copy_from_a_pass_that_was_cut_short_stays_deleted_after_a_compaction`. The case is in tools/cases/succession/.

@@ -14,4 +14,4 @@ The tester of the operator's tools (a model) found the first two ways. We found 
 
 **Given up.** Noting for each old relay that its list is in. That leaves the second relay's copy of the ban, and an import that is killed between the bans and the note.
 
-**Left.** A lift from before the migration has left no row, so in a cell that 0.8.0 has used, no import bans a journal that has a mailbox. One with no mailbox yet can still be banned again. A restore puts the bans back as they were, as the manual says.
+**Left.** A lift from before the migration has left no row, so in a cell that 0.8.0 has used, no import bans a journal that has a mailbox. One with no mailbox yet can still be banned again. A restore puts the backup's bans back, as the manual says.

@@ -9,4 +9,7 @@
 
 Found by the tester of services (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/services/.
+**Fix.** `init` and `restore` take `--lost CELL`, and the refusal names that. It cannot be the default: the remaining cell holds the same if the other is lost as if the settings are old and that cell is still in use.
+The partitions start with a count of moves above any that the lost cell has, so its claims lose if it returns. One that was leaving for it opens again under a new generation.
+
+**Tests.** `the_other_cells_take_a_lost_ones_partitions_and_keep_them_if_it_returns`, and the case in tools/cases/operator/, which now passes the flag.

@@ -48,3 +48,15 @@ Take two histories. In the first, the second relay fails, and nobody saves. In t
 The first relay and a sleeping device have received the same bytes in both, so the device's wake ends alike. Failing it in the first history breaks the promise that one mailbox is enough. Fresh words from a quorum of
 guardians would tell the two apart, but no wake can wait for phones that are online for 20 minutes a day, at other times. The same holds for whole disks, with a restart in place of the first history.
 The tests are `known_issue_a_relay_that_was_cut_off_is_no_evidence` and `known_issue_relays_that_are_put_back_with_their_whole_disks_are_no_evidence`.
+
+## The look-up's cures, tried on `sync` (K4)
+
+[Three rules](../guardians-vouch.md) cured this for look-ups. Each was also built for `sync`, by itself, and run against the cases that have to pass. None was kept.
+
+| Rule | It cured | It broke |
+| --- | --- | --- |
+| Read all: each mailbox of the home must have shown all that it holds. | The relay that was cut off | `k20-slow-relay-holds-sync`, in which one good mailbox must be enough |
+| Only a quorum of guardians makes up for a start. | The whole disks that are put back | `failed-open-counts-as-wipe`, in which a `sync` must succeed after a restart |
+| Store first: a receipt waits for a mailbox of the home. | It was meant for saves from phone to phone, which have no test. | The set-up of `direct-sync-never-ends`, which needs such a save to be acknowledged |
+
+Those cases pass without the rules. The first two demand success in just the harmless history of each pair above. Only [the save through a spare](restart-hides-save-through-spare.md) could be cured.

@@ -7,7 +7,7 @@ Case newcomer-reviews-before-it-hears, found by the tester of [the fix for a gua
 **Cause.** It took the lack of a statement that the wait was over for proof that nobody had said no.
 
 **Fix.** A guardian that is seated during a wait bars it until each leaver has cleared it. A leaver does that once it holds the commit, and so can decline no more, by stating its waits again without the barred ones.
-A lost statement therefore only makes the newcomer ask. The model of noes has no messages, and does not cover this.
+A lost statement therefore only makes the newcomer ask. [A model](../approvals-and-waits-checked.md) checks that.
 
 **Given up.** Asking every such newcomer, which stalls a deletion that nobody has declined. Comparing the guardians' dates, which rests on wall clocks.
 

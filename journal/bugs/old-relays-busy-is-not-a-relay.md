@@ -16,4 +16,5 @@
 
 Found by the tester of the phones' fixes (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/stalls/.
+**Open: two histories look the same.** In one, a relay of 0.8.0 is crowded. In the other it is well, and a filter is in the way. In both the phone has reached that relay before, and now gets the seven bytes of `access_denied` for its hello.
+The cure above only moves the wrong answer to the second history, where it also keeps the phone away from a sound relay. It ends with the relay's upgrade. The case is in known-issues/cases/stalls/.

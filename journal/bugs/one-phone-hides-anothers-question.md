@@ -10,4 +10,9 @@
 
 Found by the tester of apps (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/pushes/.
+**Fix.** A waiting question names the phone that signed or brought it. One phone gets four of the eight pushes, and replaces only its own waiting questions. As many wait as a week can show, so the ninth is no longer dropped.
+The name is packed beside the question's id, because relays of 0.8.0 share a service's records and would drop one of another layout with its token.
+
+**Tests.** `one_phone_hides_no_question_of_another` and `questions_past_the_bounds_wait`.
+
+**Cost.** The fifth question that one honest phone passes on to the same friend within 8 hours waits.

@@ -13,4 +13,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A mark no longer spares a pass any value, and another phone's pending write replaces nothing for good. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_value_that_only_an_orphan_had_replaced_is_copied_though_a_mark_covers_it` and the next two. The case is in tools/cases/succession/.

@@ -14,4 +14,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** As for [its sibling](full-pass-brings-back-deleted-copies.md). [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_copy_from_a_pass_that_was_cut_short_stays_deleted_after_a_compaction`. The case is in tools/cases/succession/.

@@ -14,4 +14,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A device copies such notes unasked, and `abandon --former` waits until they are acknowledged. It leaves out those of a phone that is now a device of the successor alone, or a thief in the former identity could end that phone's seats. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_successor_goes_on_revoking_the_seats_of_a_removed_device`. The case is in tools/cases/succession/.

@@ -15,4 +15,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** Nothing that a pass wrote is saved again, and `abandon --former` looks for each value whatever the marks say. The founder is known by its phone, and not by its seat. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_device_that_is_seated_again_makes_its_copies_again`. The case is in tools/cases/succession/.

@@ -15,13 +15,22 @@ for its own journal. A note's address for a listed relay is now tried too, after
 that a device reads, oldest first: with 30 wards, that is about 30 changes of each one's mailboxes in a phone's life. The digest in the vault keeps its size, and half of it now stands for the mailboxes.
 That half does not count when a removed phone asks whether it has noted a seat, since it can write no more notes.
 
-**What remains.** If the note is stale, the new phone's app has none of the present relays, and Bob's and Cy's journals share no mailbox, nothing names Cy's. Bob must then tell Cy.
-Test: `known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes`.
+**What remained (K13).** If the note is stale, the new phone's app has none of the present relays, and Bob's and Cy's journals share no mailbox, nothing names Cy's. Bob must then tell Cy.
 
-These cures for that were argued for 0.9.0, and none was built.
+These cures for that were argued for 0.9.0, and the last was built.
 
 | Option | Verdict |
 | --- | --- |
 | Cy fetches revocations from Bob's mailboxes | Only the stolen phone could tell her which journal is Bob's and where it has moved. Each wake would also follow a journal for each guardian of each ward. |
 | Bob's guardians carry the revocation | They have the present list, but would learn whom Bob guards, and would dial any address that a thief had noted. |
 | Bob's phone asks its own mailbox for the operator's list, and works out Cy's mailboxes from that | The likeliest. Relays already hand the list over. But this phone has no operator's key to check it with, so a bad relay would choose whom it dials. It does not help if Cy has another operator. |
+
+A phone with no operator's key now asks for the list too. It uses one from its own journal's mailboxes for errands alone. Each mailbox's list is kept apart, so a bad one only adds addresses.
+A thief's notes could do that already, and that mailbox gets the revocations anyway.
+
+**Tests.** `a_note_that_names_only_former_relays_reaches_a_ward_by_a_list_that_is_handed_over`, and `tools/cases/seats/revocation-follows-unchecked-list.sh`.
+
+**Cost.** Such a phone is sent the list on each connection.
+
+**What is left.** If Cy has moved to relays that neither Bob's app nor his mailboxes list, nothing that his phone can reach names them
+(`known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes`).

@@ -10,4 +10,9 @@
 
 Found by the tester of thefts (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/theft/.
+**Fix.** A guardian that holds any closing for a removal vouches for no further fact of the devices that leave (`Journal::places_to_vouch_for`). Receipts and closings both ask it.
+The guessed cure covered only the closing, but a guardian gives receipts while its vote waits for a silent mailbox, as here. [The design note](../closings-after-a-removal.md) has the argument and what remains.
+
+**Tests.** `a_guardian_that_sees_a_closing_for_a_removal_vouches_for_no_more_of_that_device`, and the case in tools/cases/agreement/.
+
+**Cost.** An honest device's save that reaches no guardian before the first closing for its removal is an orphan. Before, it had until the last.

@@ -13,4 +13,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A pass heeds the former journal's firm lists, and takes them over. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_list_ends_a_stale_copy_in_a_further_successor_too`. The case is in tools/cases/succession/.

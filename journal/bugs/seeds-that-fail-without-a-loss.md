@@ -23,8 +23,8 @@ Letting any device end the epoch could go on for ever, since two devices can dif
 | --- | --- | --- |
 | `releases` 329 | The mailboxes now take the delete. But guardians get its copy in the spare log first, which at a quota of 2 KiB uses up all 128 bytes for deletes in main logs. The key is deleted everywhere, and the original stays pending: [a known issue](full-journal-refuses-deletes.md#a-delete-that-was-first-in-its-log). | Counting the two rooms apart, which changes a stored row. At the default quota that room has 16 MiB. |
 | `moves` 12000048 | Several copies of one phone are online, and a mailbox notes what a member holds by its key. The copy that lacks facts makes a small relay start again, and another's word lets it forget them at once. | A stored note for each copy. One for each link would not reach a service's other relays. |
-| `months` 21138988 | Too many frames in the calm. A guardian with direct links and the smallest windows was still being sent the same chunks by five phones and the relay. Why it asked them all was not traced. | Not known. |
 
+`months` 21138988 has [an entry of its own](phone-fetches-from-everyone.md).
 `moves` 12000048 passes since other changes have shifted it. Its cause remains, and its test still fails.
 
 Two cures for the copies were worked out, and neither was built. Each makes a small relay hold facts for a week for a phone that will not fetch them, and saves stop once it is full.

@@ -10,4 +10,23 @@
 
 Found by the tester of thefts (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/theft/.
+**First cure.** It passed the case, but lost data, and was undone: [the design note](../upheld-facts.md).
+
+**Second cure, built and given up.** The tablet neither showed nor followed pending saves from a mailbox that is not current. That passed the case, and covered an edit of the thief's own key too.
+But after an honest wipe it hid the other device's saves: `a_save_that_was_given_up_for_lost_undoes_no_later_one_when_it_turns_up` failed, and so did the simulator's check that a successor has what its phone showed.
+
+**Fix.** The tablet shows them, and a save of another key does not descend from them (`node/home/doubted.rs`). That goes for all pending facts of other devices that it has got without hearing the whole home:
+each mailbox must have shown all that it has, and one must be current. So it also covers a relay that was cut off without knowing, and a direct link. This changes which parents a device picks under R1.
+
+**Why it drops no acknowledged save.** No rule for what settles or shows has changed, and nothing on the wire. A save still descends from every write of its own key that it replaces.
+With fewer other parents, it is the save that the tablet would have made had those facts come later, which the models of R3 to R11 and every release allow. An honest device's facts settle by their own receipts.
+A phone that still has a former identity picks its parents as before, since a successor's checks go by what each device had seen.
+
+**Tests.** `a_sleepers_save_of_another_key_settles_nothing_of_a_thiefs`, `an_honest_devices_saves_settle_all_the_same_and_the_sleeper_replaces_them`, and the case of this name.
+
+**Cost.** While a mailbox is down, a save can be acknowledged before another device's pending save of another key that its app had read. That was already so for large values. A fetch writes and deletes one small row.
+If that other device is honest and is then removed, its pending save stays an orphan until the owner keeps it, where 0.8.0 settled it. A second reader (a model) showed that with a put of `final` and the tablet's delete of `draft`.
+The tablet cannot tell that put from a thief's. No new model was written for this rule.
+
+**Left.** The sleeper may edit a key that the thief has written. That settles his log up to that write (`known_issue_a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_earlier_writes`).
+It holds the same as if nobody had been removed, and must then replace that value, which 0.8.0 understands only by descent. The bug also stays on a sleeper that runs 0.8.0, has no relays, or still has a former identity.

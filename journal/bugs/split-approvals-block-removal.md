@@ -11,4 +11,4 @@ in that guardian's view, so it gives at most t of them, and 8 + 7 fit in a vote.
 
 **Given up.** A longer list, which replicas of 0.8.0 would refuse. Withdrawing approvals, on which another guardian's accept may rest.
 
-**Test.** `twelve_proposals_that_split_the_last_three_guardians_block_no_removal`. **Cost.** None for a save.
+**Test.** `twelve_proposals_that_split_the_last_three_guardians_block_no_removal`, and [a model](../approvals-and-waits-checked.md). **Cost.** None for a save.

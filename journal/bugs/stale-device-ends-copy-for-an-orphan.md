@@ -13,4 +13,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** Only a settled write, or the copying phone's own, ends or lists a value. Comparing epochs would have missed a removal that the founder had not heard of either. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `a_device_that_has_missed_a_removal_ends_no_copy_for_the_thief`. The case is in tools/cases/succession/.

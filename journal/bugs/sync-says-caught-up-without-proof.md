@@ -18,3 +18,6 @@ relay's next `Missed` hides the wrong outcome. `Holds` and the second mailbox's 
 **Given up.** A flag "this peer has more" in place of the heads. It would stay set after another peer had brought everything.
 
 K11, K13 and the rest of K12 are in [empty-mailbox-counts-as-proof.md](empty-mailbox-counts-as-proof.md).
+
+K52 in the list of 0.8.0's known bugs is the second row. It was taken from a line of [review.md](../review.md) that is older than this fix.
+`a_fact_that_was_named_is_missed_however_many_logs_came_before_it` shows that it is gone.

@@ -45,8 +45,15 @@ from the bad relay and names them in its next closing, so the reserve must hold 
 
 The rule failed at this level, so it got no messages, and the simulator was not run on it.
 
-**What might still work.** Neither has been built.
+**What might still work.** None has been built.
 
 - Guardians sign the tips of all that they hold before they give it, and those prove facts too. An honest relay's tails then come only from what it took on a device's word, which one share bounds.
   That takes a new statement, the paged proofs, a count for each relay, and a reserve of about twice the size.
 - A replica keeps only the proven facts of a run, with the tail's hashes in place of a signature of their own. That changes R1, the stored runs, repairs and backups.
+- Each closing's guardian states a hash and its author's signature for every 256 KB of its unsettled facts. A relay can then cut a run there, which ends the tails, and a phone keeps a stretch in memory until it reaches such a hash.
+  Today's trails cannot stand in, since a thief can make his forks longer than they are. It changes how every run is taken in, and closings of 0.8.0 would stay exposed.
+
+## A thief alone (K48, open)
+
+`known_issue_a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery` shows the form with too many sources, on real journals. While the closings wait for facts, a mailbox is wiped 44 times, and a thief
+with one seat and altered software fills it each time. It then does what the bad relay does, so it needs one of the two cures above. The form with a third theft still has no test.

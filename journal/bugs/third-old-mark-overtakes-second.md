@@ -14,4 +14,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A mark accounts for no value, so the guesses about which old marks count are gone. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** The case alone, since it needs 0.8.0. The case is in tools/cases/succession/.

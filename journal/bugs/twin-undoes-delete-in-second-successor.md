@@ -13,4 +13,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** A copy of a copy also names the first original. Matching twins in the former journal would not do, since each device may hold only its own. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** `twins_are_one_value_in_a_further_successor_though_no_device_holds_both`. The case is in tools/cases/succession/.

@@ -14,4 +14,6 @@
 
 Found by the tester of successors (a model).
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/successors/.
+**Fix.** The unasked pass waits while either journal is being fetched. [The design and its costs](../accounting-by-hash.md).
+
+**Test.** The case alone. The case is in tools/cases/succession/.

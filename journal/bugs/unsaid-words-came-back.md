@@ -45,6 +45,8 @@ those facts (`a_backup_that_is_damaged_too_is_judged_by_the_same_facts`). That c
 **Left open from 0.5.0** (old-vault-lacks-its-proposal). That guardian now keeps its commit and facts, but the recovery still waits. A vault of 0.5.0 holds only the hash of
 the proposal that it closed for, and the backup is older than the proposal. With the device, two guardians and the relays gone, nobody can finish that commit. Nor may the
 guardian help a rival: the two lost guardians may have closed too, and there would then be two commits.
+The proposal cannot be guessed from its hash, since it has a random nonce of 64 bits. So take two histories. In one it was a rotation that never committed. In the other it was a guardian change, which
+the two silent guardians closed too, and whose new guardians go on out of reach. The three who are left hold the same in both, but for the bytes of one hash.
 
 **Given up.** Telling exactly whether a change reached the vault: that takes a list of all openings, or a third sync for each change.
 

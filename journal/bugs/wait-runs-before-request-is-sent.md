@@ -20,4 +20,4 @@ All this only delays a yes, which R12's models allow at any time.
 
 **Cost.** None for a save. While a request with a waiting period is open, each comparison writes one small row on a guardian.
 
-**Left.** A guardian does not notice a loss if another member refills the mailboxes with its stance first, or if it has lost its own data folder too.
+**Since replaced.** This rule [missed most losses](wait-counts-without-proof.md).

@@ -12,4 +12,4 @@ Found by the tester of cancels and disks (a model).
 
 **Fix.** A queued addition is refused only after a fetch, and only if no proposal seats that phone. Otherwise it goes on, and the removal follows it. The case is in tools/cases/seats/.
 
-**Left.** The way `cancel`, which 0.8.0 fails too, is the open case `cancelled-addition-voids-removal`. An addition that another device has yet to publish can also still follow the refused removal. The cure above would end both, and has not been tried.
+**Left.** The way `cancel` has [its own fix](cancelled-addition-voids-removal.md). An addition that another device has yet to publish can still follow the refused removal.

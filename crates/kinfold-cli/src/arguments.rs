@@ -238,6 +238,7 @@ impl Command {
     }
 
     pub fn run(self, globals: &Globals) -> Result<ExitCode> {
+        let saves = matches!(self, Self::Put(_) | Self::Delete(_));
         let report = match self {
             Self::Fleet(command) => return Ok(kinfold_fleet::command::run(command)),
             Self::Completions { shell } => return completions(shell).map(succeed),
@@ -297,7 +298,13 @@ impl Command {
             Self::RelayList(command) => command.run(),
             Self::Service(command) => command.run(globals),
         };
-        globals.output.show(report?).map(succeed)
+        match globals.output.show(report?) {
+            Err(failure) if saves && failure.kind == Kind::Failed => {
+                Err(Kind::Unknown
+                    .because(format!("the save's result could not be printed: {failure}")))
+            }
+            shown => shown.map(succeed),
+        }
     }
 }
 

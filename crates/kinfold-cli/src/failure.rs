@@ -37,6 +37,8 @@ pub enum Kind {
     Full = 6,
     /// The key no longer has the versions that a save was to replace.
     Conflict = 7,
+    /// The disk or another process failed in a save's last step, so it may or may not have been kept.
+    Unknown = 8,
     /// Whoever read the output has gone. A shell gives the same code for `SIGPIPE`.
     OutputClosed = 141,
 }
@@ -77,6 +79,7 @@ impl From<kinfold::Error> for Failure {
             kinfold::Error::Busy(_) => Kind::Busy,
             kinfold::Error::Full { .. } => Kind::Full,
             kinfold::Error::Conflict => Kind::Conflict,
+            kinfold::Error::Unknown(_) => Kind::Unknown,
             kinfold::Error::Disk(_) | kinfold::Error::Io(_) | kinfold::Error::Closed => {
                 Kind::Failed
             }

@@ -53,10 +53,14 @@ impl Letter for Signed {
     const AUTHORS: &[Role] = &[Role::Device];
 }
 
-/// The statement in which a guardian names the waits that it has a [`Bar`] against. It only tells
-/// the devices what to ask for: no approval rests on it.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Barred(pub Vec<u64>);
+/// The statement in which a guardian tells of its [`Bar`]s.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Barred {
+    /// The waits that need its yes. This only tells the devices what to ask for.
+    pub waits: Vec<u64>,
+    /// Each wait that it [clears](Answers::clears), with the epoch that the last guardian change began.
+    pub cleared: Vec<(u64, u64)>,
+}
 
 impl Letter for Barred {
     const TOPIC: Topic = Topic(8);

@@ -96,6 +96,22 @@ pub trait Store: Send {
     /// commit. Returns ranges that include all of those, or `None` if it knows of no damage.
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError>;
 
+    /// Whether a salvage has **set aside** rows: their reads failed, and may work again some day.
+    fn has_set_aside(&mut self) -> Result<bool, DiskError> {
+        Ok(false)
+    }
+
+    /// Some of those that can be read now, as they were then. They are not put back. `None` ends one
+    /// try of them all: the store then forgets those that it has returned, and may commit.
+    fn regain(&mut self) -> Result<Option<Vec<Row>>, DiskError> {
+        Ok(None)
+    }
+
+    /// Frees the room of the rows that are set aside, and may commit.
+    fn give_up_set_aside(&mut self) -> Result<(), DiskError> {
+        Ok(())
+    }
+
     /// Has the next reads come from the disk and not from memory, and checks the bytes that no read
     /// reaches. It mends those if it can, and commits nothing.
     fn recheck(&mut self) -> Result<(), DiskError> {

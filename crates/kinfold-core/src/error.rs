@@ -7,7 +7,8 @@ use crate::DiskError;
 /// The result of a call on a node, or on the phone or relay around it.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// Why a call failed. Only after `Disk` and `Closed` may it have taken effect all the same.
+/// Why a call failed. A save may have taken effect all the same only after `Unknown`, and any other
+/// call only after `Disk` and `Closed`.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum Error {
     /// The caller's input is malformed or past a limit.
@@ -43,6 +44,10 @@ pub enum Error {
     /// The save named the versions that it replaces, and the key has others by now.
     #[error("the key has changed since it was read, so nothing was saved: read it again")]
     Conflict,
+    /// The save was made, and then the disk failed or the phone was killed. It is there whole or not
+    /// at all, and a read tells which. A node has none: there, a flush that fails means this.
+    #[error("{0}; it may or may not have been saved, and reading the key tells which")]
+    Unknown(Box<Self>),
 }
 
 /// What a phone is waiting for.

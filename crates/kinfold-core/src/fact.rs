@@ -46,6 +46,21 @@ pub(crate) enum FactBody {
     Away(Away),
 }
 
+/// The start of a body, in the clear. The ciphertext follows.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Envelope {
+    /// 0 is the founder's own key, and `e + 1` is that of epoch `e`.
+    pub key_number: u64,
+    /// Whether the plaintext is a piece of a value rather than a put or a delete.
+    pub chunk: bool,
+}
+
+impl Envelope {
+    pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
+        postcard::take_from_bytes(body).ok()
+    }
+}
+
 impl FactBody {
     pub fn hash(&self) -> Hash {
         match self {

@@ -150,6 +150,9 @@ pub const EPOCH_PROPOSALS_MAX: usize =
     DEVICES_MAX * DEVICE_PROPOSALS_MAX + HOLDERS_MAX * APPROVALS_MAX;
 /// The most earlier closings that a guardian's vault keeps because a take-over may need them.
 pub const LATE_CLOSINGS_MAX: usize = 4;
+/// The most hashes that a guardian leaves beside its closing for a removal, 32 bytes each. Below those,
+/// a late closing goes by positions alone.
+pub const TRAIL_FACTS_MAX: usize = 2816;
 /// The most recovery requests that one guardian passes on, with the one that began the generation.
 pub const REQUESTS_MAX: usize = 16;
 /// The longest FCM token or Web Push endpoint. A longer one is refused.
@@ -160,10 +163,11 @@ pub const PUSH_NOTES_MAX: usize = 1 << 18;
 /// The most journals that a guardian's record names as waiting for its receipt. Past that, it is pushed
 /// until it wakes, since one wake serves them all.
 pub const PUSH_WANTS_MAX: usize = 4;
-/// The most visible pushes for questions that a phone gets in 8 hours, and the most for one journal.
-/// Further ones wait, up to as many journals' again.
+/// The most visible pushes for questions that a phone gets in 8 hours. Further ones wait.
 pub const PUSH_QUESTIONS_MAX: usize = 8;
-/// See [`PUSH_QUESTIONS_MAX`].
+/// The most of those that one other phone has asked or passed on.
+pub const PUSH_ASKER_QUESTIONS_MAX: usize = 4;
+/// The most of those for one journal.
 pub const PUSH_JOURNAL_QUESTIONS_MAX: usize = 2;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
@@ -171,6 +175,10 @@ pub const OPERATIONS_MAX: usize = 16;
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 /// How long a guardian waits for a mailbox that does not answer.
 pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
+/// For how long a guardian's word lets look-ups trust a mailbox.
+pub const VOUCH_S: u64 = 6 * 24 * 3600;
+/// For how long after that word its closing for a dropped key waits for the home. A day is to spare for the relays' clocks.
+pub const WARNING_PATIENCE_S: u64 = VOUCH_S + 24 * 3600;
 /// The most compactions that wait for their release. Half of them may be ones that need no yes.
 pub const COMPACTIONS_MAX: usize = 128;
 /// The most spans that one compaction names, so that it fits a proposal. The next takes the rest.

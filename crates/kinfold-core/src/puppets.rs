@@ -202,13 +202,16 @@ impl Call {
     /// Takes a frame, or says what is wrong with it.
     pub fn receive(&mut self, frame: &[u8], now_ms: u64) -> Result<(), String> {
         self.counters.bytes_received += frame.len() as u64;
-        for (id, messages) in self.session.receive(frame, now_ms).ok_or("a malformed frame")? {
+        for (id, mut messages) in self.session.receive(frame, now_ms).ok_or("a malformed frame")? {
+            // Nobody looks a puppet's keys up.
+            messages.retain(|it| !matches!(it, Message::TakesWarnings | Message::Canvass(_)));
             match (id, &messages[..]) {
                 (Some(id), _) => messages.into_iter().try_for_each(|it| self.handle(id, it))?,
                 (None, [Message::Busy { retry_ms }]) => {
                     self.counters.busy_received += 1;
                     (self.is_turned_away, self.retry_ms) = (true, *retry_ms);
                 }
+                (None, []) => {}
                 (None, _) => return Err(format!("the link was told {messages:?}")),
             }
         }

@@ -179,6 +179,22 @@ pub(crate) enum Table {
     ParkedWrites = 92,
     /// Number 0, on a device, by journal id, log and last position: a pending run once more.
     SecondCopy = 93,
+    /// On a device: from where each other device's log has come since it last heard the whole home.
+    Doubted = 94,
+    /// Number 0, in a mailbox of a service: when a relay last answered amid a recovery's wait.
+    Attended = 95,
+    /// On a device: the phones that its removals did not find.
+    Unwanted = 96,
+    /// Number 0, in a mailbox: the guardians that have vouched for it, and whether one has warned it.
+    Vouchers = 110,
+    /// On a guardian: until when look-ups may rest on its word, and whether it is taking that back.
+    Pledge = 111,
+    /// By seat: what each of its branches weighs.
+    Allotments = 120,
+    /// Number 0, in a mailbox: the last member for which it has started again.
+    Laggard = 121,
+    /// On a device: what the chunks weigh that end each log which its author has given up.
+    Stranded = 122,
 }
 
 /// All keys but those of a device's index fit in place.
@@ -257,6 +273,8 @@ impl Growth {
             SaidPending,
             HandedOver,
             HandoversAwaited,
+            Pledge,
+            Allotments,
         ];
         match is_in(&[Segment, Refill]) {
             true => Some(&mut self.fact_bytes),
@@ -490,6 +508,12 @@ impl Rows {
         self.delete_range(key, &key.clone().next())
     }
 
+    /// Makes a `change` that is worth no sync of its own.
+    pub fn write_hearsay(&mut self, change: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
+        let dirty = if self.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
+        change(self).map(|()| self.dirty = dirty)
+    }
+
     /// Deletes rows without counting them: those that no size includes, or a whole journal.
     pub fn delete_range(&mut self, from: &RowKey, to: &RowKey) -> Result<()> {
         self.dirty = Dirty::Yes;
@@ -534,6 +558,18 @@ impl Rows {
         self.dirty = Dirty::Yes;
         self.seal.iter_mut().for_each(Seal::forget_all);
         Ok(self.store.salvage()?)
+    }
+
+    pub fn has_set_aside(&mut self) -> Result<bool> {
+        Ok(self.store.has_set_aside()?)
+    }
+
+    pub fn regain(&mut self) -> Result<Option<Vec<crate::Row>>> {
+        Ok(self.store.regain()?)
+    }
+
+    pub fn give_up_set_aside(&mut self) -> Result<()> {
+        Ok(self.store.give_up_set_aside()?)
     }
 
     pub fn tidy(&mut self) -> Result<bool> {

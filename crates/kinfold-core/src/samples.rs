@@ -9,7 +9,10 @@ use crate::ids::encode;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::roster::{Deal, Seat};
 use crate::statement::{Body, Closing, Envelope, Logs, Section, Stance, Statement, Topic};
-use crate::wire::{Ask, Chunks, Detail, Done, Mark, Message, Registration, Seating, Tips};
+use crate::wire::{
+    Ask, Chunks, Detail, Done, HomeTag, Mark, Message, Registration, Seating, Serial, Tips, Vouch,
+    Vouched,
+};
 use crate::{
     Card, Contact, FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, PushRefusal,
     PushToken, RecoveryLink, Request, SeatKey,
@@ -48,7 +51,7 @@ pub fn each_message() -> Vec<Message> {
         }))
     };
     let marks = vec![Mark { log: HEAD.log, seq: HEAD.seq, tag: [7; 4] }];
-    let register = |token| Message::Register(Box::new(Registration { serial: 300, token }));
+    let register = |token| Message::Register(Box::new(Registration { serial: Serial(300), token }));
     vec![
         Message::Run(run()),
         Message::Statement(statement(Body::SeatLost)),
@@ -121,7 +124,14 @@ pub fn each_message() -> Vec<Message> {
             p256dh: format!("B{:A<86}", ""),
             auth: "A".repeat(22),
         })),
-        Message::Registered { serial: 300, refusal: Some(PushRefusal::NoProvider) },
+        Message::Registered { serial: Serial(300), refusal: Some(PushRefusal::NoProvider) },
+        Message::TakesWarnings,
+        Message::Canvass([4; 4]),
+        Message::Vouch(Vouch { term: [4; 4], epoch: 2, home: HomeTag::of([]) }),
+        Message::Warning(2),
+        Message::Warned(2),
+        Message::Vouched(Vouched::For(HomeTag::of([]))),
+        Message::FoundAgain(Seating { journal: JOURNAL, seat: AUTHOR, change: None }, 7),
     ]
 }
 

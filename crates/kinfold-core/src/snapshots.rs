@@ -75,7 +75,7 @@ fn tokens() {
         mailboxes: Vec::new(),
         home: Default::default(),
         terms: Some(terms.clone()),
-        claim: None,
+        claims: Vec::new(),
     };
     let accepted = Accepted::new(JOURNAL, Role::Friend, seat(), Signature::NONE, &terms, &secret());
     let acceptance = Acceptance { accepted, name: "Ann".into(), terms: Some(terms) };

@@ -5,7 +5,9 @@ mod narrator;
 pub use self::narrator::Narrator;
 mod deals;
 
-pub use self::deals::{DealWord, deal_words, first_deal_since, stayers_of_next_deal};
+pub use self::deals::{
+    DealWord, Seating, deal_words, first_deal_since, seatings, stayers_of_next_deal,
+};
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;
@@ -124,6 +126,8 @@ pub struct StoredRun {
     pub facts: Vec<FactId>,
     /// Whether the first is a base.
     pub is_base: bool,
+    /// The facts that the first names: the one before it, and its parents.
+    pub follows: Vec<FactId>,
 }
 
 /// The run in a row of a phone's store, if it holds one.
@@ -131,7 +135,9 @@ pub fn run_in_row(key: &[u8], row: &[u8]) -> Option<StoredRun> {
     let table = RowKey::journal(0).row_bytes(&()) as usize;
     let is_run = key.get(table) == Some(&(Table::Segment as u8));
     let Segment { index, run } = is_run.then(|| decode(row))??;
-    Some(StoredRun { log: run.log, facts: index.ids, is_base: run.base.is_some() })
+    let previous = (run.first > 1).then_some(run.previous);
+    let follows = previous.into_iter().chain(run.parents.iter().map(|it| it.fact)).collect();
+    Some(StoredRun { log: run.log, facts: index.ids, is_base: run.base.is_some(), follows })
 }
 
 /// The key under which a device keeps the second copy of the run in a row, while that is pending.
@@ -176,9 +182,31 @@ pub fn has_base_for(node: &mut Node, journal: JournalId, log: LogId) -> Result<b
     node.has_base_for(journal, log.seat)
 }
 
+/// Whether a guardian waits for a mailbox to take its warning that a device's key may be dropped.
+pub fn has_open_warning(node: &Node) -> bool {
+    node.has_open_warning()
+}
+
 /// What the facts of `journal` weigh, with all orphans.
 pub fn fact_bytes(node: &mut Node, journal: JournalId) -> Result<u64> {
     node.fact_bytes(journal)
+}
+
+/// Breaks the signatures of the shelved key shares that come with a frame's commits. The receiver is
+/// then left as by a peer of 0.8.0, which sent those only later.
+pub fn spoil_shelved_key_shares(frame: &mut [u8]) {
+    let messages = Header::split(frame).map(|(_, messages)| messages).unwrap_or_default();
+    let number = |it: &Message| if let Message::Commit(number, _) = it { *number } else { 0 };
+    let last = messages.iter().map(number).max().unwrap_or(0);
+    for message in &messages {
+        if let Message::Statement(shares @ Statement { body: Body::KeyShares { .. }, .. }) = message
+            && shares.epoch + 1 < last
+            && let signature = crate::ids::encode(&shares.signature)
+            && let Some(at) = frame.windows(signature.len()).position(|it| it == signature)
+        {
+            frame[at + 1] ^= 1;
+        }
+    }
 }
 
 /// A frame's messages on one line, without their contents.

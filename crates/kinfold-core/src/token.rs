@@ -7,6 +7,7 @@ mod terms;
 use std::fmt;
 use std::str::FromStr;
 
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::claim::Claim;
@@ -46,8 +47,8 @@ pub struct Invitation {
     pub(crate) home: NamedHome,
     /// An invitation of an earlier release has none, and cannot be accepted.
     pub(crate) terms: Option<Terms>,
-    /// The identity that this one succeeds, while the inviter keeps that.
-    pub(crate) claim: Option<Claim>,
+    /// The identity that this one succeeds, claimed by each key that one of its devices has or may yet get.
+    pub(crate) claims: Vec<Claim>,
 }
 
 /// An invited phone's answer, with a fresh seat key.
@@ -210,6 +211,44 @@ impl Request {
     }
 }
 
+fn parse<T: DeserializeOwned>(
+    kind: &str,
+    pasted: &str,
+    earlier: fn(u8, &[u8]) -> Option<T>,
+) -> Result<T, Error> {
+    let token = match text::from_text(kind, pasted)? {
+        (text::VERSION, bytes) => decode(&bytes),
+        (version, bytes) => earlier(version, &bytes),
+    };
+    token.ok_or_else(|| Error::Invalid(format!("this {kind} is malformed")))
+}
+
+/// 0.8.0 reads at most one claim, but skips the text after a token. So any others follow as one of their own.
+impl fmt::Display for Invitation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut first = self.clone();
+        let further = first.claims.split_off(self.claims.len().min(1));
+        f.write_str(&text::to_text("invitation", &encode(&first)))?;
+        match further.is_empty() {
+            true => Ok(()),
+            false => write!(f, "-{}", text::to_text("claims", &encode(&further))),
+        }
+    }
+}
+
+impl FromStr for Invitation {
+    type Err = Error;
+
+    fn from_str(pasted: &str) -> Result<Self, Error> {
+        let mut invitation = parse("invitation", pasted, earlier::invitation)?;
+        if !invitation.claims.is_empty() {
+            let further = parse::<Vec<Claim>>("claims", pasted, |_, _| None);
+            invitation.claims.extend(further.unwrap_or_default());
+        }
+        Ok(invitation)
+    }
+}
+
 macro_rules! text_form {
     ($token:ident, $kind:literal) => {
         text_form!($token, $kind, |_, bytes| decode(bytes));
@@ -225,18 +264,13 @@ macro_rules! text_form {
             type Err = Error;
 
             fn from_str(pasted: &str) -> Result<Self, Error> {
-                let token = match text::from_text($kind, pasted)? {
-                    (text::VERSION, bytes) => decode(&bytes),
-                    (version, bytes) => $earlier(version, &bytes),
-                };
-                token.ok_or_else(|| Error::Invalid(format!("this {} is malformed", $kind)))
+                parse($kind, pasted, $earlier)
             }
         }
     };
 }
 
 text_form!(Card, "card");
-text_form!(Invitation, "invitation", earlier::invitation);
 text_form!(Acceptance, "acceptance", earlier::acceptance);
 text_form!(RecoveryLink, "link", earlier::link);
 text_form!(Request, "request");

@@ -5,17 +5,21 @@
 //! what the peer lacks. While the link lasts, both push small news unasked.
 
 mod framing;
+mod registration;
+mod vouching;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::framing::Unfinished;
+pub(crate) use self::registration::{Registration, Serial};
+pub(crate) use self::vouching::{HomeTag, Vouch, Vouched};
 use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::journal::Holding;
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
-use crate::{Head, JournalId, LogId, Pass, PushRefusal, PushToken, Request, SeatKey, Turns};
+use crate::{Head, JournalId, LogId, Pass, PushRefusal, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
 pub const WIRE_VERSION: u8 = 5;
@@ -130,7 +134,7 @@ pub(crate) enum Message {
     Register(Box<Registration>),
     /// Its answer, once that is stored.
     Registered {
-        serial: u32,
+        serial: Serial,
         refusal: Option<PushRefusal>,
     },
     /// From a mailbox, before an answer: its stamp, unless the asker has brought that.
@@ -155,6 +159,19 @@ pub(crate) enum Message {
         chain: u64,
         lacks: Vec<u16>,
     },
+    /// From a relay, in its first frame: it knows the five kinds that follow.
+    TakesWarnings,
+    /// From a mailbox, before an answer: it needs this guardian's [`Vouch`], for this term.
+    Canvass(Tag),
+    Vouch(Vouch),
+    /// From a guardian to a mailbox of the home: a proposal that drops a device's key has won this epoch.
+    Warning(u64),
+    /// In reply: no look-up will take that epoch for the last.
+    Warned(u64),
+    /// From a mailbox, before its answer to a look-up.
+    Vouched(Vouched),
+    /// Before [`Self::Found`]: a seat that has been disowned, but has answered that. A new report needs this version.
+    FoundAgain(Seating, u64),
 }
 
 /// The least goes first.
@@ -174,14 +191,6 @@ pub(crate) enum Class {
     Awaited,
     /// Chunks that only add a copy.
     Further,
-}
-
-/// A phone's push token, or its removal.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Registration {
-    /// Random, and new each time that the app sets or removes a token.
-    pub serial: u32,
-    pub token: Option<PushToken>,
 }
 
 /// One state of one mailbox.
@@ -414,6 +423,13 @@ impl Message {
                 | Self::Filler(_)
                 | Self::Probed { .. }
                 | Self::Lacks { .. }
+                | Self::TakesWarnings
+                | Self::Canvass(_)
+                | Self::Vouch(_)
+                | Self::Warning(_)
+                | Self::Warned(_)
+                | Self::Vouched(_)
+                | Self::FoundAgain(..)
         )
     }
 

@@ -4,7 +4,8 @@ use kinfold::{Busy, DiskError, Error, RecoveryProgress};
 
 pub type Result<T, E = KinfoldError> = std::result::Result<T, E>;
 
-/// Why a call failed. Only after `Disk`, `DiskFull` and `Closed` may it have taken effect.
+/// Why a call failed. Only after `Disk`, `DiskFull` and `Closed` may it have taken effect. A save may have
+/// only if `may_have_saved` is set. It is then there whole or not at all, and a read tells which.
 #[derive(Debug, thiserror::Error, uniffi::Error)]
 pub enum KinfoldError {
     /// An argument is malformed or past a limit.
@@ -27,10 +28,10 @@ pub enum KinfoldError {
     Full { used_bytes: u64, quota_bytes: u64 },
     /// The phone's disk has no room. The phone resumes by itself once there is some.
     #[error("the disk is full")]
-    DiskFull,
+    DiskFull { may_have_saved: bool },
     /// The data folder or the vault failed, or the vault is locked. An open phone keeps trying.
     #[error("{reason}")]
-    Disk { reason: String },
+    Disk { reason: String, may_have_saved: bool },
     /// Another phone, in this process or another, has the home folder open.
     #[error("{reason}")]
     InUse { reason: String },
@@ -85,9 +86,13 @@ impl From<Error> for KinfoldError {
                 Self::Busy { waiting_for, reason }
             }
             Error::Full { used_bytes, quota_bytes } => Self::Full { used_bytes, quota_bytes },
-            Error::Disk(DiskError::Full) => Self::DiskFull,
+            Error::Disk(DiskError::Full) => Self::DiskFull { may_have_saved: false },
             Error::Disk(DiskError::InUse(_)) => Self::InUse { reason },
-            Error::Disk(_) => Self::Disk { reason },
+            Error::Disk(_) => Self::Disk { reason, may_have_saved: false },
+            Error::Unknown(cause) => match *cause {
+                Error::Disk(DiskError::Full) => Self::DiskFull { may_have_saved: true },
+                _ => Self::Disk { reason, may_have_saved: true },
+            },
             Error::Io(_) => Self::Io { reason },
             Error::Closed => Self::Closed,
             Error::Conflict => Self::Conflict { reason },

@@ -74,7 +74,9 @@ pub async fn open_phone(options: PhoneOptions, vault: Option<Box<dyn Vault>>) ->
     library.operator = options.operator_key;
     library.proxy = options.proxy.as_deref().map(str::parse).transpose()?;
     library.vault = choose(&library.home, options.vault_key, vault)?;
-    library.listener = options.listen.as_deref().map(listen).transpose()?;
+    if let Some(address) = &options.listen {
+        library.listener = Some(listen(address, library.lock_wait).await?);
+    }
     // It connects only once it knows whether the link is metered.
     library.online = false;
     let phone = kinfold::Phone::open(library).await?;
@@ -161,8 +163,8 @@ impl Phone {
     }
 }
 
-fn listen(address: &str) -> Result<Listener> {
+async fn listen(address: &str, patience: Duration) -> Result<Listener> {
     let malformed =
         |_| KinfoldError::invalid(format!("{address:?} is not an ip:port to listen on"));
-    Ok(Listener::bind(address.trim().parse().map_err(malformed)?)?)
+    Ok(Listener::bind_when_free(address.trim().parse().map_err(malformed)?, patience).await?)
 }

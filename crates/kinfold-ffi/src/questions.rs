@@ -95,7 +95,7 @@ pub enum Subject {
 pub enum Answer {
     /// None yet.
     Open,
-    /// A yes that is held back, and can be withdrawn, until this many seconds since 1970.
+    /// A yes that is held back, and can be withdrawn, at least until this many seconds since 1970.
     Waiting { until_s: u64 },
     /// Yes, for good.
     Approved,

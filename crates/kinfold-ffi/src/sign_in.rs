@@ -18,7 +18,7 @@ pub struct LookedUp {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether a mailbox answered that knows of no gap. Even that can lack a removal which no member has brought it yet.
+    /// Whether each mailbox has shown, on the word of a quorum of guardians, that none of these keys is removed.
     pub from_current_mailbox: bool,
     /// For each mailbox that did not count as current, why.
     pub doubts: Vec<String>,

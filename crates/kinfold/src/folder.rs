@@ -178,6 +178,12 @@ pub(crate) fn unless_full(result: Result<(), DiskError>) -> Result<(), DiskError
     result.or_else(|error| if error == DiskError::Full { Ok(()) } else { Err(error) })
 }
 
+/// What the disk of `folder` has free, if it tells.
+pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
+    let disk = rustix::fs::statvfs(folder).ok()?;
+    (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+}
+
 /// Whether a read met a bad sector, or failed the file system's own checksum.
 pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)

@@ -87,7 +87,8 @@ impl Import {
         let mut unchanged = HashSet::new();
         while !page.is_empty() {
             let mut alike = Vec::new();
-            for Entry { key, versions, .. } in page {
+            let lost = phone.may_have_lost(page.iter().map(|it| it.key.clone()).collect())?;
+            for (Entry { key, versions, .. }, _) in page.into_iter().zip(lost).filter(|it| !it.1) {
                 let name = key.name.strip_prefix(&self.prefix);
                 let Some(&file) = name.and_then(|name| by_name.get(name)) else { continue };
                 let held = versions.into_iter().take(1);

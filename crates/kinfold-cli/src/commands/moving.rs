@@ -95,7 +95,7 @@ pub fn advice(situation: Situation) -> Option<(&'static str, &'static str)> {
         ),
         Situation::Restored { identity: None } => (
             "restored",
-            "from a backup, without its keys: see `kinfold move`, or ask for new seats",
+            "from a backup, without its keys: see `kinfold move` and `recover`, or ask for new seats",
         ),
         Situation::MovingIn => ("moving", "in: run `kinfold move in` again"),
         Situation::Locked => (

@@ -114,8 +114,8 @@ impl Orphans {
         if !left.is_empty() {
             let more = if left.len() > NAMED_KEYS_MAX { " and others" } else { "" };
             return Err(Kind::Conflict.because(format!(
-                "all is done but for {}{more}: a key that has several values or has just changed \
-                 needs a `put` or a `delete`",
+                "all is done but for {}{more}: a key that has several values, has orphans in no known \
+                 order or has just changed needs a `put` or a `delete`, and then --discard if any orphan is left",
                 Vec::from_iter(left.into_iter().take(NAMED_KEYS_MAX)).join(", ")
             )));
         }

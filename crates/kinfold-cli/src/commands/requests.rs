@@ -9,7 +9,7 @@ use crate::arguments::Globals;
 use crate::control::Client;
 use crate::failure::{Kind, Result};
 use crate::input;
-use crate::output::{Report, counted, span, when, word};
+use crate::output::{Report, counted, span, wall_s, when, word};
 
 #[derive(clap::Args)]
 pub struct Requests {
@@ -183,6 +183,10 @@ pub fn subject(Question { asker, owner, subject, .. }: &Question) -> String {
 fn answer(answer: Answer) -> String {
     match answer {
         Answer::Open => "none yet".into(),
+        Answer::Waiting(u64::MAX) => "yes after a wait, which begins with a sync".into(),
+        Answer::Waiting(until_s) if until_s <= wall_s() => {
+            "yes with the next sync at the earliest, unless you decline before then".into()
+        }
         Answer::Waiting(until_s) => {
             format!("yes {}, unless you decline before then", when(Some(until_s)))
         }

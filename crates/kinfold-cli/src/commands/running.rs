@@ -141,7 +141,8 @@ impl Sync {
         } else if wake.caught_up {
             let left = format!("Not with every relay: {}.", reasons(&wake.excused));
             let report = Report::new(json).line(format!("{}: {done}.", reach(&wake)));
-            return Ok(report.lines((!wake.excused.is_empty()).then_some(left)));
+            let report = report.lines((!wake.excused.is_empty()).then_some(left));
+            return Ok(report.lines(way_out_of_copy(&mut phone, &wake).map(String::from)));
         }
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
@@ -151,19 +152,18 @@ impl Sync {
             true => Kind::Full,
             false => Kind::Busy,
         };
-        let way_out = way_out_of_copy(&mut phone, &wake).unwrap_or_default();
-        Err(kind.because(reasons(&wake.shortfalls) + way_out))
+        Err(kind.because(reasons(&wake.shortfalls)))
     }
 }
 
 /// A copy of a draft cannot know whether its original has founded the identity, but its user can.
 fn way_out_of_copy(phone: &mut Client, wake: &SyncReport) -> Option<&'static str> {
     let own = super::own_journal(phone).ok()?;
-    wake.shortfalls.iter().find(|it| it.cause == Cause::Denied && it.journals.contains(&own))?;
+    wake.excused.iter().find(|it| it.cause == Cause::Denied && it.journals.contains(&own))?;
     let status = phone.status(own).ok()?;
     (status.phase == kinfold::Phase::SeatLost && status.identity.is_none()).then_some(
-        "; this phone was put back from a copy, so if its identity was never founded, run \
-         `kinfold export-stale` and then `kinfold abandon`",
+        "This phone was put back from a copy. If its identity was never founded, run \
+         `kinfold export-stale` and then `kinfold abandon`.",
     )
 }
 

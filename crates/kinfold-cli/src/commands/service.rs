@@ -14,7 +14,7 @@ use crate::output::Report;
 #[derive(clap::Subcommand)]
 pub enum Service {
     /// Make the service's key and the tables of each new cell. It is safe to run again
-    Init(Settings),
+    Init(Remaining),
     /// Show each cell's primary, standbys and partitions
     Status(Settings),
     /// Move partitions to a cell while relays run
@@ -46,7 +46,7 @@ pub enum Service {
     Restore {
         file: PathBuf,
         #[command(flatten)]
-        settings: Settings,
+        settings: Remaining,
     },
     /// Take in the mailboxes of a relay that has stopped. It is safe to run again
     Import(super::service_import::Arguments),
@@ -70,6 +70,21 @@ pub struct Settings {
 impl Settings {
     fn operator(&self) -> Result<ServiceOperator> {
         Ok(ServiceOperator::new(&RelayOptions::load(&self.config)?)?)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Remaining {
+    /// A cell that is gone for good, and that the settings lack. Stop all relays first. Repeat it for each
+    #[arg(long, value_name = "CELL")]
+    lost: Vec<String>,
+    #[command(flatten)]
+    settings: Settings,
+}
+
+impl Remaining {
+    fn operator(self) -> Result<ServiceOperator> {
+        Ok(self.settings.operator()?.without_lost(self.lost)?)
     }
 }
 

@@ -71,9 +71,7 @@ impl Keys {
         globals.output.show(Report::new(&key_set).line(key_set.to_json()))?;
         if !key_set.from_current_mailbox {
             let doubts = doubts.join("; ");
-            return Err(Kind::Busy.because(format!(
-                "no current mailbox answered, so these keys may be out of date: {doubts}"
-            )));
+            return Err(Kind::Busy.because(format!("these keys may be out of date: {doubts}")));
         }
         doubts.iter().for_each(|doubt| globals.output.hint(doubt));
         Ok(())

@@ -40,7 +40,7 @@ pub fn save(
     };
     let mut piece = next_piece()?;
     if piece.len() < STREAMED_BYTES {
-        return phone.put(key, piece, replaces).map_err(in_doubt);
+        return phone.put(key, piece, replaces);
     }
     phone.check_fits(expected_bytes)?;
     phone.begin_put(key, replaces)?;
@@ -48,16 +48,7 @@ pub fn save(
         phone.write(piece)?;
         piece = next_piece()?;
     }
-    phone.finish_put().map_err(in_doubt)
-}
-
-/// A disk or a process that fails in a save's last step may do so after the write.
-fn in_doubt(mut failure: Failure) -> Failure {
-    if failure.kind == Kind::Failed {
-        failure.message +=
-            "; the value may or may not have been saved, and `kinfold get` tells which";
-    }
-    failure
+    phone.finish_put()
 }
 
 /// Writes the value `version` to `sink`.
@@ -163,11 +154,12 @@ impl Saves {
             |phone: &mut Client, _: &Status| Ok(self.least(phone)? != SaveState::Pending);
         let waited = if wait { wait_for(phone, output, is_decided) } else { Ok(()) };
         let least = match waited.and_then(|()| self.least(phone)) {
-            // The saves are made, though the phone may have frozen for a move since.
-            Err(failure) if failure.kind == Kind::Refused => match wait {
-                true => Err(failure).about("saved here, but not known to be acknowledged"),
-                false => Ok(SaveState::Pending),
-            },
+            // The saves are made, though the phone may have failed or frozen for a move since.
+            Err(_) if !wait => Ok(SaveState::Pending),
+            Err(Failure { kind: kind @ (Kind::Refused | Kind::Failed), message }) => {
+                let kind = if kind == Kind::Failed { Kind::Unknown } else { kind };
+                Err(kind.because(message)).about("saved here, but not known to be acknowledged")
+            }
             least => least,
         };
         match least? {

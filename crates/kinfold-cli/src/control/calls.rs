@@ -133,6 +133,8 @@ calls! { session, phone;
     put(key: Key, value: ByteBuf, replaces: Option<Vec<Head>>) -> Head =
         session.put(key, value, replaces);
     put_many(items: Vec<(Key, ByteBuf)>) -> Vec<Result<Head>> = session.put_many(items);
+    may_have_lost(keys: Vec<Key>) -> Vec<bool> =
+        phone.call(move |node| keys.iter().map(|key| node.may_have_lost(key)).collect());
     check_fits(bytes: u64) -> () = phone.call(move |node| node.check_fits(bytes));
     begin_put(key: Key, replaces: Option<Vec<Head>>) -> () = session.begin_put(key, replaces);
     write(bytes: ByteBuf) -> () = session.write(bytes);
@@ -161,6 +163,17 @@ calls! { session, phone;
 }
 
 impl Call {
+    pub(super) fn saves(&self) -> bool {
+        matches!(
+            self,
+            Self::put { .. }
+                | Self::put_many { .. }
+                | Self::finish_put { .. }
+                | Self::delete { .. }
+                | Self::end_orphans { .. }
+        )
+    }
+
     pub(super) fn has_large_reply(&self) -> bool {
         matches!(
             self,
@@ -252,7 +265,11 @@ impl Session {
     /// Keeps the latest orphan of each key that still has any, or discards them.
     async fn end_orphans(&self, keys: Vec<Key>, keep: bool) -> Result<Vec<Result<Option<Head>>>> {
         let end = move |node: &mut Node, key: &Key| {
-            let latest = node.orphans_of(key)?.into_iter().next();
+            let latest = if keep {
+                node.last_orphan(key)?
+            } else {
+                node.orphans_of(key)?.into_iter().next()
+            };
             let save = |it| if keep { node.keep_orphan(&it) } else { node.discard_orphan(&it) };
             latest.map(save).transpose()
         };
@@ -263,7 +280,7 @@ impl Session {
             });
             saves.collect()
         };
-        Ok(self.phone.call(end_all).await?)
+        Ok(self.phone.call_to_save(end_all).await?)
     }
 
     async fn put(

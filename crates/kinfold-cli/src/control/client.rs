@@ -128,7 +128,11 @@ impl Client {
     }
 
     pub(super) fn call<T: DeserializeOwned>(&mut self, call: &Call) -> Result<T> {
-        decode(self.exchange(&encode(call)?)?)?
+        let may_save = call.saves() && self.broken.is_none();
+        match self.exchange(&encode(call)?) {
+            Err(failure) if may_save => Err(Kind::Unknown.because(failure)),
+            reply => decode(reply?)?,
+        }
     }
 
     /// How long a host in another process may be silent.
@@ -206,6 +210,14 @@ mod tests {
         client.connect().unwrap();
         let limits = [client.stream.read_timeout(), client.stream.write_timeout()];
         assert_eq!(limits.map(io::Result::unwrap), [Some(door::PATIENCE); 2]);
+    }
+
+    #[test]
+    fn a_save_that_gets_no_answer_in_time_is_unknown_and_not_busy() {
+        let (mut client, mut host) = greeted(Some(Duration::from_secs(10)));
+        answer_after(&mut host, 15);
+        let deleted = client.delete("note".into(), None);
+        assert_eq!(deleted.err().map(|failure| failure.kind), Some(Kind::Unknown));
     }
 
     #[test]

@@ -182,12 +182,14 @@ mod tests {
         let suspended: Vec<_> = (0..8 * LARGE_CALLS_MAX).map(suspend).collect();
         command.put("photo".into(), vec![7; 100_000].into(), None).unwrap();
         for (mut stream, last) in suspended {
+            let started = std::time::Instant::now();
             stream.write_all(&[last]).unwrap();
             stream.shutdown(std::net::Shutdown::Write).unwrap();
             let mut reply = Vec::new();
             stream.read_to_end(&mut reply).unwrap();
             let signs =
                 reply.chunks(LENGTH_BYTES).take_while(|it| *it == [0; LENGTH_BYTES]).count();
+            assert!(SIGN_OF_LIFE_EVERY * signs as u32 <= started.elapsed());
             decode::<Result<kinfold::Head>>(&reply[(signs + 1) * LENGTH_BYTES..]).unwrap().unwrap();
         }
     }

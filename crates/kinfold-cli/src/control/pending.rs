@@ -21,7 +21,8 @@ pub fn page(
     scope: Scope,
 ) -> Result<Page> {
     let mut list = |scope| {
-        node.list(&from.context, &from.name, after, count, scope).map(|it| Page::of(it, count))
+        let page = node.scan(&from.context, &from.name, after, count, scope);
+        page.map(|(entries, next)| Page { entries, next })
     };
     let shown = list(scope)?;
     let settled =

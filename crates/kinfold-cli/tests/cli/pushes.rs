@@ -172,6 +172,7 @@ fn a_dead_token_is_dropped_and_its_phone_is_told() {
     sleepers.pushes(3);
     // This answer leaves once all that the relay has noted before is stored.
     sleepers.register_each(&[OWNER], &[Fcm]);
+    assert_eq!(sleepers.answer(GUARDIANS[0]), "dead");
     sleepers.kill_relay();
     sleepers.start_relay();
     GUARDIANS[..3].iter().for_each(|name| assert_eq!(sleepers.answer(name), "dead"));

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Receiver, channel};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::{Duration, Instant};
 
-use kinfold::{Busy, Config, Contact};
+use kinfold::{Config, Contact};
 use kinfold_fleet::generate::{Scenario, generate};
 use kinfold_fleet::history::{Event, Writer};
 use kinfold_fleet::run::handset::{Handset, Order, Report, Site};
@@ -46,27 +46,6 @@ struct Record {
     history: Vec<(f64, Event)>,
     /// When each line got its last answer.
     answered: BTreeMap<Line, f64>,
-    /// Saves that lacked keys, and have yet to be played again.
-    to_repeat: Vec<Line>,
-    /// The line that each repeat stands for. That has no answer until the repeat has one.
-    repeats: BTreeMap<Line, Line>,
-}
-
-impl Record {
-    /// Whether this is a save on a device that may have got facts before the key of a rotation (R5).
-    fn lacked_keys(&self, line: Line, why: &str) -> bool {
-        let Action::Call { identity, call: Call::Put { .. } | Call::Delete { .. }, .. } =
-            &self.script.step(line).unwrap().action
-        else {
-            return false;
-        };
-        let rotates = |step: &Step| match &step.action {
-            Action::Call { identity: of, call: Call::Rotate, .. } => of == identity,
-            _ => false,
-        };
-        why == Busy::Keys.to_string()
-            && self.script.steps.iter().take_while(|it| it.line < line).any(rotates)
-    }
 }
 
 impl Crowd {
@@ -165,8 +144,7 @@ impl Crowd {
         phones.values().for_each(|phone| phone.send(Order::Stop));
         await_done(&done, phones.len());
 
-        let Record { mut script, history, repeats, .. } =
-            std::mem::take(&mut *stage.record.lock().unwrap());
+        let Record { mut script, history, .. } = std::mem::take(&mut *stage.record.lock().unwrap());
         script.steps.push(Step { line: Line::MAX, at: stage.now(), action: Action::End });
         let (script_path, history_path) = (dir.join("script.jsonl"), dir.join("history.jsonl"));
         script.write(File::create(&script_path).unwrap()).unwrap();
@@ -175,8 +153,7 @@ impl Crowd {
             if let Event::Refused { line, why } | Event::Busy { line, why } = &event {
                 let step = script.step(*line).unwrap();
                 let is_read = matches!(step.action, Action::Call { call: Call::Read, .. });
-                let was_repeated = repeats.values().any(|first| first == line);
-                assert!(is_read || was_repeated, "{step:?} was not taken: {why}");
+                assert!(is_read, "{step:?} was not taken: {why}");
             }
             writer.write(t, event).unwrap();
         }
@@ -196,7 +173,6 @@ impl Stage {
 
     /// Plays a random step. The first identities and keys are far busier than the last.
     fn improvise(&self, dice: &mut fastrand::Rng) {
-        self.repeat_saves();
         let mut uneven = |count: usize| (dice.f64().powi(3) * count as f64) as usize;
         let (identity, key) = (uneven(IDENTITIES), format!("notes/{}", uneven(50)));
         let (members, call) = match dice.u8(..200) {
@@ -217,15 +193,6 @@ impl Stage {
         self.act(script, action)
     }
 
-    /// Plays each save that lacked keys again, as an app would.
-    fn repeat_saves(&self) {
-        let Record { script, to_repeat, repeats, .. } = &mut *self.record.lock().unwrap();
-        for line in to_repeat.drain(..) {
-            let action = script.step(line).unwrap().action.clone();
-            repeats.insert(self.act(script, action), line);
-        }
-    }
-
     fn act(&self, Script { phones, identities, steps }: &mut Script, action: Action) -> Line {
         let line = (phones.len() + identities.len() + steps.len() + 1) as Line;
         let Action::Call { phone, .. } = &action else { unreachable!() };
@@ -238,26 +205,19 @@ impl Stage {
 
     fn note(&self, event: Event) {
         let mut record = self.record.lock().unwrap();
-        if let Event::Busy { line, why } = &event
-            && record.lacked_keys(*line, why)
-        {
-            record.to_repeat.push(*line);
-        } else if let Event::Acked { line }
+        if let Event::Acked { line }
         | Event::Done { line }
         | Event::View { line, .. }
         | Event::Refused { line, .. }
         | Event::Busy { line, .. } = event
         {
-            let Record { answered, repeats, .. } = &mut *record;
-            let lines = std::iter::successors(Some(line), |it| repeats.get(it).copied());
-            answered.extend(lines.map(|line| (line, self.now())));
+            record.answered.insert(line, self.now());
         }
         record.history.push((self.now(), event));
     }
 
     fn await_answers(&self, what: &str, is_awaited: impl Fn(&Step) -> bool) {
         until(what, || {
-            self.repeat_saves();
             let Record { script, answered, .. } = &*self.record.lock().unwrap();
             let mut awaited = script.steps.iter().filter(|step| is_awaited(step));
             awaited.all(|step| answered.contains_key(&step.line)).then_some(())

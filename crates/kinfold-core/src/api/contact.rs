@@ -1,6 +1,7 @@
 //! A contact's text form, `KEY@host:port`, which settings files and apps use.
 
 use std::fmt;
+use std::net::Ipv6Addr;
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -25,7 +26,8 @@ impl FromStr for Contact {
         // Quotes and a full stop belong to the sentence around it.
         let pasted = pasted.trim_matches(|it: char| !it.is_alphanumeric() && it != ':');
         let contact = split(&pasted.split_whitespace().collect::<String>())?;
-        if contact.is_dialable() { Ok(contact) } else { Err(malformed("its address")) }
+        let is_sound = contact.is_dialable() && contact.addresses().all(names_a_host);
+        if is_sound { Ok(contact) } else { Err(malformed("its address")) }
     }
 }
 
@@ -75,6 +77,15 @@ fn split(text: &str) -> Result<Contact, Error> {
     Ok(Contact { key, address: address.map(String::from) })
 }
 
+/// Whether a name or an IP address comes before the port. Two contacts that have run together have neither.
+fn names_a_host(address: &str) -> bool {
+    let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
+    let is_name = |it: &str| it.chars().all(|it| it.is_alphanumeric() || "-._".contains(it));
+    let bare = host.strip_prefix('[').and_then(|it| it.strip_suffix(']')).unwrap_or(host);
+    let (ip, zone) = bare.split_once('%').unwrap_or((bare, ""));
+    is_name(host) || (ip.parse::<Ipv6Addr>().is_ok() && is_name(zone))
+}
+
 fn malformed(part: &str) -> Error {
     Error::Invalid(format!(
         "a contact is 64 hex digits, @ and host:port, or several of those joined by + in up to \
@@ -108,6 +119,20 @@ mod tests {
         assert_eq!(Vec::from_iter(service.addresses()), ["a.example:443", "[::1]:2"]);
         for bad in ["a+b:1", "a:1++b:1", "a:1,b:1", &["a:1"; 257].join("+")] {
             assert!(parse(bad).is_err(), "{bad}");
+        }
+    }
+
+    #[test]
+    fn two_contacts_do_not_pass_for_one() {
+        let parse = |all: &str| format!("{}@{all}", PeerKey([1; 32])).parse::<Contact>();
+        for between in [" ", "\n", ";", "+", "\" \""] {
+            assert!(parse(&format!("a:1{between}{}@b:2", PeerKey([2; 32]))).is_err(), "{between}");
+        }
+        for bad in ["a:1 b:2", "tcp://a:1", "[::1]:1 [::2]:2"] {
+            assert!(parse(bad).is_err(), "{bad}");
+        }
+        for good in ["10.0.0.1:1", "relay_1.my-app.example.:1", "::1:1", "[fe80::1%eth0]:1"] {
+            assert!(parse(good).is_ok(), "{good}");
         }
     }
 

@@ -268,7 +268,7 @@ pub enum Subject {
 pub enum Answer {
     /// None yet.
     Open,
-    /// A yes that is held back until this wall time, and can be withdrawn until then.
+    /// A yes that is held back at least until this wall time. It can still be withdrawn.
     Waiting(u64),
     /// Yes, for good.
     Approved,

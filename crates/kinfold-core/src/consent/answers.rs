@@ -21,6 +21,8 @@ pub struct Answers {
     bars: BTreeMap<u64, Bar>,
     /// The last wait that it has looked at from its present seat. Up to 0.8.0 there was none.
     reviewed: Option<u64>,
+    /// The epoch that the last guardian change began, of those that it has seen amid a wait.
+    dealt: Option<u64>,
 }
 
 /// Why a guardian approves the end of a wait only with a yes, even if all devices consent.
@@ -28,10 +30,13 @@ pub struct Answers {
 pub enum Bar {
     /// Its person has said no.
     No,
-    /// It came too late to know whether the guardian before it did.
+    /// It came too late to know whether the guardians before it did, or they have changed again.
     Doubt,
     /// It came during the wait, and the guardians who left have yet to say that none of them did.
     Unheard,
+    /// It had no bar when the threshold fell. A quorum of the former guardians has yet to say the same,
+    /// so their noes may have been enough to stop the end.
+    Changed,
 }
 
 impl Answers {
@@ -70,6 +75,38 @@ impl Answers {
         }
     }
 
+    /// It sees that a guardian change began epoch `dealt` amid `waits`, and whether that `lowers` the
+    /// threshold. The last one before it that did so began `lowered`.
+    pub fn review_change(&mut self, waits: &[u64], lowered: u64, dealt: u64, lowers: bool) {
+        if self.dealt >= Some(dealt) {
+            return;
+        }
+        for &wait in waits {
+            let bar = match self.bars.get(&wait).copied() {
+                None if !self.has_missed(wait, lowered) => lowers.then_some(Bar::Changed),
+                None | Some(Bar::Changed) => Some(Bar::Doubt),
+                bar => bar,
+            };
+            self.bars.extend(bar.map(|bar| (wait, bar)));
+        }
+        self.dealt = Some(dealt);
+    }
+
+    /// Whether it has slept through the guardian change that began epoch `dealt` amid `wait`.
+    pub fn has_missed(&self, wait: u64, dealt: u64) -> bool {
+        wait < dealt && self.dealt < Some(dealt)
+    }
+
+    /// Whether nothing but the last guardian change keeps it from approving the end of `wait`.
+    pub fn clears(&self, wait: u64) -> bool {
+        !self.is_new(wait) && self.bars.get(&wait).is_none_or(|bar| *bar == Bar::Changed)
+    }
+
+    /// A quorum of the guardians from before the last change has said that it [clears](Self::clears) `wait`.
+    pub fn hear_quorum(&mut self, wait: u64) {
+        self.bars.retain(|it, bar| (*it, *bar) != (wait, Bar::Changed));
+    }
+
     /// The phone loses its seat, or gets another. Only the noes go with it.
     pub fn change_seat(&mut self) {
         self.questions.retain(|(_, yes)| !yes);
@@ -83,8 +120,8 @@ impl Answers {
         oldest.take(closed.saturating_sub(CLOSED_ANSWERS_MAX)).for_each(drop);
     }
 
-    /// The guardians who left have said that they had no bar against `wait`.
-    pub(crate) fn hear_leavers(&mut self, wait: u64) {
+    /// That quorum, and all the guardians who left, have said that they had no bar against `wait`.
+    pub fn hear_leavers(&mut self, wait: u64) {
         self.bars.retain(|it, bar| (*it, *bar) != (wait, Bar::Unheard));
     }
 
@@ -104,12 +141,14 @@ impl Answers {
     }
 }
 
-/// The vault has one list of names and answers. A name that begins with a tag ends with a wait.
+/// The vault has one list of names and answers. A name that begins with a tag ends with an epoch.
 type Stored = Vec<(Hash, bool)>;
 
 const NO: &[u8; 24] = b"kinfold 1 declined wait ";
 const DOUBT: &[u8; 24] = b"kinfold 1 doubtful wait ";
 const UNHEARD: &[u8; 24] = b"kinfold 1 unheard leaver";
+const CHANGED: &[u8; 24] = b"kinfold 1 unheard quorum";
+const DEALT: &[u8; 24] = b"kinfold 1 reviewed deal ";
 const REVIEWED: &[u8; 24] = b"kinfold 1 reviewed wait ";
 
 impl From<Stored> for Answers {
@@ -120,6 +159,8 @@ impl From<Stored> for Answers {
                 Some((tag, wait)) if tag == NO => _ = answers.bars.insert(wait, Bar::No),
                 Some((tag, wait)) if tag == DOUBT => _ = answers.bars.insert(wait, Bar::Doubt),
                 Some((tag, wait)) if tag == UNHEARD => _ = answers.bars.insert(wait, Bar::Unheard),
+                Some((tag, wait)) if tag == CHANGED => _ = answers.bars.insert(wait, Bar::Changed),
+                Some((tag, dealt)) if tag == DEALT => answers.dealt = Some(dealt),
                 Some((tag, wait)) if tag == REVIEWED => answers.reviewed = Some(wait),
                 _ => answers.questions.push((name, yes)),
             }
@@ -129,14 +170,17 @@ impl From<Stored> for Answers {
 }
 
 impl From<Answers> for Stored {
-    fn from(Answers { mut questions, bars, reviewed }: Answers) -> Self {
+    fn from(Answers { mut questions, bars, reviewed, dealt }: Answers) -> Self {
         let tag = |bar| match bar {
             Bar::No => NO,
             Bar::Doubt => DOUBT,
             Bar::Unheard => UNHEARD,
+            Bar::Changed => CHANGED,
         };
         let bars = bars.into_iter().map(|(wait, bar)| (tag(bar), wait));
-        for (tag, wait) in bars.chain(reviewed.map(|wait| (REVIEWED, wait))) {
+        for (tag, wait) in
+            bars.chain(reviewed.map(|wait| (REVIEWED, wait))).chain(dealt.map(|it| (DEALT, it)))
+        {
             let mut name = Hash([0; 32]);
             name.0.copy_from_slice(&[&tag[..], &wait.to_be_bytes()].concat());
             questions.push((name, false));

@@ -2,9 +2,11 @@
 //!
 //! A journal stores it, and drops it when the identity ends. Only [`crate::relay`] changes it otherwise.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
-use super::Cut;
+use super::{Cut, Journal};
 use crate::PeerKey;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -12,8 +14,7 @@ pub(crate) struct Annex {
     pub members: Vec<Member>,
     /// When a member first asked for the journal.
     pub asked_s: Option<u64>,
-    /// After starting again: the prefix of the facts that came after the forgotten ones. They wait
-    /// there until members have given those back.
+    /// After starting again: the first of the journal's [tails](Journal::tails).
     pub tail: Option<u64>,
 }
 
@@ -22,4 +23,12 @@ pub(crate) struct Member {
     pub phone: PeerKey,
     pub holds: Cut,
     pub seen_s: u64,
+}
+
+impl Journal {
+    /// The prefixes of the facts that came after forgotten ones, one for each time that the mailbox has
+    /// started again. They wait there until members have given those back.
+    pub fn tails(&self) -> Range<u64> {
+        self.root.annex.tail.unwrap_or(self.root.number)..self.root.number
+    }
 }

@@ -13,7 +13,7 @@ use crate::fact::FactBody;
 use crate::ids::decode;
 use crate::limits::OBJECT_BYTES_MAX;
 use crate::rows::{RowKey, Rows, Table, unreadable};
-use crate::{Hash, LogId, Result};
+use crate::{Hash, Head, LogId, Result};
 
 /// A shorter body takes less room than the word on where it has gone.
 const BODY_BYTES_MIN: usize = 64;
@@ -62,6 +62,19 @@ impl Away {
 
     pub fn is(&self, body: &[u8]) -> bool {
         blake3::hash(body) == self.hash.0
+    }
+}
+
+impl Segment {
+    /// Puts back each body that `find` has, and says whether there was any.
+    fn bring_back<'a>(&mut self, find: impl Fn(u64, &Away) -> Option<&'a [u8]>) -> bool {
+        let mut has_changed = false;
+        for (seq, body) in (self.run.first..).zip(&mut self.run.bodies) {
+            if let Some(found) = body.away().and_then(|away| find(seq, away)) {
+                (*body, has_changed) = (FactBody::Held(found.into()), true);
+            }
+        }
+        has_changed
     }
 }
 
@@ -168,14 +181,9 @@ impl Journal {
         let mut changed = Vec::new();
         for mut next in self.firsts_between(&from, &to) {
             while to.has(next) {
-                let (mut segment, mut has_changed) = (self.segment(rows, next)?, false);
-                for (seq, body) in (segment.run.first..).zip(&mut segment.run.bodies) {
-                    if let Some(found) = body.away().and_then(|away| find(seq, away)) {
-                        (*body, has_changed) = (FactBody::Held(found.into()), true);
-                    }
-                }
+                let mut segment = self.segment(rows, next)?;
                 let last = Place { seq: segment.run.last(), ..next };
-                if has_changed {
+                if segment.bring_back(&find) {
                     rows.put(&self.segment_key(last), &segment)?;
                     changed.push(Place { seq: segment.run.first, ..next });
                 }
@@ -185,10 +193,52 @@ impl Journal {
         Ok(changed)
     }
 
+    /// Puts back into the rows that wait for a refill each body that is among an object's `bytes`.
+    pub fn bring_back_to_tails(
+        &self,
+        rows: &mut Rows,
+        (object, bytes): (ObjectName, &[u8]),
+    ) -> Result<()> {
+        for tail in self.tails() {
+            let mut from = RowKey::new(tail, Table::Segment);
+            let to = from.clone().end();
+            while let Some((key, mut segment)) = rows.scan::<Segment>(&from, &to, 1)?.pop() {
+                if segment.bring_back(|_, away| {
+                    (away.object == object).then(|| away.find_in(bytes, 0))?
+                }) {
+                    rows.put(&key, &segment)?;
+                }
+                from = key.next();
+            }
+            rows.take_growth(tail);
+        }
+        Ok(())
+    }
+
+    /// The first run from `next` up to position `end` with a body in `object` that is not among its `bytes`.
+    pub fn first_unsound(
+        &self,
+        rows: &mut Rows,
+        (mut next, end): (Place, u64),
+        (object, bytes): (ObjectName, &[u8]),
+    ) -> Result<Option<(Head, Away)>> {
+        while next.seq < end {
+            let run = self.run_from(rows, next)?.run;
+            let mut away = run.bodies.iter().filter_map(FactBody::away);
+            if let Some(body) =
+                away.find(|it| it.object == object && it.find_in(bytes, 0).is_none())
+            {
+                return Ok(Some((self.head_at(rows, Place { seq: run.last(), ..next })?, *body)));
+            }
+            next.seq = run.last() + 1;
+        }
+        Ok(None)
+    }
+
     /// Reads all runs, and says which objects they name.
     pub fn objects(&self, rows: &mut Rows) -> Result<BTreeMap<ObjectName, Usage>> {
         let (mut objects, mut is_readable) = (BTreeMap::<_, Usage>::new(), true);
-        for number in [self.root.number].into_iter().chain(self.root.annex.tail) {
+        for number in self.tails().chain([self.root.number]) {
             let table = RowKey::new(number, Table::Segment);
             let mut count = |key: &[u8], row: &[u8]| {
                 let branch = *RowKey::from(key).after(&table).first_chunk()?;

@@ -32,9 +32,7 @@ impl Journal {
         {
             return Ok((wide, parents));
         }
-        let based = self.find_held(rows, &Vec::from_iter(heads_of(&closings).copied()))?.based;
-        let parents = self.base_parents(rows, &closings, based)?;
-        Ok((Base { epoch, closings }, parents))
+        self.narrow_base(rows, epoch, closings)
     }
 
     /// A base for `epoch` that names only facts in `cut`, if the closings allow one.
@@ -49,7 +47,29 @@ impl Journal {
         let mut late = self.statements(rows, Section::of(closed), Kind::Closing)?;
         late.retain(|it| it.closing().is_some_and(|closing| closing.proposal == won));
         let wide = self.wide_base(rows, epoch, &late)?;
-        Ok(self.parents_within(rows, &wide, cut)?.map(|parents| (wide, parents)))
+        if let Some(parents) = self.parents_within(rows, &wide, cut)? {
+            return Ok(Some((wide, parents)));
+        }
+        let (mut whole, quorum) = (Vec::new(), self.epoch_at(rows, closed)?.quorum());
+        for closing in wide.closings.chunks(1) {
+            let named = self.find_all(rows, &Vec::from_iter(heads_of(closing).copied()))?;
+            if whole.len() < quorum && named.is_some_and(|it| cut.covers(&it.ancestors)) {
+                whole.extend_from_slice(closing);
+            }
+        }
+        (whole.len() == quorum).then(|| self.narrow_base(rows, epoch, whole)).transpose()
+    }
+
+    /// A base with just a quorum of `closings`, whose heads are all held. It always fits in a run.
+    fn narrow_base(
+        &self,
+        rows: &mut Rows,
+        epoch: u64,
+        closings: Vec<Statement>,
+    ) -> Result<(Base, Vec<Head>)> {
+        let based = self.find_held(rows, &Vec::from_iter(heads_of(&closings).copied()))?.based;
+        let parents = self.base_parents(rows, &closings, based)?;
+        Ok((Base { epoch, closings }, parents))
     }
 
     /// A base with the commit's own closings, and then those of the other guardians in `late`.

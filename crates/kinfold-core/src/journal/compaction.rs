@@ -354,6 +354,7 @@ impl Journal {
                 }
                 if has_dropped {
                     rows.put(&key, &segment)?;
+                    self.forget_weights(rows, segment.run.log.seat)?;
                     (*bytes, self.dirty) = (bytes.saturating_sub(weight_bytes), true);
                 }
             }

@@ -112,6 +112,20 @@ impl Cut {
     }
 }
 
+impl Extend<Place> for Cut {
+    fn extend<I: IntoIterator<Item = Place>>(&mut self, places: I) {
+        places.into_iter().for_each(|place| _ = self.raise(place));
+    }
+}
+
+impl FromIterator<Place> for Cut {
+    fn from_iter<I: IntoIterator<Item = Place>>(places: I) -> Self {
+        let mut cut = Self::default();
+        cut.extend(places);
+        cut
+    }
+}
+
 impl Serialize for Cut {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         self.0[..].serialize(serializer)

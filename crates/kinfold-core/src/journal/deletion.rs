@@ -44,7 +44,7 @@ impl Journal {
             from = self.key(table).end();
         }
         rows.delete_range(&from, &RowKey::journal(number + 1))?;
-        self.root.annex.tail.map(|tail| rows.drop_journal(tail)).transpose()?;
+        self.tails().try_for_each(|tail| rows.drop_journal(tail))?;
         rows.take_growth(number);
         rows.has_dropped = true;
 

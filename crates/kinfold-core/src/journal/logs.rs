@@ -90,6 +90,11 @@ impl Journal {
         self.branches().filter(|(_, branch)| self.epoch.has_device(branch.tip.log.seat))
     }
 
+    /// The seat of the device that wrote the fact at `place`.
+    pub fn seat_at(&self, place: Place) -> u32 {
+        self.root.branches[place.branch].tip.log.seat
+    }
+
     /// Where this replica holds `head`. Failing that, a mailbox takes a forgotten place on trust.
     pub fn find(&self, rows: &mut Rows, head: &Head) -> Result<Option<Place>> {
         let mut trusted = None;

@@ -3,6 +3,8 @@
 //! Phones and relays share all of this. Nothing here signs or decrypts. A journal in memory is
 //! one roster and one summary, which grows only by a tip for each log that a device has started.
 
+mod allotments;
+mod ancestry;
 mod annex;
 mod away;
 mod bases;
@@ -26,9 +28,10 @@ mod settle;
 mod size;
 mod statements;
 mod steps;
+mod stranded;
 mod supply;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 mod tips;
 mod vouching;
 
@@ -36,6 +39,7 @@ use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::ancestry::Ancestry;
 pub(crate) use self::annex::{Annex, Member};
 pub use self::away::ObjectName;
 pub(crate) use self::away::{Away, Load, Usage};
@@ -65,6 +69,7 @@ pub(crate) struct Journal {
     pub news: Vec<News>,
     retired: retired::Retired,
     orphaned: orphaned::Orphaned,
+    stranded: stranded::Stranded,
     /// Whether `root` differs from its row.
     pub dirty: bool,
     /// The same for a change that has been weighed.
@@ -226,6 +231,7 @@ impl Journal {
             news,
             retired,
             orphaned,
+            stranded: stranded::Stranded::default(),
             dirty: false,
             was_dirty: false,
             digested: RefCell::default(),

@@ -1,7 +1,8 @@
 //! What a journal's orphans weigh (R16).
 //!
 //! No compaction can name a fact that never settles, so orphans would fill the quota for good. Up to
-//! one quota of them therefore count against the reserve. That starts once a settled base follows
+//! one quota of them for each seat that has left, and 7 at most, therefore count against the reserve.
+//! That starts once a settled base follows
 //! the end of their seat, since no guardian acknowledges them after that.
 
 use std::collections::BTreeMap;
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::{Journal, Place};
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
-use crate::limits::Limits;
+use crate::limits::{DEVICES_MAX, Limits};
 use crate::rows::{Rows, Table};
 
 /// The orphans of each branch. A row keeps this, so that each run is weighed once.
@@ -33,8 +34,14 @@ impl Journal {
     /// What its facts cost against the quota.
     pub fn used_bytes(&self, limits: &Limits) -> u64 {
         let orphans = self.orphaned.branches.values();
-        let orphan_bytes = orphans.fold(0u64, |sum, it| sum.saturating_add(it.bytes));
-        self.root.bytes.saturating_sub(orphan_bytes.min(limits.journal_bytes_max))
+        let orphan_bytes =
+            orphans.fold(self.stranded_bytes(|_| true), |sum, it| sum.saturating_add(it.bytes));
+        let departed =
+            (self.epoch.devices_seated as usize).saturating_sub(self.epoch.devices.len());
+        let quotas = departed.clamp(1, DEVICES_MAX - 1) as u64;
+        self.root
+            .bytes
+            .saturating_sub(orphan_bytes.min(limits.journal_bytes_max.saturating_mul(quotas)))
     }
 
     /// What the orphans of one branch weigh.
@@ -46,10 +53,12 @@ impl Journal {
         if self.unsettled_below_base().next().is_some() {
             self.orphaned.branches = rows.get(&self.key(Table::Orphaned))?.unwrap_or_default();
         }
+        self.load_stranded(rows)?;
         self.weigh_orphans(rows)
     }
 
     pub(super) fn save_orphaned(&mut self, rows: &mut Rows) -> Result<()> {
+        self.save_stranded(rows)?;
         match std::mem::take(&mut self.orphaned.is_unsaved) {
             true => rows.put(&self.key(Table::Orphaned), &self.orphaned.branches),
             false => Ok(()),
@@ -78,7 +87,7 @@ impl Journal {
         }
         self.orphaned.is_unsaved |= branches != self.orphaned.branches;
         self.orphaned.branches = branches;
-        Ok(())
+        self.weigh_stranded(rows)
     }
 
     /// Each branch of a seat below a base that has unsettled facts: the position before those, and its tip.

@@ -45,6 +45,11 @@ impl Poll {
         })
     }
 
+    /// Whether a device has proposed anything, or a guardian has approved a recovery.
+    pub fn is_open(&self) -> bool {
+        self.proposals.keys().any(|id| !id.recovery || self.approvals(*id) > 0)
+    }
+
     pub fn approvals(&self, id: ProposalId) -> usize {
         self.approvers.iter().filter(|(approved, _)| *approved == id).count()
     }
@@ -154,6 +159,12 @@ impl Journal {
             _ => None,
         });
         Ok(stances.collect())
+    }
+
+    /// Whether a guardian may be holding back its yes to a recovery (R12).
+    pub fn has_waiting_request(&self, rows: &mut Rows) -> Result<bool> {
+        let is_open = |it: &Stance| it.requests.iter().any(|(_, answer)| answer.is_none());
+        Ok(self.epoch.circle.wait_s > 0 && self.stances(rows)?.iter().any(|(_, it)| is_open(it)))
     }
 
     /// How many guardians say that they have taken over the last guardian change.

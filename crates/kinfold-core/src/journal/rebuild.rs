@@ -128,6 +128,17 @@ impl Journal {
 
     /// Returns the last fact that it took of each log.
     pub fn take_runs(&mut self, rows: &mut Rows, old: u64, work: &mut Work) -> Result<Vec<Head>> {
+        self.take_runs_before(rows, old, &[], work)
+    }
+
+    /// The same, but it leaves the runs that end with these `stops`, and all that follow from them.
+    pub fn take_runs_before(
+        &mut self,
+        rows: &mut Rows,
+        old: u64,
+        stops: &[Head],
+        work: &mut Work,
+    ) -> Result<Vec<Head>> {
         let (mut cursors, mut taken) = (Self::branches_under(rows, old)?, BTreeMap::new());
         // A branch waits at a run whose parents are in another, until no branch moves.
         let (mut moved, terms) = (true, Admission { owed: true, ..Admission::UNLIMITED });
@@ -139,6 +150,7 @@ impl Journal {
                     && let (ids, bytes) = (run.ids(self.id), run.weight_bytes())
                     && let Some(&fact) = ids.last()
                     && let last = (Head { log: run.log, seq: run.last(), fact })
+                    && !stops.contains(&last)
                     && let Verdict::Stored | Verdict::Known =
                         self.offer_run(rows, run, ids, terms)?
                 {

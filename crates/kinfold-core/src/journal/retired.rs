@@ -7,9 +7,9 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Branch, Cut, Folded, Journal, Place, Root};
-use crate::Result;
 use crate::roster::Epoch;
 use crate::rows::{Rows, Table, unreadable};
+use crate::{Head, Result};
 
 /// What the bases held have retired. It has a row of its own, which only a base changes, or a late
 /// fact of a retired log.
@@ -53,6 +53,14 @@ impl Journal {
     /// Whether a base held here follows the end of `seat`.
     pub fn has_base_for(&self, seat: u32) -> bool {
         self.retired.gone.has(seat)
+    }
+
+    /// Those of `heads` that are not held, and may be acknowledged. What a removed device wrote beyond
+    /// a base is an orphan, which no peer need keep.
+    pub fn still_needed(&self, rows: &mut Rows, heads: &[Head]) -> Result<Vec<Head>> {
+        let mut heads = self.not_held(rows, heads)?;
+        heads.retain(|head| !self.has_base_for(head.log.seat));
+        Ok(heads)
     }
 
     /// Whether the fact at `place` is below a base that followed the end of its author's seat.

@@ -4,7 +4,8 @@
 //! takes on a device's word alone is bounded such that it can hold what all the others took too.
 //! Each generation has logs of its own, and each recovery bytes of its own, that no earlier seat
 //! can use. The logs of a generation stop counting against later ones once a base is above them.
-//! Deletes have room beyond the quota too, since only they make space come back.
+//! Deletes have room beyond the quota too, since only they make space come back. So have devices that
+//! save without having heard of each other, in their [allotments](super::allotments).
 
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +30,10 @@ const LANES: usize = 2;
 pub(crate) struct Admission {
     /// What the quotas have left.
     pub room_bytes: u64,
+    /// The size of each seat's allotment for saves. That for its deletes has `spare_bytes`.
+    pub allotment_bytes: u64,
+    /// What all allotments together have left.
+    pub allotted_room_bytes: u64,
     /// What the reserve for take-overs has left.
     pub reserve_bytes: u64,
     /// The part of that which orphans may use.
@@ -88,6 +93,8 @@ struct Generation {
 impl Admission {
     pub const UNLIMITED: Self = Self {
         room_bytes: u64::MAX,
+        allotment_bytes: 0,
+        allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
         orphan_bytes: u64::MAX,
         recovery_bytes: u64::MAX,
@@ -135,9 +142,13 @@ impl Journal {
         let fits_reserve = terms.from_source
             && weight_bytes <= terms.reserve_bytes
             && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
-        if fits_reserve
-            && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?)
-        {
+        let is_needed = fits_reserve
+            && (terms.owed || may_be_below_awaited || self.is_awaited(rows, run.log, run.first)?);
+        let base_bytes = room.base_bytes.saturating_add(self.cost_bytes(weight_bytes));
+        let fits_as_base = offer.is_new_base
+            && offer.tenure.joined >= room.since
+            && base_bytes <= terms.base_bytes;
+        if is_needed || (!crowded && !fits_as_base && self.fits_allotment(rows, run, terms)?) {
             // Or a device would take the recovery's room for unused, and save what no holder takes.
             let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
             let save_bytes = room.save_bytes.saturating_add(used_bytes);
@@ -150,8 +161,7 @@ impl Journal {
         if crowded || offer.tenure.joined < room.since || weight_bytes > terms.disk_bytes {
             return Ok(None);
         }
-        let base_bytes = room.base_bytes.saturating_add(self.cost_bytes(weight_bytes));
-        if offer.is_new_base && base_bytes <= terms.base_bytes {
+        if fits_as_base {
             return Ok(Some(Room { base_bytes, ..room }));
         }
         // A delete in the main log is one whose device did not know that the journal was full. It looks
@@ -163,6 +173,15 @@ impl Journal {
             _ => 0,
         };
         Ok(self.room_after_save(weight_bytes, terms.recovery_bytes, spare_bytes))
+    }
+
+    fn fits_allotment(&self, rows: &mut Rows, run: &Run, terms: Admission) -> Result<bool> {
+        let weight_bytes = run.weight_bytes();
+        let most_bytes = if run.log.is_spare() { terms.spare_bytes } else { terms.allotment_bytes };
+        let recovery_bytes = if self.root.room.recoveries > 0 { terms.recovery_bytes } else { 0 };
+        Ok(weight_bytes <= terms.allotted_room_bytes
+            && self.allotted_bytes(rows, run.log)?.saturating_add(weight_bytes)
+                <= most_bytes.saturating_add(recovery_bytes))
     }
 
     /// The journal's room with a save that is past the quota, if that fits in `spare_bytes` and, after

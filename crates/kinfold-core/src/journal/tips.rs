@@ -7,9 +7,7 @@ use serde::{Deserialize, Serialize};
 use super::retired::Gone;
 use super::{Branch, Cut, Journal, Place};
 use crate::limits::HEADS_MAX;
-use crate::roster::Epoch;
 use crate::rows::Rows;
-use crate::statement::Statement;
 use crate::{Head, LogId, Result};
 
 /// What a replica tells a peer that it holds: these heads, and all their ancestors.
@@ -37,39 +35,6 @@ impl Journal {
         }
         tips.sort_unstable();
         tips
-    }
-
-    /// What a guardian names when it closes `epoch` (R9), or `None` if it lacks any of `vouched`,
-    /// the heads of its earlier receipts and closings. It took `epoch` over with `closings`.
-    ///
-    /// Of a device that has left, it names only what may have been acknowledged: what those
-    /// closings name, and what it vouched for itself if the device was still there in `epoch`. The
-    /// rest may have been written after the removal, and the next base would settle it.
-    pub fn heads_to_close(
-        &self,
-        rows: &mut Rows,
-        epoch: &Epoch,
-        closings: &[Statement],
-        vouched: &[Head],
-    ) -> Result<Option<Vec<Head>>> {
-        let taken_over = closings.iter().filter_map(Statement::closing).flat_map(|it| &it.heads);
-        let live = self.live_branches().map(|(_, branch)| &branch.tip);
-        let named = self.find_all(rows, &Vec::from_iter(taken_over.chain(live).copied()))?;
-        let Some((mut named, vouched)) = named.zip(self.find_all(rows, vouched)?) else {
-            return Ok(None);
-        };
-        let gone = Gone::by(epoch);
-        for place in vouched.ancestors.places() {
-            if !gone.has(self.root.branches[place.branch].tip.log.seat) {
-                named.join(&self.closure(rows, place)?);
-            }
-        }
-        // A base among them stands for all that was acknowledged of the devices before it.
-        let based = Gone::by(&self.epoch_at(rows, named.based)?);
-        let leaves = self.leaves(&named.ancestors);
-        let leaves = leaves.filter(|it| !based.has(self.root.branches[it.branch].tip.log.seat));
-        let heads = self.heads_at(rows, leaves)?;
-        Ok(Some(if heads.len() <= HEADS_MAX { heads } else { self.closing_heads() }))
     }
 
     /// The most that a closing can name: the tips, without the orphans that a base has passed
@@ -168,7 +133,7 @@ impl Journal {
     }
 
     /// The places of `cut` from which no fork in it goes on.
-    fn leaves(&self, cut: &Cut) -> impl Iterator<Item = Place> {
+    pub(super) fn leaves(&self, cut: &Cut) -> impl Iterator<Item = Place> {
         let branches = cut.places().map(|place| &self.root.branches[place.branch]);
         let forks = branches.filter_map(|branch| Some((branch.parent?, branch.start)));
         let forks = BTreeSet::from_iter(forks);
@@ -176,7 +141,11 @@ impl Journal {
     }
 
     /// In an order that all replicas share.
-    fn heads_at(&self, rows: &mut Rows, places: impl Iterator<Item = Place>) -> Result<Vec<Head>> {
+    pub(super) fn heads_at(
+        &self,
+        rows: &mut Rows,
+        places: impl Iterator<Item = Place>,
+    ) -> Result<Vec<Head>> {
         let heads = places.map(|place| self.head_at(rows, place));
         let mut heads = heads.collect::<Result<Vec<_>>>()?;
         heads.sort_unstable();

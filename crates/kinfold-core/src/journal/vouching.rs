@@ -3,7 +3,9 @@
 //! The settled facts only grow, and follow from what a replica holds. Both can be true only if
 //! nothing replaces a statement that counts for more, whatever their versions say.
 
+mod closing;
 mod holds;
+mod trails;
 
 use super::{Cut, Journal};
 use crate::roster::Epoch;

@@ -45,9 +45,17 @@ impl Home {
         Ok(())
     }
 
-    /// Whether answers to the last challenge can no longer show that a recovery would work.
+    /// Whether answers to the last challenge can no longer show that a recovery would work, or that
+    /// a guardian still has a seat which a copy of its vault has reported as lost.
     pub(in crate::node) fn needs_challenge(&mut self, journal: &Journal) -> Result<bool> {
         let challenged = self.keeper.record(journal.id)?.device.challenged;
+        for seat in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
+            if self.is_reported_lost(journal, seat)?
+                && self.setting(journal)?.is_some_and(|it| time_of(&it.reported, seat).is_none())
+            {
+                return Ok(true);
+            }
+        }
         Ok(self.is_void(journal)? || !self.knows_age_of(journal, challenged)?)
     }
 
@@ -104,19 +112,20 @@ impl Home {
             || last.is_some_and(|last| last.dealt != journal.epoch.dealt))
     }
 
-    /// On a device: whether the phone in `seat` has said that the seat is lost, and has met no
-    /// challenge since.
+    /// Whether the phone in `seat` has said that the seat is lost, and has not answered that since.
+    /// For a device, a guardian must also meet its challenge.
     pub(in crate::node) fn has_disowned(
         &mut self,
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<bool> {
-        if !self.is_reported_lost(journal, seat)? {
-            return Ok(false);
+        if self.device(journal).is_none() || !self.is_reported_lost(journal, seat)? {
+            return journal.report_stands(&mut self.rows, seat);
         }
         let since_s = self.setting(journal)?.and_then(|last| time_of(&last.reported, seat));
         let proved = self.answered(journal, seat)?.zip(since_s);
-        Ok(proved.is_none_or(|(at, since_s)| at.steady_s < since_s)
+        let gives_proofs = journal.epoch.circle.guardian(seat).is_some();
+        Ok((gives_proofs && proved.is_none_or(|(at, since_s)| at.steady_s < since_s))
             || journal.unreported_version(&mut self.rows, seat)?.is_none())
     }
 

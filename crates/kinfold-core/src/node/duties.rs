@@ -113,6 +113,7 @@ impl Node {
             Ok(())
         })?;
         if let Some(proof) = may_sign {
+            self.answer_report(journal, proof)?;
             let mut guardian = self.guardian(journal.id);
             guardian.report_room(journal, proof)?;
             guardian.guard(journal, proof)?;
@@ -282,7 +283,7 @@ impl Node {
     /// The journals that one of this person's devices held and this phone does not. Accept each
     /// invitation again, and hand the acceptance to its owner, who seats this phone.
     pub fn wards(&mut self) -> Result<Vec<Invitation>> {
-        self.inspecting(|node, journal| {
+        let noted = self.inspecting(|node, journal| {
             let mut wards = Vec::new();
             for entry in
                 node.owner().entries(journal, CONTEXT, "", None, usize::MAX, Scope::Latest)?
@@ -294,14 +295,40 @@ impl Node {
                     continue;
                 }
                 let note = Note::read(&node.owner().value(journal, &entry.versions[0])?);
-                let known = |id| {
-                    node.home.keeper.record(id).is_ok()
-                        || wards.iter().any(|w: &Invitation| w.journal == id)
-                };
-                let invitation = note.map(|note| note.invitation).filter(|it| !known(it.journal));
-                wards.extend(invitation);
+                wards.extend(note);
             }
             Ok(wards)
+        })?;
+        let mut wards: Vec<Invitation> = Vec::new();
+        for note in noted {
+            let is_new = wards.iter().all(|it| it.journal != note.invitation.journal);
+            if is_new && self.lacks_seat_for(&note)? {
+                wards.push(note.invitation);
+            }
+        }
+        Ok(wards)
+    }
+
+    /// Whether this phone neither has nor awaits a seat that is as good as the noted one, nor has outlasted that.
+    fn lacks_seat_for(&mut self, Note { invitation: ward, revocations }: &Note) -> Result<bool> {
+        let Ok(record) = self.home.keeper.record(ward.journal) else { return Ok(true) };
+        if record.is_deleted() {
+            return Ok(false);
+        }
+        if record.has_left() {
+            return self.with(ward.journal, |node, journal| {
+                let mut was_seated = false;
+                for (seat, _) in revocations {
+                    was_seated |= journal.was_seated(&mut node.home.rows, *seat)?;
+                }
+                Ok(!was_seated || revocations.iter().any(|it| journal.epoch.seat(it.0).is_some()))
+            });
+        }
+        self.with(ward.journal, |node, journal| {
+            let record = node.home.keeper.record(journal.id)?;
+            Ok(record.unseated.is_none()
+                && journal.root.chain >= record.chain
+                && record.seat_in(&journal.epoch).is_none_or(|(role, _)| role > ward.role))
         })
     }
 }

@@ -2,13 +2,19 @@
 
 use super::Node;
 use super::home::record::Former;
-use super::owner::copying::Copied;
-use super::owner::values::body::Envelope;
+use super::owner::copying::{Audit, Copied};
 use super::succession::if_readable;
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
 use crate::statement::{Body, Kind, Section};
-use crate::{FormerJournal, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status};
+use crate::{FormerJournal, Hash, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status};
+
+/// The last audit, since each reads every key.
+pub(super) struct Audited {
+    audit: Audit,
+    /// What it was made from, as [`Node::basis_of_audit`] gives it.
+    basis: [Hash; 2],
+}
 
 impl Node {
     /// The journal of the identity that this phone's own succeeds, until it is abandoned.
@@ -21,21 +27,75 @@ impl Node {
                 None => Ok(false),
             })
         };
-        let is_copied = covers(Scope::Latest)?;
+        let is_marked = covers(Scope::Latest)?;
+        let mut is_safe = is_marked && covers(Scope::Settled)?;
+        let audit = if is_marked { self.audit(journal)? } else { None };
+        let audit = audit.filter(|it| !it.has_uncopied);
+        for ground in audit.iter().flat_map(|it| &it.grounds) {
+            is_safe &= self.with(self.home.own()?, |node, own| {
+                let place = own.find(&mut node.home.rows, ground)?;
+                Ok(place.is_some_and(|it| own.root.settled.has(it)))
+            })?;
+        }
         Ok(Some(FormerJournal {
             journal,
             identity: claimed.identity,
-            has_uncopied: !is_copied,
-            awaits_guardians: is_copied && !covers(Scope::Settled)?,
+            has_uncopied: audit.is_none(),
+            awaits_guardians: audit.is_some() && !is_safe,
         }))
+    }
+
+    /// Looks for each value of the former journal `id` in the successor, if this phone can read both.
+    fn audit(&mut self, id: JournalId) -> Result<Option<Audit>> {
+        if self.home.standing(id).is_repairing() {
+            return Ok(None);
+        }
+        if_readable(self.with(id, |node, former| {
+            node.inspecting(|node, own| {
+                let basis = node.basis_of_audit(former, own)?;
+                if let Some(last) = &node.state.audited
+                    && last.basis[0] == basis[0]
+                    && (last.basis[1] == basis[1] || !last.audit.has_uncopied)
+                {
+                    return Ok(last.audit.clone());
+                }
+                let copied = node.owner().copied_from(own, id, Scope::Latest)?;
+                let audit = node.owner().audit(former, own, copied.unwrap_or_default())?;
+                let basis = node.basis_of_audit(former, own)?;
+                node.state.audited = Some(Audited { audit: audit.clone(), basis });
+                Ok(audit)
+            })
+        }))
+    }
+
+    /// Digests of all that can make an audit find more, and of what else can make it find less.
+    fn basis_of_audit(&mut self, former: &Journal, own: &Journal) -> Result<[Hash; 2]> {
+        let mut marks = Vec::new();
+        for scope in [Scope::Latest, Scope::Settled] {
+            marks.push(self.owner().copied_from(own, former.id, scope)?.map(|it| it.saves));
+        }
+        let (seat, root) = (self.home.device(own).map(|it| it.number), &former.root);
+        let held = Vec::from_iter(former.branches().map(|(_, it)| it.tip));
+        let others = own.branches().map(|(_, it)| it.tip).filter(|it| Some(it.log.seat) != seat);
+        let stores = [root, &own.root].map(|it| (it.number, it.chain));
+        let live = self.owner().live(own)?;
+        let departed =
+            Vec::from_iter(live.places().filter(|it| !own.epoch.has_device(own.seat_at(*it))));
+        let basis = (stores, held, &root.settled, &root.local.indexed, marks, departed);
+        let tag = "kinfold 1 audit";
+        Ok([Hash::of(tag, &basis), Hash::of(tag, &Vec::from_iter(others))])
     }
 
     /// Whether the marks name all that this phone holds of the `former` journal, or knows of.
     fn is_all_copied(&mut self, former: &Journal, copied: &Copied) -> Result<bool> {
         let owes_copy = self.home.former().is_some_and(|it| it.owes_copy);
+        // Only its own mark makes its pending saves firm for the other devices.
+        let own = Vec::from_iter(self.home.keeper.record(former.id)?.device.saves().copied());
+        let own = former.find_held(&mut self.home.rows, &own)?.ancestors;
         let standing = self.home.standing(former.id);
         Ok(!standing.is_repairing()
             && (standing.has_caught_up() || !owes_copy)
+            && (copied.has_own || former.root.settled.covers(&own))
             && copied.covers(former)
             && !self.knows_of_gap(former, copied)?)
     }
@@ -59,7 +119,7 @@ impl Node {
         mut heads: Vec<Head>,
         copied: &Copied,
     ) -> Result<bool> {
-        heads.retain(|head| !copied.has(head));
+        heads.retain(|head| !copied.vouches_for(head));
         Ok(!journal.not_held(&mut self.home.rows, &heads)?.is_empty())
     }
 
@@ -69,8 +129,7 @@ impl Node {
         for (tip, branch) in journal.live_branches() {
             if branch.tip.log.lane == Lane::Bulk
                 && Some(branch.tip.log.seat) != own
-                && let body = journal.body(&mut self.home.rows, tip)?
-                && Envelope::split(body.bytes()).is_some_and(|(envelope, _)| envelope.chunk)
+                && self.owner().is_chunk(journal, tip)?
             {
                 return Ok(true);
             }
@@ -95,15 +154,17 @@ impl Node {
         let has_all_marks = marks.is_some() && !status.large_values_wait;
         let owes_all = owes_copy || matches!(marks, Some(None));
         let copied = marks.flatten().unwrap_or_default();
+        let misses_value = !owes_all && self.audit(id)?.is_some_and(|it| it.misses_value);
         self.with(id, |node, former| {
             let record = node.home.keeper.record(id)?;
             let own = Vec::from_iter(record.device.saves().filter(|it| !copied.has(it)).copied());
             // Until it has asked its peers, one of them may have a save or its copy.
             let is_sure = has_all_marks && !record.is_behind() && !record.device.unsure;
-            // What others save later may be a thief's, so nobody waits for that.
-            let is_owed = |log| owes_all || own.iter().any(|it| it.log == log);
-            let owes_some =
-                owes_all || node.lacks_uncopied(former, record.shown.clone(), &copied)?;
+            // What others save after its first pass may be a thief's, so nobody waits for that.
+            let is_owed = |log| owes_all || !copied.has_own || own.iter().any(|it| it.log == log);
+            let owes_some = owes_all
+                || misses_value
+                || node.lacks_uncopied(former, record.shown.clone(), &copied)?;
             status.pending_facts += count_uncopied(former, &copied, is_owed).max(owes_some.into());
             let lacked = node.owner().count_lacked_up_to(former, own)?;
             if is_sure {

@@ -135,4 +135,12 @@ impl Home {
     pub(in crate::node) fn is_draft(&self, id: JournalId) -> bool {
         self.keeper.record(id).is_ok_and(|record| record.founding.is_some())
     }
+
+    /// Whether its vault was put back from a draft's, and nothing has shown since that it was founded.
+    pub(in crate::node) fn is_copied_draft(&self, id: JournalId) -> bool {
+        self.keeper.record(id).is_ok_and(|record| {
+            (record.identity, record.chain) == (None, 0)
+                && record.lost.iter().any(|key| JournalId::of(*key) == id)
+        })
+    }
 }

@@ -65,7 +65,10 @@ impl Node {
             let (mut ages_s, mut fresh) = (Vec::new(), 0);
             for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
             {
-                if let Some(at) = node.home.proved(journal, seat.key)? {
+                // A full guardian may have no room to take over what the others' closings name.
+                if let Some(at) = node.home.proved(journal, seat.key)?
+                    && !node.home.is_full(journal, seat.key)?
+                {
                     let age = node.home.age_s(at);
                     fresh +=
                         usize::from(age <= PROOF_AGE_S_MAX && node.home.knows_age_of(journal, at)?);
@@ -179,15 +182,21 @@ impl Home {
 
     /// When this device made the last challenge that a guardian met.
     pub(super) fn proved(&self, journal: &Journal, seat: SeatKey) -> Result<Option<Moment>> {
-        let proved = &self.keeper.record(journal.id)?.device.proved;
+        let [proved, _] = self.proofs(journal)?;
         Ok(proved.iter().find(|(by, _)| *by == seat).map(|(_, at)| *at))
     }
 
     /// When this device made the last challenge that a guardian answered, with or without its facts.
     pub(super) fn answered(&self, journal: &Journal, seat: SeatKey) -> Result<Option<Moment>> {
+        let [proved, lacked] = self.proofs(journal)?;
+        Ok(lacked.iter().chain(proved).find(|(by, _)| *by == seat).map(|(_, at)| *at))
+    }
+
+    /// The record's `proved` and `lacked`, or later ones that a full disk has kept out of the vault.
+    fn proofs(&self, journal: &Journal) -> Result<[&Vec<(SeatKey, Moment)>; 2]> {
         let device = &self.keeper.record(journal.id)?.device;
-        let mut times = device.lacked.iter().chain(&device.proved);
-        Ok(times.find(|(by, _)| *by == seat).map(|(_, at)| *at))
+        let unstored = self.upkeep.unstored_proofs.get(&journal.id);
+        Ok(unstored.map_or([&device.proved, &device.lacked], |both| both.each_ref()))
     }
 
     /// The wall time of `then`, or an earlier one if its age shows that the clock was ahead.
@@ -265,6 +274,16 @@ impl Home {
 
     /// Checks the answers to this device's last challenge.
     pub(super) fn note_proofs(&mut self, journal: &Journal) -> Result<()> {
+        self.check_proofs(journal, true)
+    }
+
+    /// The same for a read, which must work on a full disk.
+    pub(super) fn read_proofs(&mut self, journal: &Journal) -> Result<()> {
+        self.check_proofs(journal, !self.is_disk_full())
+    }
+
+    fn check_proofs(&mut self, journal: &Journal, stores: bool) -> Result<()> {
+        self.upkeep.unstored_proofs.remove(&journal.id);
         let (Some(device), Some(group)) = (self.device(journal), &journal.epoch.group) else {
             return Ok(());
         };
@@ -316,7 +335,9 @@ impl Home {
             times.push((seat, at));
         }
         let before = &self.keeper.record(journal.id)?.device;
-        if proved != before.proved || lacked != before.lacked {
+        if !stores {
+            self.upkeep.unstored_proofs.insert(journal.id, [proved, lacked]);
+        } else if proved != before.proved || lacked != before.lacked {
             self.keeper.device_mut(journal.id)?.check_proofs(proved, lacked);
         }
         Ok(())

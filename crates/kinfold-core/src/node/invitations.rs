@@ -20,7 +20,7 @@ impl Node {
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
         self.home.keep_home(id);
         (invitation.mailboxes, invitation.home) = self.home.mailboxes_to_name(id);
-        invitation.claim = self.claim_for(id, role)?;
+        invitation.claims = self.claims_for(id, role)?;
         let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
         let own = self.home.card()?.contact;

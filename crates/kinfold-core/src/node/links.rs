@@ -82,6 +82,10 @@ impl Node {
             Message::Found { seatings, next } => {
                 self.net.on_found(&mut self.home, link, &seatings, next)
             }
+            Message::FoundAgain(seating, version) if self.net.has_room_on(link) => {
+                self.net.disown(&mut self.home, link, &seating, version)
+            }
+            Message::TakesWarnings => self.net.on_takes_warnings(link),
             Message::TakesTokens { book } => {
                 self.net.on_takes_tokens(&mut self.home, link, book)?
             }
@@ -126,8 +130,13 @@ impl Node {
                 node.net.review_pace(&mut node.home, id);
                 node.net.review_withdrawn(&mut node.home, journal)?;
                 node.net.witness_refills(&mut node.home, journal)?;
+                node.net.vouch(&mut node.home, journal)?;
+                node.net.review_warning(&mut node.home, journal)?;
+                node.net.note_silent_holders(&mut node.home, journal)?;
                 node.net.review_drained(&mut node.home, id);
-
+                if node.home.own_journal() == Some(id) && node.net.has_heard_home(&node.home, id) {
+                    node.home.end_doubt(journal)?;
+                }
                 Ok(())
             })?;
             return Ok(true);
@@ -173,7 +182,12 @@ impl Node {
                     node.guardian(journal.id).note_pending(journal, &positions)
                 }
                 Notice::NoRoom(theirs) => node.owner().note_no_room(journal, &theirs),
-                Notice::Arrived(run, ids) => node.owner().open_arrived(journal, &run, &ids),
+                Notice::Arrived(run, ids) => {
+                    if !node.net.has_heard_home(&node.home, id) {
+                        node.home.doubt_run(journal, &run)?;
+                    }
+                    node.owner().open_arrived(journal, &run, &ids)
+                }
             })
         })
     }
@@ -188,6 +202,11 @@ impl Node {
             let found =
                 self.with(id, |node, journal| seatings_of(journal, &mut node.home.rows, phone))?;
             seatings.extend(found.into_iter().flatten());
+            if let Some(again) =
+                self.with(id, |node, it| it.found_again(&mut node.home.rows, phone))?
+            {
+                self.net.send_confirmed(&mut self.home, link, None, &again);
+            }
         }
         self.net.send_confirmed(
             &mut self.home,

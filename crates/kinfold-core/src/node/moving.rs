@@ -8,6 +8,7 @@
 
 use crate::node::home::binding::Moving;
 use crate::node::home::record::Record;
+use crate::node::net::Net;
 use crate::node::{Home, Node};
 use crate::{DiskError, Error, MoveKey, MoveReceipt, MoveRequest, Result};
 
@@ -107,6 +108,7 @@ impl Node {
         }
         // The old phone still has the parcel, and after this step none can be taken.
         self.check_whole(parcel)?;
+        Net::withdraw_push_token(&mut self.home)?;
         self.home.keeper.unlock(key, self.home.now)
     }
 

@@ -42,6 +42,9 @@ impl Node {
             node.lose_all_seats()?;
             node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
         }
+        if alignment == Alignment::StoreBehind {
+            net::Net::forget_push_token(&mut node.home)?;
+        }
         for id in node.home.journals() {
             if node.upgrade_journal(id)? || alignment != Alignment::InStep {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
@@ -146,15 +149,10 @@ impl Node {
 
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.
     fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
-        let is_draft = self.home.keeper.record(journal.id)?.founding.is_some();
+        self.mending().forget_consents(journal)?;
         for number in self.mending().prefixes(journal)? {
-            // A later acceptance or request may have replaced the first. The others may be from a
-            // seat that has since been removed.
-            for table in [Table::Awaited].into_iter().chain((!is_draft).then_some(Table::Admitted))
-            {
-                let table = RowKey::new(number, table);
-                self.home.rows.delete_range(&table, &table.clone().end())?;
-            }
+            let pledge = RowKey::new(number, Table::Pledge);
+            self.home.rows.delete_range(&pledge, &pledge.clone().end())?;
         }
         self.mending().unsay(journal, doubt)?;
         self.mending().shed_foreign_keys(journal)?;

@@ -2,11 +2,12 @@
 
 use super::Node;
 use super::home::record::Intent;
-use super::owner::operations::{NO_ROOM, check};
+use super::owner::operations::{NO_ROOM, awaits_addition, check};
 use super::owner::space::survey::Finds;
 use crate::journal::Waiting;
 use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
 use crate::proposal::Proposal;
+use crate::roster::Epoch;
 use crate::{
     Busy, Error, Event, Operation, OperationId, OperationState, Phase, Result, Role, Space,
 };
@@ -91,7 +92,10 @@ impl Node {
             // A device that it has yet to hear of may be the very one that was stolen.
             let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
-            if queued == 0 && (node.heard(journal.id).has_fetched || !may_be_new) {
+            if queued == 0
+                && (node.heard(journal.id).has_fetched || !may_be_new)
+                && !awaits_addition(journal, &journal.poll(&mut node.home.rows)?, &intent)
+            {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             if let Intent::RemoveDevice(phone) = intent {
@@ -157,6 +161,10 @@ impl Node {
                 .map(|it| journal.winner(&mut node.home.rows, it))
                 .collect()
         })
+    }
+
+    pub(crate) fn own_epoch(&mut self, number: u64) -> Result<Epoch> {
+        self.with(self.home.own()?, |node, journal| journal.epoch_at(&mut node.home.rows, number))
     }
 
     /// The last finished operations, then the open ones.

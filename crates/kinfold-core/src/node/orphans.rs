@@ -30,12 +30,25 @@ impl Node {
         })
     }
 
+    /// The orphan of `key` that came after all its others. If only their clocks would say which that
+    /// is, it is a conflict.
+    pub fn last_orphan(&mut self, key: &Key) -> Result<Option<Orphan>> {
+        let (_, shown, last) =
+            self.reading(|node, journal| node.owner().rank_orphans(journal, key))?;
+        let all = self.orphans_of(key)?;
+        // Values in doubt have no order.
+        if last > 1 || (shown.is_empty() && all.len() > 1) {
+            return Err(Error::Conflict);
+        }
+        Ok(all.into_iter().next())
+    }
+
     /// Makes the put or delete of `orphan` again, as a save of this device.
     pub fn keep_orphan(&mut self, orphan: &Orphan) -> Result<Head> {
         self.reading(|node, journal| {
             node.beside_orphan(journal, orphan)?;
             let kept = node.owner().repeat_save(journal, &orphan.key, &orphan.save, Lost::Keep)?;
-            node.owner().end_doubts(journal, &orphan.key).map(|_| kept)
+            node.owner().end_doubts(journal, &orphan.key, Some(kept)).map(|_| kept)
         })
     }
 
@@ -47,7 +60,7 @@ impl Node {
             let current = node.beside_orphan(journal, orphan)?;
             let saved = current.map(|it| node.save_as_it_is(journal, &orphan.key, &it));
             let saved = saved.transpose()?;
-            saved.or(node.owner().end_doubts(journal, &orphan.key)?).ok_or(Error::Conflict)
+            saved.or(node.owner().end_doubts(journal, &orphan.key, None)?).ok_or(Error::Conflict)
         })
     }
 

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use super::home::heard::Want;
 use super::{Home, Node};
 use crate::journal::Journal;
 use crate::proposal::{Change, Motion, Proposal};
@@ -69,12 +70,8 @@ impl Node {
                 // The waiting period is in the roster, so a guardian without it cannot say yes yet.
                 (_, true) if !node.has_roster_of(journal, &asked)? => Answer::Waiting(UNTIMED),
                 // The wait is for the owner, who cannot see a request until it is passed on.
-                (_, true)
-                    if journal.epoch.circle.wait_s > 0 && !node.is_abroad(journal, question)? =>
-                {
-                    Answer::Waiting(UNTIMED)
-                }
-                (_, true) => node.home.timed_yes(journal),
+                (_, true) if journal.epoch.circle.wait_s > 0 => Answer::Waiting(UNTIMED),
+                (_, true) => Answer::Approved,
             };
             if let Motion::Recover(request) = &asked.motion {
                 node.home.due.insert(request.journal());
@@ -82,6 +79,9 @@ impl Node {
                     .keeper
                     .guardian_mut(request.journal())?
                     .answer_request(request, answer)?;
+                if answer == Answer::Waiting(UNTIMED) {
+                    node.home.want(journal.id, Want::AskAgain);
+                }
             }
             // A later request may take the place of a declined one.
             if asked.change().is_some() || !yes {
@@ -121,19 +121,6 @@ impl Node {
         let is_later = |request: &Request| request.generation > journal.epoch.generation;
         Ok(journal.root.chain >= self.home.keeper.record(journal.id)?.chain.max(1)
             && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
-    }
-
-    /// Whether another guardian's stance names this request. Its own may never have left the phone,
-    /// and one that came through a spare may be in no mailbox.
-    fn is_abroad(&mut self, journal: &Journal, request: Hash) -> Result<bool> {
-        let record = self.home.keeper.record(journal.id)?;
-        if record.guardian.unheard_until_s.is_some() {
-            return Ok(false);
-        }
-        let own = &record.seats;
-        let stances = journal.stances(&mut self.home.rows)?;
-        let others = stances.iter().filter(|(by, _)| !own.contains(by));
-        Ok(others.flat_map(|(_, stance)| &stance.requests).any(|(it, _)| it.id() == request))
     }
 
     fn questions_in(&mut self, journal: &Journal) -> Result<Vec<Question>> {
@@ -252,7 +239,6 @@ impl Node {
         Ok(match (request, if has_approved { Some(true) } else { said }) {
             (Some((_, Answer::Waiting(until_s))), _) => match *until_s {
                 UNTIMED => Answer::Waiting(UNTIMED),
-                until_s if until_s <= self.home.steady_s() => Answer::Approved,
                 until_s => Answer::Waiting(self.home.wall_of(until_s).min(UNTIMED - 1)),
             },
             (Some((_, answer)), _) => *answer,
@@ -277,14 +263,6 @@ impl Node {
 }
 
 impl Home {
-    /// A yes to a recovery that is given now, with the steady time at which its wait is over.
-    pub(super) fn timed_yes(&self, journal: &Journal) -> Answer {
-        match journal.epoch.circle.wait_s {
-            0 => Answer::Approved,
-            wait_s => Answer::Waiting(self.end_of_wait(wait_s).min(UNTIMED - 1)),
-        }
-    }
-
     /// The open proposals that need a yes, each with its approvals. A device sees them all, so
     /// that its person can read out the code of their own change, or object to a thief's.
     pub(super) fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {

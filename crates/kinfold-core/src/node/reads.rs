@@ -2,8 +2,9 @@
 
 use super::Node;
 use super::owner::values::index::check_key;
+use super::owner::values::read::PageLimit;
 use super::seats::holds_data;
-use crate::journal::Journal;
+use crate::journal::{Ancestry, Journal};
 use crate::{Busy, Entry, Error, Head, Key, Result, SaveState, Scope, Version};
 
 impl Node {
@@ -18,15 +19,14 @@ impl Node {
         check_key(&key.context, &key.name)?;
         self.reading(|node, journal| {
             let newest = node.owner().newest(journal, key)?;
-            let writes = node.owner().earlier_puts(journal, key, newest, after, count)?;
-            node.owner().versions(journal, writes)
+            node.owner().history(journal, key, newest, after, count)
         })
     }
 
     /// The values of `key`, the preferred one first. Empty if it has none.
     pub fn get(&mut self, key: &Key, scope: Scope) -> Result<Vec<Version>> {
         check_key(&key.context, &key.name)?;
-        self.reading_in(scope, |node, journal, scope| {
+        self.reading_in(scope, Some(key), |node, journal, scope| {
             let newest = node.owner().newest(journal, key)?;
             node.owner().reduce(journal, key, newest, scope, usize::MAX)
         })
@@ -41,9 +41,34 @@ impl Node {
         count: usize,
         scope: Scope,
     ) -> Result<Vec<Entry>> {
+        Ok(self.page(context, prefix, after, PageLimit::Found(count), scope)?.0)
+    }
+
+    /// Like [`Self::list`], but keys with no value in `scope` count too, so `count` bounds its work.
+    /// It also returns the key after which to go on, unless the listing has ended.
+    #[doc(hidden)]
+    pub fn scan(
+        &mut self,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<(Vec<Entry>, Option<String>)> {
+        self.page(context, prefix, after, PageLimit::Seen(count.max(1)), scope)
+    }
+
+    fn page(
+        &mut self,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        limit: PageLimit,
+        scope: Scope,
+    ) -> Result<(Vec<Entry>, Option<String>)> {
         check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
-        self.reading_in(scope, |node, journal, scope| {
-            node.owner().entries(journal, context, prefix, after, count, scope)
+        self.reading_in(scope, None, |node, journal, scope| {
+            node.owner().page(journal, context, prefix, after, limit, scope)
         })
     }
 
@@ -54,28 +79,31 @@ impl Node {
 
     /// The contexts in which [`Self::list`] finds a key with `scope`, in order.
     pub fn contexts_within(&mut self, scope: Scope) -> Result<Vec<String>> {
-        self.reading_in(scope, |node, journal, scope| node.owner().contexts_in(journal, scope))
+        self.reading_in(scope, None, |node, journal, scope| {
+            node.owner().contexts_in(journal, scope)
+        })
     }
 
     /// Piece `index` of a value, or `None` past its end. An empty value has no pieces.
     pub fn read_chunk(&mut self, version: &Version, index: u64) -> Result<Option<Vec<u8>>> {
-        self.reading_in(Scope::Restored, |node, journal, _| {
+        self.reading_in(Scope::Restored, None, |node, journal, _| {
             node.owner().chunk(journal, &version.save, index)
         })
     }
 
     /// A whole value.
     pub fn read(&mut self, version: &Version) -> Result<Vec<u8>> {
-        self.reading_in(Scope::Restored, |node, journal, _| node.owner().value(journal, version))
+        self.reading_in(Scope::Restored, None, |node, journal, _| {
+            node.owner().value(journal, version)
+        })
     }
 
     /// How safe a save is. Within one log, saves are acknowledged in order.
     pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
         self.check_not_former(save)?;
         self.with(self.home.own()?, |node, journal| {
+            let shown = node.home.has_shown(journal, save)?;
             let record = node.home.keeper.record(journal.id)?;
-            let shown =
-                record.shown.iter().any(|head| head.log == save.log && head.seq >= save.seq);
             let own = record.has_written(save.log);
             // It may have called the save acknowledged, and must not take that back.
             if record.is_stale() {
@@ -83,13 +111,11 @@ impl Node {
                 return Err(node.net.inactive(&mut node.home, journal, phase)?);
             }
             if record.is_behind() {
-                // A position proves nothing: the save may be from an identity that was abandoned.
-                let is_known = record.shown.contains(save)
-                    || journal.find(&mut node.home.rows, save)?.is_some();
+                // It may be from an identity that was abandoned.
+                let made = journal.ancestry(&mut node.home.rows, save, &record.device.written)?;
                 return match (own, shown) {
-                    // Its own logs cannot have forked, or it would have lost its seat.
-                    (true, true) if is_known => Ok(SaveState::Acknowledged),
-                    (true, false) => Ok(SaveState::Pending),
+                    (true, Ancestry::Yes) => Ok(SaveState::Acknowledged),
+                    (true, Ancestry::No) if made != Ancestry::No => Ok(SaveState::Pending),
                     _ => Err(Error::Busy(Busy::CatchingUp)),
                 };
             }
@@ -102,7 +128,7 @@ impl Node {
                 return Ok(parked.unwrap_or(state));
             };
             Ok(match node.owner().state_at(journal, place)? {
-                SaveState::Acknowledged if !shown => {
+                SaveState::Acknowledged if shown != Ancestry::Yes => {
                     node.home.bind_view(journal).map(|()| SaveState::Acknowledged)?
                 }
                 state => state,
@@ -121,11 +147,12 @@ impl Node {
         })
     }
 
-    /// The same in `scope`. [`Scope::Restored`] only says when it may answer, so `read` gets
-    /// [`Scope::Latest`] in its place.
+    /// The same in `scope`, of one `key` or of all. [`Scope::Restored`] only says when it may answer,
+    /// so `read` gets [`Scope::Latest`] in its place.
     fn reading_in<T>(
         &mut self,
         scope: Scope,
+        key: Option<&Key>,
         read: impl FnOnce(&mut Self, &mut Journal, Scope) -> Result<T>,
     ) -> Result<T> {
         let (id, is_early) = (self.home.own()?, scope == Scope::Restored);
@@ -134,7 +161,12 @@ impl Node {
             && self.with(id, |node, journal| node.owner().review_whole(journal))?;
         match is_early && is_whole {
             true => self.with(id, |node, journal| read(node, journal, scope)),
-            false => self.reading(|node, journal| read(node, journal, scope)),
+            false => self.reading(|node, journal| {
+                if scope == Scope::Settled {
+                    node.owner().check_settled_is_whole(journal, key)?;
+                }
+                read(node, journal, scope)
+            }),
         }
     }
 

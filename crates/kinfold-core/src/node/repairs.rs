@@ -1,5 +1,7 @@
 //! Driving the repair of each journal in steps, between which the phone commits (R14).
 
+mod aside;
+
 use super::Node;
 use super::home::calm::Dutiful;
 use super::home::standing::Repair;

@@ -10,12 +10,19 @@ use crate::journal::Journal;
 use crate::limits::HOLDERS_MAX;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
-use crate::{JournalId, Result, Role};
+use crate::{Contact, JournalId, PeerKey, Result, Role};
 
 /// A device that stays online delivers the revocations again this often.
 const ROUND_S: u64 = 10 * 60;
 
 impl Node {
+    /// Notes a list of relays that `peer` has handed over, and that this phone has no operator's key to
+    /// check. It only takes revocations there, which are no secret.
+    pub fn hear_of_relays(&mut self, peer: PeerKey, mut relays: Vec<Contact>) {
+        relays.retain(Contact::is_dialable);
+        self.net.hear_of_relays(&mut self.home, peer, relays);
+    }
+
     /// On a device: delivers the revocations of removed phones, in each wake. Nobody confirms them:
     /// a mailbox may be wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {

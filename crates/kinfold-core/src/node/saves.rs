@@ -39,6 +39,12 @@ impl Node {
         self.reading(|node, journal| node.owner().check_all_opened(journal))
     }
 
+    /// Whether an earlier save of this device may yet turn up and replace what `key` shows. A plain
+    /// save rules that out, so it is worth making even if the value is the same.
+    pub fn may_have_lost(&mut self, key: &Key) -> Result<bool> {
+        self.inspecting(|node, journal| node.owner().may_have_lost(journal, key))
+    }
+
     /// Starts to save a value of any length up to the limit.
     pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
         check_own_key(key)?;
@@ -78,6 +84,9 @@ impl Node {
             upload.buffer.extend_from_slice(bytes);
             return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer), lost);
         }
+        self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_can_dismiss(journal, &upload.key, lost)
+        })?;
         let mut spans = Vec::new();
         if let Some(Spool { id, key, chunks }) = &upload.spool {
             for index in 0..*chunks {

@@ -1,6 +1,6 @@
 //! The second yes, which ends a wait that lacks the devices' consent (R17, R18).
 
-use crate::consent::{Answers, Bar};
+use crate::consent::{Answers, Bar, Barred};
 use crate::journal::{Journal, Poll, Waiting};
 use crate::node::{Home, Node};
 use crate::proposal::{Change, Proposal};
@@ -58,33 +58,59 @@ impl Home {
             let old = self.bar_of_old_answers(journal, waiting, &before)?;
             answers.review(waiting.epoch, old.or(inherited));
         }
-        for waiting in &journal.root.compactions.waiting {
-            if answers.bars(&[waiting.epoch])
-                && self.have_leavers_cleared(journal, seat, waiting.epoch)?
-            {
-                answers.hear_leavers(waiting.epoch);
+        let (waits, dealt) = (journal.root.compactions.waiting.iter(), journal.epoch.dealt);
+        let waits = Vec::from_iter(waits.map(|it| it.epoch).filter(|wait| *wait < dealt));
+        if waits.is_empty() {
+            return Ok(answers);
+        }
+        let former = journal.epoch_at(&mut self.rows, dealt - 1)?;
+        let lowers = journal.epoch.quorum() < former.quorum();
+        answers.review_change(&waits, self.earlier_lowering(journal)?, dealt, lowers);
+        for wait in Vec::from_iter(waits.into_iter().filter(|wait| answers.bars(&[*wait]))) {
+            let cleared = self.clearers(journal, wait)?;
+            let count =
+                former.circle.guardians.iter().filter(|it| cleared.contains(&it.key)).count();
+            if count >= former.quorum() {
+                answers.hear_quorum(wait);
+                if former.circle.guardian(seat).is_none()
+                    && journal.epoch.leavers.iter().all(|it| cleared.contains(&it.key))
+                {
+                    answers.hear_leavers(wait);
+                }
             }
         }
         Ok(answers)
     }
 
-    /// Whether the last guardian change brought `seat`, and each of its leavers has named `wait` since.
-    fn have_leavers_cleared(
-        &mut self,
-        journal: &Journal,
-        seat: SeatKey,
-        wait: u64,
-    ) -> Result<bool> {
+    /// The epoch that the last fall of the threshold began amid a wait, before the last guardian change. Or else 0.
+    pub(super) fn earlier_lowering(&mut self, journal: &Journal) -> Result<u64> {
+        let mut after = journal.epoch_at(&mut self.rows, journal.epoch.dealt.saturating_sub(1))?;
+        while journal.root.compactions.waiting.iter().any(|it| it.epoch < after.dealt) {
+            let before = journal.epoch_at(&mut self.rows, after.dealt - 1)?;
+            if after.quorum() < before.quorum() {
+                return Ok(after.dealt);
+            }
+            after = before;
+        }
+        Ok(0)
+    }
+
+    /// The guardians and leavers who have said since the last guardian change that they had no bar against `wait`.
+    fn clearers(&mut self, journal: &Journal, wait: u64) -> Result<Vec<SeatKey>> {
         let dealt = journal.epoch.dealt;
-        let before = journal.epoch_at(&mut self.rows, dealt.saturating_sub(1))?;
         let said = journal.statements(&mut self.rows, Section::STANDING, Kind::Waits)?;
-        let clearing = said.iter().filter(|it| {
-            matches!(&it.body, Body::Waits { epoch, left_s }
-                if *epoch >= dealt && left_s.iter().any(|(of, _)| *of == wait))
+        let leavers = said.iter().filter(|it| {
+            journal.epoch.circle.guardian(it.author).is_none()
+                && matches!(&it.body, Body::Waits { epoch, left_s }
+                    if *epoch >= dealt && left_s.iter().any(|(of, _)| *of == wait))
         });
-        let cleared = Vec::from_iter(clearing.map(|it| it.author));
-        Ok(before.circle.guardian(seat).is_none()
-            && journal.epoch.leavers.iter().all(|it| cleared.contains(&it.key)))
+        let mut clearers = Vec::from_iter(leavers.map(|it| it.author));
+        for seat in &journal.epoch.circle.guardians {
+            let said = journal.letter::<Barred>(&mut self.rows, seat.key, None)?;
+            clearers
+                .extend(said.filter(|it| it.cleared.contains(&(wait, dealt))).map(|_| seat.key));
+        }
+        Ok(clearers)
     }
 
     /// Writes `answers` to the vault if they have changed.

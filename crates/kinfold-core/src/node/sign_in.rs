@@ -19,4 +19,8 @@ impl Node {
             }
         })
     }
+
+    pub(crate) fn has_open_warning(&self) -> bool {
+        self.net.has_open_warning()
+    }
 }

@@ -56,9 +56,14 @@ impl Node {
     }
 
     pub(super) fn check_not_restored(&mut self) -> Result<()> {
-        let Some(identity) = self.restored_identity()? else { return Ok(()) };
+        let names =
+            Vec::from_iter(self.restored_candidates()?.iter().map(|it| format!("{it:.12}")));
+        if names.is_empty() {
+            return Ok(());
+        }
+        let identity = names.join(" or ");
         Err(Error::Refused(format!(
-            "this phone was restored from a backup of identity {identity:.12}, without its keys: \
+            "this phone was restored from a backup of identity {identity}, without its keys: \
              move here from the old phone, recover that identity, or abandon it"
         )))
     }
@@ -67,7 +72,7 @@ impl Node {
     pub(super) fn abandon_restored(&mut self) -> Result<bool> {
         let mut found = self.home.keeper.restored().is_some();
         self.home.keeper.set_restored(None);
-        while let Some((id, _)) = self.restored_journal()? {
+        for (id, _) in self.restored_journals()? {
             found = true;
             self.with(id, |node, journal| {
                 (journal.root.local.newest_key, journal.dirty) = (None, true);
@@ -78,14 +83,22 @@ impl Node {
     }
 
     /// The identity that a backup brought, also if a move that was cancelled has dropped its rows.
+    /// There is none if an earlier release's backup leaves that open.
     pub(super) fn restored_identity(&mut self) -> Result<Option<IdentityId>> {
-        Ok(self.restored_journal()?.map(|(_, identity)| identity).or(self.home.keeper.restored()))
+        let candidates = self.restored_candidates()?;
+        Ok(candidates.first().copied().filter(|_| candidates.len() == 1))
     }
 
-    /// On a phone with no identity: one whose keys the data folder had, and the vault does not.
-    fn restored_journal(&mut self) -> Result<Option<(JournalId, IdentityId)>> {
+    fn restored_candidates(&mut self) -> Result<Vec<IdentityId>> {
+        let found = Vec::from_iter(self.restored_journals()?.into_iter().map(|(_, it)| it));
+        Ok(if found.is_empty() { Vec::from_iter(self.home.keeper.restored()) } else { found })
+    }
+
+    /// On a phone with no identity: those whose keys the data folder had, and the vault does not.
+    fn restored_journals(&mut self) -> Result<Vec<(JournalId, IdentityId)>> {
+        let mut found = Vec::new();
         if self.home.own_journal().is_some() {
-            return Ok(None);
+            return Ok(found);
         }
         // A phone keeps the keys of an identity that it has abandoned. Earlier releases have no such row.
         let own = self.home.rows.get::<Option<JournalId>>(&super::home::binding::own_key())?;
@@ -94,14 +107,15 @@ impl Node {
                 continue;
             }
             let identity = self.with(id, |_, journal| {
-                let is_own = journal.root.local.newest_key.is_some() && journal.root.chain > 0;
+                // It abandoned only an identity that it had no seat in. A later key shows that it had one.
+                let is_seated = |key| own.is_some() || key > journal.epoch.removal;
+                let is_own =
+                    journal.root.local.newest_key.is_some_and(is_seated) && journal.root.chain > 0;
                 Ok((is_own && !journal.epoch.has_ended()).then_some(journal.epoch.identity))
             })?;
-            if let Some(identity) = identity {
-                return Ok(Some((id, identity)));
-            }
+            found.extend(identity.map(|identity| (id, identity)));
         }
-        Ok(None)
+        Ok(found)
     }
 
     /// The journals that are in the store and not in the vault.

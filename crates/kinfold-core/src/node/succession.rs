@@ -19,12 +19,14 @@ use crate::{
     Result, Role, Scope, Succeeded, Succession,
 };
 
+/// An invitation is passed by hand, and each claim adds about 170 bytes.
+const CLAIMS_MAX: usize = 4;
+
 /// What a device must hold before it copies.
 #[derive(Clone, Copy, PartialEq)]
 enum Demand {
     Nothing,
-    /// The founder's mark. Without that it could bring back what the founder had replaced. And all that
-    /// it has shown of the former journal, unless a save of its own would wait for that.
+    /// The founder's mark. Without that it could bring back what the founder had replaced.
     Mark,
     /// Also each fact of the former journal that it knows of.
     Everything,
@@ -39,7 +41,7 @@ impl Node {
         let own = self.home.own()?;
         if self.home.former().is_some() {
             let demand = if partial { Demand::Nothing } else { Demand::Everything };
-            return self.copy_former(demand).map(|copied| Succeeded { journal: own, copied });
+            return self.copy_former(demand, true).map(|copied| Succeeded { journal: own, copied });
         }
         self.with(own, |node, journal| {
             node.check_may_succeed(journal)?;
@@ -52,7 +54,7 @@ impl Node {
         })?;
         let made = self.in_place_of_own(|node| {
             let journal = node.begin_draft()?;
-            Ok(Succeeded { journal, copied: node.copy_former(Demand::Nothing)? })
+            Ok(Succeeded { journal, copied: node.copy_former(Demand::Nothing, false)? })
         });
         made.map_err(|error| match error {
             Error::Full { .. } => Error::Refused(
@@ -66,6 +68,7 @@ impl Node {
     /// phone holds of it must have been copied, the copies acknowledged, and its cancel committed.
     pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
         let none = || Error::NotFound("this phone keeps no former identity".into());
+        self.state.audited = None;
         let former = self.former_journal()?.ok_or_else(none)?;
         let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
         let objects = self.with(former.journal, |node, it| node.owner().opposes_destruction(it))?;
@@ -94,7 +97,7 @@ impl Node {
 
     /// What this phone knows of the identity that `invitation` claims to succeed, if it claims any.
     pub fn succession_of(&mut self, invitation: &Invitation) -> Result<Option<Succession>> {
-        let Some(claim) = &invitation.claim else { return Ok(None) };
+        let Some(claim) = invitation.claims.first() else { return Ok(None) };
         let (former, mut records) = (claim.former, self.home.keeper.records().iter());
         let held = records.find(|(_, it)| it.identity == Some(former.identity) && it.chain > 0);
         let Some(id) = held.map(|(id, _)| *id) else {
@@ -105,7 +108,7 @@ impl Node {
             let shown = node.home.keeper.record(id)?.chain - 1;
             let has_acted_since = now.epoch.max(shown) > former.epoch
                 || now.settled_facts > former.settled_facts
-                || (now.epoch == former.epoch && !claim.is_by(journal, invitation.journal));
+                || (now.epoch == former.epoch && !invitation.is_by_device_of(journal));
             Ok(Some(Succession { former, is_held: true, has_acted_since }))
         })
     }
@@ -117,51 +120,83 @@ impl Node {
         invitation: &Invitation,
         accept: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
-        let claim = invitation.claim.as_ref().filter(|_| invitation.role == Role::Device);
+        let claim = invitation.claims.first().filter(|_| invitation.role == Role::Device);
         let own = self.home.own_journal().filter(|_| self.home.former().is_none());
         let Some((claim, own)) = claim.zip(own) else { return accept(self) };
         // This phone's values will go to the successor, so only a device that may read them counts.
         let is_successor = self.with(own, |node, journal| {
-            Ok(claim.is_by(journal, invitation.journal) && node.check_may_succeed(journal).is_ok())
+            Ok(invitation.is_by_device_of(journal) && node.check_may_succeed(journal).is_ok())
         })?;
-        if is_successor { self.in_place_of_own(accept) } else { accept(self) }
-    }
-
-    /// For an invitation to this phone's journal `id`: the claim that it succeeds another identity.
-    pub(super) fn claim_for(&mut self, id: JournalId, role: Role) -> Result<Option<Claim>> {
-        match self.claim(id)? {
-            // A device of the former identity cannot join without one.
-            None if role == Role::Device => if_readable(self.kept_claim()).map(Option::flatten),
-            claim => Ok(claim),
+        if is_successor {
+            return self.in_place_of_own(accept);
         }
-    }
-
-    fn kept_claim(&mut self) -> Result<Option<Claim>> {
-        self.inspecting(|node, own| {
-            let kept = node.owner().entries(own, CLAIMS, "", None, 1, Scope::Latest)?;
-            let Some(version) = kept.iter().flat_map(|it| &it.versions).next() else {
-                return Ok(None);
-            };
-            Ok(decode(&node.owner().value(own, version)?))
+        let record = self.home.keeper.record(own)?;
+        let (is_claimed, is_behind) =
+            (record.identity == Some(claim.former.identity), record.is_behind());
+        accept(self).map_err(|error| match error {
+            Error::Refused(_) if is_claimed && is_behind => Error::Busy(Busy::CatchingUp),
+            Error::Refused(why) if is_claimed => Error::Refused(format!(
+                "{why}; it joins a successor only on the word of a key that its identity still has, \
+                 so otherwise export its saves and import them there"
+            )),
+            error => error,
         })
     }
 
-    /// Saves this phone's claim in the successor unless that has one, for any device to hand on.
-    fn keep_claim(&mut self, id: JournalId) -> Result<()> {
-        let (None, Some(claim)) = (self.kept_claim()?, self.claim(id)?) else { return Ok(()) };
-        let (key, claim) = (Key::new(CLAIMS, claim.former.identity.to_string()), encode(&claim));
+    /// For an invitation to this phone's journal `id`: the claims that it succeeds another identity.
+    pub(super) fn claims_for(&mut self, id: JournalId, role: Role) -> Result<Vec<Claim>> {
+        let mut claims = self.claims(id)?;
+        if role != Role::Device {
+            // 0.8.0 reads no more than one.
+            claims.truncate(1);
+        } else if claims.is_empty() {
+            // A device of the former identity cannot join without one.
+            claims = if_readable(self.kept_claims())?.unwrap_or_default();
+        }
+        Ok(claims)
+    }
+
+    fn kept_claims(&mut self) -> Result<Vec<Claim>> {
+        self.inspecting(|node, own| {
+            let mut claims = Vec::new();
+            for kept in node.owner().entries(own, CLAIMS, "", None, CLAIMS_MAX, Scope::Latest)? {
+                claims.extend(decode::<Claim>(&node.owner().value(own, &kept.versions[0])?));
+            }
+            Ok(claims)
+        })
+    }
+
+    /// Saves this phone's claims in the successor unless that has any, for any device to hand on.
+    fn keep_claims(&mut self, id: JournalId) -> Result<()> {
+        let claims = if self.kept_claims()?.is_empty() { self.claims(id)? } else { return Ok(()) };
         self.with(id, |node, own| {
-            node.owner().write_mutation(own, &key, Lane::Main, Value::Whole(&claim), Lost::Keep)?;
+            for (index, claim) in claims.iter().enumerate() {
+                let key = Key::new(CLAIMS, format!("{}/{index}", claim.former.identity));
+                let claim = encode(claim);
+                node.owner().write_mutation(
+                    own,
+                    &key,
+                    Lane::Main,
+                    Value::Whole(&claim),
+                    Lost::Keep,
+                )?;
+            }
             node.owner().seal(own)
         })
     }
 
-    /// A claim by this phone's own seat in the former identity.
-    fn claim(&mut self, id: JournalId) -> Result<Option<Claim>> {
-        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
+    /// Claims by this phone's seat in the former identity, and by those that it has asked for since.
+    /// Guardians may still commit such a `replace-key`.
+    fn claims(&mut self, id: JournalId) -> Result<Vec<Claim>> {
+        let Some(&Former { journal, claimed, .. }) = self.home.former() else {
+            return Ok(Vec::new());
+        };
         let device = self.with(journal, |node, journal| Ok(node.home.device(journal)))?;
-        let secret = device.map(|it| self.home.keeper.secret(it.seat.key)).transpose()?;
-        Ok(secret.map(|secret| Claim::new(claimed, id, secret)))
+        let Some(present) = device.map(|it| it.seat.key) else { return Ok(Vec::new()) };
+        let keeper = &self.home.keeper;
+        let later = keeper.record(journal)?.seats.iter().rev().take_while(|it| **it != present);
+        let seats = [&present].into_iter().chain(later).take(CLAIMS_MAX);
+        seats.map(|seat| Ok(Claim::new(claimed, id, keeper.secret(*seat)?))).collect()
     }
 
     /// What a successor's device does after its duties in the `tended` journal.
@@ -171,15 +206,19 @@ impl Node {
         if former == Some(tended) {
             self.object_in_former(tended)?;
             self.revoke_for_former(tended, own)?;
-        } else if tended != own || (former.is_none() && self.succeeds(own)?.is_none()) {
+        } else if tended != own {
             return Ok(());
         }
         if self.home.keeper.record(own)?.is_deleted() {
             return self.erase_abandoned(own);
         }
+        if former.is_none() && self.succeeds(own)?.is_none() {
+            return Ok(());
+        }
         // Before a fetch it may not know that it has lost the seat with which it would save. What
-        // is on its way of the former journal may spare it some doubts.
-        if self.heard(own).has_fetched && former.is_none_or(|it| !self.heard(it).is_fetching) {
+        // is on its way may spare it some doubts and copies, and takes room.
+        let is_fetching = former.into_iter().chain([own]).any(|it| self.heard(it).is_fetching);
+        if self.heard(own).has_fetched && !is_fetching {
             self.copy_if_owed()?;
             if_readable(self.review_copies(former, own))?;
         }
@@ -201,19 +240,18 @@ impl Node {
 
     /// Holds what has been copied or set aside against the lists and the `former` journal.
     fn review_copies(&mut self, former: Option<JournalId>, own: JournalId) -> Result<()> {
-        if self.heard(own).is_fetching
-            || former.into_iter().chain([own]).any(|it| self.home.standing(it).is_repairing())
-        {
+        if former.into_iter().chain([own]).any(|it| self.home.standing(it).is_repairing()) {
             return Ok(());
         }
-        let review = |node: &mut Self, former: Option<&mut Journal>| {
+        let review = |node: &mut Self, mut former: Option<&mut Journal>| {
             node.with(own, |node, own| {
                 node.owner().writer(own)?;
-                node.inherit_revocations(own)?;
-                if let Some(former) = &former {
-                    let settled = node.owner().settle_doubts(former, own);
-                    node.owner().seal(own).and(settled)?;
+                if let Some(former) = &mut former {
+                    if_readable(node.owner().inherit_notes(former, own))?;
+                    if_readable(node.owner().settle_doubts(former, own))?;
                 }
+                node.inherit_revocations(own)?;
+                if_readable(node.owner().free_last_leftovers(own))?;
                 node.owner().end_outdated_copies(former, own)
             })
         };
@@ -240,16 +278,29 @@ impl Node {
         if_readable(delivered).map(drop)
     }
 
-    /// Erases the abandoned identities that led to a `deleted` one, since they have the same values.
+    /// Erases the abandoned identities that claims link to a `deleted` one, since they have the same
+    /// values. An abandoned draft has no genesis to tell by, and nothing can read it, so it goes too.
     fn erase_abandoned(&mut self, deleted: JournalId) -> Result<()> {
-        let mut claimed = self.succeeds(deleted)?;
-        while let Some((&id, _)) = self.home.keeper.records().iter().find(|(_, it)| {
-            claimed.is_some() && it.identity == claimed && it.has_left() && !it.has_let_go()
-        }) && !self.home.is_former(id)
-        {
+        let mut abandoned = Vec::new();
+        for id in self.home.journals() {
+            let record = self.home.keeper.record(id)?;
+            let (identity, has_data) =
+                (record.identity, !record.has_let_go() && !record.is_deleted());
+            if record.has_left() && has_data && !self.home.is_former(id) {
+                abandoned.push((id, [identity, self.succeeds(id)?]));
+            }
+        }
+        if abandoned.is_empty() {
+            return Ok(());
+        }
+        let mut kin = vec![self.home.keeper.record(deleted)?.identity, self.succeeds(deleted)?];
+        while let Some(index) = abandoned.iter().position(|(_, links)| {
+            links[0].is_none() || links.iter().any(|it| it.is_some() && kin.contains(it))
+        }) {
+            let (id, links) = abandoned.swap_remove(index);
+            kin.extend(links);
             self.home.keeper.record_mut(id)?.let_go();
             self.home.due.insert(id);
-            claimed = self.succeeds(id)?;
         }
         Ok(())
     }
@@ -276,7 +327,7 @@ impl Node {
         if !self.home.former().is_some_and(|former| former.owes_copy) {
             return Ok(());
         }
-        match self.copy_former(Demand::Mark) {
+        match self.copy_former(Demand::Mark, false) {
             Err(error @ Error::Disk(_)) => Err(error),
             // Its own saves go on counting as pending, and `succeed` tries again.
             Err(Error::Full { .. } | Error::NotFound(_)) => {
@@ -368,25 +419,26 @@ impl Node {
         }
     }
 
-    fn copy_former(&mut self, demand: Demand) -> Result<u64> {
+    fn copy_former(&mut self, demand: Demand, is_asked_again: bool) -> Result<u64> {
         let Some(&Former { journal: id, .. }) = self.home.former() else { return Ok(0) };
         let mut pass = self.with(id, |node, former| {
             node.inspecting(|node, own| {
                 node.owner().writer(own)?;
                 node.owner().check_shows_replaced(own)?;
                 let copied = node.owner().copied_from(own, id, Scope::Latest)?;
-                let is_founder = node.home.device(own).is_some_and(|it| it.number == 0);
+                let is_founder = node.owner().author(own, 0)?.0 == node.home.card()?.contact.key;
                 if copied.is_none() && !is_founder && demand != Demand::Nothing {
                     let why = "the first device's copies have not all arrived: sync, run `succeed` \
                                on that device if it has lost them, or use `partial` if it is gone";
                     return Err(Error::Refused(why.into()));
                 }
                 node.review_former(former, demand != Demand::Everything)?;
-                node.owner().begin_pass(own, copied)
+                node.owner().begin_pass(former, own, copied)
             })
         })?;
+        pass.sets_aside = is_asked_again;
         let own = self.home.own()?;
-        self.keep_claim(own)?;
+        self.keep_claims(own)?;
         while !self.with(id, |node, former| {
             node.with(own, |node, own| node.owner().copy_some(former, own, &mut pass))
         })? {
@@ -438,12 +490,14 @@ impl Home {
     }
 }
 
-impl Claim {
-    /// Whether a present device of the `former` journal has made it for the `successor`.
-    fn is_by(&self, former: &Journal, successor: JournalId) -> bool {
-        self.former.identity == former.epoch.identity
-            && former.epoch.device(self.seat).is_some()
-            && self.is_genuine(successor)
+impl Invitation {
+    /// Whether a present device of the `former` journal has claimed that this one succeeds it.
+    fn is_by_device_of(&self, former: &Journal) -> bool {
+        self.claims.iter().take(CLAIMS_MAX).any(|claim| {
+            claim.former.identity == former.epoch.identity
+                && former.epoch.device(claim.seat).is_some()
+                && claim.is_genuine(self.journal)
+        })
     }
 }
 
@@ -455,7 +509,7 @@ pub(super) fn if_readable<T>(read: Result<T>) -> Result<Option<T>> {
     }
 }
 
-fn claimed_by(journal: &Journal, rows: &mut Rows) -> Result<Option<IdentityId>> {
+pub(super) fn claimed_by(journal: &Journal, rows: &mut Rows) -> Result<Option<IdentityId>> {
     Ok(match journal.beginning(rows, 0)? {
         Beginning::Genesis(genesis) => genesis.former.map(|it| it.identity),
         Beginning::Commit(_) => None,

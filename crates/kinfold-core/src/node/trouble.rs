@@ -3,15 +3,20 @@
 use super::Node;
 use super::home::record::Intent;
 use super::home::standing::MaySign;
+use super::home::timers::Timer;
 use crate::journal::Journal;
 use crate::statement::{Body, Stance};
 use crate::{Member, PeerKey, Result, Role, SeatKey, Trouble};
+
+/// The time between two answers to a copy that stays online.
+const ANSWER_GAP_MS_MIN: u64 = 5_000;
+const ANSWER_GAP_MS_MAX: u64 = 600_000;
 
 impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
     pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
         self.check_roster(journal)?;
-        self.home.note_proofs(journal)?;
+        self.home.read_proofs(journal)?;
         let (stances, mut members) = (journal.stances(&mut self.home.rows)?, Vec::new());
         let leaving = self.leaving(journal)?;
         for (role, seat) in journal.epoch.seats() {
@@ -64,6 +69,25 @@ impl Node {
         let needs = record.is_behind().then(|| [&record.guardian.held[..], &record.shown].concat());
         if journal.needs_of(&mut self.home.rows, seat)? != needs {
             self.home.say(journal, seat, 0, Body::Behind(needs))?;
+        }
+        Ok(())
+    }
+
+    /// Says that this phone has its seat, if a copy of its vault has said otherwise. The copy then reports
+    /// again, so each answer of a wake waits twice as long as the last.
+    pub(super) fn answer_report(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
+        if let Some((_, seat)) = self.home.keeper.record(journal.id)?.seat_in(&journal.epoch)
+            && let Some(answer) = journal.answer_to_report(&mut self.home.rows, seat)?
+        {
+            let now_ms = self.home.now.monotonic_ms;
+            let (first_ms, due_ms) =
+                self.home.upkeep.answered.entry(journal.id).or_insert((now_ms, now_ms));
+            if now_ms < *due_ms {
+                self.home.timers.arm(Timer::Due(journal.id), *due_ms);
+            } else {
+                *due_ms = now_ms + (now_ms - *first_ms).clamp(ANSWER_GAP_MS_MIN, ANSWER_GAP_MS_MAX);
+                self.home.say(journal, seat, 0, answer)?;
+            }
         }
         Ok(())
     }

@@ -3,14 +3,15 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::home::heard::Want;
+use super::home::record::Moment;
 use super::home::timers::Timer;
 use super::mending::repair::STEP_WORK;
 use super::{DAY_S, HEARSAY_COMMIT_MS, Home, Node};
 use crate::journal::Journal;
-use crate::{FactId, JournalId, Result};
+use crate::{FactId, JournalId, Result, SeatKey};
 
 /// A phone reads all of its store in this long. That leaves days to spare, of the 30 that it promises.
 const SCRUB_PASS_S: u64 = 25 * DAY_S;
@@ -23,6 +24,9 @@ const INDEX_BYTES_MAX: u64 = 64 << 20;
 /// A wake waits this long at most for its scrub and tidying. The next goes on with what is left.
 const WAKE_UPKEEP_MS: u64 = 10_000;
 
+/// With less than this free, even a small commit may not fit.
+const FULL_DISK_BYTES: u64 = 256 << 10;
+
 /// A phone's upkeep in this wake.
 #[derive(Default)]
 pub(super) struct Upkeep {
@@ -30,14 +34,20 @@ pub(super) struct Upkeep {
     until_ms: Option<u64>,
     /// A day's scrub has begun, and is not complete.
     is_scrubbing: bool,
+    /// The pages that the store has set aside have been tried since the last wake or scrub began.
+    has_retried: bool,
     /// The journals whose duties have left a step for the next flush.
     pub unfinished: BTreeSet<JournalId>,
     /// The journals that have not held all that is offered since the disk was found full.
     pub may_not_fit: BTreeSet<JournalId>,
+    /// When this phone has first answered a report that its seat in a journal is lost, and when it may again.
+    pub answered: BTreeMap<JournalId, (u64, u64)>,
     /// What the disk has free, if that is known.
     pub free_bytes: Option<u64>,
-    /// The journals whose chunks were turned away because that was too little.
-    pub await_room: BTreeSet<JournalId>,
+    /// The `proved` and `lacked` of a device's record, as a read on a full disk has found them.
+    pub unstored_proofs: BTreeMap<JournalId, [Vec<(SeatKey, Moment)>; 2]>,
+    /// The journals whose facts were turned away because that was too little, with what they need free.
+    pub await_room: BTreeSet<(JournalId, u64)>,
 }
 
 impl Node {
@@ -45,6 +55,7 @@ impl Node {
     /// reached the end. Damage is an error, after which a repair refetches what was hit.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
         let from = std::mem::take(&mut self.home.totals.scrub_from);
+        self.home.upkeep.has_retried &= !from.is_empty();
         let rest = self.home.rows.read_through(from, bytes)?;
         let owed_s =
             self.home.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
@@ -59,8 +70,8 @@ impl Node {
         self.home.upkeep.may_not_fit.extend(self.home.journals());
     }
 
-    /// Says what the disk has free. Call it before each frame. The phone then turns large values away
-    /// before they fill the disk, which would fail all its calls.
+    /// Says what the disk has free. Call it after opening and before each frame. The phone then turns large
+    /// values away before they fill the disk, which would fail all its calls.
     pub fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
         self.home.upkeep.free_bytes = free_bytes;
         self.net.use_new_room(&mut self.home);
@@ -74,13 +85,18 @@ impl Node {
     pub(super) fn set_upkeep(&mut self, online: bool) {
         let until_ms = online.then(|| self.home.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
         (self.home.upkeep.until_ms, self.home.upkeep.is_scrubbing) = (until_ms, false);
+        self.home.upkeep.has_retried &= !online;
+        self.home.upkeep.answered.clear();
     }
 
     pub(super) fn do_upkeep(&mut self) -> Result<()> {
         if !self.home.totals.repairs.is_empty() {
             return self.repair(STEP_WORK);
         }
-        if !self.home.has_upkeep() {
+        if !std::mem::replace(&mut self.home.upkeep.has_retried, true) {
+            self.retry_set_aside()?;
+        }
+        if !self.home.has_upkeep() || !self.home.totals.repairs.is_empty() {
             return Ok(());
         }
         if !self.home.upkeep.unfinished.is_empty() {
@@ -88,6 +104,7 @@ impl Node {
         } else if self.home.totals.is_untidy {
             self.tidy()?;
         } else {
+            self.home.upkeep.has_retried &= self.home.upkeep.is_scrubbing;
             self.home.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
         }
         self.home.arm(Timer::Commit, HEARSAY_COMMIT_MS);
@@ -148,6 +165,11 @@ impl Home {
         let is_kept = self.upkeep.until_ms.is_some() && !self.keeper.moving().is_frozen();
         let goes_on = self.totals.is_untidy || !self.upkeep.unfinished.is_empty();
         !self.totals.repairs.is_empty() || (is_kept && (goes_on || scrubs))
+    }
+
+    /// Whether a read should do without writes that only spare later work.
+    pub(super) fn is_disk_full(&self) -> bool {
+        self.upkeep.free_bytes.is_some_and(|free| free < FULL_DISK_BYTES)
     }
 
     /// Whether the wake must not end yet.

@@ -8,13 +8,20 @@ use serde::{Deserialize, Serialize};
 use super::import::Record;
 use super::{Mailboxes, Stint, lock};
 use crate::wire::{Gap, OpenGaps};
-use crate::{Config, Contact, JournalId, PeerKey, Time, mailboxes};
+use crate::{Config, Contact, Hash, JournalId, PeerKey, Time, mailboxes};
+
+/// A relay that is this late by either clock may have been resumed from a snapshot, with its memory.
+const RESUMED_MS: u64 = 10_000;
 
 #[derive(Default)]
 pub(super) struct Absences {
     pauses: u64,
-    /// The uptime after which the relay has stood still, unless it is put off before.
-    due_ms: Option<u64>,
+    /// A hash of those of over [`RESUMED_MS`].
+    resumptions: u64,
+    /// The uptime and the wall time after which the relay has stood still, unless they are put off before.
+    due_ms: Option<(u64, u64)>,
+    /// The uptime at which the relay started, or last went on after a pause of over [`RESUMED_MS`].
+    running_ms: Option<u64>,
     key: PeerKey,
     /// The keys of the relays whose mailboxes it has taken over, and for which it answers too.
     old_keys: Vec<PeerKey>,
@@ -56,7 +63,18 @@ pub(super) struct Listing {
 
 impl Absences {
     fn check(&mut self, now: Time) {
-        self.pauses += u64::from(self.due_ms.take_if(|due_ms| *due_ms < now.boot.up_ms).is_some());
+        let Some((up_ms, wall_ms)) = self.due_ms else { return };
+        let is_resumed = now.boot.up_ms.saturating_sub(up_ms) > RESUMED_MS
+            || now.wall_s.saturating_mul(1000).saturating_sub(wall_ms) > RESUMED_MS;
+        if is_resumed {
+            self.running_ms = None;
+            // A snapshot that is resumed twice must not give the same run twice.
+            self.resumptions =
+                Hash::of("kinfold 1 run", &(self.resumptions, now.wall_s, now.boot)).short();
+        }
+        if is_resumed || up_ms < now.boot.up_ms {
+            (self.pauses, self.due_ms) = (self.pauses + 1, None);
+        }
     }
 
     /// An import comes before its key is among the old ones.
@@ -80,7 +98,26 @@ impl Mailboxes {
     pub fn expect_within(&self, within_ms: u64, now: Time) {
         let mut absences = lock(&self.absences);
         absences.check(now);
-        absences.due_ms = Some(now.boot.up_ms.saturating_add(within_ms));
+        let due_ms = |now_ms: u64| now_ms.saturating_add(within_ms);
+        absences.due_ms = Some((due_ms(now.boot.up_ms), due_ms(now.wall_s.saturating_mul(1000))));
+    }
+
+    /// The wall time since which this relay has run. Call it as soon as it does.
+    pub(super) fn running_since_s(&self, now: Time) -> u64 {
+        let mut absences = lock(&self.absences);
+        absences.check(now);
+        let since_ms = *absences.running_ms.get_or_insert(now.boot.up_ms);
+        now.wall_s.saturating_sub(now.boot.up_ms.saturating_sub(since_ms).div_ceil(1000))
+    }
+
+    /// The present run of the journal's store, within which it cannot have been put back.
+    pub(super) fn run(&self, id: JournalId, now: Time) -> u64 {
+        if self.depot.is_shared() {
+            return self.depot.run(id);
+        }
+        let mut absences = lock(&self.absences);
+        absences.check(now);
+        self.depot.run(id) ^ absences.resumptions
     }
 
     /// Tells the relay with this `key` by which list phones pick their mailboxes.

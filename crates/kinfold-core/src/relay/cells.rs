@@ -220,6 +220,11 @@ pub trait Cells: Send + Sync {
         self.stint().id
     }
 
+    /// For how long this relay has been in touch with the cell of journal `id`, without a break.
+    fn in_reach_s(&self, _id: JournalId) -> u64 {
+        u64::MAX
+    }
+
     /// Whether this `generation` of a shared store began with a wipe or a restore.
     fn has_replaced_another(&self, _generation: u64) -> bool {
         false

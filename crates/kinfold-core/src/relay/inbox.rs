@@ -10,7 +10,7 @@ use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
-use crate::wire::{Awaits, Digest, Message, OpenGaps};
+use crate::wire::{Awaits, Digest, Message, OpenGaps, Serial};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
@@ -135,7 +135,7 @@ impl Inbox {
     }
 
     /// Posts the answer to a push token.
-    pub fn note_registered(&self, serial: u32, refusal: Option<crate::PushRefusal>) {
+    pub fn note_registered(&self, serial: Serial, refusal: Option<crate::PushRefusal>) {
         let mut state = lock(&self.0);
         let before = state.due_ms();
         state.registered = Some(Message::Registered { serial, refusal });

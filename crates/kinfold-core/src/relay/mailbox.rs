@@ -2,6 +2,7 @@
 
 mod keeping;
 mod telling;
+mod vouching;
 
 use std::sync::Arc;
 
@@ -12,17 +13,18 @@ use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
-use super::refill::{Gaps, has_missed};
+use super::refill::Gaps;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
+use crate::sign_in::LOOK_UP_GENERATION;
 use crate::sync::{
     Access, Arrivals, Intake, Push, Reader, Session, answer, is_source, named_phones,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Witness};
+use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Tag, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
 
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
@@ -78,6 +80,10 @@ struct Listener {
     refused_at_bytes: Option<u64>,
     /// It lacks something that no push would bring. None may overtake that, so it gets none until it has asked.
     must_ask: bool,
+    /// The term and the day in which it was last asked to vouch.
+    canvassed: Option<(Tag, u64)>,
+    /// The term in which it was last answered.
+    answered: Option<Tag>,
 }
 
 /// The link that a mailbox is serving.
@@ -135,6 +141,8 @@ impl Mailbox {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
+                    Message::Vouch(vouch) => mailbox.on_vouch(replica, caller, vouch)?,
+                    Message::Warning(epoch) => mailbox.on_warning(replica, caller, epoch)?,
                     Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
                     Message::Pass(pass) => {
                         if mailbox.lacks_pass(&replica.journal, caller.relay) {
@@ -179,8 +187,9 @@ impl Mailbox {
         for listener in members.filter(|it| !it.is_asked) {
             let counts =
                 (members::facts_held_by(journal, listener.reader.peer), journal.fact_count());
-            if std::mem::replace(&mut listener.asked_at, counts) != counts {
-                listener.questions = 0;
+            // An exact question can show less than a marked one, which is no progress.
+            if counts.0 > listener.asked_at.0 || counts.1 != listener.asked_at.1 {
+                (listener.asked_at, listener.questions) = (counts, 0);
             }
             if counts.0 < counts.1 && listener.questions < QUESTIONS_MAX {
                 (listener.is_asked, listener.questions) = (true, listener.questions + 1);
@@ -237,6 +246,7 @@ impl Mailbox {
             caller.inbox.note_member();
             Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
         }
+        self.check_missed((journal, rows), caller, &[])?;
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, &ask, now)?
         {
@@ -255,6 +265,13 @@ impl Mailbox {
         }
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
         self.show_gaps((journal, rows), caller, ask.seen)?;
+        if access > Access::None {
+            let term = self.canvass((journal, rows), caller)?;
+            self.listener(journal, rows, caller)?.answered = Some(term);
+            if ask.claim.as_ref().is_some_and(|it| it.generation == LOOK_UP_GENERATION) {
+                self.tell_look_up((journal, rows), caller)?;
+            }
+        }
         // A mailbox that takes no more statements may be out of date, so its readers must go round it.
         if journal.root.chain > 0 && !relay.quota().has_room_for_commit(journal, rows) {
             caller.send_full(self.id, false);
@@ -287,8 +304,17 @@ impl Mailbox {
         if journal.root.chain == 0 {
             return Ok(());
         }
-        let (gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
+        let (mut gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
+        if is_member
+            && caller.relay.depot.is_shared()
+            && journal.has_waiting_request(rows)?
+            && gaps.note_attended((self.id, rows), caller.relay, caller.now)?
+        {
+            self.await_commit();
+        }
         if is_member && seen != Some(gaps.stamp()) {
+            let phone = caller.session.peer;
+            caller.relay.note((self.id, rows), caller.now, |rows| gaps.note_given(rows, phone))?;
             caller.session.send(self.id, &Message::Stamp(gaps.stamp()));
         }
         let gaps = caller.relay.under_key(caller.session.old_key, gaps.to_tell());
@@ -308,12 +334,19 @@ impl Mailbox {
     ) -> Result<(Gaps, bool)> {
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
         let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
-        let mut is_news = is_member
-            && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
+        let (mut is_news, mut seen) = (false, seen.filter(|_| is_member));
         if let Some(key) = caller.session.old_key.filter(|_| caller.relay.depot.is_shared()) {
             let stopped = (key, caller.relay.is_imported(key));
-            is_news |= Record::note_stopped((rows, &mut gaps), stopped, caller.now)?;
+            is_news = Record::note_stopped((rows, &mut gaps), stopped, caller.now)?;
+            if let Some(unknown) = seen
+                && !gaps.accounts_for(rows, unknown)?
+                && Record::keep_for_import((rows, &mut gaps), key, unknown)?
+            {
+                seen = None;
+            }
         }
+        is_news |= is_member
+            && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
         if is_news {
             self.tell_of(&gaps);
             self.await_commit();
@@ -331,18 +364,32 @@ impl Mailbox {
         if journal.root.chain == 0 {
             self.is_old = !self.lacks_pass(journal, caller.relay);
         }
-        if self.listener(journal, rows, caller)?.reader.access == Access::Full
-            && has_missed(journal, rows, heads)?
-        {
-            let mut gaps = caller.gaps(self.as_read()?, rows)?;
-            gaps.begin(rows, Gap::Missed, caller.now)?;
-            self.tell_of(&gaps);
-            if is_source(journal, caller.session.peer) {
+        if self.listener(journal, rows, caller)?.reader.access == Access::Full {
+            if self.check_missed((journal, rows), caller, heads)?
+                && is_source(journal, caller.session.peer)
+            {
                 forgetting::note_settled(rows, heads)?;
             }
             self.await_commit();
         }
         Ok(())
+    }
+
+    /// Opens a gap if it [has missed](forgetting::has_missed) anything, and says so.
+    fn check_missed(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        caller: &Caller,
+        heads: &[Head],
+    ) -> Result<bool> {
+        let has_missed = forgetting::has_missed(journal, rows, heads)?;
+        if has_missed {
+            let mut gaps = caller.gaps(self.as_read()?, rows)?;
+            gaps.begin(rows, Gap::Missed, caller.now)?;
+            self.tell_of(&gaps);
+            self.await_commit();
+        }
+        Ok(has_missed)
     }
 
     fn tell_of(&mut self, gaps: &Gaps) {
@@ -363,10 +410,24 @@ impl Mailbox {
             return Ok(());
         }
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
+        // A link can outlast a restore, and what the phone was level with is then gone.
+        let term = self.vouchers(rows, caller)?.term();
+        if self.listener(journal, rows, caller)?.answered != Some(term) {
+            caller.inbox.prompt(self.id, Prompt::Compare);
+            return Ok(());
+        }
         let before = gaps.to_tell();
         gaps.note_filled((journal, rows), caller.session.peer, witness)?;
         if gaps.to_tell() != before || before.worst.is_none() {
             self.tell_of(&gaps);
+        }
+        // From now on, only a new generation tells a guardian of the break in its wait.
+        if before.worst.is_some()
+            && gaps.to_tell().worst.is_none()
+            && journal.has_waiting_request(rows)?
+        {
+            Gaps::count_version(rows, caller.relay, self.id, caller.now)?;
+            self.await_commit();
         }
         // A crash is downtime again, so what closes only that need not wait for the disk.
         if before.worst > Some(Gap::Downtime) {
@@ -392,6 +453,7 @@ impl Mailbox {
         }
         let (chain, had_ended) = (journal.root.chain, journal.epoch.has_ended());
         let proposed = proposed_phones(journal, rows)?;
+        let was_awaited = Refill::is_awaited(journal, rows)?;
         let goods = Vec::from_iter(goods);
         if access == Access::Full && self.refill.take((journal, rows), caller, &goods)? {
             self.await_commit();
@@ -423,7 +485,9 @@ impl Mailbox {
             }
         }
         if taken.has_stored || taken.has_stored_facts {
-            Gaps::count_version(rows, relay.depot.run(self.id))?;
+            Gaps::count_version(rows, relay, self.id, now)?;
+            // Before it lets go of the facts that tell.
+            self.check_missed((journal, rows), caller, &[])?;
             self.await_commit();
         }
         let mut may_have_room = false;
@@ -442,8 +506,9 @@ impl Mailbox {
             self.ask_listeners(journal);
             may_have_room = relay.depot.held_bytes() < held_bytes;
             // The facts that wait for a refill must not be what keeps it out.
-            may_have_room |=
-                taken.is_short_of_room && !may_have_room && forgetting::drop_tail(journal, rows)?;
+            may_have_room |= taken.is_short_of_room
+                && !may_have_room
+                && forgetting::drop_tail_for_room(journal, rows)?;
         }
         if taken.is_short_of_room && may_have_room || taken.is_full && relay.may_find_room(now) {
             caller.session.send_busy(self.id, caller.counters);
@@ -465,11 +530,17 @@ impl Mailbox {
         Arrivals::note(journal, rows, now.wall_s)?;
         self.effects.posts.extend(relay.time_news((journal, rows), now)?);
         self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
+        if journal.root.chain > chain && chain > 0 {
+            self.canvass((journal, rows), caller)?;
+        }
         journal.compact(rows)?;
         if journal.epoch.has_ended() && !had_ended {
             forgetting::drop_tail(journal, rows)?;
             journal.commit_step(rows)?;
             relay.depot.purge()?;
+        }
+        if !was_awaited && Refill::is_awaited(journal, rows)? {
+            self.have_all_compare();
         }
         if taken.has_stored_facts && forgetting::take_back_tail(journal, rows)? {
             self.tell_all(now);
@@ -540,6 +611,8 @@ impl Mailbox {
                 questions: 0,
                 refused_at_bytes: None,
                 must_ask: false,
+                canvassed: None,
+                answered: None,
             });
         }
         let last = self.listeners.len() - 1;

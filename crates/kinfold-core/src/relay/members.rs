@@ -3,7 +3,7 @@
 use crate::journal::{Cut, Journal, Member, Place};
 use crate::rows::Rows;
 use crate::wire::{Detail, Tips};
-use crate::{LogId, PeerKey, Result};
+use crate::{Lane, LogId, PeerKey, Result};
 
 /// Times are noted to within this, so that a member who only asks costs one write a day.
 const DAY_S: u64 = 24 * 3600;
@@ -94,6 +94,20 @@ fn spare_for(journal: &Journal, holds: &Cut, tips: &[(LogId, u64)]) -> Cut {
     spare
 }
 
+/// Whether the asker has facts of a device whose base may have yet to come. Two bases for one
+/// removal can retire different facts, and a member names no log that either has retired.
+pub(super) fn may_hold_another_base(detail: &Detail, journal: &Journal) -> bool {
+    let Tips::Marked { marks, latest_base } = &detail.tips else { return false };
+    let follows_base = |seat| {
+        let mut own = journal.branches().filter(|(_, it)| it.tip.log.seat == seat);
+        own.any(|(_, it)| it.lineage.based >= *latest_base)
+    };
+    let new =
+        marks.iter().filter(|it| it.log.lane == Lane::Main && it.seq > journal.highest(it.log));
+    (1..=*latest_base).contains(&journal.latest_base())
+        && new.map(|it| it.log.seat).any(|it| !journal.has_base_for(it) && !follows_base(it))
+}
+
 /// What a mailbox may forget for the asker, which seems to hold `held`.
 pub(super) fn spare(
     detail: &Detail,
@@ -101,7 +115,17 @@ pub(super) fn spare(
     rows: &mut Rows,
     held: &Cut,
 ) -> Result<Cut> {
-    let mut spare = spare_for(journal, held, &detail.positions());
+    let tips = detail.positions();
+    let mut spare = spare_for(journal, held, &tips);
+    if may_hold_another_base(detail, journal) {
+        for (tip, branch) in journal.named_branches() {
+            let log = branch.tip.log;
+            let seems_orphaned = journal.has_base_for(log.seat) && !journal.root.settled.has(tip);
+            if seems_orphaned && tips.iter().all(|it| it.0 != log) {
+                spare.raise(tip);
+            }
+        }
+    }
     let latest_base = match &detail.tips {
         Tips::Marked { latest_base, .. } => *latest_base,
         Tips::Exact(holding) => holding.latest_base,

@@ -11,6 +11,7 @@ mod cache;
 mod cells;
 mod checkout;
 mod commits;
+mod copies;
 mod depot;
 mod forgetting;
 mod held;
@@ -57,8 +58,8 @@ pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName};
 pub use self::passes::PassTerms;
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{
-    PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns,
-    Waking,
+    MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
+    PushWays, Turns, Waking,
 };
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
@@ -166,6 +167,7 @@ impl Mailboxes {
     /// Makes all that was stored durable, and forgets some of what may go. Call it every
     /// [`TEND_MS`], on a thread that may wait for the disk.
     pub fn tend(&self, now: Time) -> Result<()> {
+        self.running_since_s(now);
         let deserted = std::mem::take(&mut *lock(&self.deserted));
         for id in deserted {
             self.locked(id, Mailbox::drop_ended_links);

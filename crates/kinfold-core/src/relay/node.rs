@@ -34,6 +34,8 @@ pub struct RelayNode {
     rounds: BTreeMap<Cell, Round>,
     now: Time,
     waking: Option<(Arc<Waking>, Turns)>,
+    /// The key of a replaced relay, if that is the one that phones dial it by.
+    pub old_key: Option<PeerKey>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +74,7 @@ impl RelayNode {
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
         let (visits, ready, parted, timers, rounds) = Default::default();
-        Self { mailboxes, visits, ready, parted, timers, rounds, now, waking: None }
+        Self { mailboxes, visits, ready, parted, timers, rounds, now, waking: None, old_key: None }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
@@ -98,8 +100,8 @@ impl RelayNode {
     pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
         let waker = Waker::from(Arc::new(Alarm { link, ready: self.ready.clone() }));
         waker.wake_by_ref();
-        self.visits
-            .insert(link, Visit::new(&self.mailboxes, (peer, DialRank(0)), Some(waker), self.now));
+        let visit = Visit::new(&self.mailboxes, (peer, DialRank(0)), Some(waker), self.now);
+        self.visits.insert(link, visit.under_old_key(self.old_key));
     }
 
     /// Forgets a link that has ended.

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 
+use super::copies::Laggard;
 use super::members;
 use crate::journal::Journal;
 use crate::rows::Rows;
@@ -22,7 +23,9 @@ impl Offers {
         let is_offer = |it: &Detail| match it.tips {
             // A member names none of the logs that its base has retired.
             Tips::Marked { latest_base, .. } => {
-                it.offers_backlog(journal) || latest_base > journal.latest_base()
+                it.offers_backlog(journal)
+                    || latest_base > journal.latest_base()
+                    || members::may_hold_another_base(it, journal)
             }
             Tips::Exact(_) => false,
         };
@@ -35,6 +38,9 @@ impl Offers {
     /// Notes that `member` holds those of the facts here that it has offered.
     pub fn apply(&self, journal: &mut Journal, rows: &mut Rows, member: PeerKey) -> Result<()> {
         let Some(detail) = self.0.get(&member) else { return Ok(()) };
+        if Laggard::has_two_copies(rows, member)? {
+            return Ok(());
+        }
         let held = detail.held(journal, rows)?.0;
         let spare = members::spare(detail, journal, rows, &held)?;
         members::add_to_member(journal, member, &spare);

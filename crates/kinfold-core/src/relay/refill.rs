@@ -4,23 +4,28 @@
 //! other gap it hears from the first phone that knows better. That phone may be out of date too, so the mailbox
 //! tells all who ask. `node/net/refill.rs` has the rule for whose word closes a gap. Time closes none.
 
+mod archive;
+mod attended;
+mod given;
 mod lineage;
+pub(super) mod vouchers;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use self::given::Given;
 use self::lineage::Lineage;
+use self::vouchers::Vouchers;
 use super::absence::{Listing, Placing};
-use super::forgetting;
 use super::import::Record;
 use super::{Mailboxes, Stint};
 use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
-use crate::{Contact, Head, JournalId, PeerKey, Result, Time};
+use crate::wire::{DeviceUse, Gap, HomeTag, OpenGaps, Stamp, Witness};
+use crate::{Contact, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
 const STORE_EVERY_S: u64 = 3600;
@@ -76,7 +81,7 @@ impl Gaps {
             stint: relay.stint(generation, now),
             listing,
             has_moved,
-            run: relay.depot.run(id),
+            run: relay.run(id, now),
             ..Self::default()
         };
         gaps.renew(rows, None, now)?;
@@ -91,9 +96,11 @@ impl Gaps {
         (id, generation): (JournalId, u64),
         now: Time,
     ) -> Result<Self> {
-        let mut gaps = rows.get::<Self>(&row())?.unwrap_or_default();
+        // Up to 0.6.0 a relay kept no gaps, and confirmed uploads that a crash could still lose.
+        let unknown = || Self { open: [(Gap::Missed, Refill::new(now))].into(), ..Self::default() };
+        let mut gaps = rows.get(&row())?.unwrap_or_else(unknown);
         (gaps.device, gaps.lineage) = load_lineage(rows)?;
-        gaps.run = relay.depot.run(id);
+        gaps.run = relay.run(id, now);
         let stint = relay.stint(generation, now);
         let before = std::mem::replace(&mut gaps.stint, stint);
         let (mut has_changed, listing) = (before != stint, gaps.listing);
@@ -154,7 +161,10 @@ impl Gaps {
         if is_first {
             self.device = DeviceUse::Seen;
         }
-        let has_gone_back = seen.is_some_and(|seen| !self.lineage.accounts_for(seen));
+        let given = Given::load(rows)?
+            .filter(|_| seen.is_some_and(|it| it.generation == self.stamp().generation));
+        let has_gone_back = !seen.map_or(Ok(true), |seen| self.accounts_for(rows, seen))?
+            || given.zip(seen).is_some_and(|(given, seen)| given.rules_out(self.run, phone, seen));
         if has_gone_back {
             self.lose(rows, seen, now)?;
         } else if is_first {
@@ -167,20 +177,42 @@ impl Gaps {
         self.lineage.stamp
     }
 
-    /// Notes that the mailbox has stored something.
-    pub fn count_version(rows: &mut Rows, run: u64) -> Result<()> {
-        let (device, mut lineage) = load_lineage(rows)?;
-        let is_new = lineage.count(run);
-        save_lineage(rows, (device, lineage), is_new)
+    /// Whether the mailbox still has what it had at `seen`, or knows that it may not.
+    pub fn accounts_for(&self, rows: &mut Rows, seen: Stamp) -> Result<bool> {
+        Ok(self.lineage.accounts_for(seen) || archive::accounts_for(rows, seen)?)
     }
 
-    fn lose(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
+    /// Notes that `phone` is given the present stamp.
+    pub fn note_given(&self, rows: &mut Rows, phone: PeerKey) -> Result<()> {
+        Given::load(rows)?.map_or(Ok(()), |given| given.note(rows, phone, self.stamp()))
+    }
+
+    /// Notes that the mailbox has stored something.
+    pub fn count_version(
+        rows: &mut Rows,
+        relay: &Mailboxes,
+        id: JournalId,
+        now: Time,
+    ) -> Result<()> {
+        let ((device, mut lineage), run) = (load_lineage(rows)?, relay.run(id, now));
+        let is_new = lineage.count(run);
+        // In a service it would cost a swap for each answer.
+        let is_first = lineage.stamp.version == 1 && !relay.depot.is_shared();
+        if is_first {
+            Given::load(rows)?.unwrap_or_default().begin(rows, run, lineage.stamp.generation)?;
+        }
+        save_lineage(rows, (device, lineage), is_new || is_first)
+    }
+
+    /// Begins a refill, which makes up for what a phone has `seen` too.
+    pub fn lose(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
         self.renew(rows, seen, now)?;
         self.begin(rows, Gap::Lost, now)
     }
 
     fn renew(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
         self.lineage.renew(seen, self.run, (self.stint, now.wall_s, now.boot));
+        Vouchers::dismiss(rows, self.lineage.stamp.generation)?;
         self.save_lineage(rows)
     }
 
@@ -188,13 +220,17 @@ impl Gaps {
         save_lineage(rows, (self.device, self.lineage.clone()), true)
     }
 
-    /// The witnesses so far must speak again, since they have left something out.
     pub fn begin(&mut self, rows: &mut Rows, gap: Gap, now: Time) -> Result<()> {
-        self.open.values_mut().for_each(|refill| refill.witnesses.clear());
         self.open.insert(gap, Refill::new(now));
         if gap == Gap::Missed {
             Record::stop_awaiting(rows)?;
         }
+        self.dismiss_witnesses(rows)
+    }
+
+    /// The witnesses so far must speak again, since they may have left something out.
+    pub fn dismiss_witnesses(&mut self, rows: &mut Rows) -> Result<()> {
+        self.open.values_mut().for_each(|refill| refill.witnesses.clear());
         self.save(rows)
     }
 
@@ -238,6 +274,7 @@ impl Gaps {
     pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
         self.device = self.device.min(imported.device);
         self.lineage.succeed(&imported.lineage, self.run, (self.stint, now.wall_s, now.boot));
+        Vouchers::dismiss(rows, self.lineage.stamp.generation)?;
         self.save_lineage(rows)
     }
 
@@ -309,11 +346,9 @@ impl Gaps {
     }
 }
 
-/// Whether the mailbox lacks any of these acknowledged `heads`, and does not know. One that has let
-/// facts go names exactly those.
-pub(super) fn has_missed(journal: &Journal, rows: &mut Rows, heads: &[Head]) -> Result<bool> {
-    Ok(forgetting::still_forgotten(journal, rows)?.is_empty()
-        && !journal.not_held(rows, heads)?.is_empty())
+/// The journal's home under the last list that the mailbox has taken into account, if there is one.
+pub(super) fn listed_home(rows: &mut Rows) -> Result<Option<HomeTag>> {
+    Ok(rows.get::<Placing>(&placing_row())?.map(|it| HomeTag::of(it.mailboxes)))
 }
 
 fn load_lineage(rows: &mut Rows) -> Result<(DeviceUse, Lineage)> {
@@ -327,6 +362,10 @@ fn save_lineage(
     (device, lineage): (DeviceUse, Lineage),
     with_past: bool,
 ) -> Result<()> {
+    if with_past {
+        let (_, before) = load_lineage(rows)?;
+        archive::keep(rows, &before, &lineage)?;
+    }
     let (present, past) = lineage.split();
     if with_past {
         rows.put(&lineage_row().next(), &past)?;

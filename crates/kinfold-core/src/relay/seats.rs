@@ -20,22 +20,24 @@ impl Mailboxes {
             && !is_any_down
             && let Some(found) = unless_passing(self.find(session.peer, from, now))?
         {
-            session.send_general(&found);
+            found.iter().for_each(|it| session.send_general(it));
         }
         Ok(())
     }
 
-    fn find(&self, phone: PeerKey, from: JournalId, now: Time) -> Result<Message> {
+    fn find(&self, phone: PeerKey, from: JournalId, now: Time) -> Result<Vec<Message>> {
         let listed = self.depot.seats(phone, from, PAGE_JOURNALS + 1);
         let mut heads = self.commits.watch(listed.map_err(Into::into))?;
         let next = (heads.len() > PAGE_JOURNALS).then(|| heads.pop()).flatten().map(|it| it.0);
         self.hear(&heads);
         let mut seatings: Vec<Seating> = Vec::new();
+        let mut messages = Vec::new();
         for (id, count) in heads {
             let find = |mailbox: &mut Mailbox, Replica { journal, rows, .. }: &mut Replica| {
                 if mailbox.head_count().is_none_or(|loaded| loaded < count) {
                     return Err(DiskError::Replaced.into());
                 }
+                messages.extend(journal.found_again(rows, phone)?);
                 match seatings_of(journal, rows, phone)? {
                     Some(found) => seatings.extend(found),
                     None => mailbox.seat(rows, [phone], false)?,
@@ -44,6 +46,7 @@ impl Mailboxes {
             };
             self.locked(id, |mailbox| mailbox.look(self, now, find))?;
         }
-        Ok(Message::Found { seatings, next })
+        messages.push(Message::Found { seatings, next });
+        Ok(messages)
     }
 }

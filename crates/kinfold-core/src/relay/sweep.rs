@@ -8,6 +8,7 @@
 
 use super::checkout::Outcome;
 use super::commits::unless_passing;
+use super::copies::Laggard;
 use super::idle::Idle;
 use super::import::Record;
 use super::mailbox::Replica;
@@ -17,7 +18,7 @@ use super::{forgetting, members};
 use crate::journal::{Cut, Journal};
 use crate::limits::GRACE_S;
 use crate::rows::{Dirty, Rows, missing};
-use crate::sync::{Access, Reader, chunks_to_send, note_needed, unwanted};
+use crate::sync::{Access, Reader, Sender, chunks_to_send, note_needed, unwanted};
 use crate::wire::{Ask, Chunks};
 use crate::{Hash, JournalId, PeerKey, Result, Time};
 
@@ -77,6 +78,10 @@ impl Mailboxes {
         if !self.lets_go() && !journal.has_forgotten_any() {
             return Ok(false);
         }
+        let tips = match &ask.detail {
+            Some(detail) => detail.positions(),
+            None => journal.tips().iter().map(|tip| (tip.log, tip.seq)).collect(),
+        };
         let holds = match &ask.detail {
             _ if ask.holds == journal.digest() => journal.whole_cut(),
             None => return Ok(false),
@@ -84,7 +89,8 @@ impl Mailboxes {
                 let held = detail.held(journal, rows)?.0;
                 let mut spare = members::spare(detail, journal, rows, &held)?;
                 let mut unneeded = spare.clone();
-                let chunks = chunks_to_send(journal, rows, &held, detail.chunks, false)?;
+                let chunks =
+                    chunks_to_send(journal, rows, &held, detail.chunks, Sender::Unmetered)?;
                 if let Some(chunks) = &chunks {
                     unneeded.join(&unwanted(journal, &spare, chunks));
                 }
@@ -95,6 +101,7 @@ impl Mailboxes {
                     chunks.map_or(Ok(()), |chunks| note_needed(journal, rows, &chunks))?;
                     forgetting::start_again(journal, rows, now.wall_s)?;
                     members::note_member(journal, member, Some(Cut::default()), now.wall_s);
+                    Laggard::note_start(rows, member, tips, now.wall_s)?;
                     // Each head of a closing now waits in a row. The tail gives way to those, and
                     // if that is too little, the mailbox goes as a damaged one does.
                     let fits = || self.depot.held_bytes() <= self.limits.reserved_bytes_max();
@@ -111,7 +118,8 @@ impl Mailboxes {
                 spare
             }
         };
-        members::note_member(journal, member, Some(holds), now.wall_s);
+        let counts = Laggard::hear((journal, rows), member, tips, now.wall_s)?;
+        members::note_member(journal, member, counts.then_some(holds), now.wall_s);
         self.trim(journal, rows, now).map(|()| false)
     }
 
@@ -214,6 +222,11 @@ impl Mailboxes {
                 return Ok(true);
             }
             self.trim(journal, rows, now)?;
+            // Once the refill is over, what is still in the tail follows from nothing that a quorum holds.
+            if is_cramped && forgetting::still_forgotten(journal, rows)?.is_empty() {
+                forgetting::take_back_tail(journal, rows)?.then(|| mailbox.have_all_compare());
+                forgetting::drop_tail_for_room(journal, rows)?;
+            }
             if self.lets_go() {
                 mailbox.ask_listeners(journal);
             }
@@ -249,7 +262,7 @@ impl Mailboxes {
 
     /// `now`, with the wall clock of a service's store. One relay notes when a member has asked, and
     /// another judges how long ago that was.
-    fn by_the_store(&self, now: Time) -> Time {
+    pub(super) fn by_the_store(&self, now: Time) -> Time {
         Time { wall_s: self.depot.clock_ms(now).map_or(now.wall_s, |ms| ms / 1000), ..now }
     }
 

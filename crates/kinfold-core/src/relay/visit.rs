@@ -110,7 +110,8 @@ impl Visit {
         let mut visit = Self {
             number,
             ticket: Ticket::new(&relay.line, (peer, rank), number.unwrap_or(0), waker),
-            session: Session::new(peer, &relay.gate, &relay.limits, now_ms),
+            session: Session::new(peer, &relay.gate, &relay.limits, now_ms)
+                .with_greeting(&Message::TakesWarnings),
             relay: relay.clone(),
             inbox,
             channels: BTreeMap::new(),

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use super::LOOK_UP_GENERATION;
 use super::state::{Verified, mark};
 use crate::agreement::Closings;
 use crate::cards::SeatCard;
@@ -12,7 +13,7 @@ use crate::limits::{HOLDERS_MAX, Limits};
 use crate::roster::Seat;
 use crate::statement::Statement;
 use crate::sync::{Gate, Session};
-use crate::wire::{Ask, Chunks, Detail, DeviceUse, Gap, Message, Side, Tips};
+use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips, Vouched};
 use crate::{
     Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
 };
@@ -40,9 +41,8 @@ pub struct Inquiry {
     proof: Vec<Statement>,
     pub(super) answer: Answer,
     has_signed_list: bool,
-    pub(super) is_service: bool,
-    /// An earlier release has filled it, and so it may be outside the home.
-    pub(super) may_be_unused: bool,
+    /// What the mailbox has said of its guardians' word. A relay of 0.8.0 says nothing.
+    pub(super) vouched: Option<Vouched>,
 }
 
 /// What to do with the link.
@@ -80,8 +80,7 @@ impl Inquiry {
         let contact = Contact { key: PeerKey(key.public()), address: None };
         let card = SeatCard::Clear(Card { name: String::new(), contact });
         let seat = Seat { key: SeatKey(key.public()), seal: key.seal_key(), card };
-        // No roster has this generation, so the request can never win.
-        let request = Request::signed(ids, u64::MAX, seat, key);
+        let request = Request::signed(ids, LOOK_UP_GENERATION, seat, key);
         let (session, answer) = (session(relay.key), Answer::Short(Cause::OutOfTime));
         let (marks, gap, proof) = Default::default();
         Self {
@@ -95,8 +94,7 @@ impl Inquiry {
             proof,
             answer,
             has_signed_list: false,
-            is_service: false,
-            may_be_unused: false,
+            vouched: None,
         }
     }
 
@@ -108,6 +106,7 @@ impl Inquiry {
     /// Asks, on a new link.
     pub fn begin(&mut self) {
         (self.session, self.gap, self.proof) = (session(self.relay.key), None, Vec::new());
+        self.vouched = None;
         let detail = Detail {
             // The last one that it knows too, which shows whether the mailbox has the same chain.
             chain: self.last.as_ref().map_or(0, |last| last.epoch.number),
@@ -164,14 +163,16 @@ impl Inquiry {
         match message {
             Message::Commit(number, beginning) => return self.take(number, &beginning),
             Message::Statement(said) if said.closing().is_some() => return self.take_closing(said),
-            Message::Refilling(gaps) => {
-                self.gap = self.gap.max(gaps.worst);
-                self.may_be_unused = gaps.device == DeviceUse::Unknown;
-            }
-            Message::Service => self.is_service = true,
+            Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
+            Message::Vouched(vouched) => self.vouched = Some(vouched),
             // It has no room for a commit.
             Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),
             Message::Done(_) if !self.proof.is_empty() => return self.end(Answer::Bad),
+            // Its chain is shorter than the one that is known, and may be another.
+            Message::Done(_) if self.marks.is_empty() && self.last.is_some() => {
+                self.last = None;
+                return Next::Redial { after_ms: 0 };
+            }
             Message::Done(done) => {
                 let shown = self.marks.last_key_value().map_or(0, |(number, _)| number + 1);
                 return match shown == done.chain {

@@ -1,20 +1,17 @@
 //! Making one key set of what each of a journal's mailboxes has shown.
 
-use std::collections::BTreeMap;
-
 use super::inquiry::{Answer, Inquiry};
-use super::state::Verified;
+use super::state::{Trail, Verified};
 use super::{Jwk, KeySet, KeyState, LookedUp};
 use crate::crypto::SigningSecret;
-use crate::wire::Gap;
-use crate::{Cause, Contact, Error, IdentityId, JournalId, PeerKey, Result, Shortfall};
+use crate::wire::{Gap, HomeTag, Vouched};
+use crate::{Cause, Contact, Error, IdentityId, JournalId, Result, Shortfall};
 
 /// One look-up of an identity's keys. It needs no store and no vault.
 pub struct LookUp {
     ids: (JournalId, IdentityId),
     earlier: Option<Verified>,
-    /// The journal's mailboxes, if an earlier look-up has found them.
-    home: Vec<PeerKey>,
+    trail: Trail,
 }
 
 impl LookUp {
@@ -24,7 +21,7 @@ impl LookUp {
         identity: IdentityId,
         earlier: Option<&KeyState>,
     ) -> Result<Self> {
-        let home = earlier.map(|state| state.home.clone()).unwrap_or_default();
+        let trail = earlier.map(|state| state.trail.clone()).unwrap_or_default();
         let (ids, earlier) = ((journal, identity), earlier.map(|state| (*state.last).clone()));
         if let Some(other) = earlier.as_ref().filter(|it| (it.journal, it.epoch.identity) != ids) {
             let (journal, identity) = (other.journal, other.epoch.identity);
@@ -32,12 +29,18 @@ impl LookUp {
                 "the earlier state is that of identity {identity:.12} in journal {journal:.12}"
             )));
         }
-        Ok(Self { ids, earlier, home })
+        Ok(Self { ids, earlier, trail })
     }
 
     /// The inquiry at one mailbox. Its links must be made with `key`, which is a throwaway one.
     pub fn inquiry(&self, mailbox: Contact, key: &SigningSecret) -> Inquiry {
-        Inquiry::new(mailbox, self.ids, key, self.earlier.clone())
+        // A state with no trail gets one from the whole chain.
+        Inquiry::new(
+            mailbox,
+            self.ids,
+            key,
+            self.earlier.clone().filter(|_| !self.trail.is_empty()),
+        )
     }
 
     /// The keys at the end of the longest chain. `inquiries` are those of all the journal's
@@ -45,42 +48,12 @@ impl LookUp {
     /// `None` if it is not known which those are.
     pub fn finish(self, inquiries: &[Inquiry], spares: Option<&[Inquiry]>) -> Result<LookedUp> {
         let all = Vec::from_iter(inquiries.iter().chain(spares.unwrap_or_default()));
-        self.check_one_chain(&all)?;
+        let trail = self.one_trail(&all)?;
         let ends = all.iter().flat_map(|it| &it.last).chain(&self.earlier);
         let last = ends.max_by_key(|it| it.epoch.number);
-        // A mailbox that was only down can lack nothing that all the others lack too.
-        let has_heard_mailboxes = inquiries
-            .iter()
-            .all(|it| matches!(it.answer, Answer::Whole(None | Some(Gap::Downtime))));
-        // No mailbox knows what has gone through a spare.
+        let asked = HomeTag::of(inquiries.iter().map(|it| it.relay.key));
         let unheard = unheard_spares(inquiries, spares);
-        // Only a signed list moves a home. Elsewhere, a stolen device can pass the journal off as new.
-        let may_be_home = self.home.is_empty() || inquiries.iter().any(Inquiry::has_signed_list);
-        let doubt = |inquiry: &Inquiry| {
-            if !may_be_home && !self.home.contains(&inquiry.relay.key) {
-                let why = "an earlier look-up found it on other relays, so give that list";
-                return Some(format!("{} is not this identity's home: {why}", inquiry.relay));
-            }
-            let is_level = inquiry.marks.keys().last() == last.map(|it| &it.epoch.number);
-            let cause = match inquiry.answer {
-                Answer::Whole(gap)
-                    if is_level
-                        && ((gap.is_none() && !inquiry.is_service) || has_heard_mailboxes) =>
-                {
-                    let unused = "no device has used it since its relay was upgraded";
-                    let why = unheard.as_deref().or(inquiry.may_be_unused.then_some(unused));
-                    return why.map(|why| format!("{} may lack a commit: {why}", inquiry.relay));
-                }
-                Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
-                Answer::Short(cause) => cause,
-                Answer::Bad => return Some(format!("{} sent what does not verify", inquiry.relay)),
-            };
-            Some(match cause {
-                Cause::Denied => format!("{} holds no such identity", inquiry.relay),
-                _ => Shortfall { cause, peer: Some(inquiry.relay.clone()), journals: Vec::new() }
-                    .to_string(),
-            })
-        };
+        let doubt = |it| doubt(it, last.map(|it| it.epoch.number), asked, unheard.as_deref());
         let doubts = Vec::from_iter(inquiries.iter().filter_map(doubt));
         let Some(last) = last else {
             let why = format!("no mailbox has shown that identity: {}", doubts.join("; "));
@@ -96,20 +69,17 @@ impl LookUp {
             epoch: epoch.number,
             generation: epoch.generation,
             // Nothing can follow a deletion.
-            from_current_mailbox: doubts.len() < inquiries.len() || epoch.has_ended(),
+            from_current_mailbox: (doubts.is_empty() && !inquiries.is_empty()) || epoch.has_ended(),
         };
-        let home = match may_be_home && key_set.from_current_mailbox {
-            true => inquiries.iter().filter(|it| !disowns(it)).map(|it| it.relay.key).collect(),
-            false => self.home,
-        };
-        Ok(LookedUp { key_set, state: KeyState { last: Box::new(last.clone()), home }, doubts })
+        Ok(LookedUp { key_set, state: KeyState { last: Box::new(last.clone()), trail }, doubts })
     }
 
-    fn check_one_chain(&self, inquiries: &[&Inquiry]) -> Result<()> {
-        let mut marks =
-            BTreeMap::from_iter(self.earlier.iter().map(|it| (it.epoch.number, it.mark)));
-        let mut shown = inquiries.iter().flat_map(|it| &it.marks);
-        let seen = shown.find(|(number, mark)| marks.entry(**number).or_insert(**mark) != *mark);
+    /// The trail of the one chain of which all that was shown, now or earlier, must be a part.
+    fn one_trail(&self, inquiries: &[&Inquiry]) -> Result<Trail> {
+        let mut trail = self.trail.clone();
+        let earlier = self.earlier.iter().map(|it| (&it.epoch.number, &it.mark));
+        let mut shown = earlier.chain(inquiries.iter().flat_map(|it| &it.marks));
+        let seen = shown.find(|(at, it)| *trail.entry(**at).or_insert(it.short()) != it.short());
         let proved = inquiries.iter().find_map(|it| match it.answer {
             Answer::Halted(number) => Some(number.saturating_add(1)),
             _ => None,
@@ -119,9 +89,49 @@ impl LookUp {
                 "this identity has two chains that differ by epoch {number}, and guardians have \
                  signed both: trust none of its keys"
             ))),
-            None => Ok(()),
+            // A first trail must have no hole, since no later look-up would fill that.
+            None if self.trail.is_empty() && !trail.keys().copied().eq(0..trail.len() as u64) => {
+                Ok(Trail::new())
+            }
+            None => Ok(trail),
         }
     }
+}
+
+/// Why one of the mailboxes that were `asked` does not show that the keys of epoch `last` are current.
+/// Only a quorum's word does, and never the lack of a sign to the contrary.
+fn doubt(
+    inquiry: &Inquiry,
+    last: Option<u64>,
+    asked: HomeTag,
+    unheard_spares: Option<&str>,
+) -> Option<String> {
+    let relay = &inquiry.relay;
+    let is_level = inquiry.marks.keys().last().copied() == last;
+    let cause = match inquiry.answer {
+        // A commit from a time when it was down has warned another.
+        Answer::Whole(None | Some(Gap::Downtime)) if is_level => {
+            let why = match inquiry.vouched {
+                Some(Vouched::For(home)) if home == asked => unheard_spares?,
+                Some(Vouched::For(_)) => {
+                    "its guardians name other relays as the home, so give the list that they use"
+                }
+                Some(Vouched::Warned) => {
+                    "its guardians are dropping a device's key, so ask again once they have committed that"
+                }
+                Some(Vouched::No) => {
+                    "it needs the word of a quorum of guardians, so ask again once they have synced"
+                }
+                None => "its relay needs an upgrade",
+            };
+            return Some(format!("{relay} may lack a commit: {why}"));
+        }
+        Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
+        Answer::Short(Cause::Denied) => return Some(format!("{relay} holds no such identity")),
+        Answer::Short(cause) => cause,
+        Answer::Bad => return Some(format!("{relay} sent what does not verify")),
+    };
+    Some(Shortfall { cause, peer: Some(relay.clone()), journals: Vec::new() }.to_string())
 }
 
 /// Why a commit may have gone through a spare unseen, if it may.
@@ -136,12 +146,6 @@ fn unheard_spares(mailboxes: &[Inquiry], spares: Option<&[Inquiry]>) -> Option<S
     };
     let silent = spares.iter().find(|it| !has_answered(it))?;
     Some(format!("the spare {} has not shown what it holds", silent.relay))
-}
-
-/// Whether it has answered as a relay outside the home does.
-fn disowns(inquiry: &Inquiry) -> bool {
-    is_denial(inquiry.answer)
-        || matches!(inquiry.answer, Answer::Whole(Some(Gap::Lost | Gap::Moved)))
 }
 
 fn is_denial(answer: Answer) -> bool {

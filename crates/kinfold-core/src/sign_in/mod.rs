@@ -13,6 +13,9 @@ pub use self::state::KeyState;
 pub use self::token::{Jwk, TOKEN_TYPE};
 use crate::IdentityId;
 
+/// That of the request with which a look-up gets access. No roster has it, so the request can never win.
+pub(crate) const LOOK_UP_GENERATION: u64 = u64::MAX;
+
 /// The keys of an identity's devices. As JSON it is a JWK Set (RFC 7517).
 ///
 /// It holds no name, no guardian and no journal id, so it can be served to other parties.
@@ -26,8 +29,8 @@ pub struct KeySet {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether a mailbox of the home that knows of no gap has shown that its chain ends here, and each
-    /// spare has answered. They may all lack a removal that went from phone to phone.
+    /// Whether each mailbox of the home has shown, on the word of a quorum of guardians, that no commit
+    /// has dropped any of these keys.
     pub from_current_mailbox: bool,
 }
 

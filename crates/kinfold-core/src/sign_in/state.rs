@@ -1,5 +1,6 @@
 //! How far a server has verified an identity's chain.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::str::FromStr;
 
@@ -12,17 +13,22 @@ use crate::roster::Epoch;
 use crate::{Error, Hash, IdentityId, JournalId, PeerKey, Result};
 
 /// The start of the text form, with its version.
-const PREFIX: &str = "kinfold-keys-1.";
+const PREFIX: &str = "kinfold-keys-2.";
+/// That of 0.8.0, which names mailboxes in place of a [`Trail`].
+const PREFIX_1: &str = "kinfold-keys-1.";
+/// A trail takes 8 bytes for each epoch. A rival chain that ends further back is doubted, and not refused.
+const TRAIL_EPOCHS_MAX: usize = 4096;
 
 /// The last epoch that a look-up verified. Store its text form where nobody else can change it.
 /// It shows the guardians' phone keys, so do not serve it.
 #[derive(Clone, Debug)]
 pub struct KeyState {
     pub(super) last: Box<Verified>,
-    /// The mailboxes of the first look-up that found a current one, or of the last under a signed list.
-    /// It leaves out those that lacked the journal then, or were lost.
-    pub(super) home: Vec<PeerKey>,
+    pub(super) trail: Trail,
 }
+
+/// The start of the [`mark`] of each epoch of one chain, by its number.
+pub(super) type Trail = BTreeMap<u64, u64>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Verified {
@@ -65,7 +71,9 @@ fn checksum(bytes: &[u8]) -> [u8; 8] {
 
 impl fmt::Display for KeyState {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let mut bytes = encode(&(&self.last, &self.home));
+        let numbers = (0..=self.last.epoch.number).rev().take(TRAIL_EPOCHS_MAX);
+        let marks = numbers.map_while(|number| Some(self.trail.get(&number)?.to_le_bytes()));
+        let mut bytes = encode(&(&self.last, Vec::from_iter(marks)));
         bytes.extend(checksum(&bytes));
         write!(f, "{PREFIX}{}", BASE64URL_NOPAD.encode(&bytes))
     }
@@ -76,14 +84,21 @@ impl FromStr for KeyState {
 
     fn from_str(text: &str) -> Result<Self> {
         let invalid = |why| Error::Invalid(format!("this is not the state of a look-up: {why}"));
-        let body = text.trim().strip_prefix(PREFIX);
+        let old = text.trim().strip_prefix(PREFIX_1);
+        let body = text.trim().strip_prefix(PREFIX).or(old);
         let body = body.ok_or_else(|| invalid(format!("it should begin with \"{PREFIX}\"")))?;
         let read = |bytes: Vec<u8>| {
             let (bytes, sum) = bytes.split_last_chunk()?;
-            (checksum(bytes) == *sum).then(|| decode(bytes))?
+            (checksum(bytes) == *sum).then_some(())?;
+            match old {
+                Some(_) => decode::<(_, Vec<PeerKey>)>(bytes).map(|(last, _)| (last, Vec::new())),
+                None => decode::<(Box<Verified>, Vec<[u8; 8]>)>(bytes),
+            }
         };
         let state = BASE64URL_NOPAD.decode(body.as_bytes()).ok().and_then(read);
-        let (last, home) = state.ok_or_else(|| invalid("it is damaged or was cut short".into()))?;
-        Ok(Self { last, home })
+        let (last, marks) =
+            state.ok_or_else(|| invalid("it is damaged or was cut short".into()))?;
+        let trail = (0..=last.epoch.number).rev().zip(marks.into_iter().map(u64::from_le_bytes));
+        Ok(Self { trail: trail.collect(), last })
     }
 }

@@ -4,7 +4,7 @@ use crate::journal::Journal;
 use crate::proposal::{Change, Motion};
 use crate::roster::Seat;
 use crate::rows::Rows;
-use crate::statement::Statement;
+use crate::statement::{Kind, Statement};
 use crate::{IdentityId, PeerKey, Request, Result};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -103,6 +103,14 @@ impl Reader {
 /// Whether `phone` is in the roster, or is a leaver that the new guardians may still need (R10).
 pub(super) fn is_member(journal: &Journal, phone: PeerKey) -> bool {
     members(journal).any(|seat| is_held_by(journal, seat, phone))
+}
+
+/// Whether `statement` is the word on the waits that `phone` gives as a leaver. The new guardians need
+/// that even once they have all taken over (R17).
+pub(super) fn is_parting_word(journal: &Journal, phone: PeerKey, statement: &Statement) -> bool {
+    let mut leavers = journal.epoch.leavers.iter();
+    statement.kind() == Kind::Waits
+        && leavers.any(|seat| seat.key == statement.author && is_held_by(journal, seat, phone))
 }
 
 fn members(journal: &Journal) -> impl Iterator<Item = &Seat> {

@@ -4,9 +4,9 @@
 //! only with its ancestors (R1), and a base, or a write that replaces a large value, has chunks
 //! among them. And a guardian closes an epoch only when it holds what the closings before it name
 //! (R10), which a device needs for its base too (R11). So a metered phone also gives what a recovery
-//! has to restore.
+//! has to restore, and what a guardian has lost once the others cannot do without it (R14), or a newcomer needs.
 
-use super::Positions;
+use super::{Positions, first_pending, proposed_phones};
 use crate::journal::{Cut, Gone, Journal, Place};
 use crate::rows::{Rows, Table};
 use crate::statement::{Kind, Section, Statement};
@@ -15,21 +15,32 @@ use crate::{Head, Lane, LogId, Result};
 
 const NEEDED: Positions = Positions(Table::NeededChunks);
 
+/// How a sender stands to the chunks that it is asked for. Each gives more than the one before.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Sender {
+    /// Its link is metered, and saves and votes can go through another mailbox.
+    Spared,
+    /// Its link is metered, and they have no other way.
+    Metered,
+    /// The same, and a small save has been pending for a day.
+    Overdue,
+    Unmetered,
+}
+
 /// The chunks for a peer that holds `theirs` and has `asked` for these, or `None` for all.
-/// `is_metered` is about the sender's own link.
 pub(crate) fn chunks_to_send(
     journal: &Journal,
     rows: &mut Rows,
     theirs: &Cut,
     asked: Chunks,
-    is_metered: bool,
+    sender: Sender,
 ) -> Result<Option<Cut>> {
     match asked {
         Chunks::None | Chunks::OnlyCommits => return Ok(Some(Cut::default())),
-        Chunks::All if !is_metered => return Ok(None),
+        Chunks::All if sender == Sender::Unmetered => return Ok(None),
         Chunks::All | Chunks::Ancestors | Chunks::Closed => {}
     }
-    let is_awaited = asked == Chunks::All && is_recovering(journal, rows)?;
+    let is_awaited = asked == Chunks::All && owes_copy(journal, rows, sender)?;
     let mut heads: Vec<Head> = journal.tips();
     heads.retain(|tip| tip.log.lane == Lane::Main);
     if let Some(closed) =
@@ -47,15 +58,42 @@ pub(crate) fn chunks_to_send(
         needed.join(&soon_needed(journal, rows)?);
     }
     is_awaited.then(|| needed.join(&journal.root.settled));
-    // A quorum holds what is settled, so a metered phone need not be the one to fill a mailbox.
+    // A quorum holds what is settled, so a metered phone fills a mailbox only for a pending fact.
     let is_due = asked != Chunks::All
         || is_awaited
         || needed.places().any(|place| {
-            journal.root.branches[place.branch].tip.log.lane == Lane::Bulk
+            let LogId { seat, lane, .. } = journal.root.branches[place.branch].tip.log;
+            (lane == Lane::Bulk || (sender > Sender::Spared && !journal.has_base_for(seat)))
                 && !theirs.has(place)
                 && !journal.root.settled.has(place)
         });
     Ok(Some(if is_due { needed } else { Cut::default() }))
+}
+
+/// Whether `sender` gives all settled chunks. A metered one does so only for a phone that others wait for.
+pub(crate) fn owes_copy(journal: &Journal, rows: &mut Rows, sender: Sender) -> Result<bool> {
+    if sender == Sender::Unmetered || is_recovering(journal, rows)? {
+        return Ok(true);
+    }
+    Ok(lacks_a_copy(journal, rows)? && is_held_up(journal, rows, sender)?)
+}
+
+/// The same for the bodies that a mailbox has found lost. It finds that when some member asks for them.
+pub(crate) fn owes_lost_bodies(journal: &Journal, rows: &mut Rows, sender: Sender) -> Result<bool> {
+    Ok(owes_copy(journal, rows, sender)? || is_held_up(journal, rows, sender)?)
+}
+
+/// Whether a guardian has lost its copy, or a guardian change has a newcomer, who must copy the journal first.
+pub(crate) fn lacks_a_copy(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+    Ok(!proposed_phones(journal, rows)?.is_empty() || journal.has_guardian_behind(rows)?)
+}
+
+/// Whether an agreement or an overdue small save may wait for a guardian that lacks chunks.
+fn is_held_up(journal: &Journal, rows: &mut Rows, sender: Sender) -> Result<bool> {
+    Ok(sender > Sender::Spared
+        && ((sender == Sender::Overdue && !first_pending(journal).is_empty())
+            || journal.based() < journal.epoch.removal
+            || journal.poll(rows)?.is_open()))
 }
 
 /// Whether a guardian has approved a recovery, or the phone that has won one has yet to sign its base.

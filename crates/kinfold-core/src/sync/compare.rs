@@ -2,7 +2,7 @@
 
 use super::shelves::{older_sums, page};
 use super::transfer::Answer;
-use super::{Access, Awaited, Session, Transfer, chunks_to_send};
+use super::{Access, Awaited, Sender, Session, Transfer, chunks_to_send};
 use crate::journal::{Cut, Holding, Journal, Place};
 use crate::limits::SMALL_FACTS_MAX;
 use crate::rows::Rows;
@@ -84,7 +84,8 @@ pub(crate) fn answer(
     let (mut facts, mut chunks, mut tells) = (None, None, false);
     if is_member {
         let (theirs, is_known) = detail.held(journal, rows)?;
-        chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, wanted != Chunks::All)?;
+        let sender = if wanted == Chunks::All { Sender::Unmetered } else { Sender::Metered };
+        chunks = chunks_to_send(journal, rows, &theirs, detail.chunks, sender)?;
         is_equal &= detail.shelves.is_some() || (is_known && theirs == journal.whole_cut());
         (facts, tells) = (Some(theirs), !is_known);
     }
@@ -93,6 +94,7 @@ pub(crate) fn answer(
         false => Vec::new(),
     };
     let transfer = Transfer::new(detail.chain, slots, facts, chunks);
+    let transfer = transfer.with_key_shares(journal, session.peer, detail.shelves);
     let transfer = transfer.awaiting(Awaited::at(journal, session.peer)).answering(Answer {
         lacks,
         pages,

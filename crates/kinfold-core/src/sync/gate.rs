@@ -13,6 +13,9 @@ const BEHIND_MS: u64 = 100;
 const PERIOD_MS: u64 = 200;
 /// While others are being refused, a peer has this long before it gives way.
 pub(crate) const TURN_MS: u64 = 3_000;
+/// A trial is part of a page, and must be confirmed within that part of a turn.
+pub(crate) const TRIAL_BYTES: usize = FRAME_BYTES_FULL * 3 / 8;
+const TRIAL_MS: u64 = TURN_MS * 3 / 8;
 
 /// All links of a node share one, on any number of threads. A race only blurs a bound by one page.
 #[derive(Default)]
@@ -44,6 +47,16 @@ pub(crate) struct Pace {
     bytes: u64,
     took_ms: u64,
     since_ms: u64,
+    trial: Trial,
+}
+
+/// A small frame of filler, which shows whether a new link is worth a page of a gate that is nearly full.
+#[derive(Clone, Copy, PartialEq)]
+enum Trial {
+    Open,
+    /// It has left, and ends at this offset.
+    Until(u64),
+    Over,
 }
 
 impl Gate {
@@ -92,6 +105,11 @@ impl Gate {
         matches!(permit, Permit::Since(_)) && own_bytes < free_bytes && !is_too_slow
     }
 
+    /// Whether a link must pass a trial before its first page. Otherwise a crowd of slow newcomers would shut the gate.
+    pub fn needs_trial(&self, pace: &Pace) -> bool {
+        pace.trial == Trial::Open && self.bytes() > self.bytes_max / 4 * 3
+    }
+
     /// Whether a newcomer fits.
     pub fn has_room(&self) -> bool {
         self.bytes_max.saturating_sub(self.bytes()) > self.bytes_max / 8 && self.takes_link()
@@ -127,11 +145,30 @@ impl Gate {
 
 impl Pace {
     /// A new link is trusted with one page.
-    pub const NEW: Self = Self { bytes: FRAME_BYTES_FULL as u64, took_ms: 0, since_ms: 0 };
+    pub const NEW: Self =
+        Self { bytes: FRAME_BYTES_FULL as u64, took_ms: 0, since_ms: 0, trial: Trial::Open };
 
     /// Notes that backlog is on its way again. The time without any does not count.
     pub fn resume(&mut self, now_ms: u64) {
-        self.since_ms = now_ms;
+        (self.since_ms, self.trial) = (now_ms, Trial::Over);
+    }
+
+    pub fn begin_trial(&mut self, end: u64, now_ms: u64) {
+        (self.since_ms, self.trial) = (now_ms, Trial::Until(end));
+    }
+
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.trial, Trial::Until(_))
+    }
+
+    /// Ends the trial, if the peer has `confirmed` that far. A slow one loses its trust.
+    pub fn review_trial(&mut self, confirmed: u64, now_ms: u64) {
+        if matches!(self.trial, Trial::Until(end) if end <= confirmed) {
+            self.trial = Trial::Over;
+            if now_ms > self.since_ms + TRIAL_MS {
+                self.bytes = TRIAL_BYTES as u64;
+            }
+        }
     }
 
     pub fn note_confirmed(&mut self, bytes: u64, now_ms: u64) {

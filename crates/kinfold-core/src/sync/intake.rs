@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::access::is_member;
+use super::access::{is_member, is_parting_word};
 use super::{Access, Quota};
 use crate::chain::Beginning;
 use crate::fact::Run;
@@ -37,8 +37,8 @@ pub(crate) struct PhoneTerms<'a> {
     pub is_from_relay: bool,
     /// Whether it is catching up, and has to take back all that it held (R14).
     pub is_behind: bool,
-    /// Whether its disk has room for large values.
-    pub takes_chunks: bool,
+    /// By lane: whether its disk has room for such facts.
+    pub takes_lane: [bool; 2],
     /// Whether a statement is one of its own that it has forgotten. That must be checked even with
     /// no room for it, since it proves a stale vault (R15).
     pub forgot: &'a dyn Fn(&Statement) -> bool,
@@ -77,7 +77,10 @@ impl Intake<'_> {
 
             let verdict = match message {
                 Message::Commit(number, beginning) => self.take_commit(number, &beginning)?,
-                Message::Statement(statement) if self.access.may_send(&statement) => {
+                Message::Statement(statement)
+                    if self.access.may_send(&statement)
+                        || is_parting_word(self.journal, self.peer, &statement) =>
+                {
                     self.take_statement(statement, &mut taken)?
                 }
                 Message::Disown(statement) if statement.is_about_a_lost_seat() => {
@@ -176,7 +179,7 @@ impl Intake<'_> {
 
     fn take_run(&mut self, run: Run) -> Result<Verdict> {
         let quota = match self.phone {
-            Some(phone) if !phone.takes_chunks && run.log.lane == Lane::Bulk => self.quota.spent(),
+            Some(phone) if !phone.takes_lane[run.log.lane as usize] => self.quota.spent(),
             _ => self.quota,
         };
         let terms = quota.fact_terms(self.journal, self.rows);

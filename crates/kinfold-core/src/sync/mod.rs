@@ -9,6 +9,7 @@ mod chunks;
 mod compare;
 mod gate;
 mod intake;
+mod key_shares;
 mod order;
 mod positions;
 mod push;
@@ -20,7 +21,9 @@ mod transfer;
 mod versions;
 
 pub(crate) use self::access::{Access, Reader};
-pub(crate) use self::chunks::{chunks_to_send, is_recovering, note_needed, unwanted};
+pub(crate) use self::chunks::{
+    Sender, chunks_to_send, is_recovering, lacks_a_copy, note_needed, owes_lost_bodies, unwanted,
+};
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 pub(crate) use self::intake::{Intake, PhoneTerms, is_source};
@@ -34,7 +37,7 @@ pub(crate) use self::seatings::{
 };
 pub(crate) use self::session::{Aside, Batch, Session, Turn};
 pub(crate) use self::shelves::next_page;
-pub(crate) use self::transfer::Transfer;
+pub(crate) use self::transfer::{Transfer, first_pending};
 
 /// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.
 pub(crate) const BEAT_MS: u64 = 250;

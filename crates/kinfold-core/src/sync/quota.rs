@@ -7,7 +7,7 @@
 //! | Up to | Facts of a journal | Its chain | All journals |
 //! | --- | --- | --- | --- |
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
-//! | Second step | Bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
+//! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
 
 use crate::Result;
@@ -15,7 +15,7 @@ use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::encode;
 use crate::journal::{Admission, Journal, Poll, Room};
 use crate::limits::{
-    GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
+    DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
     UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
 };
 use crate::proposal::Proposal;
@@ -78,7 +78,8 @@ impl<'a> Quota<'a> {
             let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
         };
-        let orphaned_bytes = journal.root.bytes - journal.used_bytes(limits);
+        // Any more lie in the allotments of their seats.
+        let orphaned_bytes = (journal.root.bytes - journal.used_bytes(limits)).min(quota_bytes);
         let [weight_bytes, recovery_bytes] =
             [quota_bytes, limits.recovery_bytes_max()].map(|bytes| self.for_holders(bytes));
         // However small the quota, a base names each branch once, and again in each closing.
@@ -90,15 +91,28 @@ impl<'a> Quota<'a> {
         let own_bytes = base_bytes + spare_bytes;
         let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
             .saturating_mul(journal.root.room.recoveries)
-            .saturating_add(own_bytes)
-            .saturating_add(if journal.epoch.removal > 0 { quota_bytes } else { 0 });
-        let all =
-            |bytes: u64| bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64);
+            .saturating_add(own_bytes);
+        // All that a device may sign: a quota of saves, its deletes, and what a recovery adds.
+        let seat_bytes = (quota_bytes.saturating_add(spare_bytes))
+            .saturating_add(if journal.root.room.recoveries > 0 { recovery_bytes } else { 0 });
+        let seats = u64::from(journal.epoch.devices_seated).min(DEVICES_MAX as u64);
+        let allotted_bytes = seat_bytes.saturating_mul(seats);
+        let allotted_row_bytes = (quota_bytes.saturating_mul(seats * ROW_QUOTAS))
+            .min(weight_bytes.saturating_mul(DEVICES_MAX as u64));
+        let orphans_bytes = if journal.epoch.removal > 0 { quota_bytes } else { 0 };
+        let all = |shared_bytes: u64, allotted_bytes: u64| {
+            let bytes = shared_bytes.saturating_add(orphans_bytes).max(allotted_bytes);
+            bytes.saturating_add(beyond_bytes).saturating_mul(SOURCES_MAX as u64)
+        };
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
         let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, limits.chain_bytes_max));
         let reserve = |parts: u64| {
-            left(all(weight_bytes) / parts, (all(quota_bytes) / parts).saturating_mul(ROW_QUOTAS))
+            left(
+                all(weight_bytes, allotted_bytes.min(allotted_row_bytes)) / parts,
+                (all(quota_bytes, allotted_row_bytes / ROW_QUOTAS) / parts)
+                    .saturating_mul(ROW_QUOTAS),
+            )
         };
         // No agreement needs orphans, so they leave room for all that one does, and for other journals.
         let orphan_bytes = reserve(2).min(self.total_left(rows, limits.total_bytes_max / 4 * 3));
@@ -108,6 +122,9 @@ impl<'a> Quota<'a> {
                 quota_bytes.saturating_add(orphaned_bytes).saturating_mul(ROW_QUOTAS),
             )
             .min(total_room_bytes),
+            allotment_bytes: weight_bytes,
+            allotted_room_bytes: left(allotted_bytes, allotted_row_bytes)
+                .min(total_room_bytes.min(disk_bytes)),
             reserve_bytes: reserve(1).min(disk_bytes),
             orphan_bytes: if self.is_relay { 0 } else { orphan_bytes },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },

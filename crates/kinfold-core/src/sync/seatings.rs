@@ -5,7 +5,7 @@ use crate::proposal::{Change, Proposal};
 use crate::roster::{Epoch, Seat};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Section, Statement};
-use crate::wire::Seating;
+use crate::wire::{Message, Seating};
 use crate::{PeerKey, Result};
 
 /// How many journals one answer covers.
@@ -36,6 +36,25 @@ pub(crate) fn seatings_of(
     }
     seatings.iter_mut().for_each(|seatings| seatings.truncate(SEATINGS_MAX));
     Ok(seatings)
+}
+
+impl Journal {
+    /// What to tell `phone` besides its [seatings](seatings_of), if its seat has outweighed a report.
+    pub(crate) fn found_again(&self, rows: &mut Rows, phone: PeerKey) -> Result<Option<Message>> {
+        let mut seats = self.epoch.seats().map(|(_, seat)| seat);
+        let Some(seat) = seats.find(|it| it.phone() == phone).map(|it| it.key) else {
+            return Ok(None);
+        };
+        let seating = Seating { journal: self.id, seat, change: None };
+        if self.item(rows, disowning(&seating).slot())?.is_none()
+            || self.report_stands(rows, seat)?
+        {
+            return Ok(None);
+        }
+        Ok(self
+            .unreported_version(rows, seat)?
+            .map(|version| Message::FoundAgain(seating, version)))
+    }
 }
 
 /// The phones that `news` seats, or may be about to.

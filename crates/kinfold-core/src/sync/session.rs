@@ -12,7 +12,7 @@ pub(crate) use self::aside::Aside;
 use self::aside::Asides;
 use self::bars::Bars;
 use self::probe::Probes;
-use super::gate::{Pace, Permit, TURN_MS};
+use super::gate::{Pace, Permit, TRIAL_BYTES, TURN_MS};
 use super::versions::{Mismatches, Sifted};
 use super::{BUSY_MS, Gate, Transfer, on_beat};
 use crate::journal::Supply;
@@ -66,6 +66,8 @@ struct Sending {
     open: Vec<u8>,
     journal: Option<JournalId>,
     awaits: Awaits,
+    /// What the first frame starts with.
+    greeting: Vec<u8>,
     sealed: Vec<Vec<u8>>,
     sent: u64,
     confirmed: u64,
@@ -166,6 +168,7 @@ impl Session {
             self.pace.note_confirmed(newly, now_ms);
         }
         self.sending.confirmed += newly;
+        self.pace.review_trial(self.sending.confirmed, now_ms);
         while self.sending.full.pop_front_if(|it| it.end <= confirmed + newly).is_some() {}
         self.sending.credit_bytes = usize::from(header.credit_kib) << 10;
         self.charge();
@@ -263,6 +266,12 @@ impl Session {
         message.write(self.writer(id));
     }
 
+    /// Has its first frame, whenever that leaves, start with `greeting`.
+    pub fn with_greeting(mut self, greeting: &Message) -> Self {
+        greeting.write(&mut self.sending.greeting);
+        self
+    }
+
     /// Sends a message that is about no one journal.
     pub fn send_general(&mut self, message: &Message) {
         if self.sending.journal.is_some() {
@@ -337,12 +346,21 @@ impl Session {
             }
             return None;
         };
+        if self.pace.is_on_trial() {
+            return None;
+        }
         self.line.rotate_left(first);
         let (id, rank) = self.line.front().map(|it| (it.id, it.transfer.rank))?;
         let charged_bytes = self.sending.charged_bytes;
         let has_credit =
             charged_bytes < self.credit_bytes() || (rank.chunks == 0 && self.sending.has_advance());
         if has_credit && self.gate.admits(now_ms, charged_bytes, &self.pace, &mut self.permit) {
+            if self.gate.needs_trial(&self.pace) {
+                self.send_general(&Message::Filler(vec![0; TRIAL_BYTES]));
+                self.await_confirmation(Awaits::Now, now_ms);
+                self.pace.begin_trial(self.sending.end(), now_ms);
+                return None;
+            }
             return Some(Turn::Page(id));
         }
         if charged_bytes > 0 {
@@ -563,6 +581,7 @@ impl Session {
         if self.sending.open.is_empty() {
             self.sending.open.reserve(512);
             self.sending.open.resize(Header::BYTES, 0);
+            self.sending.open.append(&mut self.sending.greeting);
         }
     }
 

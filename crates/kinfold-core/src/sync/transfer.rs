@@ -5,20 +5,22 @@
 use std::collections::VecDeque;
 
 use super::Access;
+use super::key_shares::KeyShares;
 use super::order::{Awaited, Goal, Rank, count_lacking};
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
 use crate::rows::Rows;
-use crate::statement::{Body, Kind, Logs, Slot, Statement};
+use crate::statement::{Body, Kind, Logs, Section, Slot, Statement};
 use crate::wire::{Chunks, Done, Message, Stretch};
-use crate::{Head, Lane, LogId, Result};
+use crate::{Head, Lane, LogId, PeerKey, Result};
 
 /// What is left to send. Between pages the journal may change, or be read from the disk again.
 pub(crate) struct Transfer {
     /// The next commit.
     chain: u64,
     slots: VecDeque<Slot>,
+    key_shares: Option<KeyShares>,
     /// The facts that the peer holds or has been sent, unless it gets none.
     facts: Option<Cut>,
     /// The facts of the bulk lane that it may have, or `None` for all.
@@ -64,6 +66,7 @@ impl Transfer {
         Self {
             chain,
             slots,
+            key_shares: None,
             facts,
             chunks,
             has_begun,
@@ -89,6 +92,18 @@ impl Transfer {
         Self { awaited, ..self }
     }
 
+    /// Adds the key shares that `phone` needs if it is a device, given which `shelves` were compared.
+    pub fn with_key_shares(
+        self,
+        journal: &Journal,
+        phone: PeerKey,
+        shelves: Option<Section>,
+    ) -> Self {
+        let key_shares =
+            KeyShares::of(journal, (phone, self.chain), self.slots.iter().copied(), shelves);
+        Self { key_shares: key_shares.filter(|_| self.facts.is_some()), ..self }
+    }
+
     /// Only these facts, for a mailbox that has lost their bodies.
     pub fn again(again: Vec<Stretch>) -> Self {
         Self { again, ..Self::new(u64::MAX, Vec::new(), None, None) }
@@ -101,7 +116,7 @@ impl Transfer {
     /// Leaves out what a peer whose access has fallen may no longer have.
     pub fn limit_to(&mut self, access: Access) {
         if access < Access::Full {
-            self.facts = None;
+            (self.facts, self.key_shares) = (None, None);
             self.slots.retain(|slot| slot.kind.is_public());
         }
     }
@@ -134,7 +149,13 @@ impl Transfer {
     ) -> Result<bool> {
         let (end, is_first) = (out.len() + FRAME_BYTES_FULL, !self.has_begun);
         self.has_begun = true;
-        while self.chain < journal.root.chain && out.len() < end {
+        loop {
+            if let Some(key_shares) = &mut self.key_shares {
+                key_shares.write(journal, rows, self.chain, out)?;
+            }
+            if self.chain >= journal.root.chain || out.len() >= end {
+                break;
+            }
             Message::Commit(self.chain, Box::new(journal.beginning(rows, self.chain)?)).write(out);
             self.chain += 1;
         }
@@ -281,7 +302,7 @@ impl Transfer {
 }
 
 /// The first position that is not settled in each main log of a current device.
-fn first_pending(journal: &Journal) -> Vec<(LogId, u64)> {
+pub(crate) fn first_pending(journal: &Journal) -> Vec<(LogId, u64)> {
     let settled = &journal.root.settled;
     let pending = journal
         .live_branches()

@@ -2,10 +2,10 @@
 
 use crate::eligibility::Aside;
 use crate::ids::decode;
-use crate::proposal::Change;
+use crate::proposal::{Change, Motion};
 use crate::statement::{Body, Letter, Statement};
 use crate::wire::Message;
-use crate::{Hash, JournalId, Node, Result, SeatKey};
+use crate::{Hash, JournalId, Node, PeerKey, Result, SeatKey};
 
 /// A statement that bears on a deal. A proposal is named by its hash.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +18,28 @@ pub enum DealWord {
     Approves(Vec<Hash>, SeatKey),
     /// This seat is revoked, or its phone says that it is lost.
     Gone(SeatKey),
+}
+
+/// The devices of one epoch, and how it began.
+pub struct Seating {
+    /// Each one's phone and key.
+    pub devices: Vec<(PeerKey, SeatKey)>,
+    /// The device that proposed it, unless it began with the genesis, a deal or a recovery.
+    pub proposer: Option<SeatKey>,
+}
+
+/// Every epoch of a device's own journal, oldest first.
+pub fn seatings(device: &mut Node) -> Result<Vec<Seating>> {
+    let proposers = device.winners_since(0)?.into_iter().map(|winner| match winner.motion {
+        Motion::Recover(_) | Motion::Change { change: Change::Deal { .. }, .. } => None,
+        Motion::Change { proposer, .. } => Some(proposer),
+    });
+    let seating = |(number, proposer): (u64, Option<SeatKey>)| {
+        let seats = device.own_epoch(number)?.devices.into_iter().map(|it| it.seat);
+        let devices = seats.map(|seat| (seat.phone(), seat.key)).collect();
+        Ok(Seating { devices, proposer })
+    };
+    (0..).zip([None].into_iter().chain(proposers)).map(seating).collect()
 }
 
 /// The names of the guardians who stay, if the device's next operation is a deal.

@@ -3,6 +3,8 @@
 //! The owner has one to three devices, and a thief may have stolen the first. He signs any consent,
 //! seats devices of his own and removes hers. No objection ever arrives, and any consent may be lost.
 
+mod changes;
+mod leavers;
 mod noes;
 
 use itertools::iproduct;

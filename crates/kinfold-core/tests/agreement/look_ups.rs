@@ -1,9 +1,8 @@
 //! A model of when a look-up says that its keys are from a current mailbox.
 //!
-//! The home is one relay, and some apps list another. Relays restart, and any wake or look-up may miss
-//! either. A removal commits through the relays that the owner reaches. The server asks the home and names
-//! the other relay as a spare. Or it knows only the other, where a thief may pass the journal off as new.
-//! `tests/node/sign_in.rs` holds the code to the rule.
+//! Three of five guardians commit a removal, by paths that no relay need see. The home is two relays, and
+//! there is a third. Any mailbox may be wiped or put back, or founded by a thief, at any time. A server may
+//! ask any relays, and hear from any of those. `tests/node/sign_in.rs` holds the code to the rule.
 
 use itertools::iproduct;
 use stateright::{Model, Property};
@@ -11,60 +10,89 @@ use stateright::{Model, Property};
 use crate::{exhaust, refute};
 
 const HAS_REMOVAL: &str = "keys from a current mailbox leave out a removed device's";
-const VOUCHES: &str = "a mailbox that missed the removal becomes current";
+const IS_CURRENT: &str = "the keys are current after the removal";
+const NEEDS_NO_RELAY: &str = "the removal commits though no mailbox is ever warned";
 
-/// Sets of relays.
-const HOME: u8 = 1;
-const OTHER: u8 = 2;
-const BOTH: u8 = HOME | OTHER;
+const GUARDIANS: usize = 5;
+const QUORUM: usize = 3;
+/// A set of relays.
+const HOME: u8 = 0b011;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Rule {
     Whole,
-    /// A phone says `Filled` outside the home too.
-    FillsAny,
-    /// A mailbox with no gap excuses a silent spare.
-    ExcusesSpares,
-    /// A look-up forgets where an earlier one has found the home.
-    ForgetsHome,
-    /// It takes a relay for the home that denied the identity then.
-    KeepsDeniers,
+    /// One mailbox's answer is enough.
+    ReadsOne,
+    /// A guardian accepts with no warning.
+    AcceptsUnwarned,
+    /// A mailbox needs no guardian's word if its founder calls the journal new.
+    TrustsFounder,
+    /// Nor if a phone has filled it from one that has their word.
+    TrustsCopy,
+    /// Their words outlast a start of the relay.
+    OutlastsStart,
+    /// A guardian vouches outside the home too.
+    VouchesAnywhere,
+    /// It vouches between its warning and its accept.
+    VouchesUntilAccepted,
+    /// It vouches after its accept, as if it had lost the row of its warning.
+    VouchesAfterAccept,
+    /// It gives up on the home before its words have lapsed.
+    GivesUpEarly,
+}
+
+#[derive(Clone, Copy, Debug, Default, Hash, PartialEq, Eq, PartialOrd, Ord)]
+enum Phase {
+    #[default]
+    Unaware,
+    MayAccept,
+    Accepted,
 }
 
 #[derive(Clone, Debug, Default, Hash, PartialEq, Eq)]
 struct State {
-    /// The relays that have carried the removal, and those that have it now.
-    carriers: u8,
+    /// Each with the relays that have its word. They are sorted, since they are all alike.
+    guardians: [(Phase, u8); GUARDIANS],
+    warned: u8,
+    /// The relays that have the commit.
     holders: u8,
-    down: u8,
-    lost: u8,
-    /// Of a member that took no part in it.
-    member_has_removal: bool,
-    /// The server has a state from a look-up at the home.
-    has_met_home: bool,
-    /// That look-up asked the other relay too, which denied the identity.
-    was_denied: bool,
+    /// Those that a flawed rule trusts with no words.
+    trusted: u8,
+    was_warned: bool,
 }
 
+/// A guardian, a relay, or both.
 #[derive(Clone, Copy, Debug, Hash, PartialEq, Eq)]
 enum Step {
-    Remove(u8),
-    Wake(u8),
-    Restart(u8),
-    FoundElsewhere,
+    Vouch(usize, u8),
+    Warn(usize, u8),
+    GiveUp(usize),
+    Accept(usize),
+    Deliver(u8),
+    PutBack(u8),
+    Found(u8),
+}
+
+impl State {
+    /// No closing waits, so the commit may exist as soon as a quorum has accepted.
+    fn has_committed(&self) -> bool {
+        self.guardians.iter().filter(|it| it.0 == Phase::Accepted).count() >= QUORUM
+    }
+
+    fn is_vouched(&self, relay: u8) -> bool {
+        let words = self.guardians.iter().filter(|it| it.1 & relay != 0).count();
+        (words >= QUORUM || self.trusted & relay != 0) && self.warned & !self.holders & relay == 0
+    }
+}
+
+fn each(relays: u8) -> impl Iterator<Item = u8> + Clone {
+    [1, 2, 4].into_iter().filter(move |relay| relays & relay != 0)
 }
 
 impl Rule {
-    fn is_current(self, state: &State, mailbox: u8, spares: u8, heard: u8) -> bool {
-        let is_level = state.holders & heard == 0 || state.holders & mailbox != 0;
-        let is_excused = self == Self::ExcusesSpares && state.down & mailbox == 0;
-        let may_be_home = mailbox == HOME
-            || !state.has_met_home
-            || self == Self::ForgetsHome
-            || (self == Self::KeepsDeniers && state.was_denied);
-        (may_be_home && heard & mailbox & !state.lost != 0)
-            && is_level
-            && (spares & !heard == 0 || is_excused)
+    fn is_current(self, state: &State, heard: u8) -> bool {
+        let named = |relay| if relay & HOME == 0 { relay } else { HOME };
+        each(heard).all(|it| state.is_vouched(it) && (named(it) == heard || self == Self::ReadsOne))
     }
 }
 
@@ -73,54 +101,70 @@ impl Model for Rule {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        Vec::from([(false, false), (true, false), (true, true)].map(
-            |(has_met_home, was_denied)| State {
-                lost: OTHER,
-                has_met_home,
-                was_denied,
-                ..State::default()
-            },
-        ))
+        vec![State::default()]
     }
 
     fn actions(&self, _: &State, actions: &mut Vec<Step>) {
-        let steps = [Step::Remove, Step::Wake, Step::Restart];
-        actions.extend(iproduct!(steps, [HOME, OTHER, BOTH]).map(|(step, relays)| step(relays)));
-        actions.push(Step::FoundElsewhere);
+        for (by, relay) in iproduct!(0..GUARDIANS, each(!0)) {
+            actions.extend([Step::Vouch(by, relay), Step::Warn(by, relay)]);
+        }
+        actions.extend((0..GUARDIANS).flat_map(|by| [Step::GiveUp(by), Step::Accept(by)]));
+        for relay in each(!0) {
+            actions.extend([Step::Deliver(relay), Step::PutBack(relay), Step::Found(relay)]);
+        }
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        let mut next = state.clone();
+        let (mut next, phase) = (state.clone(), |by: usize| state.guardians[by].0);
+        let may_vouch = |by| match phase(by) {
+            Phase::Unaware => true,
+            Phase::MayAccept => *self == Self::VouchesUntilAccepted,
+            Phase::Accepted => *self == Self::VouchesAfterAccept,
+        };
         match step {
-            Step::Remove(_) if state.carriers != 0 => return None,
-            Step::Remove(relays) => (next.carriers, next.holders) = (relays, relays),
-            Step::Restart(relays) => next.down |= relays,
-            // Against a server that has not, this is a known issue.
-            Step::FoundElsewhere if !state.has_met_home => return None,
-            Step::FoundElsewhere => next.lost &= !OTHER,
-            Step::Wake(relays) => {
-                next.member_has_removal |= state.holders & relays != 0;
-                next.holders |= if next.member_has_removal { relays } else { 0 };
-                if relays & HOME != 0 {
-                    let filled = if *self == Self::FillsAny { relays } else { HOME };
-                    (next.down, next.lost) = (state.down & !filled, state.lost & !filled);
+            Step::Vouch(_, relay) if relay & HOME == 0 && *self != Self::VouchesAnywhere => {}
+            Step::Vouch(by, relay) if may_vouch(by) || state.holders & relay != 0 => {
+                next.guardians[by].1 |= relay;
+            }
+            Step::Warn(by, relay) if phase(by) == Phase::Unaware && relay & HOME != 0 => {
+                (next.guardians[by].0, next.was_warned) = (Phase::MayAccept, true);
+                next.warned |= relay;
+            }
+            Step::GiveUp(by) if phase(by) == Phase::Unaware => {
+                let words = if *self == Self::GivesUpEarly { state.guardians[by].1 } else { 0 };
+                next.guardians[by] = (Phase::MayAccept, words);
+            }
+            Step::Accept(by) if phase(by) == Phase::MayAccept || *self == Self::AcceptsUnwarned => {
+                next.guardians[by].0 = Phase::Accepted;
+            }
+            Step::Deliver(relay) if state.has_committed() => next.holders |= relay,
+            Step::PutBack(relay) | Step::Found(relay) => {
+                (next.warned, next.holders) = (state.warned & !relay, state.holders & !relay);
+                if (*self, step) != (Self::OutlastsStart, Step::PutBack(relay)) {
+                    next.guardians.iter_mut().for_each(|it| it.1 &= !relay);
+                }
+                let has_source = each(HOME & !next.holders).any(|it| next.is_vouched(it));
+                if *self == Self::TrustsFounder || (*self == Self::TrustsCopy && has_source) {
+                    next.trusted |= relay;
                 }
             }
+            _ => return None,
         }
+        next.guardians.sort_unstable();
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(HAS_REMOVAL, |rule: &Self, state: &State| {
-                let look_ups = [(HOME, OTHER, HOME), (HOME, OTHER, BOTH), (OTHER, 0, OTHER)];
-                look_ups.into_iter().all(|(mailbox, spares, heard)| {
-                    (state.carriers == 0 || state.holders & heard != 0)
-                        || !rule.is_current(state, mailbox, spares, heard)
-                })
+                let is_wrong = |heard| state.holders & heard == 0 && rule.is_current(state, heard);
+                !(state.has_committed() && (1..8).any(is_wrong))
             }),
-            Property::sometimes(VOUCHES, |rule: &Self, state: &State| {
-                state.carriers == OTHER && rule.is_current(state, HOME, OTHER, BOTH)
+            Property::sometimes(IS_CURRENT, |rule: &Self, state: &State| {
+                state.has_committed() && rule.is_current(state, HOME)
+            }),
+            Property::sometimes(NEEDS_NO_RELAY, |_, state: &State| {
+                state.has_committed() && !state.was_warned
             }),
         ]
     }
@@ -133,7 +177,17 @@ fn no_look_up_vouches_for_a_removed_key() {
 
 #[test]
 fn each_part_of_the_rule_is_needed() {
-    [Rule::FillsAny, Rule::ExcusesSpares, Rule::ForgetsHome, Rule::KeepsDeniers]
-        .into_iter()
-        .for_each(|rule| refute(rule, HAS_REMOVAL));
+    for rule in [
+        Rule::ReadsOne,
+        Rule::AcceptsUnwarned,
+        Rule::TrustsFounder,
+        Rule::TrustsCopy,
+        Rule::OutlastsStart,
+        Rule::VouchesAnywhere,
+        Rule::VouchesUntilAccepted,
+        Rule::VouchesAfterAccept,
+        Rule::GivesUpEarly,
+    ] {
+        refute(rule, HAS_REMOVAL);
+    }
 }

@@ -5,6 +5,7 @@
 //! The ignored tests are the same checks with wider bounds:
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
 
+mod approvals;
 mod closings;
 mod completeness;
 mod consents;

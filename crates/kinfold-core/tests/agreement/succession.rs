@@ -6,6 +6,7 @@
 //! The founder copies, may edit in the successor and copy again, and may be lost before all its facts
 //! have left. `tests/node/successors_copies.rs` holds the code to the rule.
 
+mod accounts;
 mod marks;
 
 use stateright::{Model, Property};

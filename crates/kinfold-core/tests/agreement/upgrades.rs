@@ -11,10 +11,9 @@ use stateright::{Model, Property};
 use crate::{exhaust, refute};
 
 const NO_RIVAL: &str = "no closing for a rival leaves until a quorum has closed for the winner";
-const COVERS: &str =
-    "a closing that leaves names the receipted fact, unless the crash fetched that";
-const COVERS_ALWAYS: &str = "a closing that leaves names the receipted fact";
-const KEEPS_SOUND: &str = "a folder that never crashed keeps a commit that the vault has built on";
+const COVERS: &str = "a closing that leaves names the receipted fact";
+const KEEPS_SOUND: &str = "a folder that never crashed keeps a commit that the vault has built on, if that names its facts";
+const KEEPS_LATE: &str = "it also keeps one that it closed before it fetched a fact";
 const NO_SECOND_SAY: &str = "a vault loses its seat beside a folder with a closing that it forgot";
 const SOUND_KEEPS: &str = "the newest vault keeps its seat";
 const KEEPS_COMMIT: &str = "a folder that is behind keeps a commit with its last change's closing";
@@ -33,12 +32,12 @@ enum Rule {
     IgnoresStatements,
     /// It always does if it counts further.
     CountsAlone,
-    /// A closing goes if the folder has a fact that it does not name.
-    DoubtsLateFacts,
+    /// A closing stands though the folder has a fact of its epoch that it does not name.
+    TrustsLateFacts,
 }
 
-/// A rule, with a property that is not asked of it otherwise.
-struct Also(Rule, &'static str);
+/// A rule, of which only [`KEEPS_LATE`] is asked.
+struct Late(Rule);
 
 /// The guardian's closing of epoch 0. A rival seems to win only by a vote that a crash kept in.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -67,8 +66,6 @@ struct Folder {
     has_no_seats: bool,
     has_fact: bool,
     has_commit: bool,
-    /// The fact came after the closing, in the same change.
-    fetched_late: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -128,22 +125,21 @@ fn no_folder_of_an_earlier_release_helps_a_second_commit() {
 #[test]
 fn each_check_of_an_earlier_releases_folder_is_needed() {
     refute(Rule::TrustsRepairs, COVERS);
+    refute(Rule::TrustsLateFacts, COVERS);
     refute(Rule::TrustsAllClosings, NO_RIVAL);
     refute(Rule::IgnoresStatements, NO_SECOND_SAY);
     refute(Rule::CountsAlone, SOUND_KEEPS);
 }
 
 #[test]
-#[should_panic = "a closing that leaves names the receipted fact"]
-fn known_issue_a_crashed_folder_of_an_earlier_release_keeps_a_closing_that_lacks_a_fact() {
-    exhaust(Also(Rule::Present, COVERS_ALWAYS));
+#[should_panic = "it also keeps one that it closed before it fetched a fact"]
+fn known_issue_a_sound_folder_of_an_earlier_release_keeps_its_commit_after_a_late_fact() {
+    exhaust(Late(Rule::Present));
 }
 
 #[test]
-fn doubting_that_closing_would_cost_a_sound_folder_its_commit() {
-    exhaust(Also(Rule::DoubtsLateFacts, COVERS_ALWAYS));
-    refute(Also(Rule::DoubtsLateFacts, KEEPS_SOUND), KEEPS_SOUND);
-    exhaust(Also(Rule::Present, KEEPS_SOUND));
+fn trusting_late_facts_would_spare_a_sound_folder_its_commit() {
+    exhaust(Late(Rule::TrustsLateFacts));
 }
 
 impl Folder {
@@ -151,9 +147,7 @@ impl Folder {
         let Self { last, has_fact, has_commit, .. } = *self;
         self.last.version += u8::from(!matches!(step, Step::Fetch | Step::Commit));
         match step {
-            Step::Fetch if !has_fact => {
-                (self.has_fact, self.fetched_late) = (true, last.closing.is_some());
-            }
+            Step::Fetch if !has_fact => self.has_fact = true,
             Step::Receipt if last.closing.is_none() => self.last.has_receipted = true,
             Step::Close { is_for_rival } if last.closing.is_none() => {
                 let version = self.last.version;
@@ -186,7 +180,7 @@ impl Rule {
         let stands =
             vault.has_closed_next && (holds_all || (repair && self == Self::TrustsRepairs));
         let stands =
-            stands && (self != Self::DoubtsLateFacts || closing.names_fact || !folder.has_fact);
+            stands && (self == Self::TrustsLateFacts || closing.names_fact || !folder.has_fact);
         // An earlier release's last change is taken to reach back to its last closing.
         let is_last = !folder.last.has_closed_next && !stands;
         let is_open = !(folder.has_commit || (stands && self == Self::TrustsAllClosings));
@@ -219,13 +213,13 @@ impl Rule {
         let leaves = is_newest && is_behind && self.keeps_closing(vault, folder, closing, repair);
         let is_sound = is_newest && is_behind && state.vaults.contains(&folder.last);
         let is_built_on = vault.has_closed_next && (folder.has_fact || !vault.has_receipted);
+        let names_all = closing.names_fact || !folder.has_fact;
         if is_sound && is_built_on && folder.has_commit && !leaves {
-            return vec![KEEPS_SOUND];
+            return vec![if names_all { KEEPS_SOUND } else { KEEPS_LATE }];
         }
         let seen = [
-            (COVERS_ALWAYS, vault.has_receipted && !closing.names_fact),
             (NO_RIVAL, closing.is_for_rival && !folder.has_commit),
-            (COVERS, vault.has_receipted && !closing.names_fact && !folder.fetched_late),
+            (COVERS, vault.has_receipted && !closing.names_fact),
             (KEEPS_COMMIT, folder.has_commit && vault.has_closed_next),
         ];
         seen.into_iter().filter_map(|(what, is)| (is && leaves).then_some(what)).collect()
@@ -277,7 +271,6 @@ impl Model for Rule {
             Action::Change { folder, steps, crashes } => (folder, steps, crashes),
         };
         let mut next = State { changes: state.changes + 1, ..state.clone() };
-        folder.fetched_late = false;
         steps.iter().try_for_each(|step| folder.take(*step))?;
         // A copy takes a new stamp before its first change.
         folder.before = if folder.has_no_seats { (0, u8::MAX) } else { folder.last.stamp };
@@ -294,6 +287,7 @@ impl Model for Rule {
         vec![
             Property::<Self>::always(NO_RIVAL, |_, state| !state.shows(NO_RIVAL)),
             Property::<Self>::always(COVERS, |_, state| !state.shows(COVERS)),
+            Property::<Self>::always(KEEPS_SOUND, |_, state| !state.shows(KEEPS_SOUND)),
             Property::<Self>::always(NO_SECOND_SAY, |_, state| !state.shows(NO_SECOND_SAY)),
             Property::<Self>::always(SOUND_KEEPS, |_, state| !state.shows(SOUND_KEEPS)),
             Property::<Self>::sometimes(KEEPS_COMMIT, |_, state| state.shows(KEEPS_COMMIT)),
@@ -302,7 +296,7 @@ impl Model for Rule {
     }
 }
 
-impl Model for Also {
+impl Model for Late {
     type State = State;
     type Action = Action;
 
@@ -319,6 +313,6 @@ impl Model for Also {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        vec![Property::<Self>::always(self.1, |model, state| !state.shows(model.1))]
+        vec![Property::<Self>::always(KEEPS_LATE, |_, state| !state.shows(KEEPS_LATE))]
     }
 }

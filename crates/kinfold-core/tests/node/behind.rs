@@ -168,6 +168,24 @@ fn known_issue_a_device_that_has_lost_32_data_folders_must_replace_its_key_to_sa
 }
 
 #[test]
+fn a_seat_has_logs_for_32_data_folders_or_for_16_with_large_values() {
+    for (value_bytes, folders) in [(10, 32), (100_000, 16)] {
+        let mut world = World::new(1);
+        let saves_and_loses = |_: &usize| {
+            let photo = bytes(1, value_bytes);
+            let has_saved = try_put(&mut world, OWNER, "note").is_ok()
+                && world.call(OWNER, |node| node.put(&"photo".into(), &photo)).is_ok();
+            world.run();
+            world.peers[OWNER].disk.wipe();
+            world.restart(OWNER);
+            world.only(&[OWNER, 2, 3, 4]);
+            has_saved
+        };
+        assert_eq!((0..40).take_while(saves_and_loses).count(), folders);
+    }
+}
+
+#[test]
 fn a_conditional_save_replaces_no_lost_save_that_turns_up() {
     let mut world = World::new(1);
     let shown = ["edited", "deleted"].map(|key| world.put(OWNER, key, b"shown"));

@@ -417,11 +417,14 @@ fn a_base_above_facts_that_only_a_lost_guardian_could_pass_on_stops_no_second_re
     let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 256 << 10);
     world.put(OWNER, "diary", b"mine");
     world.run();
-    for (device, online) in [(OWNER, &[OWNER, 2][..]), (SECOND, &[SECOND, 3, 4, 5, 6])] {
+    world.set_quota(&[OWNER, 2], 512 << 10);
+    for (device, online, count) in [(OWNER, &[OWNER, 2][..], 8), (SECOND, &[SECOND, 3, 4, 5, 6], 4)]
+    {
         world.only(online);
-        (0..4).for_each(|n| _ = world.put(device, "junk", &bytes(n, 60_000)));
+        (0..count).for_each(|n| _ = world.put(device, "junk", &bytes(n, 60_000)));
         world.run();
     }
+    world.set_quota(&[2], 256 << 10);
     // Guardian 2 meets no other once it has closed, and is lost when the new device has its facts.
     world.only(&[]);
     let first = world.recover(NEW, &[2, 3, 4]);

@@ -19,7 +19,7 @@ struct Storm {
     frail: &'static [usize],
     /// The phones and relays that were wiped since the last calm, and the facts that those phones held.
     wiped: Vec<usize>,
-    wiped_facts: BTreeSet<FactId>,
+    wiped_facts: BTreeSet<(JournalId, FactId)>,
     /// The facts that a guardian held when it was wiped.
     vouched: BTreeSet<FactId>,
 }
@@ -46,7 +46,7 @@ impl Storm {
 
     /// A save, a rotation or a fault, and then some frames.
     fn strike(&mut self) {
-        let Self { world, rng, frail, wiped, wiped_facts, vouched, .. } = self;
+        let Self { world, rng, frail, wiped, wiped_facts, vouched, other } = self;
         let (device, phone) = (pick(rng, &[OWNER, SECOND, OTHER_OWNER]), pick(rng, &ROSTER));
         match rng.below(15) {
             0..4 => {
@@ -59,10 +59,13 @@ impl Storm {
                     if rng.below(3) > 0 {
                         wiped.push(node);
                         if node < PHONES {
-                            let store = world.peers[node].disk.snapshot().to_disk().store();
-                            let facts = tap::stored(store, world.journal, 0).unwrap().0;
-                            vouched.extend(facts.iter().filter(|_| GUARDIANS.contains(&node)));
-                            wiped_facts.extend(facts);
+                            let disk = world.peers[node].disk.snapshot().to_disk();
+                            for id in [world.journal, *other] {
+                                let facts = tap::stored(disk.store(), id, 0).unwrap().0;
+                                let vouches = id == world.journal && GUARDIANS.contains(&node);
+                                vouched.extend(facts.iter().filter(|_| vouches));
+                                wiped_facts.extend(facts.into_iter().map(|fact| (id, fact)));
+                            }
                         }
                         world.peers[node].disk.wipe();
                         world.restart(node);
@@ -121,14 +124,18 @@ impl Storm {
             }
         }
         // A node may have named facts and then been wiped. Its peer cannot know that they are gone.
-        let held = BTreeSet::from_iter(world.fact_ids(OWNER));
-        let has_lost_facts = !std::mem::take(&mut self.wiped_facts).is_subset(&held);
+        let mut lost = std::mem::take(&mut self.wiped_facts);
+        for (id, owner) in [(world.journal, OWNER), (self.other, OTHER_OWNER)] {
+            let held = world.call(owner, |node| node.fact_ids(id)).unwrap();
+            held.into_iter().for_each(|fact| _ = lost.remove(&(id, fact)));
+        }
+        let has_lost_facts = |id: &JournalId| lost.iter().any(|(of, _)| of == id);
         let wiped = Vec::from_iter(self.wiped.drain(..).map(|node| (node, world.peers[node].key)));
         let is_excused = |it: &Shortfall| {
             let peer = it.peer.as_ref().map(|peer| peer.key);
             wiped.iter().filter(|(_, key)| Some(*key) == peer).any(|(node, _)| match it.cause {
                 Cause::Unreachable => *node < PHONES,
-                Cause::Missing => has_lost_facts,
+                Cause::Missing => it.journals.iter().all(has_lost_facts),
                 _ => false,
             })
         };

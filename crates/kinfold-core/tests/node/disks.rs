@@ -111,6 +111,18 @@ fn a_full_disk_gives_no_receipt_and_resumes_once_there_is_room() {
 }
 
 #[test]
+#[should_panic(expected = "the read fails: Disk(Full)")]
+fn known_issue_a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought() {
+    let mut world = World::new(1);
+    world.put(SECOND, "note", b"hello");
+    world.run_for(60_000);
+    world.only(&[]);
+    world.peers[OWNER].disk.set_full(true);
+    world.peers[OWNER].backs_off = true;
+    assert_eq!(world.get(OWNER, "note", Scope::Settled).expect("the read fails"), [b"hello"]);
+}
+
+#[test]
 fn a_wiped_phone_or_relay_is_refilled_and_then_falls_silent() {
     for (relays, victim) in [(0, OWNER), (0, 2), (2, OWNER), (2, 2), (2, PHONES)] {
         let mut world = World::new(relays);

@@ -372,6 +372,29 @@ fn logs_that_a_base_has_retired_pass_through_a_small_relay_in_one_go() {
 }
 
 #[test]
+fn logs_that_only_the_second_of_two_bases_has_retired_pass_through_a_small_relay() {
+    let mut world = small_relay();
+    world.propose(SECOND, Operation::ReplaceKey);
+    world.wake(&[SECOND]);
+    world.only(&[]);
+    for n in 0..12 {
+        world.put(SECOND, "note", &[n]);
+        world.put(SECOND, &format!("photo-{n}"), &bytes(n, PHOTO_BYTES));
+    }
+    // The first device's base leaves those saves out, and the new key's adopts them.
+    wake_in_rounds(&mut world, &[OWNER, 2, 3, 4, 5, 6]);
+    wake_in_rounds(&mut world, &ROSTER);
+    assert_whole(&mut world, OWNER);
+    wipe_and_shrink_relay(&mut world);
+    let before = sent_bytes(&world);
+    world.only(&ROSTER);
+    world.run_for(600_000);
+    assert!(world.call(OWNER, |node| Ok(node.is_caught_up())).unwrap());
+    let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
+    assert!(times <= ROSTER.len() as u64, "they sent the journal {times} times");
+}
+
+#[test]
 fn members_refill_a_small_relay_without_sending_the_journal_again_and_again() {
     let mut world = with_a_wiped_relay_that_fits_one_run();
     let before = sent_bytes(&world);
@@ -427,8 +450,7 @@ fn does_a_copy_catch_up(others: &[usize]) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "the mailbox starts again each time")]
-fn known_issue_a_copy_of_a_phone_catches_up_through_a_small_relay_while_the_original_wakes() {
+fn a_copy_of_a_phone_catches_up_through_a_small_relay_while_the_original_wakes() {
     assert!(does_a_copy_catch_up(&[2, 3, 4]));
     assert!(does_a_copy_catch_up(&[2, 3, 4, 6]), "the mailbox starts again each time");
 }

@@ -230,7 +230,6 @@ fn a_proof_from_after_a_copy_reported_the_seat_lost_outweighs_that() {
     world.only(&[]);
     world.peers[2].disk = original;
     world.restart(2);
-    world.call(OWNER, Node::check_health).unwrap();
     world.wake(&[OWNER, 2, OWNER]);
     assert_eq!(troubles(&mut world), []);
     // The original is lost too, and says so although there is a report already.
@@ -238,6 +237,25 @@ fn a_proof_from_after_a_copy_reported_the_seat_lost_outweighs_that() {
     world.restart(2);
     world.wake(&[2, OWNER]);
     assert_eq!(troubles(&mut world), [Trouble::SeatLost]);
+}
+
+#[test]
+fn an_original_outweighs_each_report_of_its_copy_until_it_is_lost_itself() {
+    for phone in [SECOND, GUARDIANS[0]] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        let (original, copy) =
+            (world.peers[phone].disk.clone(), world.peers[phone].disk.snapshot());
+        for is_copy in [true, false, true, false, true] {
+            world.peers[phone].disk = if is_copy { copy.to_disk() } else { original.clone() };
+            if is_copy {
+                world.peers[phone].disk.restore_everything(&copy);
+            }
+            world.restart(phone);
+            world.wake(&[phone, OWNER]);
+            assert_eq!(world.status(OWNER).members.iter().any(|it| it.needs_seat), is_copy);
+        }
+    }
 }
 
 #[test]
@@ -276,6 +294,26 @@ fn each_trouble(world: &mut World) -> Vec<Option<Trouble>> {
 fn set_room(world: &mut World, phone: usize, bytes: u64) {
     world.peers[phone].config.limits.total_bytes_max = bytes;
     world.restart(phone);
+}
+
+#[test]
+fn a_full_guardian_does_not_count_for_a_recovery() {
+    for (full, is_acked) in [(&[2, 3, 4][..], false), (&[2], true)] {
+        let mut world = World::new(1);
+        full.iter().for_each(|phone| set_room(&mut world, *phone, 200_000));
+        world.run();
+        let photo = world.put(OWNER, "photo", &bytes(1, 900_000));
+        world.run_for(60_000);
+        assert_eq!(world.acked(OWNER, photo), is_acked);
+        for lost in [5, 6] {
+            let disk = world.peers[lost].disk.snapshot();
+            world.peers[lost].disk.restore_everything(&disk);
+            world.restart(lost);
+        }
+        world.run_for(60_000);
+        assert_eq!(each_trouble(&mut world)[3..], [Some(Trouble::SeatLost); 2]);
+        assert_eq!(health(&mut world).recoverable, None);
+    }
 }
 
 #[test]

@@ -44,6 +44,16 @@ fn import_as(
     relay: usize,
     change: fn(&mut Stopped),
 ) -> Result<Imported> {
+    import_within(Limits::relay(), world, service, relay, change)
+}
+
+fn import_within(
+    limits: Limits,
+    world: &mut World,
+    service: &Service,
+    relay: usize,
+    change: fn(&mut Stopped),
+) -> Result<Imported> {
     let host = &world.peers[relay];
     let depot = StoreDepot::new(host.disk.snapshot().to_disk().store()).unwrap();
     let mailboxes = &Mailboxes::new(Box::new(depot), Limits::relay(), usize::MAX, 1);
@@ -51,7 +61,7 @@ fn import_as(
     let (key, relays) = (host.key, &host.config.relays);
     let mut from = Stopped { mailboxes, key, relays, is_earlier: false, was_imported: false };
     change(&mut from);
-    let importer = Mailboxes::on(service.connect(0, 0), Limits::relay(), usize::MAX, 1);
+    let importer = Mailboxes::on(service.connect(0, 0), limits, usize::MAX, 1);
     importer.import(&from, world.journal, world.time(relay))
 }
 
@@ -60,7 +70,7 @@ fn point_at(world: &mut World, service: &Service, relay: usize) {
     world.restart(relay);
 }
 
-fn import(world: &mut World, service: &Service, relay: usize) -> Imported {
+pub fn import(world: &mut World, service: &Service, relay: usize) -> Imported {
     let imported = try_import(world, service, relay).unwrap();
     point_at(world, service, relay);
     imported
@@ -102,6 +112,19 @@ fn mail_and_a_proposal_that_only_one_relay_has_need_no_upload_in_either_order() 
         assert_eq!(world.status(2).epoch, Some(1));
         assert_carries_on(&mut world, saves);
     }
+}
+
+#[test]
+fn a_mailbox_that_does_not_fit_is_refused_and_takes_no_room() {
+    let (mut world, service) = before();
+    let mut import = |total_bytes_max| {
+        let limits = Limits { total_bytes_max, ..Limits::relay() };
+        import_within(limits, &mut world, &service, RELAYS[0], |_| {})
+    };
+    let refusal = import(PHOTO_BYTES as u64 - 1).unwrap_err().to_string();
+    assert!(refusal.contains("raise `total_bytes_max`"), "{refusal}");
+    assert!(service.connect(0, 0).held_bytes() < 10_000);
+    assert_eq!(import(PHOTO_BYTES as u64 + 200_000), Ok(Imported::Copied));
 }
 
 #[test]
@@ -200,16 +223,56 @@ fn a_later_stamp_than_an_imported_mailbox_had_shows_that_it_had_gone_back() {
 }
 
 #[test]
-fn a_value_that_the_first_relay_has_lost_comes_from_the_second() {
+fn a_stamp_that_comes_before_its_relays_import_is_judged_by_that() {
+    for has_gone_back in [false, true] {
+        let (mut world, service) = before();
+        // So that its generation is not also the other's.
+        world.restart(RELAYS[1]);
+        let disk = world.peers[RELAYS[1]].disk.snapshot();
+        world.put(SECOND, "other", b"pending");
+        assert_eq!(sync(&mut world, SECOND), []);
+        world.only(&[]);
+        has_gone_back.then(|| world.peers[RELAYS[1]].disk.restore_data(&disk));
+        try_import(&mut world, &service, RELAYS[0]).unwrap();
+        for relay in RELAYS {
+            point_at(&mut world, &service, relay);
+            let host = &mut world.peers[relay];
+            host.relay.as_mut().unwrap().old_key = Some(host.key);
+        }
+        assert_ne!(sync(&mut world, SECOND), []);
+        world.only(&[]);
+        try_import(&mut world, &service, RELAYS[1]).unwrap();
+        assert_eq!(sync(&mut world, OWNER).is_empty(), !has_gone_back);
+    }
+}
+
+fn with_a_photo_that_the_first_relay_has_lost() -> (World, Service) {
     let ((mut world, service), bucket) = (before(), MemoryBucket::default());
     world.peers[RELAYS[0]].bucket = Some(bucket.clone());
     world.restart(RELAYS[0]);
     world.put(OWNER, "photo", &bytes(3, 300_000));
     RELAYS.into_iter().for_each(|relay| mail(&mut world, OWNER, relay));
     assert!(!std::mem::take(&mut bucket.state().objects).is_empty());
+    (world, service)
+}
+
+#[test]
+fn members_refill_what_an_imported_relays_bucket_has_lost() {
+    let (mut world, service) = with_a_photo_that_the_first_relay_has_lost();
+    world.set_online(RELAYS[1], false);
+    assert_eq!(import(&mut world, &service, RELAYS[0]), Imported::Incomplete);
+    [OWNER, SECOND].into_iter().for_each(|phone| mail(&mut world, phone, RELAYS[0]));
+    assert!(
+        world.get(SECOND, "photo", kinfold_core::Scope::Latest).unwrap() == [bytes(3, 300_000)]
+    );
+}
+
+#[test]
+fn a_value_that_the_first_relay_has_lost_comes_from_the_second() {
+    let (mut world, service) = with_a_photo_that_the_first_relay_has_lost();
     assert_eq!(
         RELAYS.map(|it| import(&mut world, &service, it)),
-        [Imported::Copied, Imported::Merged]
+        [Imported::Incomplete, Imported::Merged]
     );
     world.wake(&[2, 3, 4, SECOND]);
     assert!(world.settled(SECOND, "photo") == [bytes(3, 300_000)]);

@@ -206,7 +206,7 @@ fn holders_that_take_turns_being_away_cause_no_repair_traffic() {
         let compares = |it: &str| {
             it.is_empty()
                 || it.ends_with(':')
-                || ["ask", "check", "holds", "Stamp(Stamp"].contains(&it)
+                || ["ask", "check", "holds", "Stamp(Stamp", "TakesWarnings"].contains(&it)
         };
         assert!(frame.len() < 256 && words.all(compares), "{said}");
     }

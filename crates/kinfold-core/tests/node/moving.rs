@@ -643,3 +643,20 @@ fn rot_that_a_frozen_phone_has_met_is_mended_after_a_cancel() {
         assert_eq!(world.status(old).phase, Phase::Active);
     }
 }
+
+#[test]
+fn a_push_token_comes_along_with_neither_a_move_nor_an_old_data_folder() {
+    let (mut world, token) = (World::new(1), PushToken::Fcm { token: "old".into() });
+    for phone in [2, 3] {
+        world.call(phone, |node| node.set_push_token(&token)).unwrap();
+    }
+    copy(&mut world, 2, SPARE[0]);
+    finish(&mut world, 2, SPARE[0]).unwrap();
+    let folder = world.peers[3].disk.snapshot();
+    world.call(3, Node::remove_push_token).unwrap();
+    world.kill(3);
+    world.peers[3].disk.restore_data(&folder);
+    world.restart(3);
+    let kept = [SPARE[0], 3].map(|phone| world.call(phone, Node::push_status).unwrap().provider);
+    assert_eq!(kept, [None; 2]);
+}

@@ -16,6 +16,9 @@ fn clogged() -> World {
     world.run();
     for _ in 0..16 {
         wake_until_it_asks(&mut world, 2);
+        // It lives to pass a trial, or it would get no page of a gate that is nearly full.
+        let has_page = |world: &World| world.frames.iter().any(|it| it.2.len() > 32 << 10);
+        while !has_page(&world) && !world.step(20, 1) {}
         world.vanish(2);
     }
     world

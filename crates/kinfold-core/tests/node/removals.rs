@@ -64,6 +64,8 @@ fn a_removal_that_loses_to_the_guardian_change_that_it_passed_is_made_again() {
     world.approve_all(&[2, 3, 4]);
     world.run();
     assert_eq!(world.status(2).epoch.unwrap(), 1);
+    world.set_online(PHONES, true);
+    world.only(&[]);
     world.only(&[OWNER, 2, 3, 4]);
     assert!(world.done(OWNER, change) && world.done(OWNER, removal));
 }
@@ -89,4 +91,136 @@ fn a_removal_takes_the_adding_of_its_device_along() {
     assert!(world.done(OWNER, addition));
     assert!(world.done(OWNER, removal));
     assert!(world.status(2).members.iter().all(|member| member.phone != phone));
+}
+
+#[test]
+fn a_removal_follows_a_cancelled_addition_that_wins_all_the_same() {
+    for cancels_first in [false, true] {
+        let (mut world, tablet) = (World::new(1), SPARE[0]);
+        let phone = world.enlist(OWNER, Role::Device, &[tablet])[0];
+        world.only(&[OWNER]);
+        let addition = world.propose(OWNER, Operation::AddDevice(phone));
+        world.run();
+        let removal = (!cancels_first).then(|| remove(&mut world, tablet));
+        world.call(OWNER, |node| node.cancel(addition)).unwrap();
+        let removal = removal.unwrap_or_else(|| remove(&mut world, tablet));
+        world.run();
+        world.only(&ROSTER);
+        assert!(world.done(OWNER, removal), "{:?}", world.operation(OWNER, removal));
+    }
+}
+
+#[test]
+fn another_devices_addition_that_has_lost_an_epoch_does_not_outlive_the_removal() {
+    for is_out_again in [false, true] {
+        let (mut world, tablet) = (World::new(2), SPARE[0]);
+        let phone = world.enlist(SECOND, Role::Device, &[tablet])[0];
+        world.only(&[]);
+        world.propose(OWNER, Operation::Rotate);
+        world.wake(&[OWNER, 2, 3, 4]);
+        world.propose(SECOND, Operation::AddDevice(phone));
+        world.wake(&[SECOND, OWNER]);
+        remove(&mut world, tablet);
+        world.wake(&GUARDIANS.repeat(2));
+        if is_out_again {
+            // Each reaches another mailbox.
+            for (device, dead) in [(SECOND, PHONES), (OWNER, PHONES + 1)] {
+                world.only(&[]);
+                world.set_online(dead, false);
+                world.only(&[device]);
+                world.run_for(60_000);
+                world.only(&[]);
+                world.set_online(dead, true);
+            }
+        }
+        world.wake(&ROSTER.repeat(8));
+        assert_eq!(world.status(2).epoch, Some(if is_out_again { 3 } else { 1 }));
+        assert!(world.status(2).members.iter().all(|member| member.phone != phone));
+
+        world.wake(&[tablet]);
+        world.enlist(SECOND, Role::Device, &[tablet]);
+        let addition = world.propose(SECOND, Operation::AddDevice(phone));
+        world.wake(&ROSTER.repeat(8));
+        assert!(world.done(SECOND, addition));
+        assert!(world.status(2).members.iter().any(|member| member.phone == phone));
+    }
+}
+
+#[test]
+fn a_phone_that_a_recovery_has_replaced_shows_its_settled_values_beside_an_orphan() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"one");
+    world.run();
+    world.only(&[SPARE[0], 2, 3, 4]);
+    world.recover(SPARE[0], &[2, 3, 4]);
+    world.run_for(60_000);
+    world.put(OWNER, "note", b"two");
+    world.only(&[OWNER]);
+    assert_eq!(world.status(OWNER).phase, Phase::Removed);
+    assert_eq!(world.settled(OWNER, "note"), [b"one"]);
+}
+
+/// How a sleeper gets a third device's saves, and not the commit of its removal.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    WipedRelays,
+    CutOffRelay,
+    Directly,
+}
+
+const WAYS: [Way; 3] = [Way::WipedRelays, Way::CutOffRelay, Way::Directly];
+
+/// The third device deletes `will` and overwrites `iban`, after its removal if it `is_stolen`. The sleeper
+/// then saves `key`. Returns what settles of those two.
+fn save_on_top(way: Way, is_stolen: bool, key: &str) -> [Vec<u8>; 2] {
+    let (mut world, third) = (World::unfounded(2, |_| {}), SPARE[0]);
+    world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
+    ["will", "iban"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"first"));
+    world.only(&[&ROSTER[..], &[third]].concat());
+    world.only(&[&[OWNER][..], &GUARDIANS].concat());
+    world.set_online(PHONES, false);
+    let removal = is_stolen.then(|| remove(&mut world, third));
+    world.run_for(60_000);
+    assert!(removal.is_none_or(|it| world.done(OWNER, it)));
+    world.only(&[]);
+    world.set_online(PHONES, way != Way::Directly);
+    world.set_online(PHONES + 1, way == Way::WipedRelays);
+    for relay in (PHONES..PHONES + 2).filter(|_| way == Way::WipedRelays) {
+        world.peers[relay].disk.wipe();
+        world.restart(relay);
+    }
+    world.call(third, |node| node.delete(&"will".into())).unwrap();
+    world.put(third, "iban", b"third");
+    world.only(&[third, SECOND]);
+    world.only(&[]);
+    world.restart(SECOND);
+    assert_eq!(world.get(SECOND, "iban", Scope::Latest).unwrap(), [b"third"]);
+    let save = world.put(SECOND, key, b"second");
+    (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, true));
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.acked(SECOND, save));
+    ["will", "iban"].map(|key| world.settled(OWNER, key).concat())
+}
+
+#[test]
+fn a_sleepers_save_of_another_key_settles_nothing_of_a_thiefs() {
+    for way in WAYS {
+        assert_eq!(save_on_top(way, true, "other"), [b"first"; 2], "{way:?}");
+    }
+}
+
+#[test]
+fn an_honest_devices_saves_settle_all_the_same_and_the_sleeper_replaces_them() {
+    for way in WAYS {
+        assert_eq!(save_on_top(way, false, "other"), [&b""[..], b"third"], "{way:?}");
+        assert_eq!(save_on_top(way, false, "iban"), [&b""[..], b"second"], "{way:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the thief's delete has settled")]
+fn known_issue_a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_earlier_writes() {
+    let [will, _] = save_on_top(Way::CutOffRelay, true, "iban");
+    assert_eq!(will, b"first", "the thief's delete has settled");
 }

@@ -39,7 +39,9 @@ fn keep_orphans(world: &mut World, phone: usize) -> Vec<String> {
     orphans.dedup_by_key(|it| it.key.clone());
     for Orphan { key, .. } in &orphans {
         world
-            .call(phone, |node| node.orphans_of(key).and_then(|all| node.keep_orphan(&all[0])))
+            .call(phone, |node| {
+                node.last_orphan(key).and_then(|last| node.keep_orphan(&last.unwrap()))
+            })
             .unwrap();
     }
     orphans.into_iter().map(|orphan| orphan.key.name).collect()

@@ -69,7 +69,11 @@ fn after_a_recovery_all_learn_in_one_wake_though_the_stolen_phone_stays_off() {
 
 /// Bob's phone takes its seat while the first two of `relays` serve, and Bob recovers on a phone that
 /// came with none, after those two have been replaced. `awake` are online for the change.
-fn revokes_after_new_relays(relays: usize, awake: &[usize], share_a_mailbox: bool) {
+fn recovered_after_new_relays(
+    relays: usize,
+    awake: &[usize],
+    share_a_mailbox: bool,
+) -> (World, JournalId) {
     let mut world = World::unfounded(relays, |_| {});
     let all = world.peers[OWNER].config.relays.clone();
     let give = |world: &mut World, phone: usize, list: &[Contact]| {
@@ -91,7 +95,11 @@ fn revokes_after_new_relays(relays: usize, awake: &[usize], share_a_mailbox: boo
     let are_shared = of(bob).iter().any(|it| of(world.journal).contains(it));
     assert_eq!(are_shared, share_a_mailbox, "only one way may lead to the ward's mailboxes");
     recover(&mut world, bob);
-    assert_all_learn_in_one_wake(&mut world);
+    (world, bob)
+}
+
+fn revokes_after_new_relays(relays: usize, awake: &[usize], share_a_mailbox: bool) {
+    assert_all_learn_in_one_wake(&mut recovered_after_new_relays(relays, awake, share_a_mailbox).0);
 }
 
 #[test]
@@ -104,6 +112,21 @@ fn a_note_that_names_only_former_relays_is_taken_to_those_of_the_recovery_link()
     revokes_after_new_relays(4, &[], true);
 }
 
+#[test]
+fn a_note_that_names_only_former_relays_reaches_a_ward_by_a_list_that_is_handed_over() {
+    let (mut world, bob) = recovered_after_new_relays(12, &[], false);
+    let list = world.peers[OWNER].config.relays.clone();
+    let mailbox = mailboxes(&bob.0, &list, 2)[0].key;
+    let hear = |node: &mut Node| {
+        node.hear_of_relays(mailbox, list);
+        Ok(())
+    };
+    world.call(BOBS_OTHER, hear).unwrap();
+    world.run();
+    assert_all_learn_in_one_wake(&mut world);
+}
+
+/// No relay hands Bob's phone a list here.
 #[test]
 #[should_panic(expected = "sees no revocation")]
 fn known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes() {

@@ -174,6 +174,20 @@ fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
     assert!(world.acked(OWNER, film));
 }
 
+#[test]
+fn a_wards_notes_leave_a_guardians_disk_room_for_its_own_calls() {
+    let (mut world, guardian) = (World::new(1), GUARDIANS[0]);
+    [guardian, SECOND].into_iter().for_each(|phone| set_free(&mut world, phone, 1 << 20));
+    world.only(&[OWNER, SECOND, guardian, GUARDIANS[1], GUARDIANS[2]]);
+    let note = world.put(OWNER, "note", &bytes(1, 30_000));
+    world.run_for(60_000);
+    assert_eq!([guardian, SECOND].map(|phone| world.status(phone).facts), [0, 1]);
+
+    set_free(&mut world, guardian, 2 << 20);
+    world.run_for(10_000);
+    assert!(world.acked(OWNER, note));
+}
+
 fn set_free(world: &mut World, phone: usize, bytes: u64) {
     let set = |node: &mut Node| {
         node.set_free_bytes(Some(bytes));
@@ -182,36 +196,51 @@ fn set_free(world: &mut World, phone: usize, bytes: u64) {
     world.call(phone, set).unwrap();
 }
 
-/// Whether a recovery by three guardians ends, if one is short of room and lacks a film of 1 MiB.
-fn recovers_past_a_film(free_bytes: u64, makes_room: bool) -> bool {
-    let (mut world, phones) = (World::new(1), [2, 3, 4, SPARE[0]]);
+const SURVIVORS: [usize; 4] = [2, 3, 4, SPARE[0]];
+
+/// Recovers through three guardians, of which one is short of room and lacks a film of 1 MiB.
+fn recover_past_a_film(free_bytes: u64) -> World {
+    let mut world = World::new(1);
+    ["note", "film"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"short"));
+    world.run();
     set_free(&mut world, 2, free_bytes);
     world.only(&[OWNER, 2, 3, 4]);
     world.put(OWNER, "film", &bytes(1, 1 << 20));
     world.run_for(60_000);
-    world.only(&phones);
+    world.only(&SURVIVORS);
     let recovery = world.recover(SPARE[0], &[2, 3, 4]);
-    for round in 0..10 {
-        if makes_room && round == 5 {
-            set_free(&mut world, 2, 30 << 20);
-        }
-        world.wake(&phones);
-    }
-    world.done(SPARE[0], recovery)
+    world.wake(&SURVIVORS.repeat(5));
+    assert!(world.done(SPARE[0], recovery), "the recovery waits");
+    world
 }
 
 #[test]
-fn a_recovery_that_waits_for_a_guardians_room_ends_once_it_has_some() {
-    assert!(recovers_past_a_film(100_000, true));
+fn a_recovery_ends_though_a_needed_guardian_has_no_room_for_a_film() {
+    let (mut world, new, film) = (recover_past_a_film(100_000), SPARE[0], [bytes(1, 1 << 20)]);
+    assert!(world.get(new, "film", Scope::Latest).unwrap() == film);
+    assert_eq!(world.settled(new, "note"), [b"short"]);
+    // A guardian that is lost may have acknowledged the film.
+    assert!(matches!(world.get(new, "film", Scope::Settled), Err(Error::Refused(_))));
+    assert!(world.call(new, |node| node.list("", "", None, 9, Scope::Settled)).is_err());
+    let save = world.put(new, "note", b"later");
+    world.wake(&SURVIVORS.repeat(2));
+    assert!(!world.acked(new, save));
+
+    set_free(&mut world, 2, 30 << 20);
+    world.wake(&SURVIVORS.repeat(2));
+    assert!(world.acked(new, save) && world.settled(new, "film") == film);
 }
 
 #[test]
-#[should_panic = "the recovery waits"]
-fn known_issue_a_recovery_ends_though_a_needed_guardian_has_no_room_for_a_film() {
-    assert!(recovers_past_a_film(100_000, false), "the recovery waits");
+fn health_is_unknown_after_a_recovery_until_a_needed_guardian_has_room() {
+    let mut world = recover_past_a_film(100_000);
+    assert_eq!(world.call(SPARE[0], Node::health).unwrap().recoverable, None);
+    set_free(&mut world, 2, 30 << 20);
+    world.wake(&SURVIVORS.repeat(2));
+    assert_eq!(world.call(SPARE[0], Node::health).unwrap().recoverable, Some(true));
 }
 
 #[test]
-fn a_recovery_ends_if_the_film_just_fits() {
-    assert!(recovers_past_a_film(1_900_000, false));
+fn a_recoverys_base_is_acknowledged_if_the_film_just_fits() {
+    assert!(recover_past_a_film(1_900_000).settled(SPARE[0], "film") == [bytes(1, 1 << 20)]);
 }

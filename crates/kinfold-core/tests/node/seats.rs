@@ -1,5 +1,8 @@
 //! An owner is told of each guardian that has failed, and no change waits for one that says so.
 
+mod copies;
+mod roles;
+
 use kinfold_core::memory::Snapshot;
 use kinfold_core::*;
 

@@ -27,11 +27,17 @@ fn begin(world: &mut World, earlier: Option<&LookedUp>) -> LookUp {
 }
 
 /// Runs an inquiry to its end, and lets `change` alter each frame of the relay's.
-fn inquire(world: &mut World, look_up: &LookUp, relay: usize, change: fn(&mut [u8])) -> Inquiry {
+fn inquire(
+    world: &mut World,
+    look_up: &LookUp,
+    relay: usize,
+    mut change: impl FnMut(&mut [u8]),
+) -> Inquiry {
     let mut inquiry =
         look_up.inquiry(Contact { key: world.peers[relay].key, address: None }, &key());
     let mut now = world.time(relay);
     let (relay, mut next) = (world.peers[relay].relay.as_mut().unwrap(), Next::Listen);
+    relay.set_time(now);
     while next != Next::End {
         relay.link_up(LINK, PeerKey(key().public()));
         inquiry.begin();
@@ -81,6 +87,38 @@ fn commit(world: &mut World, operation: Operation) {
 
 fn remove_second(world: &mut World) {
     commit(world, Operation::RemoveDevice(world.peers[SECOND].key));
+}
+
+/// The guardians reach no mailbox of the home, and so first wait for their words to lapse.
+fn remove_second_past_the_home(world: &mut World) {
+    let id = world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run_for(60_000);
+    assert!(!world.done(OWNER, id), "it did not wait for the home");
+    world.pass_a_week();
+    world.run_for(60_000);
+    assert!(world.done(OWNER, id));
+}
+
+#[test]
+fn both_ids_open_the_commits_but_no_fact_or_name_and_the_journals_id_alone_opens_nothing() {
+    let mut world = World::new(2);
+    world.put(OWNER, "note", b"secret");
+    commit(&mut world, Operation::Rotate);
+    let (journal, status) = (world.journal, world.status(OWNER));
+    let identity = status.identity.unwrap();
+    for guess in [identity, IdentityId([1; 32])] {
+        let (look_up, mut heard) = (LookUp::new(journal, guess, None).unwrap(), Vec::new());
+        inquire(&mut world, &look_up, RELAYS[0], |frame| {
+            assert!(tap::lineages(frame, journal).is_empty());
+            heard.extend_from_slice(frame);
+        });
+        let has = |bytes: &[u8]| heard.windows(bytes.len()).any(|it| it == bytes);
+        assert!(guess == identity || !has(&identity.0));
+        for member in &status.members {
+            assert_eq!(has(&member.phone.0), guess == identity);
+            assert!(!has(member.name.as_bytes()));
+        }
+    }
 }
 
 #[test]
@@ -168,26 +206,29 @@ fn a_look_up_takes_the_longer_chain_and_never_goes_back() {
     };
     put_back(&mut world, 0);
     for earlier in [None, Some(&first), Some(&removed)] {
-        assert_eq!(summary(&look_up(&mut world, earlier)), (1, 1, true, 1));
+        assert_eq!(summary(&look_up(&mut world, earlier)), (1, 1, false, 1));
     }
     put_back(&mut world, 1);
     assert_eq!(summary(&look_up(&mut world, Some(&removed))), (1, 1, false, 2));
 }
 
 #[test]
-fn a_mailbox_that_was_down_is_current_only_with_all_the_others() {
+fn mailboxes_that_were_down_are_current_only_together_and_after_a_quorum() {
     let mut world = World::new(2);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.pass(3600);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
+    world.wake(&[OWNER, SECOND, 2, 3]);
+    assert_eq!(summary(&look_up(&mut world, None)), (0, 2, false, 2));
+    world.wake(&[4]);
     assert_eq!(summary(&look_up(&mut world, None)), (0, 2, true, 0));
 
     let look_up = begin(&mut world, None);
     let silent =
         look_up.inquiry(Contact { key: world.peers[RELAYS[1]].key, address: None }, &key());
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
-    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
+    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 1));
 }
 
 #[test]
@@ -203,7 +244,7 @@ fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.only(&[&GUARDIANS[..], &[OWNER]].concat());
-    remove_second(&mut world);
+    remove_second_past_the_home(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
     for (phones, keys, expected) in
@@ -221,13 +262,12 @@ fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current
 }
 
 #[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_direct_links() {
+fn a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_direct_links() {
     let mut world = World::new(2);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.only(&[&GUARDIANS[..], &[OWNER]].concat());
-    remove_second(&mut world);
+    remove_second_past_the_home(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
     assert_doubts_the_removed_key(&look_up(&mut world, None));
@@ -241,13 +281,13 @@ fn a_mailbox_that_alters_a_commit_changes_no_key_and_fails_no_look_up() {
     remove_second(&mut world);
     world.only(&[]);
     // One is in the first commit that it sends, and the other in the last.
-    let changes: [fn(&mut [u8]); 2] = [|it| it[30] ^= 1, |it| it[it.len() - 400] ^= 1];
+    let changes: [fn(&mut [u8]); 2] = [|it| it[43] ^= 1, |it| it[it.len() - 400] ^= 1];
     for (change, earlier) in itertools::iproduct!(changes, [None, Some(&rotated)]) {
         let look_up = begin(&mut world, earlier);
         let bad = inquire(&mut world, &look_up, RELAYS[0], change);
         let inquiries = [bad, inquire(&mut world, &look_up, RELAYS[1], |_| {})];
         let found = look_up.finish(&inquiries, None).unwrap();
-        assert_eq!(summary(&found), (2, 1, true, 1));
+        assert_eq!(summary(&found), (2, 1, false, 1));
         assert!(found.doubts[0].contains("does not verify"), "{:?}", found.doubts);
     }
 }
@@ -265,6 +305,21 @@ fn chains_that_differ_are_an_error() {
     assert!(matches!(between.finish(&inquiries, None), Err(Error::Refused(_))));
     let since = begin(&mut one, Some(&earlier));
     let inquiries = [inquire(&mut other, &since, RELAYS[0], |_| {})];
+    assert!(matches!(since.finish(&inquiries, None), Err(Error::Refused(_))));
+}
+
+#[test]
+fn a_chain_that_differs_is_an_error_though_it_is_shorter_than_the_earlier_one() {
+    let (mut short, mut long) = (World::new(2), World::new(2));
+    remove_second(&mut short);
+    let mut earlier = look_up(&mut long, None);
+    for _ in 0..3 {
+        commit(&mut long, Operation::Rotate);
+        earlier = look_up(&mut long, Some(&earlier));
+        earlier.state = earlier.state.to_string().parse().unwrap();
+    }
+    let since = begin(&mut long, Some(&earlier));
+    let inquiries = [inquire(&mut short, &since, RELAYS[0], |_| {})];
     assert!(matches!(since.finish(&inquiries, None), Err(Error::Refused(_))));
 }
 
@@ -448,7 +503,7 @@ fn look_up_where_a_thief_has_founded(asked: &[usize], relays: [usize; 2]) -> [Lo
         _ => inquire(&mut world, &first, relay, |_| {}),
     }));
     let (earlier, stolen) = (first.finish(&inquiries, None).unwrap(), world.peers[OWNER].key);
-    assert!(earlier.key_set.from_current_mailbox);
+    assert_eq!(earlier.key_set.from_current_mailbox, asked == RELAYS);
     world.only(&[&GUARDIANS[..], &[SECOND]].concat());
     let removal = world.propose(SECOND, Operation::RemoveDevice(stolen));
     world.run_for(60_000);
@@ -487,7 +542,7 @@ fn assert_doubts_the_removed_key(LookedUp { key_set: set, .. }: &LookedUp) {
 fn a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere() {
     let [found, _] = look_up_where_a_thief_has_founded(&RELAYS, OTHERS);
     assert_doubts_the_removed_key(&found);
-    assert!(found.doubts.iter().all(|it| it.contains("other relays")), "{:?}", found.doubts);
+    assert!(found.doubts.iter().all(|it| it.contains("quorum")), "{:?}", found.doubts);
 }
 
 #[test]
@@ -497,8 +552,7 @@ fn a_relay_that_has_denied_the_identity_is_not_taken_for_its_home() {
 }
 
 #[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_silent_relay_is_not_taken_for_the_home() {
+fn a_silent_relay_is_not_taken_for_the_home() {
     let [found, _] = look_up_where_a_thief_has_founded(&[RELAYS[0], SILENT], OTHERS);
     assert_doubts_the_removed_key(&found);
 }
@@ -513,8 +567,12 @@ fn a_lost_mailbox_is_not_taken_for_the_home() {
         look_up.finish(&inquiries, None).unwrap()
     };
     let first = find(None);
-    assert!(!first.doubts[0].contains("no such identity"));
-    assert!(find(Some(&first)).doubts[0].contains("other relays"));
+    for found in [find(Some(&first)), first] {
+        assert_eq!(summary(&found), (0, 2, false, 2));
+        assert!(
+            found.doubts[0].contains("other relays") && found.doubts[1].contains("out of date")
+        );
+    }
 }
 
 #[test]
@@ -525,25 +583,34 @@ fn a_mailbox_that_was_silent_at_the_first_look_up_can_be_current_later() {
         let silent = look_up.inquiry(Contact { key: world.peers[down].key, address: None }, &key());
         let inquiries = [inquire(&mut world, &look_up, up, |_| {}), silent];
         let found = earlier.insert(look_up.finish(&inquiries, None).unwrap());
-        assert!(found.key_set.from_current_mailbox);
+        assert_eq!(summary(found), (0, 2, false, 1));
     }
+    assert_eq!(summary(&look_up(&mut world, earlier.as_ref())), (0, 2, true, 0));
 }
 
 #[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_first_look_up_doubts_a_mailbox_that_a_thief_founds_outside_the_home() {
+fn so_can_one_that_was_empty_then() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.peers[RELAYS[1]].disk.wipe();
+    world.restart(RELAYS[1]);
+    let first = look_up(&mut world, None);
+    world.wake(&[OWNER, 2, 3, 4]);
+    assert_eq!(summary(&look_up(&mut world, Some(&first))), (0, 2, true, 0));
+}
+
+#[test]
+fn a_first_look_up_doubts_a_mailbox_that_a_thief_founds_outside_the_home() {
     assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(&RELAYS, OTHERS)[1]);
 }
 
 #[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_look_up_doubts_an_empty_home_that_a_thief_is_the_first_to_fill() {
+fn a_look_up_doubts_an_empty_home_that_a_thief_is_the_first_to_fill() {
     assert_doubts_the_removed_key(&look_up_where_a_thief_has_founded(&RELAYS, RELAYS)[0]);
 }
 
 #[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it() {
+fn a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it() {
     let mut world = World::new(2);
     world.set_online(RELAYS[0], false);
     remove_second(&mut world);
@@ -556,17 +623,178 @@ fn known_issue_a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it(
 
 #[test]
 fn a_look_up_follows_a_signed_list_to_another_home() {
+    let mut world = with_new_apps(&ROSTER);
+    world.only(&ROSTER);
+    let earlier = look_up(&mut world, None);
+    for is_signed in [false, true] {
+        for phone in ROSTER {
+            world.peers[phone].config.is_list_signed = is_signed;
+            world.restart(phone);
+        }
+        world.only(&ROSTER);
+        for asked in [&OTHERS[..], &OTHERS[..1]] {
+            let look_up = begin(&mut world, Some(&earlier));
+            let inquiries = asked.iter().map(|it| inquire(&mut world, &look_up, *it, |_| {}));
+            let inquiries = Vec::from_iter(inquiries);
+            let found = look_up.finish(&inquiries, Some(&[])).unwrap();
+            assert_eq!(found.key_set.from_current_mailbox, is_signed && asked == OTHERS);
+        }
+    }
+}
+
+#[test]
+fn mailboxes_that_are_put_back_with_their_whole_disks_are_doubted() {
     let mut world = World::new(2);
-    let mut earlier = None;
-    for (relay, is_signed, is_current) in
-        [(0, false, true), (1, false, false), (1, true, true), (1, false, true)]
-    {
-        let look_up = begin(&mut world, earlier.as_ref());
-        let mut inquiry = inquire(&mut world, &look_up, RELAYS[relay], |_| {});
-        is_signed.then(|| inquiry.note_signed_list());
-        let found = look_up.finish(&[inquiry], Some(&[])).unwrap();
-        assert_eq!(found.key_set.from_current_mailbox, is_current);
-        earlier = Some(LookedUp { state: found.state.to_string().parse().unwrap(), ..found });
+    let old = RELAYS.map(|relay| (relay, world.peers[relay].disk.snapshot()));
+    world.only(&[OWNER, 2, 3, 4]);
+    remove_second(&mut world);
+    world.only(&[]);
+    for (relay, disk) in old {
+        world.peers[relay].disk.restore_blocks(&disk);
+        world.restart(relay);
+    }
+    world.wake(&[SECOND, 5, 6]);
+    assert_eq!(summary(&look_up(&mut world, None)), (0, 2, false, 2));
+    world.wake(&[2, 3, 4]);
+    assert_eq!(summary(&look_up(&mut world, None)), (1, 1, true, 0));
+}
+
+#[test]
+fn so_is_one_whose_relay_may_have_been_resumed_from_a_snapshot() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    for (late_s, is_current) in [(5, true), (20, false)] {
+        let mut then = world.time(RELAYS[0]);
+        then.wall_s -= late_s;
+        world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes().expect_within(2_000, then);
+        assert_eq!(look_up(&mut world, None).key_set.from_current_mailbox, is_current);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the removed key is current")]
+fn known_issue_a_look_up_doubts_a_relay_that_is_resumed_with_its_memory_and_its_clocks() {
+    let mut world = World::new(2);
+    let opened = world.time(RELAYS[1]);
+    world.reopen_as_at(RELAYS[1], opened);
+    world.only(&ROSTER);
+    world.set_online(RELAYS[0], false);
+    let disk = world.peers[RELAYS[1]].disk.snapshot();
+    remove_second(&mut world);
+    world.only(&[]);
+    world.peers[RELAYS[1]].disk.restore_data(&disk);
+    world.reopen_as_at(RELAYS[1], opened);
+    assert_doubts_the_removed_key(&look_up(&mut world, None));
+}
+
+#[test]
+fn a_commit_that_has_not_left_its_guardian_is_not_missed() {
+    let mut world = World::new(2);
+    world.only(&[OWNER]);
+    world.set_online(RELAYS[0], false);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    world.wake(&[2, 3, 4, 2, 3, 4]);
+    world.only(&[]);
+    world.set_online(2, true);
+    let has_committed = |_| {
+        world.run_frames(1);
+        world.status(2).epoch == Some(1)
+    };
+    assert!((0..50).any(has_committed), "a warning has cost a wake");
+    world.hold_frames(2);
+    world.set_online(RELAYS[0], true);
+    let found = look_up(&mut world, None);
+    assert_eq!(summary(&found), (0, 2, false, 1));
+    assert!(found.doubts[0].contains("dropping"), "{:?}", found.doubts);
+}
+
+#[test]
+fn a_recovery_ends_with_one_relay_down_and_after_a_week_with_both() {
+    for down in [&RELAYS[..1], &RELAYS] {
+        let mut world = World::new(2);
+        down.iter().for_each(|relay| world.set_online(*relay, false));
+        let recovery = world.recover(SPARE[0], &GUARDIANS[..3]);
+        world.only(&[SPARE[0], 2, 3, 4]);
+        world.run_for(60_000);
+        assert_eq!(world.done(SPARE[0], recovery), down != RELAYS);
+        world.pass_a_week();
+        world.run_for(60_000);
+        assert!(world.done(SPARE[0], recovery));
+        assert_doubts_the_removed_key(&look_up(&mut world, None));
+    }
+}
+
+#[test]
+#[should_panic(expected = "the recovery waits for the home")]
+fn known_issue_a_recovery_ends_at_once_while_the_whole_home_is_down() {
+    let mut world = World::new(2);
+    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
+    let recovery = world.recover(SPARE[0], &GUARDIANS);
+    world.run_for(600_000);
+    assert!(world.done(SPARE[0], recovery), "the recovery waits for the home");
+}
+
+#[test]
+fn a_change_that_drops_no_key_does_not_wait_for_the_home() {
+    let mut world = World::new(2);
+    let phone = world.enlist(OWNER, Role::Device, &[SPARE[0]])[0];
+    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
+    commit(&mut world, Operation::Rotate);
+    commit(&mut world, Operation::AddDevice(phone));
+}
+
+#[test]
+fn saves_go_on_while_a_new_key_waits_for_the_home_though_some_words_have_lapsed() {
+    for (awake, later) in [(&ROSTER[..6], &ROSTER[..]), (&ROSTER[..5], &[OWNER, 4, 5, 6])] {
+        let mut world = World::new(2);
+        world.only(awake);
+        world.pass_a_week();
+        RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
+        world.only(later);
+        let id = world.propose(OWNER, Operation::ReplaceKey);
+        world.run_for(60_000);
+        let save = world.put(OWNER, "note", b"hello");
+        world.run_for(60_000);
+        assert!(world.acked(OWNER, save) && !world.done(OWNER, id));
+        world.set_online(RELAYS[0], true);
+        world.wake(&later.repeat(4));
+        assert!(world.done(OWNER, id));
+    }
+}
+
+#[test]
+fn guardians_whose_folders_are_put_back_wait_for_the_words_that_they_have_forgotten() {
+    let mut world = World::new(2);
+    commit(&mut world, Operation::Rotate);
+    let old = GUARDIANS.map(|guardian| (guardian, world.peers[guardian].disk.snapshot()));
+    world.pass_a_week();
+    world.only(&[]);
+    for (guardian, folder) in old {
+        world.peers[guardian].disk.restore_data(&folder);
+        world.restart(guardian);
+    }
+    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
+    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
+    remove_second_past_the_home(&mut world);
+    assert_doubts_the_removed_key(&look_up(&mut world, None));
+}
+
+#[test]
+fn guardians_that_stay_online_vouch_as_newcomers_and_again_each_day() {
+    let mut world = World::new(2);
+    let newcomers = &SPARE[..5];
+    let guardians = world.enlist(OWNER, Role::Guardian, newcomers);
+    let holders = Holders { threshold: 3, guardians, friends: Vec::new(), wait_s: 0 };
+    world.propose(OWNER, Operation::SetHolders(holders));
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    for _ in 0..4 {
+        world.run_for(60_000);
+        assert_eq!(summary(&look_up(&mut world, None)), (1, 2, true, 0));
+        world.pass(3 * 24 * 3600);
+        world.only(newcomers);
+        world.set_online(OWNER, true);
     }
 }
 
@@ -577,7 +805,7 @@ fn no_mailbox_is_current_while_a_spare_is_silent() {
         let mut world = with_new_apps(&updated);
         RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
         world.only(&updated);
-        remove_second(&mut world);
+        remove_second_past_the_home(&mut world);
         world.only(&[]);
         for relay in RELAYS {
             world.set_online(relay, true);

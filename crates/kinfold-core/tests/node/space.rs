@@ -4,6 +4,8 @@ mod full;
 mod nearly_full;
 mod spare;
 mod split;
+mod stranded;
+mod together;
 
 use kinfold_core::limits::{GRACE_S, UNASKED_WAIT_S};
 use kinfold_core::*;
@@ -15,6 +17,8 @@ use crate::world::*;
 const DAY_S: u64 = 24 * 3600;
 const ROSTER: [usize; 7] = [0, 1, 2, 3, 4, 5, 6];
 const NEW: usize = SPARE[0];
+/// The guardians and the first relay.
+const HOLDERS: [usize; 6] = [2, 3, 4, 5, 6, PHONES];
 const QUOTA_BYTES: u64 = 1 << 20;
 
 fn pass_days(world: &mut World, days: u64, phones: &[usize]) {

@@ -573,3 +573,53 @@ fn a_device_joins_after_the_founder_has_abandoned_the_former_identity_or_was_rec
         assert_eq!(world.settled(inviter, "note"), [b"only here"]);
     }
 }
+
+#[test]
+fn a_device_joins_whether_or_not_the_founders_open_change_of_key_commits() {
+    for commits in [false, true] {
+        let mut world = World::new(1);
+        let former = world.journal;
+        world.only(&[]);
+        world.propose(OWNER, Operation::ReplaceKey);
+        world.wake(&[OWNER]);
+        succeed(&mut world, OWNER).unwrap();
+        found(&mut world, &[]);
+        world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+        if commits {
+            world.only(&[&GUARDIANS[..], &[SECOND]].concat());
+            world.run_for(60_000);
+        }
+        world.only(&[]);
+        let epoch = world.call(SECOND, |node| node.status(former)).unwrap().epoch;
+        assert_eq!(epoch, Some(commits.into()));
+        let invitation = world.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+        let text = invitation.to_string();
+        let (for_0_8_0, _) = text.split_once("-kinfold-claims-").unwrap();
+        assert_eq!(for_0_8_0.parse::<Invitation>().unwrap().to_string(), for_0_8_0);
+        assert_eq!(text.parse(), Ok(invitation));
+        world.put(SECOND, "note", b"only here");
+        let second = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+        world.propose(OWNER, Operation::AddDevice(second));
+        meet(&mut world, &[SECOND]);
+        assert_eq!(world.settled(OWNER, "note"), [b"only here"]);
+    }
+}
+
+/// Every phone holds the same if the removal was a thief's, and the delete the owner's.
+#[test]
+fn a_thiefs_delete_on_a_phone_that_is_removed_and_then_joins_hides_no_value() {
+    let mut world = World::new(1);
+    world.put(OWNER, "will", b"precious");
+    world.run();
+    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    world.run();
+    delete(&mut world, SECOND, "will");
+    succeed(&mut world, OWNER).unwrap();
+    found(&mut world, &[SECOND]);
+    succeed(&mut world, SECOND).unwrap();
+    meet(&mut world, &[SECOND]);
+    for phone in [OWNER, SECOND] {
+        assert_eq!(latest(&mut world, phone, "will"), [b"precious"]);
+    }
+}

@@ -1,9 +1,11 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
+mod accounts;
 mod histories;
 mod lists;
 mod marks;
 mod placing;
+mod storms;
 
 use kinfold_core::*;
 
@@ -173,8 +175,7 @@ fn a_deleted_value_that_no_mark_names_stays_gone() {
     found(&mut world);
     wake(&mut world, &[OWNER, SECOND]);
     assert!(world.get(SECOND, "gone", Scope::Latest).unwrap().is_empty());
-    assert_eq!(orphans(&mut world, SECOND).len(), 1);
-    // The founder holds the rest of that log.
+    assert_eq!(orphans(&mut world, SECOND), []);
     wake(&mut world, &[OWNER, SECOND]);
     for phone in [OWNER, SECOND] {
         assert!(world.settled(phone, "gone").is_empty());

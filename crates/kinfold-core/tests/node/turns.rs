@@ -41,9 +41,8 @@ fn a_pull_that_a_full_relay_keeps_repeating_does_not_keep_its_only_transfer() {
     world.restart(RELAY);
     world.only(&[]);
     world.put(OWNER, "first", &bytes(1, 9_000));
-    world.put(SECOND, "second", &bytes(2, 9_000));
-    world.peers[SECOND].config.limits.journal_bytes_max = 100_000;
-    world.restart(SECOND);
+    world.set_quota(&[SECOND], 100_000);
+    world.put(SECOND, "second", &bytes(2, 12_000));
     world.wake(&[OWNER, SECOND]);
     world.run_for(30_000);
     assert_eq!(world.status(SECOND).facts, 2);
@@ -58,7 +57,7 @@ fn a_full_relays_own_pull_does_not_crowd_out_the_summary_behind_it() {
     world.only(&[]);
     // A guardian gets a save, and signs for it, while the relay is away.
     world.set_online(RELAY, false);
-    world.put(SECOND, "second", &bytes(2, 9_000));
+    world.put(SECOND, "second", &bytes(2, 12_000));
     world.only(&[SECOND, 2]);
     world.only(&[]);
     assert_eq!(world.status(2).facts, 1);

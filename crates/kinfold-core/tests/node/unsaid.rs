@@ -74,7 +74,7 @@ fn a_closing_stays_in_though_the_phone_has_used_its_version_since() {
         let (mut closings, journal) = (BTreeMap::new(), world.journal);
         for said in world.frames.iter().flat_map(|(.., frame)| tap::said(frame, journal)) {
             if let tap::Word::Closing(proposal, _) = said.word {
-                let first = *closings.entry(said.author).or_insert(proposal);
+                let first = *closings.entry((said.author, said.epoch)).or_insert(proposal);
                 assert_eq!(first, proposal, "a guardian has closed for two proposals");
             }
         }

@@ -7,6 +7,7 @@ use crate::world::*;
 mod bad_relays;
 mod completeness;
 mod generations;
+mod lost_facts;
 mod many_logs;
 mod objects;
 mod passes;
@@ -330,5 +331,29 @@ fn a_phone_that_may_read_only_the_commits_holds_up_no_wake() {
     world.only(&[OWNER, 2, 3, 4, SPARE[0]]);
     for phone in [2, OWNER] {
         assert_eq!(sync(&mut world, phone), []);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no push after the crash")]
+fn known_issue_a_relay_that_crashes_just_after_storing_a_request_still_pushes_the_owner() {
+    // The first fault comes too late to strike.
+    for after in [u32::MAX].into_iter().chain(0..20) {
+        let mut world = World::new(1);
+        world.only(&[]);
+        world.peers[RELAY].push_budget = Some(PushBudget::default());
+        world.restart(RELAY);
+        world.recover(SPARE[0], &[2]);
+        let (point, error) = (memory::Point::Sync, DiskError::Failed("crash".into()));
+        world.peers[RELAY].disk.set_fault(Some(memory::Fault {
+            point,
+            after,
+            error,
+            lands: false,
+        }));
+        world.only(&[2]);
+        world.run_for(3_600_000);
+        let fault = if after == u32::MAX { "at all" } else { "after the crash" };
+        assert!(world.apps.pushed.contains(&OWNER), "no push {fault}");
     }
 }

@@ -125,3 +125,24 @@ fn a_copy_whose_turn_has_ended_asks_again_as_soon_after_its_last_turn_as_after_i
         assert!(world.now_ms() < 600_000);
     }
 }
+
+#[test]
+fn after_a_jam_on_its_path_a_phone_goes_on_fetching_from_only_one_of_those_that_it_has_asked() {
+    let (mut world, film_bytes) =
+        (World::with_limits(1, |it| it.link_window_bytes = 1 << 20), 20_000_000);
+    world.peers[6].config.direct = Direct::Always;
+    world.only(&ROSTER[..6]);
+    world.restart(6);
+    world.put(OWNER, "film", &bytes(2, film_bytes));
+    world.run_for(20_000);
+    world.frames.clear();
+    world.weather.downlinks.insert(6, (1_000_000, 0));
+    world.set_online(6, true);
+    world.run_for(2_000);
+    world.weather.downlinks.entry(6).and_modify(|(_, free_us)| *free_us += 14_000_000);
+    world.run_for(300_000);
+    assert!(world.status(6).bytes > film_bytes as u64);
+    let fetched_bytes: usize =
+        world.frames.iter().filter(|it| it.1 == 6).map(|it| it.2.len()).sum();
+    assert!(fetched_bytes < film_bytes * 3 / 2, "{fetched_bytes}");
+}

@@ -24,6 +24,8 @@ pub struct World {
     pub frames: Vec<(usize, usize, Vec<u8>)>,
     /// After this many more frames, every link is cut once.
     pub cut_after: Option<usize>,
+    /// Whether devices get older key shares only after the facts, as from peers of 0.8.0.
+    pub delays_keys: bool,
     /// A node whose frames are being held back, and those frames.
     held: Option<(usize, Vec<(HostId, Arrival)>)>,
     released: VecDeque<(HostId, Arrival)>,
@@ -42,8 +44,13 @@ pub struct Delays {
     pub queued_ms_max: u64,
 }
 
-/// How often a phone has been opened, which seeds the next.
-pub struct Openings(u64);
+#[derive(Default)]
+pub struct Openings {
+    /// How often a phone has been opened, which seeds the next.
+    count: u64,
+    /// The phones that have been pushed.
+    pub pushed: Vec<HostId>,
+}
 
 impl Weather for Delays {
     fn delay_us(&mut self, to: HostId, bytes: usize, now_us: u64) -> u64 {
@@ -60,8 +67,12 @@ impl Weather for Delays {
 
 impl Apps for Openings {
     fn seed(&mut self, _: HostId) -> [u8; 32] {
-        self.0 += 1;
-        Hash::of("seed", &self.0).0
+        self.count += 1;
+        Hash::of("seed", &self.count).0
+    }
+
+    fn pushed(&mut self, host: HostId, _: &Host) {
+        self.pushed.push(host);
     }
 }
 
@@ -99,7 +110,8 @@ impl World {
         };
         let list: Vec<Contact> = (PHONES..PHONES + relays).map(contact).collect();
         let start = Time::at(1_800_000_000);
-        let mut cluster = Cluster::new(Mode::Stepwise, start, Delays::default(), Openings(0));
+        let mut cluster =
+            Cluster::new(Mode::Stepwise, start, Delays::default(), Openings::default());
         for index in 0..PHONES + relays {
             let mut limits = if index < PHONES { Limits::phone() } else { Limits::relay() };
             change(&mut limits);
@@ -111,8 +123,8 @@ impl World {
                 Host::relay(contact(index).key, limits, relays)
             });
         }
-        let (journal, frames, cut_after, held, released) = Default::default();
-        Self { cluster, journal, frames, cut_after, held, released }
+        let (journal, frames, cut_after, delays_keys, held, released) = Default::default();
+        Self { cluster, journal, frames, cut_after, delays_keys, held, released }
     }
 
     pub fn found(
@@ -164,6 +176,13 @@ impl World {
         self.cluster.call(index, call).unwrap_or_else(|| {
             Err(self.peers[index].failures.get(failures).cloned().unwrap_or(DiskError::Full).into())
         })
+    }
+
+    pub fn set_quota(&mut self, peers: &[usize], bytes: u64) {
+        for &index in peers {
+            self.peers[index].config.limits.journal_bytes_max = bytes;
+            self.restart(index);
+        }
     }
 
     pub fn set_online(&mut self, index: usize, online: bool) {
@@ -241,7 +260,7 @@ impl World {
     }
 
     /// Takes up to `steps` frames and timers, and says whether all came to rest within `ms`.
-    fn step(&mut self, ms: u64, steps: usize) -> bool {
+    pub fn step(&mut self, ms: u64, steps: usize) -> bool {
         let end_us = self.now_us() + ms * MILLISECOND_US;
         for _ in 0..steps {
             match self.released.pop_front().or_else(|| self.next_before(end_us + 1)) {
@@ -256,7 +275,10 @@ impl World {
         false
     }
 
-    fn deliver(&mut self, link: LinkId, to: usize, frame: Vec<u8>) {
+    fn deliver(&mut self, link: LinkId, to: usize, mut frame: Vec<u8>) {
+        if self.delays_keys {
+            tap::spoil_shelved_key_shares(&mut frame);
+        }
         let Some(from) = self.peer(to, link) else { return };
         if let Some((_, held)) = self.held.as_mut().filter(|(sender, _)| *sender == from) {
             return held.push((to, Arrival::Frame(link, frame)));

@@ -78,12 +78,20 @@ pub(super) fn rest(trial: &mut Trial<'_>, rounds: usize) -> Result<()> {
 pub(super) struct Calm {
     /// No two phones are online together, so everything goes through a mailbox.
     pub(super) in_turn: bool,
+    /// All relays are down, so everything goes from phone to phone.
+    lacks_home: bool,
 }
 
 impl Calm {
     pub(super) fn round(&mut self, trial: &mut Trial<'_>) -> Result<()> {
         let phones = live(trial);
+        let warns = |phone: &HostId| trial.world.node(*phone).is_some_and(tap::has_open_warning);
+        let warners =
+            Vec::from_iter(phones.iter().copied().filter(|it| self.lacks_home && warns(it)));
         phones.iter().for_each(|phone| trial.world.set_online(*phone, false));
+        for phone in warners {
+            take_warning(trial, phone)?;
+        }
         for phone in trial.dice.sample(&phones, phones.len()) {
             trial.world.set_online(phone, true);
             if self.in_turn {
@@ -122,6 +130,18 @@ impl Calm {
     }
 }
 
+/// A guardian must warn the home before it helps to drop a key (R8). It alone meets the relays for that,
+/// and they are empty, so they carry nothing from one phone to another.
+fn take_warning(trial: &mut Trial<'_>, guardian: HostId) -> Result<()> {
+    trial.record("take_warning", guardian, format_args!(""));
+    trial.world.set_relays(RelayState::Wipe, None);
+    trial.world.set_online(guardian, true);
+    trial.run_for(WAKE_US, 0)?;
+    trial.world.set_online(guardian, false);
+    trial.world.set_relays(RelayState::Down, None);
+    Ok(())
+}
+
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     trial.world.weather.clear_up();
     super::service::heal(trial);
@@ -147,7 +167,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     if trial.dice.percent(70) {
         scrub(trial);
     }
-    Ok(Calm { in_turn })
+    Ok(Calm { in_turn, lacks_home: state == RelayState::Down && trial.plan.relays > 0 })
 }
 
 /// Has each phone with rot find it, after which it is only behind.
@@ -337,8 +357,13 @@ pub(super) fn finished(trial: &mut Trial<'_>) -> Result<Option<String>> {
         }
     }
     // Replicas that are full may have taken different facts.
-    let agree = trial.plan.small_quota || states.iter().all(|(_, _, state)| *state == states[0].2);
+    let agree = may_lack_room(trial) || states.iter().all(|(_, _, state)| *state == states[0].2);
     Ok((!agree).then(|| format!("the views differ: {states:?}")))
+}
+
+/// Whether holders may have to turn facts away. Only a liar passes its allotment (R16).
+fn may_lack_room(trial: &Trial<'_>) -> bool {
+    trial.plan.small_quota && !trial.turned.is_empty()
 }
 
 /// A failed guardian that one of the owner's devices shows as well.
@@ -373,7 +398,7 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
                 let was_removed =
                     !is_active_device(trial, *phone) || (!entry.is_probe() && seatings > 1);
                 (*harmed && !entry.fact.is_some_and(|fact| has_sound_copy(trial, fact)))
-                    || (trial.plan.small_quota && trial.must_fit != Some(*line))
+                    || (may_lack_room(trial) && trial.must_fit != Some(*line))
                     || was_removed
                     || entry.saved_again
             }
@@ -387,7 +412,12 @@ fn open_line(trial: &mut Trial<'_>) -> Option<String> {
             }
             _ => false,
         };
-        if !may_wait && !is_gone(trial, *phone) {
+        // A device that was put back unnoticed keeps its seat, and must end the operations that follow.
+        let works_on = entry.key().is_none()
+            && !harmed
+            && !trial.world.is_lost(*phone)
+            && is_active_device(trial, *phone);
+        if !may_wait && (works_on || !is_gone(trial, *phone)) {
             return Some(format!("line {line} on {} never ends: {call:?}", trial.name(*phone)));
         }
         if entry.key().is_none() {

@@ -40,6 +40,8 @@ pub(super) struct Entry {
     pub(super) harmed: bool,
     /// It is a probe that its phone's own recovery made an orphan, and a copy is acknowledged.
     pub(super) saved_again: bool,
+    /// It was declined as it was made, so no earlier try can have saved it.
+    pub(super) is_void: bool,
 }
 
 /// How a call ended.
@@ -80,6 +82,7 @@ impl Ledger {
                 refusal,
                 harmed,
                 saved_again,
+                is_void: false,
             },
         );
     }
@@ -102,8 +105,9 @@ impl Ledger {
 
     /// The put behind a value that a view shows, if anyone made it.
     fn put_of(&self, key: &str, digest: &str) -> Option<(Line, &Entry)> {
-        let made =
-            |entry: &Entry| entry.key() == Some(key) && entry.digest.as_deref() == Some(digest);
+        let made = |entry: &Entry| {
+            !entry.is_void && entry.key() == Some(key) && entry.digest.as_deref() == Some(digest)
+        };
         self.0.iter().map(|(line, entry)| (*line, entry)).find(|found| made(found.1))
     }
 
@@ -132,7 +136,7 @@ impl Ledger {
             let may_stand = other.digest.as_ref().is_none_or(|digest| shown.contains(digest));
             let saw_it = match (&other.past, put.fact, &put.past) {
                 (Some(past), Some(fact), Some(_)) => past.contains(&fact),
-                _ => true,
+                _ => !other.is_void && other.ended_us.is_none_or(|it| it >= put.called_us),
             };
             may_stand && (*other_line == line || saw_it)
         })

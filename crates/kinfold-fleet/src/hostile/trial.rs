@@ -205,8 +205,9 @@ impl<'a> Trial<'a> {
         let action = Action::Call { identity: identity.into(), phone: self.name(phone), call };
         self.world.perform(&Step { line, at: 0.0, action });
         self.check()?;
-        if let Some(save) = self.ledger.0.get_mut(&line).filter(|entry| entry.fact.is_some()) {
-            save.past = Some(self.durable.held(phone).facts.clone());
+        if let Some(entry) = self.ledger.0.get_mut(&line) {
+            entry.past = entry.fact.map(|_| self.durable.held(phone).facts.clone());
+            entry.is_void = entry.fact.is_none() && entry.outcome == Some(Outcome::Declined);
         }
         Ok(line)
     }

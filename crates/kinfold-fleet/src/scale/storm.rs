@@ -154,7 +154,8 @@ async fn come_back(
         meter.edit(stage.number, |figures| figures.trace(Wait::CatchUp, at_ms, took_ms, tick_s));
         let is_plain = || wards.iter().all(|it| host.post.ledger().keeps_roster(it.person));
         if host.machine.cells > 0 && said.is_some() && outcome != Some(false) && is_plain() {
-            meter.violation("a guardian was told that it had caught up, and lacked backlog".into());
+            meter
+                .violation(format!("{place:?} was told that it had caught up, and lacked backlog"));
         }
         meter.count(stage.number, Count::Returned, 1);
         if let Some(claimed_early) = outcome {

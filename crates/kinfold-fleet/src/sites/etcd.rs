@@ -10,15 +10,17 @@ use super::secrets::Secrets;
 use super::{Layout, Server, programs};
 use crate::relaying::SITES;
 
+/// docs/deploying.md says why.
+const NEEDED_FLAGS: &str = "--pre-vote --auto-compaction-retention=1";
+
 /// A member that `rejoins` has lost its disk, and has been made known again by [`replace_member`].
 pub fn recipe(layout: &Layout, secrets: &Secrets, site: usize, rejoins: bool) -> Recipe {
     let member = |site| format!("{}={}", Server::Etcd(site), peer_url(layout, site));
     let (name, members) = (Server::Etcd(site), (0..SITES).map(member).join(","));
     let (clients, peers) = (layout.etcd_clients(site), layout.etcd_peers(site).inner);
     let (url, state) = (peer_url(layout, site), if rejoins { "existing" } else { "new" });
-    // Without `--pre-vote`, a site that returns can make a cell's new primary step down.
     let line = format!(
-        "etcd --name={name} --data-dir=data --logger=zap --pre-vote --auto-compaction-retention=1
+        "etcd --name={name} --data-dir=data --logger=zap {NEEDED_FLAGS}
          --listen-client-urls=https://{clients} --advertise-client-urls=https://{clients}
          --listen-peer-urls=https://{peers} --initial-advertise-peer-urls={url}
          --initial-cluster={members} --initial-cluster-state={state}
@@ -59,4 +61,13 @@ fn etcdctl(layout: &Layout, site: usize, folder: &Path, words: &[&str]) -> anyho
 
 fn peer_url(layout: &Layout, site: usize) -> String {
     format!("https://{}", layout.etcd_peers(site).outer)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_manual_names_each_flag_that_a_failover_needs() {
+        let manual = include_str!("../../../../docs/deploying.md");
+        super::NEEDED_FLAGS.split(' ').for_each(|flag| assert!(manual.contains(flag), "{flag}"));
+    }
 }

@@ -169,7 +169,8 @@ impl Service {
     fn add(&self, server: Server, recipe: Recipe, ports: &[Port]) -> anyhow::Result<()> {
         let warden = Warden::spawn(&self.kinfold)?;
         self.network.add(server, warden.id());
-        self.slots.lock().insert(server, Slot { warden, recipe, routes: Routes::default() });
+        let slot = Slot { warden, recipe, routes: Routes::default(), has_run: false };
+        self.slots.lock().insert(server, slot);
         for port in ports {
             self.network.lead(self.network.open(port.outer, Dialler::Peers)?, server, port.inner);
         }

@@ -92,6 +92,7 @@ struct Slot {
     recipe: Recipe,
     /// Only a relay has any.
     routes: Routes,
+    has_run: bool,
 }
 
 impl Plan {
@@ -146,6 +147,7 @@ impl Service {
         self.network.set(servers, state).context("cannot change the network")?;
         if state.is_running() {
             return self.each(servers, |server, slot| {
+                slot.has_run = true;
                 slot.recipe.write(&self.folder(server))?;
                 slot.warden.ask(&Order::Run(slot.recipe.clone(), self.folder(server))).map(drop)
             });
@@ -154,9 +156,12 @@ impl Service {
         if state == State::Down { self.tell(servers, &Order::Kill) } else { Ok(()) }
     }
 
-    /// Changes every server of a site.
+    /// Changes every server of a site. A relay that only has settings is not started, but its gates change too.
     pub fn set_site(&self, site: usize, state: State) -> anyhow::Result<()> {
-        self.set(&self.servers(|server| server.site() == Some(site)), state)
+        let mut servers = self.servers(|server| server.site() == Some(site));
+        self.network.set(&servers, state).context("cannot change the network")?;
+        servers.retain(|server| self.slots.lock()[server].has_run);
+        self.set(&servers, state)
     }
 
     /// The site of a cell's primary. A copy that is cut off does not count.

@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use anyhow::ensure;
+use itertools::Itertools;
 use serde_json::json;
 
 use super::layout::cell_name;
@@ -39,6 +40,8 @@ pub fn recipe(
         "synchronous_mode_strict": true,
         // What a standby lacks was never confirmed.
         "maximum_lag_on_failover": 1_000_000_000_000_000u64,
+        // A primary that has stopped may return with an old disk.
+        "primary_start_timeout": 0,
         "postgresql": {
             "use_pg_rewind": true,
             "remove_data_directory_on_rewind_failure": true,
@@ -56,6 +59,9 @@ pub fn recipe(
     for (name, value) in extra {
         agreed["postgresql"]["parameters"][name] = json!(value);
     }
+    let copies = (0..SITES).map(|it| layout.postgres(cell, (site + it) % SITES).outer).join(" ");
+    let login =
+        format!("user={ADMIN} passfile=superuser.pgpass sslmode=verify-full sslrootcert=ca.pem");
     let mut settings = json!({
         "scope": cell_name(cell),
         "name": Server::Copy { cell, site }.to_string(),
@@ -82,6 +88,8 @@ pub fn recipe(
                 "superuser": user(ADMIN, &secrets.admin_password),
                 "replication": user("replicator", &secrets.replication_password),
             },
+            "bin_name": { "postgres": file("postgres.sh") },
+            "pre_promote": format!("python3 may_promote.py '{login}' {copies}"),
             "basebackup": { "checkpoint": "fast" },
             "pg_hba": ["hostssl all,replication all all scram-sha-256"],
             "parameters": {
@@ -103,6 +111,9 @@ pub fn recipe(
     }
     let mut files = secrets.tls_files();
     files.push(("patroni.yml", format!("{settings:#}")));
+    files.push(("may_promote.py", include_str!("may_promote.py").into()));
+    files.push(("postgres.sh", include_str!("postgres.sh").into()));
+    files.push(("superuser.pgpass", format!("*:*:*:{ADMIN}:{}", secrets.admin_password)));
     Recipe::new("patroni patroni.yml", files)
 }
 

@@ -53,7 +53,8 @@ impl Recipe {
         chown(folder, user, user)?;
         for (name, text) in &self.files {
             let mut options = File::options();
-            options.create(true).write(true).truncate(true).mode(0o600);
+            let mode = if text.starts_with("#!") { 0o700 } else { 0o600 };
+            options.create(true).write(true).truncate(true).mode(mode);
             options.open(folder.join(name))?.write_all(text.as_bytes())?;
             chown(folder.join(name), user, user)?;
         }

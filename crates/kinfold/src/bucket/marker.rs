@@ -2,7 +2,7 @@
 
 use futures_util::TryStreamExt;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 
 use super::{ANSWER_WAIT, Client, Shared, TRANSFER_WAIT, Trouble, writers};
 use crate::files::entropy;
@@ -15,24 +15,29 @@ impl Client {
     }
 
     pub(super) async fn find_marker(&self) -> Result<(), Trouble> {
-        let Shared { store, marker, trouble, .. } = &*self.shared;
-        let known = marker.lock().clone();
+        let Shared { marker, trouble, .. } = &*self.shared;
+        let found = self.read_marker().await;
+        *trouble.lock() = found.clone().err();
+        found.map(|found| *marker.lock() = Some(found))
+    }
+
+    async fn read_marker(&self) -> Result<ObjectMeta, Trouble> {
+        let store = self.objects().await?;
+        let known = self.shared.marker.lock().clone();
         let find = async {
             // This costs a tenth of a listing.
             if let Some(known) = known
-                && self.text_of(&known).await.is_ok()
+                && text_of(store, &known).await.is_ok()
             {
                 return Ok(Some(known));
             }
             let all: Vec<_> = store.list(Some(&self.path("markers"))).try_collect().await?;
             match all.into_iter().max_by_key(|it| it.last_modified) {
-                Some(newest) => self.text_of(&newest).await.map(|_| Some(newest)),
+                Some(newest) => text_of(store, &newest).await.map(|_| Some(newest)),
                 None => Ok(None),
             }
         };
-        let found = self.within(ANSWER_WAIT, find).await.and_then(|it| it.ok_or(Trouble::Unmarked));
-        *trouble.lock() = found.clone().err();
-        found.map(|found| *marker.lock() = Some(found))
+        self.within(ANSWER_WAIT, find).await?.ok_or(Trouble::Unmarked)
     }
 
     /// Marks a bucket that has no marker, as that of the store with these generations.
@@ -66,12 +71,15 @@ impl Client {
     ) -> Result<(Path, Option<String>), Trouble> {
         let name = entropy().map_err(|error| Trouble::Down(error.to_string()))?;
         let path = folder.join(hex::encode(&name[..8]));
-        let put = self.within(TRANSFER_WAIT, self.shared.store.put(&path, text.into())).await?;
+        let put = self.within(TRANSFER_WAIT, self.objects().await?.put(&path, text.into())).await?;
         Ok((path, put.version))
     }
+}
 
-    pub(super) async fn text_of(&self, marker: &ObjectMeta) -> object_store::Result<String> {
-        let bytes = self.shared.store.get(&marker.location).await?.bytes().await?;
-        Ok(String::from_utf8_lossy(&bytes).into())
-    }
+pub(super) async fn text_of(
+    store: &dyn ObjectStore,
+    marker: &ObjectMeta,
+) -> object_store::Result<String> {
+    let bytes = store.get(&marker.location).await?.bytes().await?;
+    Ok(String::from_utf8_lossy(&bytes).into())
 }

@@ -4,8 +4,10 @@
 //! | --- | --- |
 //! | `markers/RANDOM` | the tags of the store that owns the bucket |
 //! | `writers/TAG/RANDOM` | a word; it says that a store writes objects with this tag |
+//! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
+mod folder;
 mod marker;
 mod options;
 #[cfg(test)]
@@ -18,8 +20,8 @@ mod writers;
 use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -40,6 +42,8 @@ use crate::{Error, Result};
 /// How long the bucket may take to begin an answer, and to move a whole object or listing.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const TRANSFER_WAIT: Duration = Duration::from_secs(15);
+/// So many deletes count as one transfer. Each is a request, and 20 run at once.
+const TRANSFER_DELETES: usize = 100;
 
 /// A bucket, and the threads that talk to it. They are its own, so a folder that hangs takes no others.
 pub(crate) struct OpenBucket {
@@ -57,7 +61,8 @@ pub(crate) struct Client {
 }
 
 struct Shared {
-    store: Arc<dyn ObjectStore>,
+    /// It is empty until a folder has been opened.
+    store: OnceLock<Arc<dyn ObjectStore>>,
     options: BucketOptions,
     key: PeerKey,
     runtime: Handle,
@@ -89,10 +94,13 @@ pub(crate) struct Counts {
 }
 
 impl OpenBucket {
-    /// This asks no server. The bucket counts as down until it is [checked](Client::check).
+    /// This asks no server and no folder. The bucket counts as down until it is [checked](Client::check).
     pub fn new(options: &BucketOptions, key: PeerKey) -> Result<Self> {
         options.check()?;
-        let store = options.client()?;
+        let store = match &options.url {
+            Some(url) => OnceLock::from(options.s3_client(url)?),
+            None => OnceLock::new(),
+        };
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let mut runtime = tokio::runtime::Builder::new_multi_thread();
         runtime.worker_threads(cores.div_ceil(4)).max_blocking_threads(64).enable_all();
@@ -138,7 +146,7 @@ impl Client {
 
     /// A put succeeds in an unmounted folder too. So the object counts only if it is seen after the marker.
     async fn store(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Trouble> {
-        let Shared { store, counts, enrolled, marker, .. } = &*self.shared;
+        let Shared { counts, enrolled, marker, .. } = &*self.shared;
         let (path, length) = (self.object_path(id, name), bytes.len() as u64);
         self.find_marker().await?;
         self.require_erasure().await?;
@@ -153,6 +161,7 @@ impl Client {
         if !is_enrolled {
             self.enrol(tag).await?;
         }
+        let store = self.objects().await?;
         self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
         self.find_marker().await?;
         if self.within(ANSWER_WAIT, store.head(&path)).await?.size != length {
@@ -185,20 +194,24 @@ impl Client {
     }
 
     async fn remove(&self, paths: impl Iterator<Item = Path>) -> Result<(), Trouble> {
-        let paths = stream::iter(Vec::from_iter(paths.map(Ok))).boxed();
-        let deleted = self.shared.store.delete_stream(paths).map(|it| match it {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error),
-        });
-        self.within(TRANSFER_WAIT, deleted.try_collect()).await
+        let store = self.objects().await?;
+        for some in Vec::from_iter(paths).chunks(TRANSFER_DELETES) {
+            let some = stream::iter(some.to_vec()).map(Ok).boxed();
+            let deleted = store.delete_stream(some).map(|it| match it {
+                Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
+                Err(error) => Err(error),
+            });
+            self.within(TRANSFER_WAIT, deleted.try_collect::<()>()).await?;
+        }
+        Ok(())
     }
 
     async fn all_under(&self, folder: &Path) -> Result<Vec<ObjectMeta>, Trouble> {
-        self.within(TRANSFER_WAIT, self.shared.store.list(Some(folder)).try_collect()).await
+        self.within(TRANSFER_WAIT, self.objects().await?.list(Some(folder)).try_collect()).await
     }
 
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
-        let Shared { store, counts, .. } = &*self.shared;
+        let (store, counts) = (self.objects().await?, &self.shared.counts);
         counts.reads.fetch_add(1, Relaxed);
         let begin = async || {
             let error = match store

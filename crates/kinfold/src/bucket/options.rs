@@ -6,14 +6,13 @@ use std::sync::Arc;
 
 use kinfold_core::Keep;
 use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
 use object_store::{Certificate, ClientOptions, ObjectStore, RetryConfig};
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::{ANSWER_WAIT, Trouble};
-use crate::files::{cannot, read_text};
+use crate::files::read_text;
 use crate::{Error, Result};
 
 const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
@@ -61,15 +60,9 @@ impl BucketOptions {
         deprecated,
         reason = "links use this provider, and a second would need another C library"
     )]
-    pub(super) fn client(&self) -> Result<Arc<dyn ObjectStore>> {
+    pub(super) fn s3_client(&self, url: &str) -> Result<Arc<dyn ObjectStore>> {
         let unusable = |error| Error::Invalid(format!("`[bucket]`: {}", Trouble::from(error)));
-        if let Some(folder) = &self.folder {
-            std::fs::create_dir_all(folder)
-                .map_err(cannot(format!("make {}", folder.display())))?;
-            let files = LocalFileSystem::new_with_prefix(folder).map_err(unusable)?;
-            return Ok(Arc::new(files.with_fsync(true).with_automatic_cleanup(true)));
-        }
-        let (endpoint, bucket) = split_url(self.url.as_deref().unwrap_or_default())?;
+        let (endpoint, bucket) = split_url(url)?;
         let mut client = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
         if let Some(path) = &self.ca_file {
             let authorities = Certificate::from_pem_bundle(read_text(path)?.as_bytes()).ok();
@@ -86,6 +79,8 @@ impl BucketOptions {
             .with_endpoint(endpoint)
             .with_bucket_name(bucket)
             .with_region(self.region.as_deref().map_or("us-east-1", str::trim))
+            // Not every server can delete many objects in one request.
+            .with_disable_bulk_delete(true)
             .with_retry(RetryConfig {
                 max_retries: 2,
                 retry_timeout: ANSWER_WAIT,

@@ -1,3 +1,5 @@
+mod s3;
+
 use std::fs;
 use std::sync::mpsc;
 
@@ -124,4 +126,25 @@ fn the_objects_of_0_8_0_belong_to_the_store_that_was_not_copied_since() {
         assert_eq!(left_by(&client, copy), [[9; 8]].into());
         assert_eq!(left_by(&client, original), [].into());
     }
+}
+
+/// A link to itself fails each call, as a dead mount does.
+#[cfg(unix)]
+#[test]
+fn a_folder_that_fails_at_the_start_is_down_until_it_is_back() {
+    let folder = Folder::new();
+    let [path, aside] = ["bucket", "aside"].map(|it| folder.0.path().join(it));
+    let options = folder.open(ORIGINAL).client.shared.options.clone();
+    fs::rename(&path, &aside).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    let client = &OpenBucket::new(&options, KEY).unwrap().client;
+    assert!(matches!(client.check(), Err(Trouble::Down(_))));
+
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, "a file in the place of a folder").unwrap();
+    assert!(matches!(client.check(), Err(Trouble::Refused(_))));
+
+    fs::remove_file(&path).unwrap();
+    fs::rename(aside, path).unwrap();
+    put(client, ORIGINAL).unwrap();
 }

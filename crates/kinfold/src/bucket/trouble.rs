@@ -10,6 +10,26 @@ use parking_lot::Mutex;
 /// A haul tries again within seconds. So after this long, nothing waits for the request that failed.
 const REFUSAL_AGE_MAX: Duration = Duration::from_secs(120);
 
+/// The codes by which S3 says that a setting is wrong. Any other failure may pass by itself.
+const WRONG_KEY: [&str; 7] = [
+    "AccessDenied",
+    "ExpiredToken",
+    "InvalidAccessKeyId",
+    "InvalidSecurity",
+    "InvalidToken",
+    "InvalidTokenId",
+    "SignatureDoesNotMatch",
+];
+const WRONG_PLACE: [&str; 7] = [
+    "AuthorizationHeaderMalformed",
+    "IllegalLocationConstraintException",
+    "IncorrectEndpoint",
+    "InvalidBucketName",
+    "InvalidRegion",
+    "InvalidRegionName",
+    "NoSuchBucket",
+];
+
 /// Why a request has failed.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Trouble {
@@ -18,7 +38,7 @@ pub(crate) enum Trouble {
     Down(String),
     #[error("it does not answer in time")]
     Silent,
-    /// A setting is wrong.
+    /// The answer says that a setting is wrong.
     #[error("{0}")]
     Refused(String),
     #[error(
@@ -55,32 +75,54 @@ impl From<object_store::Error> for Trouble {
         let Some((request, status)) = request.zip(request.and_then(RetryError::status)) else {
             let cause = causes(&error).last().map(ToString::to_string).unwrap_or_default();
             return match cause {
-                _ if cause.contains("certificate") => {
+                _ if is_of_wrong_certificate(&cause) => {
                     Self::Refused(format!("{cause}. Check `url` and `ca_file`"))
                 }
-                _ if cause.contains("redirect") => {
+                _ if cause.contains("redirect without") => {
                     Self::Refused(format!("{cause}. Check `region`"))
                 }
                 _ => Self::Down(cause),
             };
         };
-        let code = request.body().and_then(|it| it.split_once("<Code>")?.1.split_once('<'));
-        let code = code.map(|(code, _)| format!(", {code:.60}")).unwrap_or_default();
-        let answer = format!("it answers {status}{code}");
+        let code = code_of(request);
+        let answer = match code {
+            "" => format!("it answers {status}"),
+            code => format!("it answers {status}, {code:.60}"),
+        };
+        let check_key = format!("{answer}. Check the access key");
+        let check_place = format!("{answer}. Check `url` and `region`, and that the bucket exists");
         match status.as_u16() {
-            401 | 403 => Self::Refused(format!("{answer}. Check the access key")),
-            300..=400 | 404 | 405 => Self::Refused(format!(
-                "{answer}. Check `url` and `region`, and that the bucket exists"
+            401 => Self::Refused(check_key),
+            _ if WRONG_KEY.contains(&code) => Self::Refused(check_key),
+            _ if WRONG_PLACE.contains(&code) => Self::Refused(check_place),
+            _ if code == "RequestTimeTooSkewed" => {
+                Self::Down(format!("{answer}. Check this machine's clock"))
+            }
+            300..=405 => Self::Down(format!(
+                "{answer}. If that lasts, check `url`, `region` and the access key"
             )),
             _ => Self::Down(answer),
         }
     }
 }
 
+/// One that is only out of date needs a right clock or a renewal, and no other setting.
+fn is_of_wrong_certificate(cause: &str) -> bool {
+    let cause = cause.to_lowercase().replace(' ', "");
+    cause.contains("certificate") && !cause.contains("expired") && !cause.contains("notvalidyet")
+}
+
 pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
-    request_of(error)
-        .and_then(RetryError::status)
-        .is_some_and(|it| [400, 501].contains(&it.as_u16()))
+    let codes = ["InvalidArgument", "InvalidRequest", "NotImplemented", "NotSupported"];
+    request_of(error).is_some_and(|request| {
+        request.status().is_some_and(|it| it.as_u16() == 501) || codes.contains(&code_of(request))
+    })
+}
+
+/// It is empty if the answer is not S3's own, but a gateway's.
+fn code_of(request: &RetryError) -> &str {
+    let code = request.body().and_then(|it| it.split_once("<Code>")?.1.split_once('<'));
+    code.map_or("", |(code, _)| code)
 }
 
 fn request_of(error: &object_store::Error) -> Option<&RetryError> {
@@ -89,4 +131,27 @@ fn request_of(error: &object_store::Error) -> Option<&RetryError> {
 
 fn causes(error: &object_store::Error) -> impl Iterator<Item = &(dyn Error + 'static)> {
     std::iter::successors(Some(error as &dyn Error), |it| (*it).source())
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::CertificateError::{Expired, ExpiredContext, NotValidYetContext, UnknownIssuer};
+    use rustls::pki_types::UnixTime;
+
+    use super::*;
+
+    #[test]
+    fn a_certificate_that_is_only_out_of_date_is_no_wrong_setting() {
+        let time = UnixTime::since_unix_epoch(Duration::ZERO);
+        for (why, is_refusal) in [
+            (Expired, false),
+            (ExpiredContext { time, not_after: time }, false),
+            (NotValidYetContext { time, not_before: time }, false),
+            (UnknownIssuer, true),
+        ] {
+            let source = Box::new(rustls::Error::InvalidCertificate(why));
+            let trouble = Trouble::from(object_store::Error::Generic { store: "S3", source });
+            assert_eq!(matches!(trouble, Trouble::Refused(_)), is_refusal, "{trouble}");
+        }
+    }
 }

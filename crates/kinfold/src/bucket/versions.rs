@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use object_store::{GetOptions, ObjectStoreExt};
+use object_store::GetOptions;
 
 use super::{ANSWER_WAIT, Client, Trouble};
 
@@ -26,9 +26,11 @@ impl Client {
 
     /// Some servers name a version though they keep none, so it asks for that one after the delete.
     async fn keeps_a_probe(&self) -> Result<bool, Trouble> {
-        let store = &self.shared.store;
-        let (path, version) = self.put_under(self.path("probes"), "kinfold\n".into()).await?;
-        self.within(ANSWER_WAIT, store.delete(&path)).await?;
+        let (store, probes) = (self.objects().await?, self.path("probes"));
+        // A crash or a refused delete has left these. Another relay's verdict does not need its own.
+        self.remove(self.all_under(&probes).await?.into_iter().map(|it| it.location)).await?;
+        let (path, version) = self.put_under(probes, "kinfold\n".into()).await?;
+        self.remove([path.clone()].into_iter()).await?;
         if version.as_deref().is_none_or(|it| it == "null") {
             return Ok(false);
         }

@@ -140,7 +140,8 @@ impl Client {
 
     fn look_through(&self, slice: u8, relay: &dyn Employer) -> Result<()> {
         let path = self.slice_path(slice);
-        let mut all = self.shared.store.list(Some(&path)).fuse();
+        let Some(store) = self.shared.store.get() else { return Ok(()) };
+        let mut all = store.list(Some(&path)).fuse();
         while let Ok(page) = self.wait(all.by_ref().take(1000).try_collect::<Vec<_>>())
             && !page.is_empty()
         {

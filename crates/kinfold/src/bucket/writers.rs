@@ -9,6 +9,7 @@ use itertools::Itertools;
 use kinfold_core::ObjectName;
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::marker::text_of;
 use super::{ANSWER_WAIT, Client, Trouble};
 use crate::service::began_s;
 
@@ -67,7 +68,7 @@ impl Client {
     async fn marker_of(&self, generation: u64) -> Result<Option<String>, Trouble> {
         let tag = hex::encode(tag(generation));
         for marker in self.all_under(&self.path("markers")).await? {
-            let text = self.within(ANSWER_WAIT, self.text_of(&marker)).await?;
+            let text = self.within(ANSWER_WAIT, text_of(self.objects().await?, &marker)).await?;
             let is_owner = match &*text {
                 // It names no owner, so it is that of the store which has not been copied since.
                 OLD_MARKER if self.is_of_service => {

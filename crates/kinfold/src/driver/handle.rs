@@ -138,6 +138,20 @@ impl Handle {
         result.await.unwrap_or(Err(Error::Closed))
     }
 
+    /// The same for a call that saves. Once it has run, a failure may or may not undo that.
+    pub async fn save<T: Send + 'static>(
+        &self,
+        place: Place,
+        save: impl FnOnce(&mut Driver) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let (made, mut was_made) = oneshot::channel();
+        let save = move |driver: &mut Driver| save(driver).inspect(|_| _ = made.send(()));
+        self.call(Some(place), save).await.map_err(|error| match was_made.try_recv() {
+            Ok(()) => Error::Unknown(error.into()),
+            Err(_) => error,
+        })
+    }
+
     /// Changes a setting that outlasts the node, so that it holds through a repair too.
     pub async fn set(&self, change: impl FnOnce(&mut Driver) + Send + 'static) -> Result<()> {
         let set = self.try_set(|driver| {

@@ -230,8 +230,11 @@ impl Driver {
 
     fn receive(&mut self, delivery: Delivery) {
         self.waiters.recheck();
-        if let Arrival::List(list) = &delivery.arrival {
+        if let Arrival::List(peer, list) = &delivery.arrival {
             self.adopt(list);
+            if let (None, Ok(live)) = (self.settings.directory.version(), &mut self.node) {
+                live.node.hear_of_relays(*peer, list.relays.clone());
+            }
         } else if let Ok(Live { node, network: Some(network), .. }) = &mut self.node {
             node.set_free_bytes(self.home.free_bytes());
             network.receive(node, delivery).unwrap_or_else(|error| self.check(&error));
@@ -384,6 +387,7 @@ fn open(home: &mut Home, settings: &Settings, clock: &Clock, repair: bool) -> Re
                 home.keep_list(&list);
                 node.set_signed_relays(settings.directory.relays().to_vec());
             }
+            node.set_free_bytes(home.free_bytes());
             Ok(Live::new(node, credentials))
         }
         Err(Error::Disk(damage)) if is_repairable(&damage) && !repair => {

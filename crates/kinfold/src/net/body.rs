@@ -16,6 +16,8 @@ use super::liveness::Side;
 
 /// Enough for a frame that was nearly full before its last run.
 const SPARE_BYTES: usize = 2 * FRAME_BYTES_FULL + RUN_BYTES_FULL;
+/// A sender counts as slow for so many large frames. One that has waited in its socket comes at once on any path.
+const SLOW_FRAMES: u8 = 16;
 
 /// A host's buffers, while they are not lent. Frames of many sizes would leave holes in the heap.
 #[derive(Clone)]
@@ -29,13 +31,16 @@ pub struct Bodies {
     ahead_bytes_max: usize,
     /// Only strangers come in numbers, so only accepted connections share a bound as well.
     arriving: Option<Arc<Semaphore>>,
+    arriving_slowly: Arc<Semaphore>,
+    /// For how many more large frames its peer counts as slow.
+    slow_frames: u8,
 }
 
 /// What follows a record's header. It counts against its connection until it is dropped.
 pub struct Body {
     pub bytes: Vec<u8>,
     lender: Option<Spares>,
-    shares: [Option<OwnedSemaphorePermit>; 2],
+    shares: [Option<OwnedSemaphorePermit>; 3],
 }
 
 impl Default for Spares {
@@ -50,14 +55,25 @@ impl Bodies {
         let ahead_bytes_max = host.bounds.ahead_bytes_max;
         let ahead = Arc::new(Semaphore::new(ahead_bytes_max));
         let arriving = (side == Side::Accepted).then(|| host.arriving.clone());
-        Self { spares: host.spares.clone(), ahead, ahead_bytes_max, arriving }
+        let (spares, arriving_slowly) = (host.spares.clone(), host.arriving_slowly.clone());
+        Self { spares, ahead, ahead_bytes_max, arriving, arriving_slowly, slow_frames: 0 }
+    }
+
+    /// Its next frames must leave a part of the shared room to senders who soon give it back.
+    pub fn note_slow(&mut self) {
+        self.slow_frames = SLOW_FRAMES;
     }
 
     /// Waits until the connection may read `bytes` more, and returns an empty body with room for them.
-    pub async fn next(&self, bytes: usize) -> Body {
+    pub async fn next(&mut self, bytes: usize) -> Body {
         let share = bytes.min(self.ahead_bytes_max / 2) as u32;
-        let mut shares = [self.ahead.clone().acquire_many_owned(share).await.ok(), None];
+        let mut shares = [self.ahead.clone().acquire_many_owned(share).await.ok(), None, None];
         if let Some(arriving) = self.arriving.as_ref().filter(|_| bytes > SMALL_BYTES) {
+            if let Some(left) = self.slow_frames.checked_sub(1) {
+                self.slow_frames = left;
+                shares[2] =
+                    self.arriving_slowly.clone().acquire_many_owned(bytes as u32).await.ok();
+            }
             shares[1] = arriving.clone().acquire_many_owned(bytes as u32).await.ok();
         }
         let is_large = (SMALL_BYTES + 1..=SPARE_BYTES).contains(&bytes);
@@ -74,7 +90,7 @@ impl Bodies {
 impl Body {
     /// Whether it holds a part of the room that connections share, and that has run out.
     pub fn keeps_others_waiting(&self) -> bool {
-        self.shares[1].as_ref().is_some_and(|share| share.semaphore().available_permits() == 0)
+        self.shares[1..].iter().flatten().any(|share| share.semaphore().available_permits() == 0)
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use kinfold_core::limits::FRAME_BYTES_MAX;
+
 /// A side that has received a record sends something back within this time.
 pub const PING: Duration = Duration::from_secs(3);
 /// A peer that does not answer for this long is dropped.
@@ -82,6 +84,11 @@ impl Bounds {
         ahead_bytes_max: 8 << 20,
         outbound_bytes_max: 192 << 20,
     };
+
+    /// The part of `arriving_bytes_max` that slow senders may take together.
+    pub fn slow_bytes_max(self) -> usize {
+        self.arriving_bytes_max / 2 + FRAME_BYTES_MAX
+    }
 
     /// Leaves room for all that a node with this window may send.
     pub fn with_window(self, window_bytes: usize) -> Self {

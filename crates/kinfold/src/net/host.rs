@@ -43,6 +43,8 @@ pub struct Host {
     pub connections: Arc<Semaphore>,
     /// A permit for each byte of the large frames on those, until the node has handled them.
     pub arriving: Arc<Semaphore>,
+    /// A slow sender needs these too.
+    pub arriving_slowly: Arc<Semaphore>,
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
     pub spares: Spares,
@@ -70,6 +72,7 @@ impl Host {
             meter: settings.meter.clone(),
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Arc::new(Semaphore::new(bounds.arriving_bytes_max)),
+            arriving_slowly: Arc::new(Semaphore::new(bounds.slow_bytes_max())),
             outbound_bytes: AtomicUsize::new(0),
             spares: Spares::default(),
             takes_dial: OnceLock::new(),
@@ -132,9 +135,8 @@ impl Host {
         if dial::has_other_ways(peer) {
             reader.connection.note(|liveness, _| liveness.probe = PROBE_OF_SERVICE);
         }
-        if let Some(version) = self.directory.version() {
-            reader.connection.push(Kind::WantList, version.to_le_bytes().into());
-        }
+        let version = self.directory.version().unwrap_or(0);
+        reader.connection.push(Kind::WantList, version.to_le_bytes().into());
         Ok(reader)
     }
 }

@@ -41,6 +41,19 @@ impl Listener {
         Self::bind_for(Entry::PHONE, address)
     }
 
+    /// The same, for a port that another process may have along with the home. It waits for as long as
+    /// `patience`, and then fails with [`DiskError::InUse`].
+    pub async fn bind_when_free(address: SocketAddr, patience: Duration) -> Result<Self> {
+        let start = tokio::time::Instant::now();
+        while listen(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse) {
+            if start.elapsed() >= patience {
+                return Err(DiskError::InUse(address.to_string()).into());
+            }
+            sleep(PAUSE).await;
+        }
+        Self::bind(address)
+    }
+
     pub(crate) fn bind_for(entry: Entry, address: SocketAddr) -> Result<Self> {
         let hosts = Hosts::new(entry);
         let door = Door::new(&hosts).map_err(cannot("set up TLS"))?;
@@ -117,6 +130,7 @@ impl fmt::Debug for Listener {
 pub struct Port {
     pub address: SocketAddr,
     is_fixed: bool,
+    process: u32,
     incoming: Incoming,
     runtime: Handle,
     _task: AbortOnDropHandle<()>,
@@ -143,11 +157,16 @@ impl Port {
         let incoming =
             Incoming(Arc::new(Mutex::new(Socket { listener: Some(socket), waiting: None })));
         let task = AbortOnDropHandle::new(tokio::spawn(serve(incoming.clone())));
-        Ok(Self { address, is_fixed, incoming, runtime: Handle::current(), _task: task })
+        let (process, runtime) = (std::process::id(), Handle::current());
+        Ok(Self { address, is_fixed, process, incoming, runtime, _task: task })
     }
 
     fn close(&self) {
-        self.incoming.0.lock().listener = None;
+        let listener = self.incoming.0.lock().listener.take();
+        // A forked child's descriptor would keep the port. The child itself must leave it to its parent.
+        if let Some(listener) = listener.filter(|_| self.process == std::process::id()) {
+            rustix::net::shutdown(&listener, rustix::net::Shutdown::Both).ok();
+        }
     }
 }
 

@@ -45,7 +45,7 @@ pub enum Arrival {
     Arriving(LinkId, usize),
     Down(LinkId),
     /// A relay list, not yet checked.
-    List(Box<RelayList>),
+    List(PeerKey, Box<RelayList>),
 }
 
 /// An arrival, which holds its share of the inbound budget until it is dropped.
@@ -123,7 +123,7 @@ impl Network {
             }
             Arrival::Arriving(link, bytes) => node.note_arriving(link, bytes),
             Arrival::Down(link) if self.links.remove(&link).is_some() => node.link_down(link),
-            Arrival::Down(_) | Arrival::Frame(..) | Arrival::List(_) => {}
+            Arrival::Down(_) | Arrival::Frame(..) | Arrival::List(..) => {}
         }
         Ok(())
     }
@@ -241,7 +241,9 @@ impl Post {
                     // Nobody wants the rest, and it would take a slow path from the other links.
                     Received::Arriving(_) if connection.is_closing() => return Ok(()),
                     Received::Arriving(bytes) => (0, Arrival::Arriving(link, bytes)),
-                    Received::List(list) => (list.relays.len() * ITEM_BYTES, Arrival::List(list)),
+                    Received::List(list) => {
+                        (list.relays.len() * ITEM_BYTES, Arrival::List(peer, list))
+                    }
                 };
                 self.admit(arrival, bytes).await;
             }

@@ -100,6 +100,7 @@ impl Reader {
             };
             let (is_whole, kind) = (self.read_body(&mut record).await?, record.header.kind);
             if !is_whole {
+                self.bodies.note_slow();
                 let bytes = self.unfinished.insert(Box::new(record)).body.len();
                 if kind == Kind::Frame {
                     return Ok(Received::Arriving(bytes));

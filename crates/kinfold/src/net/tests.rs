@@ -436,6 +436,37 @@ async fn a_frame_may_be_slow_unless_others_wait_for_its_room() {
     assert_eq!(tokio::join!(drip(2 * BYTES), drip(BYTES)), (true, false));
 }
 
+#[tokio::test]
+async fn slow_senders_leave_room_for_a_prompt_one() {
+    let bounds = Bounds { arriving_bytes_max: 4 * FRAME_BYTES_MAX, ..Bounds::PHONE };
+    let (ann, mut bob) = (Peer::new(1), Peer::with(2, Entry::PHONE, bounds));
+    let (photo, mut sockets) = (record(Kind::Frame, &[7; 32 << 10]), Vec::new());
+    for _ in 0..4 {
+        let mut socket = ann.connect(&bob.contact()).await.unwrap();
+        socket.write_all(&photo[..10]).await.and(socket.flush().await).unwrap();
+        sockets.push(socket);
+    }
+    let mut slow = std::collections::BTreeSet::new();
+    while slow.len() < sockets.len() {
+        if let Arrival::Arriving(link, _) = bob.next().await {
+            slow.insert(link);
+        }
+    }
+    let film = record(Kind::Frame, &vec![8; FRAME_BYTES_MAX]);
+    let rest = [&photo[10..], &film[..10]].concat();
+    sockets.push(ann.connect(&bob.contact()).await.unwrap());
+    for (socket, bytes) in sockets.iter_mut().zip([&rest, &rest, &rest, &rest, &photo]) {
+        socket.write_all(bytes).await.and(socket.flush().await).unwrap();
+        loop {
+            match bob.next().await {
+                Arrival::Frame(..) => break,
+                Arrival::Down(_) => panic!("it has waited until a slow sender was dropped"),
+                _ => {}
+            }
+        }
+    }
+}
+
 async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> std::io::Result<Socket> {
     Ok(dial::connect(own, peer, rank, (None, &Default::default())).await?.0)
 }

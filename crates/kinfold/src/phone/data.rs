@@ -14,14 +14,6 @@ const READ_CHUNKS: usize = (1 << 20) / CHUNK_BYTES;
 
 impl Phone {
     forward! {
-        /// Deletes a key. The save is durable on this phone when it returns.
-        fn delete(key: &Key) -> Head;
-        /// Deletes a key, or fails with [`Error::Conflict`] as [`Self::put_if`] does.
-        fn delete_if(key: &Key, replaces: &[Head]) -> Head;
-        /// Makes an orphan's put or delete again, as a save of this device.
-        fn keep_orphan(orphan: &Orphan) -> Head;
-        /// Saves the orphan's key again as it is without its orphans, which stay in its history.
-        fn discard_orphan(orphan: &Orphan) -> Head;
         /// A key's values: none if it is absent, and several after concurrent puts.
         fn get(key: &Key, scope: Scope) -> Vec<Version>;
         /// A whole value. [`Self::read_to`] needs less memory.
@@ -62,7 +54,7 @@ impl Phone {
         }
         let place = self.handle.place(value.len())?;
         let (key, value) = (key.clone(), value.to_vec());
-        self.handle.call(Some(place), move |driver| put(driver.node()?, &key, &value)).await
+        self.handle.save(place, move |driver| put(driver.node()?, &key, &value)).await
     }
 
     /// Saves values in order with one flush, and gives a result for each.
@@ -76,7 +68,39 @@ impl Phone {
             };
             items.into_iter().map(put).collect()
         };
-        self.handle.call(Some(self.handle.place(bytes)?), put).await
+        self.handle.save(self.handle.place(bytes)?, put).await
+    }
+
+    /// Deletes a key. The save is durable on this phone when it returns.
+    pub async fn delete(&self, key: &Key) -> Result<Head> {
+        let key = key.clone();
+        self.call_to_save(move |node| node.delete(&key)).await
+    }
+
+    /// Deletes a key, or fails with [`Error::Conflict`] as [`Self::put_if`] does.
+    pub async fn delete_if(&self, key: &Key, replaces: &[Head]) -> Result<Head> {
+        let (key, replaces) = (key.clone(), replaces.to_vec());
+        self.call_to_save(move |node| node.delete_if(&key, &replaces)).await
+    }
+
+    /// Makes an orphan's put or delete again, as a save of this device.
+    pub async fn keep_orphan(&self, orphan: &Orphan) -> Result<Head> {
+        let orphan = orphan.clone();
+        self.call_to_save(move |node| node.keep_orphan(&orphan)).await
+    }
+
+    /// Saves the orphan's key again as it is without its orphans, which stay in its history.
+    pub async fn discard_orphan(&self, orphan: &Orphan) -> Result<Head> {
+        let orphan = orphan.clone();
+        self.call_to_save(move |node| node.discard_orphan(&orphan)).await
+    }
+
+    /// Like [`Self::call`], for calls that save. If their flush fails, the error is [`Error::Unknown`].
+    pub async fn call_to_save<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&mut Node) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        self.handle.save(self.handle.place(0)?, |driver| call(driver.node()?)).await
     }
 
     /// Writes a value to `writer`, and returns its length.

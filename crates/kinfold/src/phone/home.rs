@@ -115,8 +115,7 @@ impl Home {
 
     /// What the disk of the data folder has free, if it says so.
     pub fn free_bytes(&self) -> Option<u64> {
-        let disk = rustix::fs::statvfs(self.folder.join("data")).ok()?;
-        (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
+        crate::folder::free_bytes(&self.folder.join("data"))
     }
 
     /// A newer relay list was adopted.

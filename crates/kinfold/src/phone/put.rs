@@ -23,7 +23,7 @@ const GATHERED_BYTES_MAX: usize = 8 << 20;
 const PUTS_MAX: usize = 256;
 
 /// A value that is being written. The key keeps its old value until [`Put::finish`], and for good
-/// if this is dropped or one of its calls fails or is cancelled.
+/// if this is dropped or one of its writes fails or is cancelled.
 pub struct Put {
     phone: Phone,
     /// `None` during a call, and so after one that failed or was cancelled.
@@ -69,7 +69,7 @@ impl Phone {
         Ok(Put { phone: self.clone(), stream, flush: Mutex::new(None), _open: open })
     }
 
-    /// Saves all that `reader` yields. If it fails, the key keeps its old value.
+    /// Saves all that `reader` yields. If it fails, but for [`Error::Unknown`], the key keeps its old value.
     pub async fn put_from(&self, key: &Key, mut reader: impl AsyncRead + Unpin) -> Result<Head> {
         let mut put = self.begin_put(key).await?;
         let mut piece = vec![0; CHUNK_BYTES];
@@ -104,7 +104,7 @@ impl Put {
             let upload = stream.upload.lock().take().filter(|_| driver.openings == stream.opening);
             driver.node()?.finish_put_with(upload.ok_or_else(interrupted)?, &block.bytes)
         };
-        self.phone.handle.call(Some(self.phone.handle.await_place(0).await?), finish).await
+        self.phone.handle.save(self.phone.handle.await_place(0).await?, finish).await
     }
 
     /// Has every block written, and returns before their flush so that the room fills meanwhile.

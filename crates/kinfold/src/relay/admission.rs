@@ -1,7 +1,7 @@
 //! Who may found a mailbox: the setting, and the files of admitted and of banned journals.
 //!
 //! Both files have one journal's id on each line. They lie beside the key, so they outlast a wipe.
-//! A service keeps both lists in its cells instead, and its commands keep a copy of the admitted in that file.
+//! A service keeps both lists in its cells instead, and copies of them in files, from which `init` fills a wiped cell.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -36,11 +36,12 @@ impl RelayOptions {
     /// with these options follows within seconds, as do all relays of its service.
     pub fn set_banned(&self, journal: JournalId, is_banned: bool) -> Result<bool> {
         if let Some(cells) = self.open_cells()? {
-            return cells.set_listed(List::Banned, &[journal], is_banned);
+            let changes = cells.set_listed(List::Banned, &[journal], is_banned)?;
+            self.keep_bans(|id| id == journal, is_banned.then_some(journal))?;
+            return Ok(changes);
         }
         let _only = self.lock_lists()?;
-        let Listed { journals, fault } = read(&self.banned_path())?.unwrap_or_default();
-        let mut banned = fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)?;
+        let mut banned = read_whole(&self.banned_path())?;
         let changes = if is_banned { banned.insert(journal) } else { banned.remove(&journal) };
         write(&self.banned_path(), &banned).map(|()| changes)
     }
@@ -65,18 +66,14 @@ impl RelayOptions {
 
     /// The journals in the files of admitted and of banned ones. A bad line is an error.
     pub(super) fn read_lists(&self) -> Result<[Vec<JournalId>; 2]> {
-        let list = |path: PathBuf| {
-            let Listed { journals, fault } = read(&path)?.unwrap_or_default();
-            fault.map_or(Ok(journals), Err)
-        };
+        let list = |path: PathBuf| read_whole(&path).map(Vec::from_iter);
         Ok([list(self.admitted_path())?, list(self.banned_path())?])
     }
 
     /// Adds to the copy of a service's admitted journals, and returns all of it. The key's folder may be read-only.
     pub(crate) fn keep_admitted(&self, more: &[JournalId]) -> Result<Vec<JournalId>> {
         let _only = self.lock_lists()?;
-        let Listed { journals, fault } = read(&self.admitted_path())?.unwrap_or_default();
-        let mut all = fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)?;
+        let mut all = read_whole(&self.admitted_path())?;
         let before = all.len();
         all.extend(more);
         if all.len() > before
@@ -87,6 +84,35 @@ impl RelayOptions {
         Ok(Vec::from_iter(all))
     }
 
+    /// The copy of a service's bans.
+    pub(crate) fn kept_bans(&self) -> Result<BTreeSet<JournalId>> {
+        read_whole(&self.kept_bans_path())
+    }
+
+    /// Has that copy say that of the journals for which `covers` holds, just these are `banned`.
+    pub(crate) fn keep_bans(
+        &self,
+        covers: impl Fn(JournalId) -> bool,
+        banned: impl IntoIterator<Item = JournalId>,
+    ) -> Result<()> {
+        self.lock_lists().map(|_only| self.copy_bans(covers, banned))
+    }
+
+    /// The same for a relay, which must not wait for a command's lock. The key's folder may be read-only.
+    fn copy_bans(
+        &self,
+        covers: impl Fn(JournalId) -> bool,
+        banned: impl IntoIterator<Item = JournalId>,
+    ) {
+        let copied = self.kept_bans().and_then(|kept| {
+            let all = kept.iter().copied().filter(|id| !covers(*id)).chain(banned).collect();
+            if kept == all { Ok(()) } else { write(&self.kept_bans_path(), &all) }
+        });
+        if let Err(error) = copied {
+            tracing::warn!(%error, "this machine has no true copy of the bans: set `banned_file`");
+        }
+    }
+
     /// Two commands at once must not lose a line.
     fn lock_lists(&self) -> Result<File> {
         let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
@@ -95,6 +121,11 @@ impl RelayOptions {
 
     fn admitted_path(&self) -> PathBuf {
         self.admitted_file.clone().unwrap_or_else(|| self.key_file.with_added_extension("admitted"))
+    }
+
+    /// Not the file itself, which may be that of a separate relay that has yet to be imported.
+    fn kept_bans_path(&self) -> PathBuf {
+        self.banned_path().with_added_extension("service")
     }
 
     fn banned_path(&self) -> PathBuf {
@@ -168,8 +199,10 @@ impl Admitting {
                 mailboxes.know_imported(names.iter().map(|name| PeerKey(name.0)).collect());
             }
             cells.follow(List::Admitted, admitted).into_iter().for_each(|it| mailboxes.admit(it));
-            let banned = cells.follow(List::Banned, banned).map(BTreeSet::from_iter);
-            return banned.map_or(Ok(()), |it| mailboxes.ban(it, service.clock.now()));
+            let Some(all) = cells.follow(List::Banned, banned) else { return Ok(()) };
+            mailboxes.ban(all.iter().copied().collect(), service.clock.now())?;
+            service.options.copy_bans(|id| banned.covers(id), all);
+            return Ok(());
         }
         let read = self.read_bans(&service.options);
         let last = std::mem::replace(&mut self.failure, read.clone().err());
@@ -220,6 +253,12 @@ fn admit(options: &RelayOptions, mailboxes: &Mailboxes) -> Result<Vec<JournalId>
         held.push(next);
     }
     write(&options.admitted_path(), &held).map(|()| held)
+}
+
+/// A bad line is an error.
+fn read_whole(path: &Path) -> Result<BTreeSet<JournalId>> {
+    let Listed { journals, fault } = read(path)?.unwrap_or_default();
+    fault.map_or(Ok(BTreeSet::from_iter(journals)), Err)
 }
 
 /// `None` if there is no such file.

@@ -67,7 +67,7 @@ impl Relay {
         options.pass_issuer()?;
         let secret = options.open_key()?;
         let credentials = Credentials::new(&secret);
-        let directory = Directory::new(options.relays.clone(), options.operator);
+        let directory = Arc::new(Directory::new(options.relays.clone(), options.operator));
         let list = options.relay_list.clone().zip(options.operator);
         if let Some((path, operator)) = &list {
             match RelayList::load(path, *operator) {
@@ -94,11 +94,11 @@ impl Relay {
                 runtime: tokio::runtime::Handle::current(),
                 listener: None,
                 bounds: bounds.with_window(options.limits.window_bytes),
-                directory: Arc::new(directory),
+                directory: directory.clone(),
                 meter: Arc::new(Meter::new()),
                 proxy: Arc::default(),
             },
-            pusher: urgent::Pusher::start(&options, clock.clone())?,
+            pusher: urgent::Pusher::start(&options, credentials.key, directory, clock.clone())?,
             clock,
             waits: Waits::new(options.disk_threads_max)?,
             bucket: options

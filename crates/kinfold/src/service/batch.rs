@@ -12,8 +12,6 @@ use super::session::{Query, Values};
 
 /// A larger commit returns no slab, because every save would wait for those bytes. Any copy can send them afterwards.
 const SLAB_SWAPS_MAX: usize = 48;
-/// No cell takes this much before a relay hears of it. So with more room, commits need not take turns.
-const SLACK_BYTES_MAX: i64 = 8 << 30;
 
 /// One array for each of the function's parameters.
 #[derive(Default)]
@@ -65,10 +63,10 @@ impl Shared {
         let known = (planned.len() <= SLAB_SWAPS_MAX)
             .then(|| self.known_slabs(planned.iter().map(|swap| swap.id)));
         let bytes = pieces.map(|piece| piece.len()).sum();
-        let held_bytes_max = self.cell_bytes_max(number, &planned);
+        let held_bytes_max = self.cell_bytes_max(number, &planned)?;
         // No partition has generation 0, so those swaps lose.
         let sql = "select commit_1($1, $2, $3,
-            case when holds_over_1($22)
+            case when holds_over_1($1, $22)
                 then array(select case when growth > 0 then 0 else it end from unnest($4::bigint[], $7::bigint[]) swap (it, growth))
                 else $4 end,
             $5, $6, $7, $8, $9, $10, $11, $12,
@@ -120,13 +118,12 @@ impl Shared {
     }
 
     /// The cell's part of what the store may hold for all these swaps to win, unless it is far below that.
-    fn cell_bytes_max(&self, cell: Cell, planned: &[Planned]) -> Option<i64> {
-        let grows = |it: &&Planned| it.taken.as_ref().is_some_and(|it| it.edit.growth_bytes > 0);
-        let bytes_max =
-            i64::try_from(planned.iter().filter(grows).map(|it| it.held_bytes_max).min()?).ok()?;
-        let held = Vec::from_iter(self.cells.iter().map(|it| it.seen.lock().held_bytes));
-        let slack_bytes = (bytes_max - held.iter().sum::<i64>()).div_euclid(held.len() as i64);
-        (slack_bytes < SLACK_BYTES_MAX).then_some(held[usize::from(cell)] + slack_bytes)
+    fn cell_bytes_max(&self, cell: Cell, planned: &[Planned]) -> Result<Option<i64>, DiskError> {
+        let growth = |it: &Planned| it.taken.as_ref().map_or(0, |it| it.edit.growth_bytes);
+        let growing = planned.iter().filter(|it| growth(it) > 0);
+        let bytes_max = growing.clone().map(|it| it.held_bytes_max).min().map(i64::try_from);
+        let Some(Ok(bytes_max)) = bytes_max else { return Ok(None) };
+        self.wait(self.reserve(cell, bytes_max, growing.map(growth).sum())).map_err(unavailable)
     }
 }
 

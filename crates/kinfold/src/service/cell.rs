@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicI64, Ordering::SeqCst};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use kinfold_core::Term;
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +40,7 @@ pub struct CellLine {
 pub struct Link {
     /// Random for each link.
     tag: u64,
+    pub began: Instant,
     writer: tokio::sync::Mutex<Option<Primary>>,
     pub readers: Readers,
     failure: OnceLock<Error>,
@@ -143,6 +145,7 @@ impl Link {
     pub fn new(primary: Primary, readers: Readers, tag: u64) -> Self {
         Self {
             tag,
+            began: Instant::now(),
             readers,
             writer: Some(primary).into(),
             failure: OnceLock::new(),

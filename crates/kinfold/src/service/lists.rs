@@ -3,11 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use itertools::Itertools;
-use kinfold_core::{Cell, JournalId, PeerKey};
+use kinfold_core::{Cell, DiskError, JournalId, PeerKey};
 
 use super::Postgres;
 use super::cell::CellLine;
-use super::partitions::{Place, partition_of};
+use super::partitions::{PARTITIONS, Place, partition_of};
+use super::postgres::Shared;
 use super::reads::or_unserved;
 use super::session::column;
 use super::watch::Seen;
@@ -16,7 +17,7 @@ use crate::Result;
 const PAGE_JOURNALS: usize = 10_000;
 
 /// A list of journals that a service keeps in its cells.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum List {
     /// Those that it refuses.
     Banned,
@@ -48,7 +49,11 @@ impl List {
 
     fn page(self) -> &'static str {
         match self {
-            Self::Banned => "select name from banned where name > $1 order by name limit $2",
+            Self::Banned => {
+                "select name from banned where name > $1
+                    and (select $1 <> '' or is_whole_1('banned', '', decode(repeat('ff', 33), 'hex')))
+                order by name limit $2"
+            },
             Self::Admitted => "select name from admitted where name > $1 order by name limit $2",
             Self::Imported => "select name from imported where name > $1 order by name limit $2",
         }
@@ -63,8 +68,28 @@ impl List {
     }
 }
 
+impl Followed {
+    /// Whether the part that would have this journal has been read.
+    pub(crate) fn covers(&self, id: JournalId) -> bool {
+        self.parts.contains_key(&partition_of(&id.0))
+    }
+}
+
+impl Shared {
+    pub fn require_lists(&self, id: JournalId) -> Result<(), DiskError> {
+        match self.unread.read().iter().find(|(_, unread)| unread.contains(&partition_of(&id.0))) {
+            Some((list, _)) => Err(DiskError::Unavailable(format!(
+                "this relay has yet to read its cell's table `{}`",
+                list.table()
+            ))),
+            None => Ok(()),
+        }
+    }
+}
+
 impl Postgres {
     /// The whole list, if it may have changed. A partition that no cell in reach serves keeps its last part.
+    /// Until a partition has one, its mailboxes do not open.
     pub fn follow(
         &self,
         list: List,
@@ -95,6 +120,8 @@ impl Postgres {
                 has_changed = true;
             }
         }
+        let unread = (0..PARTITIONS).filter(|number| !parts.contains_key(number)).collect();
+        self.shared.unread.write().insert(list, unread);
         has_changed
             .then(|| parts.values().flat_map(|(_, names)| names).copied().map(JournalId).collect())
     }

@@ -23,6 +23,7 @@ mod postgres;
 mod primary;
 mod readers;
 mod reads;
+mod room;
 mod schema;
 mod session;
 mod together;

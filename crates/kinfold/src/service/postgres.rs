@@ -1,5 +1,6 @@
 //! The [`Cells`] of a service.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock, mpsc};
@@ -21,6 +22,7 @@ use super::cell::CellLine;
 use super::copies::Copies;
 use super::heads::{LONE_HEAD_READERS, LoneHeads};
 use super::leaves::{LeafName, Leaves};
+use super::lists::List;
 use super::meter::Meter;
 use super::partitions::{PARTITIONS, Partitions, Place, partition_of};
 use super::reads::or_unserved;
@@ -51,6 +53,8 @@ pub(super) struct Shared {
     /// One for each cell.
     pub lone_heads: Vec<LoneHeads>,
     pub partitions: RwLock<Partitions>,
+    /// For each list that this relay follows, the partitions whose part it has yet to read. It serves none of those.
+    pub unread: RwLock<BTreeMap<List, BTreeSet<usize>>>,
     pub leaves: Leaves,
     pub meter: Meter,
     /// What the cells last said, and what the open mailboxes have yet to commit.
@@ -80,6 +84,7 @@ impl Postgres {
             site: options.site.clone(),
             takes_duties: false.into(),
             partitions: Partitions::new(copies.len()).into(),
+            unread: RwLock::default(),
             lone_heads: copies.iter().map(|_| LoneHeads::new(LONE_HEAD_READERS)).collect(),
             cells: copies.into_iter().map(|copies| CellLine::new(copies, writer, &meter)).collect(),
             meter,
@@ -179,7 +184,9 @@ impl Cells for Postgres {
     }
 
     fn open(&self, ids: &[JournalId]) -> Vec<Result<Opened, DiskError>> {
-        self.shared.wait(self.shared.open(ids))
+        let known = Vec::from_iter(ids.iter().map(|id| self.shared.require_lists(*id)));
+        let opened = self.shared.wait(self.shared.open(ids)).into_iter().zip(known);
+        opened.map(|(opened, known)| opened.and_then(|it| known.map(|()| it))).collect()
     }
 
     fn read_ahead(&self, wishes: Vec<Wish>) {
@@ -286,7 +293,12 @@ impl Cells for Postgres {
     }
 
     fn run(&self, id: JournalId) -> u64 {
-        self.shared.cell(self.cell_of(id)).seen.lock().started_us as u64
+        self.shared.cell(self.cell_of(id)).seen.lock().run as u64
+    }
+
+    fn in_reach_s(&self, id: JournalId) -> u64 {
+        let link = self.shared.cell(self.cell_of(id)).link.read();
+        link.as_ref().map_or(0, |it| it.began.elapsed().as_secs())
     }
 
     fn has_replaced_another(&self, generation: u64) -> bool {
@@ -303,8 +315,11 @@ impl Cells for Postgres {
         cells: &[Cell],
         id: Option<JournalId>,
     ) -> Result<Option<JournalId>, DiskError> {
-        let sql = "select name from heads where name > $1
-            and (select true from served where number = partition_of(name)) order by name limit $2";
+        // With the roll, the sweep finds a page of zeros before the standbys lose its rows too.
+        let sql = "(select name from heads where name > $1
+                and (select true from served where number = partition_of(name)) order by name limit $2)
+            union all (select name from roll where list = 'heads' and name > $1
+                and (select true from served where number = partition_of(name)) order by name limit $2)";
         let asked = cells.iter().map(|cell| self.shared.names(*cell, sql, id.map(|it| it.0), 1));
         let firsts = self.shared.wait(try_join_all(asked)).map_err(unavailable)?;
         Ok(firsts.into_iter().flatten().min().map(JournalId))

@@ -53,9 +53,8 @@ impl Shared {
         if let Some(page) = fetched.map_err(unavailable)? {
             return Ok(page);
         }
-        let sql = "select coalesce((select page from slabs where name = $1 || substr(heads.slabs, 1, 8)), ''),
-                (select page from leaves where name = $2) from heads
-            where name = $1 and exists(select from served where number = partition_of($1))";
+        let sql = "select coalesce(pages[1], ''), coalesce((select page from leaves where name = $2), absent_1('leaves', $2))
+            from heads_1(array[$1::bytea], '') where tag is not null and generation is not null";
         let (LeafName(id, number), cell) = (name, self.cell(self.place(&name.0.0).cell));
         let (rows, _) =
             self.wait(cell.read(sql, &[&&id.0[..], &name.to_bytes()])).map_err(unavailable)?;

@@ -21,7 +21,10 @@ pub struct Migration {
 
 const MIGRATIONS: [Migration; 2] = [
     Migration { sql: include_str!("schema/1.sql"), is_breaking: true },
-    Migration { sql: include_str!("schema/2.sql"), is_breaking: false },
+    Migration {
+        sql: concat!(include_str!("schema/2-roll.sql"), include_str!("schema/2.sql")),
+        is_breaking: false,
+    },
 ];
 const VERSION: i32 = MIGRATIONS.len() as i32;
 
@@ -35,6 +38,20 @@ const BEGIN: &str =
 pub const RENEW: &str = "select pg_advisory_xact_lock(fence());
     update partitions set generation = (select new_generation());
     update cell set partitions_stamp = fresh(), origin = origin(); notify kinfold";
+
+/// Renews a cell that was loaded from a dump, or that the caller knows to lack a confirmed commit.
+pub async fn renew_if_put_back(
+    session: &mut Session,
+    cell: &str,
+    lacks_commit: bool,
+) -> Result<()> {
+    let is_loaded = "select exists(select from cell where origin <> origin())";
+    if lacks_commit || (version(session).await? > 0 && session.value(is_loaded, &[]).await?) {
+        session.script(RENEW).await?;
+        tracing::warn!(cell, "the cell was put back, so it gets a new generation");
+    }
+    Ok(())
+}
 
 /// Makes the tables if there are none. Only `init` may, since a dump may be on its way into an empty database.
 pub async fn create(session: &mut Session) -> Result<()> {

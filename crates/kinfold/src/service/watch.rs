@@ -41,8 +41,8 @@ pub struct Seen {
     /// The log that the slowest standby has yet to flush.
     pub lag_bytes: i64,
     pub has_lease: bool,
-    /// When the primary started.
-    pub started_us: i64,
+    /// It changes when the primary starts, or may have been resumed.
+    pub run: i64,
     /// The primary's wall clock in milliseconds, and when it was read.
     pub clock: Option<(i64, Instant)>,
 }
@@ -108,18 +108,17 @@ impl Watch<'_> {
     /// new generation before this relay serves it, as does one that was loaded from a dump.
     async fn sign_in(&self, session: &mut Session) -> Result<()> {
         let CellLine { writer, confirmed, copies, .. } = self.cell;
-        let sql = "select origin <> origin() or $2 > coalesce((select commits from writers where id = $1), 0)
-            from cell";
-        if session.value(sql, &[writer, &confirmed.load(SeqCst)]).await? {
-            session.script(schema::RENEW).await?;
-            tracing::warn!(
-                cell = copies.cell,
-                "the cell was put back, so it gets a new generation"
-            );
-        }
+        let sql = "select $2 > greatest(
+            (select commits from writers where id = $1), (select commits from former_writers where id = $1), 0
+        )";
+        let lacks_commit = session.value(sql, &[writer, &confirmed.load(SeqCst)]).await?;
+        schema::renew_if_put_back(session, &copies.cell, lacks_commit).await?;
+        session.script("select note_silence_1()").await?;
         let sql = "with
             new as (insert into writers (id) values ($1) on conflict do nothing),
-            old as (delete from writers where id not in (0, $1) and seen < now() - interval '30 days' returning *)
+            old as (delete from writers where id not in (0, $1) and seen < now() - interval '30 days' returning *),
+            kept as (insert into former_writers select id, commits from old
+                on conflict (id) do update set commits = greatest(former_writers.commits, excluded.commits))
             update writers set (held_bytes, mailboxes) = (
                 select writers.held_bytes + sum(old.held_bytes), writers.mailboxes + sum(old.mailboxes) from old
             ) where id = 0 and exists(select from old)";
@@ -175,7 +174,7 @@ impl Watch<'_> {
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
                 (extract(epoch from clock_timestamp()) * 1000)::bigint,
                 (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders()),
-                imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint
+                imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint # resumption
             from cell, sums";
         let row = session.row(sql, &[]).await?;
         let mut seen = Seen {
@@ -189,7 +188,7 @@ impl Watch<'_> {
             partitions: self.cell.seen.lock().partitions,
             lag_bytes: column(&row, 7)?,
             has_lease,
-            started_us: column(&row, 9)?,
+            run: column(&row, 9)?,
             clock: Some((column(&row, 6)?, Instant::now())),
         };
         if seen.partitions_stamp != self.cell.seen.lock().partitions_stamp {

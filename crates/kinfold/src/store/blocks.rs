@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs::File;
+use std::io::ErrorKind;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +14,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::sectors::{Sectors, unreadable};
 use super::space::Extent;
 use crate::drive::Drive;
-use crate::folder::{At, Folder, Inode, lay_out, open_private, without_access_times};
+use crate::folder::{
+    At, Folder, Inode, is_bad_sector, lay_out, open_private, without_access_times,
+};
 
 /// No write shares a block with anything else, so a torn one harms no neighbour.
 pub(super) const BLOCK_BYTES: usize = 4096;
@@ -77,17 +80,20 @@ impl Blocks {
 
     /// The bytes at `address`.
     pub fn read(&self, address: &Address) -> Result<Vec<u8>, DiskError> {
-        let mut bytes = vec![0; address.bytes as usize];
-        let mut rest = &mut bytes[..];
-        for extent in &address.extents {
-            let part;
-            (part, rest) = rest.split_at_mut(rest.len().min(extent.len() * BLOCK_BYTES));
-            self.read_block(extent.start, part)?;
-        }
+        let bytes = gather(address, |block, part| self.read_block(block, part))?;
         if xxh3_64(&bytes) != address.checksum {
             return Err(damaged(&self.path, offset(address.first_block()), "fails its checksum"));
         }
         Ok(bytes)
+    }
+
+    /// The bytes at `address` with no check, or `None` if their read fails. That leaves no note.
+    pub fn try_read(&self, address: &Address) -> Result<Option<Vec<u8>>, DiskError> {
+        match gather(address, |block, part| self.file.read_exact_at(part, offset(block))) {
+            Err(error) if is_bad_sector(&error) => Ok(None),
+            Err(error) if error.kind() == ErrorKind::UnexpectedEof => Ok(Some(Vec::new())),
+            read => read.map(Some).at(&self.path),
+        }
     }
 
     /// Fills `buffer` from the start of `block`, with no check.
@@ -191,6 +197,21 @@ pub(super) fn readable<T>(result: Result<T, DiskError>) -> Result<Option<T>, Dis
 
 pub(super) fn damaged(path: &Path, offset: u64, fault: &str) -> DiskError {
     DiskError::Damaged(format!("{}: the page at byte {offset} {fault}", path.display()))
+}
+
+/// Has `read` fill in each extent of `address`, given its first block.
+fn gather<E>(
+    address: &Address,
+    read: impl Fn(u32, &mut [u8]) -> Result<(), E>,
+) -> Result<Vec<u8>, E> {
+    let mut bytes = vec![0; address.bytes as usize];
+    let mut rest = &mut bytes[..];
+    for extent in &address.extents {
+        let part;
+        (part, rest) = rest.split_at_mut(rest.len().min(extent.len() * BLOCK_BYTES));
+        read(extent.start, part)?;
+    }
+    Ok(bytes)
 }
 
 fn offset(block: u32) -> u64 {

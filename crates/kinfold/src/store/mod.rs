@@ -6,6 +6,7 @@
 //! | `store-header` | its header once more |
 //! | `store-log`, `store-log-copy` | the commits since, twice |
 //! | `store-damage` | where damage was met, until it is repaired |
+//! | `store-aside` | the pages that a repair could not read, and that are tried again |
 //! | `unreadable` | where a read failed, until it works or is taken for damage |
 //! | `lock` | the lock; it is one byte long while a commit may be unsynced |
 //!
@@ -16,6 +17,7 @@
 //! An error from the system fails the call, and is never taken for damage at once. A commit counts
 //! only if every write worked, and its files still have their names.
 
+mod aside;
 mod blocks;
 mod border;
 mod changes;
@@ -87,6 +89,7 @@ pub struct FileStore {
     /// Whether the lock file says that a commit may be unsynced.
     is_marked: bool,
     tidying: Tidying,
+    retry: Option<aside::Retry>,
     cache_bytes: usize,
     sectors: Arc<Sectors>,
     folder: Folder,
@@ -127,6 +130,7 @@ impl FileStore {
             is_salvaged: false,
             is_marked: is_marked || is_new,
             tidying: Tidying::default(),
+            retry: None,
             cache_bytes,
             sectors,
             folder,
@@ -163,7 +167,7 @@ impl FileStore {
         folder.remove(TREE).and_then(|()| folder.sync())?;
         log::FILES
             .iter()
-            .chain(&[header::COPY, BORDER_FILE])
+            .chain(&[header::COPY, BORDER_FILE, aside::FILE])
             .try_for_each(|name| folder.remove(name))?;
         salvage::forget(&folder)
     }
@@ -421,12 +425,26 @@ impl Store for FileStore {
             store
                 .tree
                 .mend_border(store.sectors.read_file(&store.folder.path().join(BORDER_FILE))?)?;
-            let mut lost = store.tree.salvage(noted.as_deref().unwrap_or_default())?;
+            let (suspects, has_aside) = (noted.unwrap_or_default(), store.folder.has(aside::FILE)?);
+            let (mut lost, unread) = store.tree.salvage(&suspects, has_aside)?;
+            store.set_aside(unread)?;
             if std::mem::take(&mut store.tree.header.is_suspect) || has_header.is_err() {
                 lost = vec![Vec::new()..=vec![u8::MAX; KEY_BYTES_MAX]];
             }
             Ok((met || !lost.is_empty()).then_some(lost))
         })
+    }
+
+    fn has_set_aside(&mut self) -> Result<bool, DiskError> {
+        self.run(|store| store.folder.has(aside::FILE))
+    }
+
+    fn regain(&mut self) -> Result<Option<Vec<Row>>, DiskError> {
+        self.run(Self::regain_page)
+    }
+
+    fn give_up_set_aside(&mut self) -> Result<(), DiskError> {
+        self.run(Self::free_aside)
     }
 
     fn recheck(&mut self) -> Result<(), DiskError> {

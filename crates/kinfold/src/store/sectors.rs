@@ -1,6 +1,6 @@
 //! Telling a bad sector from a read error that passes.
 //!
-//! Both give the same error, and what is taken for damage is dropped for good. So a failed read fails
+//! Both give the same error, and what is taken for damage is cut out of the store. So a failed read fails
 //! its call, and changes nothing but a note of its place. Each opening tries that place again. Only
 //! once it has failed in several openings, minutes apart, do unreadable bytes count as damage.
 //!

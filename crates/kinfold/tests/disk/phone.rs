@@ -16,6 +16,7 @@ use tempfile::tempdir;
 use crate::android::cut_at_each_call;
 use crate::faults::fail_each_call;
 use crate::faulty::{Call, Disk};
+use crate::unreadable::set_age;
 use crate::{flip_bit, length, open, pattern, read_all, shell};
 
 /// The sixth byte of the key of a run's row.
@@ -262,5 +263,37 @@ fn a_flip_in_any_block_costs_no_small_pending_save() {
             assert_eq!(count_gone(&mut phone, &saved), 0, "block {block} of {count} saves");
             assert_eq!(phone.status(phone.own_journal().unwrap()).unwrap().orphaned_saves, 0);
         }
+    }
+}
+
+#[test]
+fn a_pending_value_is_back_once_its_bad_sector_can_be_read_again() {
+    for stays_open in [false, true] {
+        let (disk, home) = (Disk::new(), tempdir().unwrap());
+        let (home, data) = (home.path(), home.path().join("data"));
+        let mut saved = BTreeMap::from([0, 1].map(|number| (number, pattern(number, 900_000))));
+        let mut phone = with_draft(home);
+        saved.iter().for_each(|(number, value)| save(&mut phone, *number, value).unwrap());
+        phone.close().unwrap();
+        disk.spoil_sector(&data.join("store-tree"), 500_000);
+        for _ in 0..4 {
+            assert!(open_phone(home, false).and_then(|mut it| it.scrub(u64::MAX)).is_err());
+            set_age(&data, 60);
+        }
+        let mut phone = open_phone(home, true).unwrap();
+        assert_eq!(count_gone(&mut phone, &saved), 1);
+        saved.insert(2, pattern(2, 900_000));
+        save(&mut phone, 2, &saved[&2]).unwrap();
+        disk.recover();
+        if stays_open {
+            phone.set_online(true);
+        } else {
+            phone.close().unwrap();
+            phone = open_phone(home, false).unwrap();
+        }
+        phone.flush().unwrap();
+        assert_eq!(count_gone(&mut phone, &saved), 0);
+        let status = phone.status(phone.own_journal().unwrap()).unwrap();
+        assert_eq!((status.lost_facts, status.orphaned_saves), (0, 0));
     }
 }

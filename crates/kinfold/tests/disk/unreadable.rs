@@ -165,13 +165,42 @@ fn a_depot_never_gives_up_a_file_of_which_it_can_read_nothing() {
     }
 }
 
+fn regained(store: &mut FileStore) -> Rows {
+    std::iter::from_fn(|| store.regain().unwrap()).flatten().collect()
+}
+
 #[test]
-#[should_panic(expected = "the row is gone")]
-fn known_issue_a_sector_that_comes_back_after_it_was_given_up_costs_nothing() {
+fn a_sector_that_comes_back_after_it_was_given_up_costs_nothing() {
     let (disk, dir) = (Disk::new(), tempdir().unwrap());
     let (rows, dir) = (fill(dir.path()), dir.path());
     disk.spoil_sector(&dir.join("store-tree"), place_of(dir, 1));
     keep_trying(dir, || set_age(dir, 60));
+    let mut store = open(dir);
+    assert!(store.get(&[1]) == Ok(None) && regained(&mut store).is_empty());
+    // Neither new pages, nor another salvage, nor tidying may touch its blocks.
+    store.put(&[9], &pattern(9, 300_000)).and_then(|()| store.commit()).unwrap();
+    store.salvage().and_then(|_| store.delete(&[9], &[10])).unwrap();
+    while !store.tidy().unwrap() {}
+    drop(store);
     disk.recover();
-    assert!(read_all(&mut open(dir)) == Ok(rows), "the row is gone");
+    let mut store = open(dir);
+    let mut found = regained(&mut store);
+    found.extend(read_all(&mut store).unwrap());
+    assert!(found == rows, "the row is gone");
+    assert_eq!(store.has_set_aside(), Ok(false));
+}
+
+#[test]
+fn a_page_that_nobody_needs_back_is_erased() {
+    let (disk, dir) = (Disk::new(), tempdir().unwrap());
+    let (mut rows, dir) = (fill(dir.path()), dir.path());
+    disk.spoil_sector(&dir.join("store-tree"), place_of(dir, 1));
+    keep_trying(dir, || set_age(dir, 60));
+    let mut store = open(dir);
+    store.give_up_set_aside().unwrap();
+    while !store.tidy().unwrap() {}
+    disk.recover();
+    let value = rows.remove(&[1][..]).unwrap();
+    assert!(fs::read(dir.join("store-tree")).unwrap().windows(16).all(|it| *it != value[..16]));
+    assert!(read_all(&mut store) == Ok(rows) && store.has_set_aside() == Ok(false));
 }

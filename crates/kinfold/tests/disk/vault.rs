@@ -336,7 +336,11 @@ fn link_to_a_replaced_file(is_upgraded: bool, has_lock: bool) -> Found {
     let home = tempdir().unwrap();
     let dir = home.path().join("vault");
     store_in_format(2, &dir, b"older");
-    shell(home.path(), "sleep 0.05; cp -al vault backup");
+    // Before the upgrade only births tell, and two within one tick of the clock are the same.
+    if !is_upgraded {
+        shell(home.path(), "sleep 0.05");
+    }
+    shell(home.path(), "cp -al vault backup");
     if !has_lock {
         shell(home.path(), "rm backup/lock");
     }
@@ -361,7 +365,8 @@ fn has_birth_times() -> bool {
 #[test]
 fn a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_a_copy() {
     let found = link_to_a_replaced_file(false, true);
-    assert!(found == Found::Copied(b"older".into()) || !has_birth_times());
+    let expected = if has_birth_times() { Found::Copied } else { Found::Current };
+    assert_eq!(found, expected(b"older".into()));
 }
 
 /// Only the clock then says that the folder is younger than its file, and the clock may have been set.

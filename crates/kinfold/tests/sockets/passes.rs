@@ -251,15 +251,26 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
 
 #[tokio::test]
 async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload() {
+    carry_on_under_an_old_key(true).await;
+}
+
+#[tokio::test]
+async fn with_a_late_first_list_they_do_so_once_a_quorum_has_woken() {
+    carry_on_under_an_old_key(false).await;
+}
+
+/// Only a list from the start shows the relay that the journal has had no other mailbox.
+async fn carry_on_under_an_old_key(starts_with_list: bool) {
     let mut cluster = Cluster::start(1).await;
-    // Only a list from the start shows the relay that the journal has had no other mailbox.
     let (mut first, list) = (cluster.relay_options(0), cluster.home("relays.toml"));
     let signed = kinfold::RelayList::sign(1, vec![cluster.relays[0].contact()], &operator());
     signed.unwrap().save(&list).unwrap();
     (first.operator, first.relay_list) = (Some(PeerKey(operator().public())), Some(list.clone()));
     first.admission = Some(kinfold::Admission::Open);
-    cluster.relays[0].close().await.unwrap();
-    cluster.relays[0] = Relay::start(first).await.unwrap();
+    if starts_with_list {
+        cluster.relays[0].close().await.unwrap();
+        cluster.relays[0] = Relay::start(first).await.unwrap();
+    }
     let mut options = cluster.phone_options("ann");
     options.operator = Some(PeerKey(operator().public()));
     let (ann, guardians) = (Phone::open(options).await.unwrap(), cluster.guardians().await);
@@ -280,6 +291,12 @@ async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload
             .unwrap();
         cluster.relays[0].close().await.unwrap();
         cluster.relays[0] = Relay::start(options.clone()).await.unwrap();
+        if version == 1 && !starts_with_list {
+            assert_eq!(causes(&ann).await, [Cause::Refilling]);
+            for guardian in &guardians[..3] {
+                guardian.sync(PATIENCE).await.unwrap();
+            }
+        }
         let report = ann.sync(PATIENCE).await.unwrap();
         assert_eq!((report.shortfalls, report.level), (Vec::new(), listed));
         assert_eq!(causes(&guardians[0]).await, left);

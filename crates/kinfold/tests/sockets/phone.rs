@@ -117,13 +117,21 @@ async fn a_phone_reopens_itself_after_its_vault_failed() {
     upload.write(&vec![1; 2 << 20]).await.unwrap();
 
     locked.store(true, SeqCst);
-    for _ in 0..2 {
-        assert!(matches!(ann.put(&"during".into(), b"two").await, Err(Error::Disk(_))));
+    let mut unsaved = Vec::new();
+    for key in ["during", "still"].map(Key::from) {
+        match ann.put(&key, b"two").await {
+            Err(Error::Unknown(cause)) => assert!(matches!(*cause, Error::Disk(_))),
+            Err(Error::Disk(_)) => unsaved.push(key),
+            other => panic!("{other:?}"),
+        }
     }
     locked.store(false, SeqCst);
     eventually("the phone to reopen", async || ann.card().await.ok()).await;
     assert!(matches!(upload.finish().await, Err(Error::Refused(_))));
     save(&ann, "after", b"three").await;
+    for key in unsaved {
+        assert_eq!(ann.get(&key, Scope::Latest).await, Ok(Vec::new()));
+    }
     assert_eq!(value(&ann, "before").await, b"one");
     assert!(!cluster.home("ann").join("vault").exists());
 }
@@ -145,6 +153,24 @@ async fn a_phone_keeps_its_home_while_it_is_down_and_makes_no_new_one() {
     std::fs::rename(&moved, &home).unwrap();
     locked.store(false, SeqCst);
     eventually("the phone to reopen", async || ann.card().await.ok()).await;
+}
+
+#[tokio::test]
+async fn a_closed_phones_last_saves_outlive_either_file_of_its_log() {
+    for name in ["data/store-log", "data/store-log-copy"] {
+        let cluster = Cluster::start(0).await;
+        let ann = cluster.phone("ann").await;
+        ann.create_identity().await.unwrap();
+        for key in ["first", "last"] {
+            ann.put(&key.into(), key.as_bytes()).await.unwrap();
+        }
+        ann.close().await.unwrap();
+        std::fs::remove_file(cluster.home("ann").join(name)).unwrap();
+        let ann = cluster.phone("ann").await;
+        for key in ["first", "last"] {
+            assert_eq!(value(&ann, key).await, key.as_bytes(), "{name}");
+        }
+    }
 }
 
 #[tokio::test]
@@ -174,7 +200,8 @@ async fn a_streamed_value_fails_with_the_cause_of_a_flush_that_failed() {
     // Only the flush that finishes a value needs the vault.
     locked.store(true, SeqCst);
     upload.write(&vec![1; 9 << 20]).await.unwrap();
-    assert!(matches!(upload.finish().await, Err(Error::Disk(_))));
+    let finished = upload.finish().await;
+    assert!(matches!(finished, Err(Error::Unknown(cause)) if matches!(*cause, Error::Disk(_))));
     locked.store(false, SeqCst);
     eventually("the phone to reopen", async || ann.card().await.ok()).await;
     assert!(matches!(other.finish().await, Err(Error::Refused(_))));

@@ -117,7 +117,7 @@ async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_removal_that_went_through_a_spare_is_not_missed() {
+async fn a_removal_while_mailboxes_were_down_is_not_missed() {
     let mut cluster = Cluster::start(3).await;
     let (all, secret) = (cluster.contacts.clone(), SigningSecret::from_bytes([9; 32]));
     let (path, operator) = (cluster.home("relays.toml"), Some(PeerKey(secret.public())));
@@ -155,20 +155,43 @@ async fn a_removal_that_went_through_a_spare_is_not_missed() {
     assert_eq!(find(&cluster, &[]).await.unwrap(), (2, false, 2));
 
     tablet.disconnect().await.unwrap();
+    // An app that ships with only the listed relays has no spare to wait for.
+    assert_eq!(find(&cluster, &all[..2]).await.unwrap(), (2, true, 0));
     for relay in &cluster.relays[..2] {
         relay.close().await.unwrap();
     }
-    finish(ann, ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap()).await;
+    // Its votes can go through the spare, but its closings wait for the home.
+    let removal = ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap();
+    for phone in guardians.iter().chain([ann]).cycle().take(4 * 6) {
+        phone.disconnect().await.unwrap();
+        phone.sync(PATIENCE).await.unwrap();
+    }
+    let state = ann.operations().await.unwrap().into_iter().find(|it| it.0 == removal);
+    assert!(matches!(state, Some((_, OperationState::Proposed(_)))), "{state:?}");
+    assert_eq!(find(&cluster, &all).await.unwrap(), (2, false, 2));
+    let (folder, before) = (cluster.home("relay-1"), cluster.home("before"));
+    let copy = std::process::Command::new("cp").arg("-a").args([&folder, &before]).status();
+    assert!(copy.unwrap().success());
+    restart(&mut cluster, 1).await;
+    connect(guardians.iter().chain([ann])).await;
+    finish(ann, removal).await;
+
+    // That mailbox is put back, so only the spare has the commit.
+    cluster.relays[1].close().await.unwrap();
+    let has_removal = async || (find(&cluster, &all).await.ok()?.0 == 1).then_some(());
+    eventually("the spare to have the removal", has_removal).await;
     for phone in &phones {
         phone.disconnect().await.unwrap();
     }
+    std::fs::remove_dir_all(&folder).unwrap();
+    std::fs::rename(before, folder).unwrap();
     for index in 0..2 {
         restart(&mut cluster, index).await;
     }
-    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, false, 2));
     assert_eq!(find(&cluster, &all).await.unwrap(), (1, false, 2));
-    // An app that ships with only the listed relays has no spare to wait for.
-    assert_eq!(find(&cluster, &all[..2]).await.unwrap(), (2, true, 0));
+    for spares in [&[], &all[..2]] {
+        assert_eq!(find(&cluster, spares).await.unwrap(), (2, false, 2));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,6 +1,6 @@
 //! A waiting period on the machine's real clocks.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use kinfold::{Answer, Holders, Phone, PhoneOptions, Role};
 
@@ -42,10 +42,18 @@ async fn a_yes_is_held_back_for_its_wait_while_the_app_restarts_and_the_clock_is
         let clock_offset_s = if wake == 0 { YEAR_S } else { -YEAR_S * wake };
         let options = PhoneOptions { clock_offset_s, ..cluster.phone_options("guardian-0") };
         guardian = Phone::open(options).await.unwrap();
-        if guardian.questions().await.unwrap()[0].answer == Answer::Approved {
+        let Answer::Waiting(until_s) = guardian.questions().await.unwrap()[0].answer else {
+            panic!("no mailbox has shown the request since");
+        };
+        if until_s <= UNIX_EPOCH.elapsed().unwrap().as_secs().saturating_add_signed(clock_offset_s)
+        {
             break;
         }
         assert!(wake <= 2 * (WAIT_S as i64 + 1), "the wait was prolonged");
     }
     assert!(start.elapsed() >= Duration::from_secs(WAIT_S), "the wait was cut short");
+    connect([&guardian]).await;
+    let is_final =
+        async || (guardian.questions().await.ok()?[0].answer == Answer::Approved).then_some(());
+    eventually("the yes to be final", is_final).await;
 }

@@ -1,9 +1,10 @@
 //! What the core asks of `Cells`.
 
-use std::sync::mpsc;
+use std::sync::{Barrier, mpsc};
+use std::thread;
 
 use kinfold::service::{Followed, List, Postgres};
-use kinfold::{Cells, DiskError, PeerKey, RecordSwap, Swap};
+use kinfold::{Cells, DiskError, PeerKey, RecordSwap, RelayOptions, Swap};
 
 use super::{Mailbox, Rows, connect, connect_caching, journal, start_cells};
 use crate::support::{Rig, until};
@@ -40,13 +41,56 @@ fn two_relays_share_two_cells() {
 /// Its relay has yet to hear of the other's upload, since it reads each cell's size only once a second.
 #[test]
 #[ignore = "needs ./test-service"]
-#[should_panic(expected = "over its limit")]
-fn known_issue_uploads_to_two_cells_at_once_keep_to_a_services_limit() {
+fn uploads_to_two_cells_at_once_keep_to_a_services_limit() {
     let rig = start_cells(2);
     for _ in 0..20 {
         let stores = [0, 1].map(|relay| connect(&rig, relay));
         a_swap_that_takes_room_loses_once_another_relay_has_taken_that(&stores, 1000);
     }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn of_two_commits_that_race_in_two_cells_at_most_one_takes_the_last_room() {
+    let rig = start_cells(2);
+    let (stores, start) = ([0, 1].map(|relay| connect(&rig, relay)), Barrier::new(2));
+    for _ in 0..5 {
+        until("empty cells", || stores.iter().all(|it| it.held_bytes() == 0).then_some(()));
+        let race = |(store, partition)| {
+            let mut mailbox = Mailbox::open(store, journal(partition)).unwrap();
+            mailbox.held_bytes_max = 10_000;
+            start.wait();
+            mailbox.put(b"photo", &[1; 20_000]).unwrap().then_some(partition)
+        };
+        let winners = thread::scope(|scope| {
+            let racers = [(&stores[0], 1), (&stores[1], 1000)];
+            racers.map(|it| scope.spawn(move || race(it))).map(|it| it.join().unwrap())
+        });
+        assert!(winners.contains(&None), "the store is over its limit");
+        for partition in winners.into_iter().flatten() {
+            let mut mailbox = Mailbox::open(&stores[0], journal(partition)).unwrap();
+            mailbox.forget();
+            assert!(mailbox.swap().unwrap());
+        }
+    }
+}
+
+/// To the second relay, that cell is like one that is down, which must stop no other.
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "over its limit")]
+fn known_issue_a_relay_keeps_to_a_services_limit_though_it_cannot_reach_a_cell_that_others_fill() {
+    let rig = start_cells(2);
+    let options = RelayOptions::load(&rig.relay_settings(1).unwrap()).unwrap();
+    let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
+    let mut service = options.service.unwrap();
+    service.cells.remove("cell1");
+    let cut_off = Postgres::connect(&service, key, 0).unwrap();
+    until("its one cell", || Mailbox::open(&cut_off, journal(81)).ok());
+    a_swap_that_takes_room_loses_once_another_relay_has_taken_that(
+        &[connect(&rig, 0), cut_off],
+        1000,
+    );
 }
 
 fn a_mailbox_is_an_ordered_map(rig: &Rig, stores: &[Postgres; 2]) {

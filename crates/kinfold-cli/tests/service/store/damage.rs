@@ -1,14 +1,14 @@
-//! Files of the primary that PostgreSQL itself finds damaged.
+//! Files of the primary that are damaged.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use kinfold::service::{Followed, List};
+use kinfold::service::{Followed, List, Postgres};
 use kinfold::{Cells, DiskError, PeerKey};
 use kinfold_fleet::sites::Server;
 
-use super::{Mailbox, connect, journal, start_cells};
+use super::{Mailbox, connect, connect_with, journal, start_cells};
 use crate::support::{Rig, until};
 
 const PHONE: PeerKey = PeerKey([1; 32]);
@@ -46,6 +46,92 @@ fn a_table_that_is_damaged_on_the_primary_is_reported_and_mended_with_no_row_los
     }
     let status = rig.operate(&["status"]).unwrap();
     assert!(status.contains("have failed their checksum"), "{status}");
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn rows_in_a_page_of_zeros_are_not_taken_for_absent() {
+    let rig = start_cells(1);
+    let store = connect(&rig, 0);
+    let mut first = Mailbox::open(&store, journal(1)).unwrap();
+    first.opened.draft.seat(PHONE, true).unwrap();
+    first.fill(1);
+    let rows = until("its rows", || first.all().ok());
+    store.set_listed(List::Banned, &[journal(2)], true).unwrap();
+    let backup = rig.dir.path().join("backup").display().to_string();
+    let backup_bytes = || {
+        fs::remove_file(&backup).ok();
+        until("a backup", || rig.operate(&["backup", &backup]).ok());
+        fs::metadata(&backup).unwrap().len()
+    };
+    let whole_bytes = backup_bytes();
+    let primary = ["a", "b", "c"][rig.primary(0).unwrap()];
+    let without_standbys = connect_with(&rig, 0, 0, |options| {
+        let copies = options.cells.values_mut().flatten().filter(|(site, _)| *site != primary);
+        copies.for_each(|(_, text)| text.push_str("_unknown"));
+    });
+    let is_served = |store: &Postgres| {
+        let check = || -> Result<bool, DiskError> {
+            assert!(Mailbox::open(store, journal(1))?.all()? == rows);
+            assert_eq!(store.seats(PHONE, journal(0), 9)?.len(), 1);
+            let bans = store.follow(List::Banned, &mut Followed::default());
+            Ok(bans.inspect(|bans| assert_eq!(*bans, [journal(2)])).is_some())
+        };
+        store.follow(List::Banned, &mut Followed::default());
+        match check() {
+            Err(DiskError::Unavailable(_)) => false,
+            checked => checked.unwrap(),
+        }
+    };
+    for table in ["heads", "slabs", "seats", "banned", "leaves"] {
+        zero(&evicted(&rig, &format!("kinfold.{table}")));
+        assert!(!is_served(&without_standbys), "{table}");
+        until(table, || is_served(&store).then_some(()));
+        zero(&evicted(&rig, &format!("kinfold.{table}")));
+        assert_eq!(backup_bytes(), whole_bytes, "{table}");
+    }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_row_that_every_copy_has_lost_holds_up_its_journal_only_until_all_say_so() {
+    let rig = start_cells(1);
+    let store = connect(&rig, 0);
+    rig.sql(0, "alter table kinfold.heads set (autovacuum_enabled = off)").unwrap();
+    for (partition, bytes) in [(1, 8192), (2, 600 << 20)] {
+        let open = || Mailbox::open(&store, journal(partition));
+        until("a swap", || open().ok()?.put(b"row", b"").ok().filter(|has_won| *has_won));
+        File::options()
+            .write(true)
+            .open(evicted(&rig, "kinfold.heads"))
+            .unwrap()
+            .set_len(bytes)
+            .unwrap();
+        rig.sql(0, "set session_replication_role = replica; delete from kinfold.heads").unwrap();
+        assert!(open().is_err());
+        assert_eq!(until("an empty mailbox", || open().ok()).opened.version.count, 0);
+    }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "the confirmed row is lost")]
+fn known_issue_a_page_of_zeros_that_is_used_again_costs_the_standbys_no_row() {
+    let rig = start_cells(1);
+    let put = |partition| {
+        let store = connect(&rig, 0);
+        until("a swap", || Mailbox::open(&store, journal(partition)).ok()?.put(b"row", b"").ok());
+    };
+    put(1);
+    zero(&evicted(&rig, "kinfold.heads"));
+    put(2);
+    let store = connect(&rig, 0);
+    let rows = |partition| {
+        until("its rows", || Mailbox::open(&store, journal(partition)).ok()?.all().ok())
+    };
+    let [first, second] = [1, 2].map(rows);
+    assert_eq!(second.len(), 1);
+    assert_eq!(first.len(), 1, "the confirmed row is lost");
 }
 
 #[test]
@@ -91,13 +177,15 @@ fn known_issue_a_forgotten_mailbox_leaves_no_bytes_in_a_cells_files() {
 
 #[test]
 #[ignore = "needs ./test-service"]
-#[should_panic(expected = "without its bans")]
-fn known_issue_a_relay_that_has_never_read_a_cells_bans_does_not_take_them_for_none() {
+fn a_relay_that_has_never_read_a_cells_bans_does_not_take_them_for_none() {
     let rig = start_cells(1);
     let store = connect(&rig, 0);
     rig.sql(0, "alter table kinfold.banned rename to unreadable").unwrap();
     assert_eq!(store.follow(List::Banned, &mut Followed::default()), None);
     assert!(Mailbox::open(&store, journal(1)).is_err(), "it serves the cell without its bans");
+    rig.sql(0, "alter table kinfold.unreadable rename to banned").unwrap();
+    until("the bans", || store.follow(List::Banned, &mut Followed::default()));
+    until("the mailbox", || Mailbox::open(&store, journal(1)).ok());
 }
 
 /// The primary's file of a table or an index, of which it then has no page in memory.
@@ -111,6 +199,11 @@ fn evicted(rig: &Rig, relation: &str) -> PathBuf {
     until("no page in memory", || (admin(&left) == "0").then_some(()));
     let folder = rig.folder(Server::Copy { cell: 0, site: rig.primary(0).unwrap() });
     folder.join("data").join(admin(&format!("select pg_relation_filepath('{relation}')")))
+}
+
+fn zero(path: &Path) {
+    let bytes = fs::metadata(path).unwrap().len() as usize;
+    File::options().write(true).open(path).unwrap().write_all_at(&vec![0; bytes], 0).unwrap();
 }
 
 fn flip(path: &Path) {

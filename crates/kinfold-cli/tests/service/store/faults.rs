@@ -68,6 +68,7 @@ fn a_standby_takes_over_though_it_lacks_megabytes_that_were_never_confirmed() {
     rig.set_site(site, State::Down).unwrap();
     let rows = until("a failover", || Mailbox::open(&store, journal(1)).ok()?.all().ok());
     assert_eq!(rows[&b"row"[..]], b"1");
+    rig.set_site(site, State::Up).and_then(|()| rig.await_copies(0)).unwrap();
     let packaged = include_str!("../../../../../packaging/patroni.yml");
     assert!(packaged.contains("maximum_lag_on_failover: 1000000000000000"));
 }
@@ -110,6 +111,7 @@ fn a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewe
     assert!(current.put(b"second", b"").unwrap());
     rig.set_site(old, State::Up).unwrap();
     await_cells(&inside);
+    assert!(!rig.folder(Server::Relay(old)).join("log").exists(), "a relay would sweep the head");
     assert!(!stale.swap().unwrap() && current.swap().unwrap());
 
     // What a forced failover leaves, and what a dump does that is loaded elsewhere.
@@ -158,4 +160,23 @@ fn relays_agree_on_a_cells_run_and_it_ends_with_the_primary() {
         (until("one run", run), rig.servers(|it| matches!(it, Server::Copy { .. })));
     [State::Down, State::Up].into_iter().for_each(|state| rig.set(&copies, state).unwrap());
     until("the next run", || run().filter(|it| *it != before));
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_cells_run_ends_if_its_clock_shows_that_it_has_stood_still() {
+    let rig = start_cells(1);
+    let resume = || {
+        let sql = "begin; lock kinfold.writers; update kinfold.writers set seen = seen - interval '1 min'; commit";
+        rig.sql(0, sql).unwrap()
+    };
+    let store = connect(&rig, 0);
+    let first = store.run(journal(0));
+    resume();
+    let second = until("the next run", || Some(store.run(journal(0))).filter(|it| *it != first));
+    drop(store);
+    let sessions = "select count(*) from pg_stat_activity where usename = 'kinfold'";
+    until("no relay", || (rig.sql(0, sessions).unwrap() == "0").then_some(()));
+    resume();
+    assert!(![first, second].contains(&connect(&rig, 0).run(journal(0))));
 }

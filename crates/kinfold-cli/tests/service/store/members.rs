@@ -3,10 +3,11 @@
 use std::fs;
 use std::process::Command;
 
+use kinfold::RelayOptions;
 use kinfold::service::List;
 use serde_json::{Value, json};
 
-use super::killed::kill_before;
+use super::killed::{OPEN, kill_before, kill_move};
 use super::operator::refusal;
 use super::{connect, journal, start_cells};
 use crate::support::{PROGRAM, Rig, until};
@@ -98,4 +99,43 @@ fn a_journal_still_needs_no_pass_after_a_restore_or_a_wipe() {
     rig.sql(0, "drop schema kinfold cascade").unwrap();
     rig.operate(&["init"]).unwrap();
     assert_eq!(admitted(), journal(1).to_string());
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_ban_outlasts_a_wipe_but_its_copy_undoes_no_lift() {
+    let rig = start_cells(1);
+    let options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    let file = rig.dir.path().join("file").display().to_string();
+    rig.operate(&["backup", &file]).unwrap();
+    for (partition, is_banned) in [(1, true), (2, true), (2, false)] {
+        until("the cell", || options.set_banned(journal(partition), is_banned).ok());
+    }
+    let banned = || rig.sql(0, "select encode(name, 'hex') from kinfold.banned").unwrap();
+    for words in [&["init"][..], &["restore", &file]] {
+        rig.sql(0, "drop schema kinfold cascade").unwrap();
+        rig.operate(words).unwrap();
+        assert_eq!(banned(), journal(1).to_string());
+    }
+
+    let elsewhere = connect(&rig, 0);
+    until("the lift", || elsewhere.set_listed(List::Banned, &[journal(1)], false).ok());
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(banned(), "");
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn the_other_cells_take_a_lost_ones_partitions_and_keep_them_if_it_returns() {
+    let rig = start_cells(2);
+    rig.operate(&["backup", &rig.dir.path().join("file").display().to_string()]).unwrap();
+    kill_move(&rig, 1, OPEN);
+    assert!(without_cell1(&rig, "service restore file").unwrap_err().contains("--lost cell1"));
+    assert!(refusal(&rig, &["init", "--lost", "cell1"]).contains("out of `service.cells`"));
+    without_cell1(&rig, "service restore file --lost cell1").unwrap();
+    let counts = || [0, 1].map(|it| rig.sql(it, "select count(*) from kinfold.served").unwrap());
+    assert_eq!(counts(), ["1024", "512"]);
+    without_cell1(&rig, "service renew").unwrap();
+    rig.operate(&["init"]).unwrap();
+    assert_eq!(counts(), ["1024", "0"]);
 }

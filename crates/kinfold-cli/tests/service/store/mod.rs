@@ -7,11 +7,12 @@ mod killed;
 mod members;
 mod operator;
 mod phones;
+mod promotion;
 mod refusals;
 
 use std::collections::BTreeMap;
 
-use kinfold::service::Postgres;
+use kinfold::service::{Postgres, ServiceOptions};
 use kinfold::{Cells, DiskError, JournalId, Opened, PeerKey, RelayOptions, Store, Swap, Swapped};
 use kinfold_fleet::sites::Plan;
 
@@ -32,9 +33,20 @@ fn connect(rig: &Rig, relay: usize) -> Postgres {
 }
 
 fn connect_caching(rig: &Rig, relay: usize, cache_bytes: usize) -> Postgres {
+    connect_with(rig, relay, cache_bytes, |_| ())
+}
+
+fn connect_with(
+    rig: &Rig,
+    relay: usize,
+    cache_bytes: usize,
+    change: impl FnOnce(&mut ServiceOptions),
+) -> Postgres {
     let options = RelayOptions::load(&rig.relay_settings(relay).unwrap()).unwrap();
     let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
-    let store = Postgres::connect(&options.service.unwrap(), key, cache_bytes).unwrap();
+    let mut service = options.service.unwrap();
+    change(&mut service);
+    let store = Postgres::connect(&service, key, cache_bytes).unwrap();
     await_cells(&store);
     store
 }

@@ -153,14 +153,15 @@ impl Service {
 
 /// Whether `goods` are among the rows that wait for a refill. One frame can bring them and start that refill.
 fn is_set_aside(journal: &Journal, rows: &mut Rows, goods: &Message) -> bool {
-    let Some(tail) = journal.root.annex.tail else { return false };
     let mut has_row = |table, is_it: &dyn Fn(&[u8]) -> bool| {
-        let (from, mut is_found) = (RowKey::new(tail, table), false);
-        let visited = rows.visit(&from, &from.clone().end(), &mut |_, row| {
-            is_found = is_it(row);
-            !is_found
-        });
-        visited.is_ok() && is_found
+        journal.tails().any(|tail| {
+            let (from, mut is_found) = (RowKey::new(tail, table), false);
+            let visited = rows.visit(&from, &from.clone().end(), &mut |_, row| {
+                is_found = is_it(row);
+                !is_found
+            });
+            visited.is_ok() && is_found
+        })
     };
     match goods {
         Message::Run(run) => has_row(Table::Segment, &|row| {

@@ -196,14 +196,18 @@ impl Service {
         let state = &mut *self.state();
         let number = state.number();
         state.restored_ms = state.clock_ms();
-        let before = std::mem::replace(&mut state.kept, backup.clone());
-        state.held_bytes = backup.heads.values().map(|head| head.content.bytes()).sum();
+        let before = state.put_back(backup);
         state.partitions.iter_mut().for_each(|(_, generation)| *generation = number);
         state.cells.iter_mut().for_each(|cell| (cell.term, cell.former) = (number, None));
         for id in before.heads.keys().chain(backup.heads.keys()) {
             let content = [state.head(*id).content];
             state.history.iter_mut().for_each(|it| it.note(*id, number, &content));
         }
+    }
+
+    /// Puts it back within its generations and its runs, as from a snapshot with its memory and its clocks.
+    pub fn resume(&self, snapshot: &Backup) {
+        self.state().put_back(snapshot);
     }
 
     /// From now on its relays learn a generation only together with a head, as when other news is late.
@@ -322,6 +326,12 @@ impl State {
                 }
             }
         }
+    }
+
+    /// Returns what it had.
+    fn put_back(&mut self, backup: &Backup) -> Backup {
+        self.held_bytes = backup.heads.values().map(|head| head.content.bytes()).sum();
+        std::mem::replace(&mut self.kept, backup.clone())
     }
 
     fn promote(&mut self, cell: Cell, next: usize) {

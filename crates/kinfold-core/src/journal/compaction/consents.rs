@@ -64,7 +64,7 @@ impl Journal {
         let mut waits = Vec::new();
         for seat in &self.epoch.circle.guardians {
             let said = self.letter::<Barred>(rows, seat.key, None)?;
-            waits.extend(said.into_iter().flat_map(|it| it.0).take(COMPACTIONS_MAX + 1));
+            waits.extend(said.into_iter().flat_map(|it| it.waits).take(COMPACTIONS_MAX + 1));
         }
         Ok(waits)
     }

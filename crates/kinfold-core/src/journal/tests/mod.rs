@@ -24,7 +24,7 @@ use crate::{RecoveryLink, Request};
 const DEVICES: usize = 3;
 
 /// The keys of an identity with three devices and five guardians.
-struct People {
+pub(crate) struct People {
     id: JournalId,
     genesis: Genesis,
     secrets: Vec<SigningSecret>,
@@ -38,14 +38,14 @@ enum Piece {
     Statement(Statement),
 }
 
-struct Replica {
+pub(crate) struct Replica {
     disk: MemoryDisk,
-    rows: Rows,
-    journal: Journal,
+    pub rows: Rows,
+    pub journal: Journal,
 }
 
 impl People {
-    fn new(seed: u8) -> Self {
+    pub(crate) fn new(seed: u8) -> Self {
         let mut rng = Rng::new([seed; 32]);
         let secrets: Vec<_> = (0..DEVICES + 6).map(|_| SigningSecret::generate(&mut rng)).collect();
         let seats: Vec<Seat> = secrets.iter().map(seat).collect();
@@ -68,7 +68,7 @@ impl People {
         Self { id: JournalId::of(genesis.founding_key), genesis, secrets, shares }
     }
 
-    fn replica(&self) -> Replica {
+    pub(crate) fn replica(&self) -> Replica {
         let disk = MemoryDisk::default();
         let (mut rows, mut journal) = (Rows::new(disk.store()), Journal::empty(self.id));
         let genesis = Beginning::Genesis(self.genesis.clone());
@@ -77,7 +77,7 @@ impl People {
     }
 
     /// A run of `device` after `previous`, with its last head.
-    fn run(
+    pub(crate) fn run(
         &self,
         device: usize,
         previous: Option<Head>,

@@ -3,7 +3,7 @@
 use super::*;
 use crate::fact::Base;
 use crate::journal::Cut;
-use crate::limits::{HEADS_MAX, STATEMENT_BYTES_MAX};
+use crate::limits::{HEADS_MAX, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
 use crate::statement::Stance;
 
 const GUARDIANS: usize = 5;
@@ -36,20 +36,47 @@ fn a_thief_who_gives_each_replica_other_logs_from_seat_after_seat_cannot_block_a
 #[should_panic(expected = "cannot close epoch")]
 fn known_issue_a_thief_and_a_bad_relay_cannot_block_a_recovery() {
     let mut holders = Holders::new(3);
-    let epoch = holders.epoch();
-    let (proposal, proposed) = holders.people.propose(&epoch, Change::Rotate);
-    holders.tell(&proposed);
-    for index in 0..3 {
-        holders.start_log(index, FROM_DEVICE);
-        let tips = holders.replicas[index].journal.tips();
-        holders.tell(&holders.people.closing(index, &epoch, &proposal, &tips));
-    }
-    assert_eq!(holders.epoch().number, 1);
+    (0..3).for_each(|index| _ = holders.start_log(index, FROM_DEVICE));
+    holders.rotate_apart();
     for index in 0..3 {
         while holders.start_log(index, Admission::UNLIMITED) == Verdict::Stored {}
     }
     holders.spread();
     holders.recover(Admission::UNLIMITED);
+}
+
+/// Each wipe of a mailbox lets the thief fill it anew, and it passes all that on while closings wait.
+#[test]
+#[should_panic(expected = "cannot close epoch")]
+fn known_issue_a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery() {
+    let mut holders = Holders::new(3);
+    (0..3).for_each(|index| _ = holders.start_log(index, FROM_DEVICE));
+    holders.rotate_apart();
+    for _ in 0..HEADS_MAX / SEAT_BRANCHES_MAX {
+        holders.replicas.push(holders.people.replica());
+        while holders.start_log(3, FROM_DEVICE) == Verdict::Stored {}
+        let mut mailbox = holders.replicas.remove(3);
+        holders.replicas.iter_mut().for_each(|guardian| guardian.pull(&mut mailbox));
+    }
+    holders.spread();
+    holders.recover(Admission::UNLIMITED);
+}
+
+#[test]
+fn a_base_that_fits_nowhere_has_a_replacement_however_many_heads_the_closings_name() {
+    let mut holders = Holders::new(4);
+    let owed = Admission { owed: true, ..Admission::UNLIMITED };
+    for count in [4].repeat(HEADS_MAX / 4).into_iter().chain([1]) {
+        let fork = holders.first_fact(Vec::new(), Vec::new(), None);
+        holders.replicas[..count].iter_mut().for_each(|replica| _ = replica.take(&fork, owed));
+    }
+    holders.rotate_apart();
+    let theirs = holders.replicas[1].journal.tips();
+    let Replica { rows, journal, .. } = &mut holders.replicas[0];
+    let theirs = journal.find_held(rows, &theirs).unwrap().ancestors;
+    let (base, parents) = journal.plan_base_within(rows, 1, &theirs).unwrap().expect("no plan");
+    let base = holders.first_fact(Vec::new(), parents, Some(base));
+    assert_eq!(holders.replicas[1].take(&base, owed), Verdict::Stored);
 }
 
 #[test]
@@ -142,6 +169,18 @@ impl Holders {
         Vec::from_iter(closings).iter().for_each(|closing| self.tell(closing));
         assert_eq!(self.epoch().number, epoch.number + 1);
         self.spread();
+    }
+
+    /// Each guardian closes a rotation on what it holds, and gets no other's facts.
+    fn rotate_apart(&mut self) {
+        let epoch = self.epoch();
+        let (proposal, proposed) = self.people.propose(&epoch, Change::Rotate);
+        self.tell(&proposed);
+        for index in 0..self.replicas.len() {
+            let tips = self.replicas[index].journal.tips();
+            self.tell(&self.people.closing(index, &epoch, &proposal, &tips));
+        }
+        assert_eq!(self.epoch().number, 1);
     }
 
     fn spread(&mut self) {

@@ -32,7 +32,7 @@ impl Home {
             return Ok(true);
         }
         let poll = journal.poll(&mut self.rows)?;
-        if has_said_yes || poll.proposals.keys().any(|id| !id.recovery || poll.approvals(*id) > 0) {
+        if has_said_yes || poll.is_open() {
             return Ok(true);
         }
         if journal.root.chain < chain {

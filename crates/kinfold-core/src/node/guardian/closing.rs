@@ -1,12 +1,13 @@
 //! A guardian's closings (R9), which it gives only for an epoch that it has taken over (R10).
 
-use crate::chain::COMMIT_NAMESPACE;
+use crate::chain::{Beginning, COMMIT_NAMESPACE};
 use crate::journal::Journal;
 use crate::limits::LATE_CLOSINGS_MAX;
 use crate::node::Guardian;
 use crate::node::home::heard::Want;
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
+use crate::rows::missing;
 use crate::statement::{Body, Closing, Kind, Section, Slot, Statement};
 use crate::{Head, Lane, Result};
 
@@ -39,8 +40,31 @@ impl Guardian<'_> {
         let closing = self.home.keeper.record(journal.id)?.guardian.closing.as_ref();
         let closing = closing.filter(|statement| statement.epoch == journal.epoch.number);
         let Some(closing) = closing.and_then(Statement::closing) else { return Ok(None) };
+        self.epoch_after(journal, closing.proposal)
+    }
+
+    fn epoch_after(&mut self, journal: &Journal, proposal: ProposalId) -> Result<Option<Epoch>> {
         let poll = journal.poll(&mut self.home.rows)?;
-        Ok(poll.proposal(closing.proposal).and_then(|proposal| journal.epoch.follow(proposal).ok()))
+        Ok(poll.proposal(proposal).and_then(|proposal| journal.epoch.follow(proposal).ok()))
+    }
+
+    /// The closings in the commit that has ended `epoch` by a removal, if one has. They can rule out what
+    /// this guardian took from a thief. So it waits, with `None`, while their facts or trails may still come.
+    fn closings_of_removal(
+        &mut self,
+        journal: &Journal,
+        epoch: &Epoch,
+    ) -> Result<Option<Vec<Statement>>> {
+        let (rows, next) = (&mut self.home.rows, epoch.number + 1);
+        if journal.epoch.removal < next || journal.epoch_at(rows, next)?.removal < next {
+            return Ok(Some(Vec::new()));
+        }
+        let Beginning::Commit(commit) = journal.beginning(rows, next)? else {
+            return Err(missing());
+        };
+        let waits = !journal.lacking_of_commit(rows, next)?.is_empty()
+            && (self.heard.put_off_vote(self.home) || self.put_off_closing());
+        Ok((!waits).then_some(commit.closings))
     }
 
     /// Signs the one closing of `epoch`, if this guardian has taken that epoch over.
@@ -69,14 +93,29 @@ impl Guardian<'_> {
             self.heard.want(self.home, Want::FetchClosed);
             return Ok(());
         }
-        let Some(heads) =
-            journal.heads_to_close(&mut self.home.rows, epoch, &taken_over, &vouched)?
+        if epoch.number == journal.epoch.number {
+            // Peers bring back the receipts that a snapshot of its whole disk has forgotten.
+            vouched.extend(journal.heads(&mut self.home.rows, &journal.root.covers[me.0])?);
+        }
+        let Some(ended_by) = self.closings_of_removal(journal, epoch)? else { return Ok(()) };
+        let Some(heads) = journal.heads_to_close(
+            &mut self.home.rows,
+            epoch,
+            [&taken_over, &ended_by],
+            &vouched,
+        )?
         else {
             return Ok(());
         };
         let deal = self.home.deal_at(journal, epoch.dealt)?;
         let Some(share) = self.home.open_share(journal.id, &deal, me) else { return Ok(()) };
         self.hand_over(journal, epoch, proposal, (me.1, &share))?;
+        if epoch.number == journal.epoch.number
+            && let Some(next) = self.epoch_after(journal, proposal)?
+            && let Some(trails) = journal.trails(&mut self.home.rows, &next, &heads)?
+        {
+            self.home.say(journal, me.1, 0, trails)?;
+        }
         let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
         let closing = Closing { proposal, share, heads: heads.clone() };
         let handover = Slot::new(epoch.number, Kind::Handover, me.1, 0);

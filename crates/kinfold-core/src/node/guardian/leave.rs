@@ -15,7 +15,11 @@ use crate::{Error, JournalId, Result, Role};
 impl Notice {
     /// The wall time until which its stance says that it keeps the data.
     pub(super) fn until_s(self) -> u64 {
-        if self == Self::Keeps { u64::MAX } else { 0 }
+        if self.drops() { 0 } else { u64::MAX }
+    }
+
+    fn drops(self) -> bool {
+        matches!(self, Self::Drops | Self::DropsNow)
     }
 }
 
@@ -33,7 +37,7 @@ impl Guardian<'_> {
         }
         let notice = match (record.guardian.notice, drops) {
             (_, false) => Notice::Keeps,
-            (None | Some(Notice::Keeps), true) => Notice::Drops,
+            (None | Some(Notice::Keeps | Notice::StaysAsFriend), true) => Notice::Drops,
             (Some(_), true) => Notice::DropsNow,
         };
         self.home.keeper.guardian_mut(id)?.give_notice(notice);
@@ -44,7 +48,7 @@ impl Guardian<'_> {
     /// Whether this phone is about to drop its copy. It then vouches for nothing more: it gives no
     /// receipt, closing or proof, and takes nothing over.
     pub(super) fn is_to_drop(&self, id: JournalId) -> Result<bool> {
-        Ok(self.home.keeper.record(id)?.guardian.notice.is_some_and(|it| it != Notice::Keeps))
+        Ok(self.home.keeper.record(id)?.guardian.notice.is_some_and(Notice::drops))
     }
 
     pub(in crate::node) fn retire_if_free(&mut self, journal: &mut Journal) -> Result<()> {
@@ -91,7 +95,7 @@ impl Guardian<'_> {
             // The roster that a stale vault came with may be from before a later seat.
             || record.is_stale() && !self.heard.has_drained
             || journal.epoch.seats().any(|(_, seat)| record.lost.contains(&seat.key));
-        if stays && notice.is_none() {
+        if stays && !record.has_resigned() {
             return Ok(false);
         }
         let is_relieved = !self.has_been_replaced(journal)? || self.wait_for_relief(journal)?;
@@ -141,7 +145,15 @@ impl Guardian<'_> {
         for key in record.seats.iter().filter(|_| record.version > 0) {
             may_be_seated |= !journal.was_seated(&mut self.home.rows, *key)?;
         }
-        if record.role == Role::Friend && !may_be_seated && !record.is_stale() {
+        // A change that has yet to leave the owner's phone would wait for that word in vain.
+        let is_awaited = record.unseated.is_some()
+            && record.seat_in(&journal.epoch).is_some()
+            && matches!(record.invited, Some((Role::Guardian, _)));
+        let is_recent = record.invited.is_some_and(|(_, chain)| chain >= journal.root.chain);
+        if is_awaited && is_recent && !self.is_to_drop(journal.id)? {
+            return Ok(true);
+        }
+        if record.role == Role::Friend && !(may_be_seated || is_awaited) && !record.is_stale() {
             return Ok(false);
         }
         // Only a later commit shows that no change which it has confirmed can still win.
@@ -176,13 +188,28 @@ impl Guardian<'_> {
         Ok(false)
     }
 
+    /// Whether a peer has answered since this leaver cleared the waits, if it has cleared any (R17).
+    fn wait_for_parting_word(&mut self, journal: &Journal) -> Result<bool> {
+        if self.home.parting_word(journal)?.is_none() {
+            return Ok(true);
+        }
+        let before = self.home.keeper.record(journal.id)?.guardian.free_at_s;
+        let at_s = before.unwrap_or(u64::MAX).min(self.home.end_of_wait(0));
+        if before != Some(at_s) {
+            self.home.keeper.guardian_mut(journal.id)?.wait_for_relief(Some(at_s));
+        }
+        Ok(self.heard.wait_until(self.home, at_s) && self.wait_to_be_heard(journal.id)?)
+    }
+
     /// Whether a quorum of the new guardians holds the data, and either all have taken over or it has
     /// held the data for 30 days.
     fn wait_for_relief(&mut self, journal: &Journal) -> Result<bool> {
         let relievers = journal.relievers(&mut self.home.rows)?;
         // From then on a leaver is not told who has caught up.
         if journal.root.leavers_free {
-            return Ok(relievers.len() >= journal.epoch.quorum());
+            return Ok(
+                relievers.len() >= journal.epoch.quorum() && self.wait_for_parting_word(journal)?
+            );
         }
         let mut holders = 0;
         for seat in relievers {

@@ -1,4 +1,5 @@
-//! How a guardian that waits for an unmetered link to get its copy back learns that a save needs it.
+//! How a guardian that waits for an unmetered link to get its copy back learns that a save needs it,
+//! and how the metered members that could give it that copy do.
 //!
 //! Nearly every wake sees a pending save, which the other guardians acknowledge when they next wake.
 //! One that is still pending a day later lacks a quorum without this guardian.
@@ -11,6 +12,7 @@ use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
 use crate::node::{Guardian, Home};
 use crate::rows::{RowKey, Table};
+use crate::sync::first_pending;
 use crate::{LogId, Result};
 
 const PATIENCE_S: u64 = 24 * 3600;
@@ -20,6 +22,24 @@ struct Pending {
     /// For each log, the first position that was last said to be pending, and when that has lasted.
     logs: BTreeMap<LogId, (u64, u64)>,
     is_overdue: bool,
+}
+
+impl Pending {
+    /// Begins the wait for each of `positions` that is new, and returns when the others' waits end.
+    fn note(&mut self, home: &mut Home, journal: &Journal, positions: &[(LogId, u64)]) -> Vec<u64> {
+        self.logs.retain(|log, _| journal.epoch.has_device(log.seat));
+        let mut ends = Vec::new();
+        for &(log, seq) in positions {
+            match self.logs.get(&log) {
+                // A mailbox that has missed some receipts says a lower position.
+                Some(&(known, _)) if known > seq => {}
+                Some(&(known, due_s)) if known == seq => ends.push(due_s),
+                None if self.logs.len() >= HEADS_MAX => {}
+                _ => _ = self.logs.insert(log, (seq, home.end_of_wait(PATIENCE_S))),
+            }
+        }
+        ends
+    }
 }
 
 impl Guardian<'_> {
@@ -39,17 +59,8 @@ impl Guardian<'_> {
         let row = row(journal);
         let mut pending = self.home.rows.get::<Pending>(&row)?.unwrap_or_default();
         let before = (pending.logs.clone(), pending.is_overdue);
-        pending.logs.retain(|log, _| journal.epoch.has_device(log.seat));
-        for &(log, seq) in positions {
-            match pending.logs.get(&log) {
-                // A mailbox that has missed some receipts says a lower position.
-                Some(&(known, _)) if known > seq => {}
-                Some(&(known, due_s)) if known == seq => {
-                    pending.is_overdue |= self.heard.wait_until(self.home, due_s);
-                }
-                None if pending.logs.len() >= HEADS_MAX => {}
-                _ => _ = pending.logs.insert(log, (seq, self.home.end_of_wait(PATIENCE_S))),
-            }
+        for due_s in pending.note(self.home, journal, positions) {
+            pending.is_overdue |= self.heard.wait_until(self.home, due_s);
         }
         if (&pending.logs, pending.is_overdue) != (&before.0, before.1) {
             self.home.keeper.keep_clock();
@@ -71,6 +82,21 @@ impl Guardian<'_> {
 }
 
 impl Home {
+    /// Times the small saves that this phone holds as pending, and says whether any is overdue.
+    pub(in crate::node) fn time_pending_saves(&mut self, journal: &Journal) -> Result<bool> {
+        let mut pending = self.rows.get::<Pending>(&row(journal))?.unwrap_or_default();
+        let before = pending.logs.clone();
+        let ends = pending.note(self, journal, &first_pending(journal));
+        if pending.logs != before {
+            self.rows.put(&row(journal), &pending)?;
+        }
+        let is_overdue = ends.iter().any(|due_s| *due_s <= self.steady_s());
+        if !is_overdue && (pending.logs != before || !ends.is_empty()) {
+            self.keeper.keep_clock();
+        }
+        Ok(is_overdue)
+    }
+
     pub(super) fn has_overdue_save(&mut self, journal: &Journal) -> Result<bool> {
         Ok(self.rows.get::<Pending>(&row(journal))?.is_some_and(|it| it.is_overdue))
     }

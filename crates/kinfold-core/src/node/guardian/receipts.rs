@@ -39,20 +39,24 @@ impl Guardian<'_> {
         {
             return Ok(());
         }
-        let unsaid =
-            journal.live_branches().filter(|(tip, _)| !journal.root.covers[index].has(*tip));
-        let unsaid = unsaid.map(|(_, branch)| (branch.tip.log.lane, Logs::of(branch.tip.log)));
-        let mut unsaid = BTreeSet::from_iter(unsaid);
+        let vouched = (&journal.root.covers[index], &record.guardian.held[..]);
+        let places = match decided {
+            Some(_) => journal.live_branches().map(|(tip, _)| tip).collect(),
+            None => journal.places_to_vouch_for(&mut self.home.rows, &journal.epoch, vouched)?,
+        };
+        let places = places.into_iter().map(|it| (it, journal.root.branches[it.branch].tip.log));
+        let places = Vec::from_iter(places);
+        let unsaid = places.iter().filter(|(tip, _)| !journal.root.covers[index].has(*tip));
+        let mut unsaid = BTreeSet::from_iter(unsaid.map(|(_, log)| (log.lane, Logs::of(*log))));
         for lane in [Lane::Main, Lane::Bulk] {
             if unsaid.iter().any(|it| it.0 == lane) && self.put_off_receipt(journal, lane) {
                 unsaid.retain(|it| it.0 != lane);
             }
         }
         for (_, logs) in unsaid {
-            let tips =
-                || journal.live_branches().filter(|(_, branch)| Logs::of(branch.tip.log) == logs);
+            let tips = || places.iter().filter(|(_, log)| Logs::of(*log) == logs).map(|it| it.0);
             // The receipt before may have covered them as ancestors.
-            if tips().all(|(tip, _)| journal.root.covers[index].has(tip)) {
+            if tips().all(|tip| journal.root.covers[index].has(tip)) {
                 continue;
             }
             if journal.has_unproven_gap(&mut self.home.rows)? {
@@ -60,7 +64,8 @@ impl Guardian<'_> {
                 self.heard.want(self.home, Want::FetchClosed);
                 return Ok(());
             }
-            let heads: Vec<_> = tips().map(|(_, branch)| branch.tip).collect();
+            let heads = tips().map(|tip| journal.head_at(&mut self.home.rows, tip));
+            let heads = heads.collect::<Result<Vec<_>>>()?;
             let body = Body::Receipt { logs, heads: heads.clone() };
             let slot = || Slot::new(number, Kind::Receipt, seat, logs.detail());
             if decided.is_none()

@@ -3,12 +3,13 @@
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PATIENCE_S;
 use crate::node::Guardian;
-use crate::node::home::heard::Want;
+use crate::node::home::heard::{LOOK_EVERY_S, Want};
 use crate::node::home::record::Notice;
+use crate::node::home::stance_holders::Reach;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
-use crate::{Answer, Hash, JournalId, Request, Result};
+use crate::{Answer, Hash, JournalId, Result};
 
 impl Guardian<'_> {
     /// Publishes this guardian's stance if it has changed.
@@ -94,30 +95,42 @@ impl Guardian<'_> {
 
     /// Starts the wait of each yes, once a peer holds the stance that names its request.
     fn time_yeses(&mut self, journal: &Journal) -> Result<()> {
-        let is_untimed = |(request, answer): &(Request, Answer)| {
-            *answer == Answer::Waiting(UNTIMED) && request.generation <= journal.epoch.generation
-        };
-        let has_untimed =
-            self.home.keeper.record(journal.id)?.guardian.requests.iter().any(is_untimed);
-        let (has_left, was_shared) =
-            self.home.with_stance_holders(journal, |it| (it.has_left, it.was_shared()))?;
-        // A peer answers before it is given the stance.
-        self.heard.has_shared_peer &= was_shared || !has_untimed;
-        if (journal.epoch.circle.wait_s > 0 && self.wait_to_be_heard(journal.id)?)
-            && has_untimed
-            && has_left
-        {
-            let timed = self.home.timed_yes(journal);
-            self.home.keeper.guardian_mut(journal.id)?.time_yeses(is_untimed, timed);
-            self.home.due.insert(journal.id);
+        let (wait_s, since_s) = (journal.epoch.circle.wait_s, self.heard.since_s.unwrap_or(0));
+        if wait_s == 0 {
+            return Ok(());
         }
-        Ok(())
+        for (request, answer) in self.home.keeper.record(journal.id)?.guardian.requests.clone() {
+            let (id, now_s) = (request.id(), self.home.steady_s());
+            if !self.home.held_back(journal).contains(&id) {
+                continue;
+            }
+            let reach = self.home.with_stance_holders(journal, id, |it| it.reach_since(since_s))?;
+            // A peer answers before it is given the stance.
+            self.heard.has_shared_peer &= reach.is_some_and(|it| it < Reach::Spare);
+            if answer == Answer::Waiting(UNTIMED) && reach.is_some() {
+                self.home.with_stance_holders(journal, id, |it| it.begin(now_s))?;
+                let timed = Answer::Waiting(self.home.end_of_wait(wait_s).min(UNTIMED - 1));
+                self.home.keeper.guardian_mut(journal.id)?.answer_request(&request, timed)?;
+                self.home.due.insert(journal.id);
+            }
+        }
+        self.wait_to_be_heard(journal.id).map(drop)
     }
 
-    /// Whether a peer has shown the stance since `until_s`, or all have had the chance to lack it.
-    fn has_looked_for_stance(&mut self, journal: &Journal, until_s: u64) -> Result<bool> {
-        Ok(self.home.with_stance_holders(journal, |it| it.seen_s >= until_s)?
-            || !(self.heard.put_off_vote(self.home) || self.heard.is_fetching))
+    /// What becomes of a yes that was to be held back `until_s`, given how long peers have shown its request.
+    fn count_wait(&mut self, journal: &Journal, request: Hash, until_s: u64) -> Result<Answer> {
+        let (wait_s, now_s) = (journal.epoch.circle.wait_s, self.home.steady_s());
+        let has_heard_all = !(self.heard.put_off_vote(self.home) || self.heard.is_fetching);
+        let (counted_s, left_s) = self
+            .home
+            .with_stance_holders(journal, request, |it| it.count(wait_s, has_heard_all, now_s))?;
+        // 0.5.0 may have timed it by a wall clock that was far ahead.
+        let latest_s = self.home.end_of_wait(wait_s).min(UNTIMED - 1);
+        let until_s = until_s.max(counted_s.saturating_add(left_s)).min(latest_s);
+        // A break costs all the time since the last look.
+        self.heard.wait_until(self.home, counted_s + LOOK_EVERY_S);
+        let is_over = self.heard.wait_until(self.home, until_s) && left_s == 0;
+        Ok(if is_over { Answer::Approved } else { Answer::Waiting(until_s) })
     }
 
     /// Takes over from the last guardian change's leavers, if it holds all that it needs to.
@@ -137,7 +150,7 @@ impl Guardian<'_> {
         let owed = guardian.next_closing.min(journal.epoch.number);
         let owed = journal.epoch_at(&mut self.home.rows, owed)?;
         if let Some(held) =
-            journal.heads_to_close(&mut self.home.rows, &owed, &closings, &guardian.held)?
+            journal.heads_to_close(&mut self.home.rows, &owed, [&closings, &[]], &guardian.held)?
         {
             self.home.keeper.guardian_mut(journal.id)?.take_over(journal.epoch.dealt, held);
             self.home.vouch_for_handovers(journal)?;
@@ -151,7 +164,6 @@ impl Guardian<'_> {
     /// that never gets that commit, and whose guardians must then agree on it again (R12).
     fn age_requests(&mut self, journal: &Journal) -> Result<()> {
         let (generation, mut won) = (journal.epoch.generation, None);
-        let latest_s = self.home.end_of_wait(journal.epoch.circle.wait_s);
         let mut requests = self.home.keeper.record(journal.id)?.guardian.requests.clone();
         if requests.iter().any(|(request, _)| request.generation < generation)
             && generation != journal.epoch.dealt
@@ -161,7 +173,6 @@ impl Guardian<'_> {
             won = Some((request, Answer::Approved));
         }
         requests.retain(|asked| asked.0.generation >= generation || Some(asked) == won.as_ref());
-        let is_lost = self.home.with_stance_holders(journal, |it| it.restart_if_lost())?;
         for (request, answer) in &mut requests {
             match *answer {
                 // Nobody can see it yet, and the roster that sets its wait has yet to come.
@@ -172,15 +183,9 @@ impl Guardian<'_> {
                     *answer = Answer::Approved;
                 }
                 Answer::Waiting(UNTIMED) => {}
-                Answer::Waiting(_) if is_lost => *answer = Answer::Waiting(UNTIMED),
-                Answer::Waiting(until_s)
-                    if self.heard.wait_until(self.home, until_s)
-                        && self.has_looked_for_stance(journal, until_s)? =>
-                {
-                    *answer = Answer::Approved;
+                Answer::Waiting(until_s) => {
+                    *answer = self.count_wait(journal, request.id(), until_s)?
                 }
-                // 0.5.0 may have timed it by a wall clock that was far ahead.
-                Answer::Waiting(until_s) => *answer = Answer::Waiting(until_s.min(latest_s)),
                 _ => {}
             }
         }

@@ -11,7 +11,7 @@ use crate::node::home::heard::Heard;
 use crate::node::{Guardian, Home};
 use crate::proposal::{Change, Proposal};
 use crate::rows::Table;
-use crate::statement::{Body, Kind, Letter, Section, Slot};
+use crate::statement::{Body, Kind, Letter, Section, Slot, Statement};
 use crate::{Answer, Event, Hash, Result, SeatKey};
 
 /// A guardian change may make a wait this much longer, besides the time until the newcomers wake.
@@ -94,17 +94,15 @@ impl Guardian<'_> {
 
     /// A leaver can decline no more. It names the waits that it had no bar against, for the newcomers.
     fn clear_waits_as_leaver(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
-        let seat =
-            journal.epoch.leavers.iter().map(|it| it.key).find(|it| record.seats.contains(it));
+        let Some(seat) = self.home.seat_as_leaver(journal) else { return Ok(()) };
+        let lowered = self.home.earlier_lowering(journal)?;
+        let answers = &self.home.keeper.record(journal.id)?.guardian.answers;
         let free = journal.root.compactions.waiting.iter().take(COMPACTIONS_MAX);
-        let free = free.filter(|it| !record.guardian.answers.bars(&[it.epoch]));
+        let free =
+            free.filter(|it| !answers.bars(&[it.epoch]) && !answers.has_missed(it.epoch, lowered));
         let left_s = Vec::from_iter(free.map(|it| (it.epoch, it.left_s(self.home.steady_s()))));
-        let Some(seat) = seat.filter(|_| !left_s.is_empty()) else { return Ok(()) };
-        let said = journal.statement(&mut self.home.rows, Slot::new(0, Kind::Waits, seat, 0))?;
-        let (epoch, dealt) = (journal.epoch.number, journal.epoch.dealt);
-        if !matches!(said.map(|it| it.body), Some(Body::Waits { epoch, .. }) if epoch >= dealt) {
-            self.home.say(journal, seat, 0, Body::Waits { epoch, left_s })?;
+        if !left_s.is_empty() && self.home.parting_word(journal)?.is_none() {
+            self.home.say(journal, seat, 0, Body::Waits { epoch: journal.epoch.number, left_s })?;
         }
         Ok(())
     }
@@ -113,11 +111,18 @@ impl Guardian<'_> {
     fn publish_bars(&mut self, journal: &mut Journal, seat: SeatKey) -> Result<()> {
         let answers = self.home.answers(journal)?;
         let waits = journal.root.compactions.waiting.iter().map(|it| it.epoch);
-        let barred = Vec::from_iter(waits.filter(|wait| answers.bars(&[*wait])));
+        let dealt = journal.epoch.dealt;
+        let cleared = waits
+            .clone()
+            .filter(|it| *it < dealt && answers.clears(*it) && !answers.has_missed(*it, dealt));
+        let barred = Barred {
+            cleared: cleared.map(|wait| (wait, dealt)).collect(),
+            waits: waits.filter(|wait| answers.bars(&[*wait])).collect(),
+        };
         self.home.keep_answers(journal, answers)?;
         let said = journal.letter::<Barred>(&mut self.home.rows, seat, None)?;
-        if said.map(|it| it.0).unwrap_or_default() != barred {
-            self.home.say(journal, seat, 0, Barred(barred).body())?;
+        if said.unwrap_or_default() != barred {
+            self.home.say(journal, seat, 0, barred.body())?;
         }
         Ok(())
     }
@@ -211,6 +216,23 @@ impl Guardian<'_> {
 }
 
 impl Home {
+    /// What this phone has said of the waits since it heard that it is a leaver.
+    pub(in crate::node) fn parting_word(&mut self, journal: &Journal) -> Result<Option<Statement>> {
+        let Some(seat) = self.seat_as_leaver(journal) else { return Ok(None) };
+        let said = journal.statement(&mut self.rows, Slot::new(0, Kind::Waits, seat, 0))?;
+        Ok(said.filter(
+            |it| matches!(it.body, Body::Waits { epoch, .. } if epoch >= journal.epoch.dealt),
+        ))
+    }
+
+    /// The seat that it has lost in the last guardian change, while a wait from before that is open.
+    fn seat_as_leaver(&self, journal: &Journal) -> Option<SeatKey> {
+        journal.root.compactions.waiting.iter().find(|it| it.epoch < journal.epoch.dealt)?;
+        let record = self.keeper.records().get(&journal.id)?;
+        let mut leavers = journal.epoch.leavers.iter().map(|it| it.key);
+        leavers.find(|it| record.seats.contains(it) && !journal.is_revoked(*it))
+    }
+
     /// Whether the chain has room for `change`, which needs no yes. Whatever ends a wait always fits,
     /// since each wait took room or yeses to begin.
     pub(in crate::node) fn has_room_for(&self, journal: &Journal, change: &Change) -> bool {

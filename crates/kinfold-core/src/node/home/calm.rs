@@ -60,7 +60,7 @@ impl Home {
                     && (role == Role::Friend || guardian.taken_over >= epoch.dealt)
                     && guardian.requests.iter().all(|(it, _)| it.generation < epoch.generation)
                     && guardian.unheard_until_s.is_none()
-                    && guardian.notice.is_none()
+                    && !record.has_resigned()
             }
         };
         is_done

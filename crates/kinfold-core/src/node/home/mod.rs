@@ -2,6 +2,7 @@
 
 pub(super) mod binding;
 pub(super) mod calm;
+mod doubted;
 pub(super) mod heard;
 pub(super) mod journal_home;
 pub(super) mod mailboxes;
@@ -9,10 +10,11 @@ pub(super) mod record;
 pub(super) mod seal_keys;
 mod second_copy;
 pub(super) mod shares;
-mod stance_holders;
+pub(super) mod stance_holders;
 pub(super) mod standing;
 pub(super) mod stretches;
 pub(super) mod timers;
+mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 

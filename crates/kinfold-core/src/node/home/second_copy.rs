@@ -65,7 +65,7 @@ impl Home {
         let mut contents = self.contents(id)?;
         let before = contents.logs.clone();
         for (&log, &first) in &before {
-            let next = settled(journal, log) + 1;
+            let next = self.last_settled(journal, log)? + 1;
             if first < next {
                 let rest = RowKey::of_second_copy(id, log, next);
                 self.delete_copies(&RowKey::of_second_copy(id, log, first), &rest)?;
@@ -172,7 +172,7 @@ impl Home {
             (checked.clone(), self.keeper.record(journal.id)?.device.written.clone());
         for head in written.iter().filter(|head| head.log.lane == Lane::Main) {
             let done = checked.get(&head.log).copied().unwrap_or(0);
-            if head.seq <= done.max(settled(journal, head.log)) {
+            if head.seq <= done.max(self.last_settled(journal, head.log)?) {
                 continue;
             }
             let Some(tip) = journal.find(&mut self.rows, head)? else { continue };
@@ -200,6 +200,23 @@ impl Home {
         self.rows.put(&journal_key(journal.id), &contents)
     }
 
+    /// The last settled position of `log`, unless this device's own fork of it has pending runs before that.
+    fn last_settled(&mut self, journal: &Journal, log: LogId) -> Result<u64> {
+        let forks = journal.branches().filter(|(_, branch)| branch.tip.log == log);
+        let mut last =
+            forks.map(|(tip, _)| journal.root.settled.get(tip.branch)).max().unwrap_or(0);
+        for tip in &self.keeper.record(journal.id)?.device.written {
+            if tip.log == log
+                && let Some(place) = journal.find(&mut self.rows, tip)?
+                && !journal.root.settled.has(place)
+            {
+                let start = journal.root.branches[place.branch].start;
+                last = last.min(journal.root.settled.get(place.branch).max(start));
+            }
+        }
+        Ok(last)
+    }
+
     fn delete_copies(&mut self, from: &RowKey, to: &RowKey) -> Result<bool> {
         let mut rows = Vec::new();
         if from < to {
@@ -221,12 +238,6 @@ impl RowKey {
     pub(crate) fn of_second_copy(id: JournalId, log: LogId, last: u64) -> Self {
         log_key(id, log).number(last)
     }
-}
-
-/// The last settled position of `log`.
-fn settled(journal: &Journal, log: LogId) -> u64 {
-    let own = journal.branches().filter(|(_, branch)| branch.tip.log == log);
-    own.map(|(tip, _)| journal.root.settled.get(tip.branch)).max().unwrap_or(0)
 }
 
 /// Where a journal's second copies start, with their [`Contents`].

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use super::Home;
 use crate::{Head, LogId};
 
-/// How many sittings the vault, or one write, tells apart. Beyond that the oldest are joined, and
-/// only the clock tells their writes from a snapshot's. Each takes about 18 bytes, which a delete
+/// How many sittings the vault, or one write, tells apart. Beyond that the oldest are
+/// [joined](Stretch::is_joined). Each takes about 18 bytes, which a delete
 /// must have room for (R16).
 pub(in crate::node) const SITTINGS_MAX: usize = 32;
 
@@ -78,6 +78,12 @@ impl Stretch {
         self.joined(other) == Some(*self)
     }
 
+    /// Whether it is of any sitting. It may then cover a save that a snapshot has yet to make, so a write
+    /// lists it only once its seat has left.
+    pub fn is_joined(&self) -> bool {
+        matches!(self.which, Which::Imprinted { sitting: None, .. })
+    }
+
     /// The least stretch that covers both, if there is any.
     fn joined(&self, other: &Self) -> Option<Self> {
         let which = match (self.which, other.which) {
@@ -103,7 +109,7 @@ impl Stretch {
 }
 
 /// Adds `new` to a `list`, which then covers all that both did. It keeps up to `sittings_max`
-/// sittings apart, or one in each log, and has at most three other stretches in a log.
+/// sittings apart and one more in each log, and has at most three other stretches in a log.
 pub(in crate::node) fn add(list: &mut Vec<Keyed>, new: Keyed, sittings_max: usize) {
     let join = |one: &Keyed, other: &Keyed| Some((one.0.joined(&other.0)?, one.1 | other.1));
     for old in list.iter_mut() {
@@ -116,12 +122,21 @@ pub(in crate::node) fn add(list: &mut Vec<Keyed>, new: Keyed, sittings_max: usiz
     }
     list.push(new);
     list.sort_by_key(|(it, _)| (it.log, matches!(it.which, Which::Imprinted { .. }), it.first));
-    while list.iter().filter(|(it, _)| it.sitting().is_some()).count() > sittings_max
-        && let Some((at, both)) =
-            (1..list.len()).find_map(|at| Some((at, join(&list[at - 1], &list[at])?)))
+    // The other logs of this seat may be lost, and a joined stretch there would stop saves.
+    let own = new.0.log;
+    while count_sittings(list) > sittings_max
+        && let Some((at, both)) = (1..list.len())
+            .filter_map(|at| Some((at, join(&list[at - 1], &list[at])?)))
+            .filter(|(_, (both, _))| both.log == own || both.log.seat != own.seat)
+            .min_by_key(|(_, (both, _))| both.log == own)
     {
         list.splice(at - 1..=at, [both]);
     }
+}
+
+/// How many sittings `list` tells apart.
+pub(in crate::node) fn count_sittings(list: &[Keyed]) -> usize {
+    list.iter().filter(|(it, _)| it.sitting().is_some()).count()
 }
 
 impl Home {

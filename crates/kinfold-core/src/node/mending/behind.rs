@@ -1,6 +1,6 @@
 //! Whether the data folder holds all that the vault remembers of a journal (R14).
 
-use crate::journal::Journal;
+use crate::journal::{Ancestry, Journal};
 use crate::node::{Home, Mending, guardian, owner};
 use crate::rows::Dirty;
 use crate::{Event, Head, Lane, Result, Role};
@@ -117,7 +117,31 @@ impl Home {
         let shown = journal.heads_keeping(&mut self.rows, &journal.root.settled, own)?;
         if (&record.shown, record.chain) != (&shown, journal.root.chain) {
             self.keeper.note_shown(journal.id, shown, journal.root.chain)?;
+            self.forget_shown_writes(journal)?;
         }
         Ok(())
+    }
+
+    /// Whether the last view that the vault remembers names `head` or a later fact of its fork.
+    pub(in crate::node) fn has_shown(
+        &mut self,
+        journal: &Journal,
+        head: &Head,
+    ) -> Result<Ancestry> {
+        journal.ancestry(&mut self.rows, head, &self.keeper.record(journal.id)?.shown)
+    }
+
+    /// After any loss, this device fetches what it has shown before it saves. So it need not name those.
+    fn forget_shown_writes(&mut self, journal: &Journal) -> Result<()> {
+        let (record, mut ends) = (self.keeper.record(journal.id)?, Vec::new());
+        for head in record.shown.iter().filter(|_| !record.device.at_risk.is_empty()) {
+            for tip in record.device.saves() {
+                let (low, high) = if head.seq < tip.seq { (head, tip) } else { (tip, head) };
+                if journal.ancestry(&mut self.rows, low, &[*high])? == Ancestry::Yes {
+                    ends.push((low.log, low.seq));
+                }
+            }
+        }
+        self.keeper.note_settled(journal.id, &ends)
     }
 }

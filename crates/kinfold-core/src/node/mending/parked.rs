@@ -28,12 +28,27 @@ impl Mending<'_> {
         Ok(prefixes)
     }
 
+    /// Deletes what a user had agreed to in a data folder that is old, or was another vault's. A later
+    /// acceptance or request may have replaced it, or it may be from a seat that has since been removed.
+    pub(in crate::node) fn forget_consents(&mut self, journal: &Journal) -> Result<()> {
+        let is_draft = self.home.is_draft(journal.id);
+        for number in self.prefixes(journal)? {
+            for table in [Table::Awaited].into_iter().chain((!is_draft).then_some(Table::Admitted))
+            {
+                let table = RowKey::new(number, table);
+                self.home.rows.delete_range(&table, &table.clone().end())?;
+            }
+        }
+        Ok(())
+    }
+
     /// Has a journal made again if its keys and its index are another vault's.
     pub(in crate::node) fn shed_foreign_keys(&mut self, journal: &mut Journal) -> Result<()> {
         let keys = journal.key(Table::DataKey);
         match self.home.rows.first_bytes(&keys, &keys.clone().end())? {
             Some((_, key)) if !self.home.opens_key(journal.id, &key) => {
                 self.home.keeper.record_mut(journal.id)?.fall_behind();
+                self.forget_consents(journal)?;
                 self.home.make_again(journal)
             }
             _ => Ok(()),

@@ -8,7 +8,6 @@
 //! missed it, so a folder that is behind gives up all that its last change signed. That costs no
 //! more than a lost folder does: what did leave comes back from the vault or from a peer.
 
-use crate::Result;
 use crate::chain::Beginning;
 use crate::journal::{Journal, Segment};
 use crate::node::home::binding::{Doubt, Landmarks};
@@ -16,6 +15,7 @@ use crate::node::home::record::Record;
 use crate::node::{Mending, owner};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Statement};
+use crate::{Head, Result};
 
 /// What tells the statements that have surely reached the vault from the others.
 struct Sieve<'a> {
@@ -25,8 +25,8 @@ struct Sieve<'a> {
     doubt: Option<&'a Doubt>,
     /// Nothing says what the last change signed.
     is_unbound: bool,
-    /// Its closings of earlier epochs than this stand, though the last change may have signed them.
-    built_on: u64,
+    /// Whether a closing of an epoch with these heads stands, though the last change may have signed it.
+    stands: &'a dyn Fn(u64, &[Head]) -> bool,
     /// How many of the genesis and commits the folder keeps.
     chain: u64,
 }
@@ -36,7 +36,8 @@ impl Sieve<'_> {
     fn is_unsaid(&self, statement: &Statement) -> bool {
         let guardian = &self.record.guardian;
         let is_last = |(seats, before): &Doubt| {
-            let stands = statement.closing().is_some() && statement.epoch < self.built_on;
+            let stands =
+                statement.closing().is_some_and(|it| (self.stands)(statement.epoch, &it.heads));
             seats.contains(&statement.author) && statement.version > *before && !stands
         };
         // These could help a proposal or a fact that the phone never helped, whatever their versions.
@@ -68,7 +69,8 @@ impl Mending<'_> {
         doubt: Option<&Doubt>,
     ) -> Result<()> {
         let prefixes = self.prefixes(journal)?;
-        let built_on = self.built_on(journal)?;
+        let vouched = self.vouched(journal)?;
+        let stands = &|epoch, heads: &[Head]| vouched.is_named_by(epoch, heads);
         let (record, rows) = (self.home.keeper.record(journal.id)?, &mut self.home.rows);
         // 0.6.0 may have gone on from such a genesis, and saved under its key.
         let has_gone_on = self.home.keeper.has_old_binding() && record.identity.is_some();
@@ -76,7 +78,7 @@ impl Mending<'_> {
         let (landmarks, is_unbound) =
             (self.home.keeper.landmarks(journal.id), self.home.keeper.had_no_binding());
         let (mut sieve, mut has_cut) =
-            (Sieve { record, landmarks, doubt, is_unbound, built_on, chain: u64::MAX }, false);
+            (Sieve { record, landmarks, doubt, is_unbound, stands, chain: u64::MAX }, false);
         let mut chain = 0;
         for &number in &prefixes {
             has_cut |= drop_other_genesis(rows, record, number, astray.as_ref())?;

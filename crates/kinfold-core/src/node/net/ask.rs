@@ -276,6 +276,8 @@ impl Net {
         is_check: bool,
     ) -> Result<()> {
         self.give_refused(home, journal, link)?;
+        self.give_parting_word(home, journal, link)?;
+        self.send_warning(home, journal.id, link);
         let (id, now_ms, chunks) =
             (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
@@ -316,6 +318,7 @@ impl Net {
                 early: Default::default(),
                 wanted: Vec::new(),
                 has_stored: false,
+                repeats_chunks: false,
                 has_missed: false,
                 is_full: false,
             }));

@@ -6,7 +6,7 @@ use super::pace::Contest;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section, Slot};
 use crate::sync::Reader;
-use crate::wire::{Chunks, DeviceUse, Digest, Gap, Witness};
+use crate::wire::{Chunks, DeviceUse, Digest, Gap, Tag, Witness};
 use crate::{Cause, Hash, Head, Lane, LinkId};
 
 /// One journal on one link.
@@ -37,6 +37,8 @@ pub(in crate::node) struct Channel {
     pub is_service: bool,
     /// What this phone has answered to its gaps.
     pub witnessed: Option<Witness>,
+    /// The term for which the mailbox has asked this guardian to vouch, until it does.
+    pub canvass: Option<Tag>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
     pub denied_chain: u64,
     /// This phone is invited, and has found all mailboxes empty for so long that it gives up on them.
@@ -101,6 +103,8 @@ pub(in crate::node) struct Question {
     /// The lost bodies that the mailbox has asked for amid its answer.
     pub wanted: Vec<crate::wire::Stretch>,
     pub has_stored: bool,
+    /// The last chunks of its answer were held already.
+    pub repeats_chunks: bool,
     pub has_missed: bool,
     pub is_full: bool,
 }
@@ -133,6 +137,8 @@ pub(in crate::node) struct Effort {
     pub refused_for_ms: u32,
     /// The peer is a mailbox that lacked settled facts when it last named its own.
     pub lacks_settled: bool,
+    /// How many facts were settled when it was last told so.
+    pub warned_of: u64,
 }
 
 impl Question {
@@ -160,6 +166,7 @@ impl Channel {
             is_alias: false,
             is_service: false,
             witnessed: None,
+            canvass: None,
             denied_chain: 0,
             has_long_been_empty: false,
             may_have_more: false,

@@ -1,23 +1,26 @@
-//! Which chunks a phone asks for on a metered link, and takes on a nearly full disk. [`crate::sync`]
+//! Which chunks a phone asks for on a metered link, and which facts it takes on a nearly full disk. [`crate::sync`]
 //! has the sender's side.
 
 use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
 use crate::node::Home;
+use crate::sync::{Sender, lacks_a_copy};
 use crate::wire::Chunks;
-use crate::{Cause, Lane, Phase, Result, Role};
+use crate::{Cause, Lane, LinkId, Phase, Result, Role};
 
-/// Chunks leave this much of the disk free, or half of it if their journal may use the reserve.
+/// Chunks leave this much of the disk free, or a sixteenth of it if their journal may use the reserve.
 const FREE_BYTES_MIN: u64 = 4 << 20;
+/// Other people's small facts leave this much, which is enough for a checkpoint of the store.
+const OWN_BYTES_MIN: u64 = 3 << 19;
 
 impl Net {
-    /// Asks again for the chunks that were turned away, once the disk has room for several.
+    /// Asks again for the facts that were turned away, once the disk has room for several.
     pub(in crate::node) fn use_new_room(&mut self, home: &mut Home) {
-        if home.upkeep.free_bytes.is_some_and(|free_bytes| free_bytes < FREE_BYTES_MIN / 8 * 9) {
-            return;
-        }
-        std::mem::take(&mut home.upkeep.await_room).into_iter().for_each(|id| self.doubt_all(id));
+        let free_bytes = home.upkeep.free_bytes.unwrap_or(u64::MAX);
+        let fitting =
+            home.upkeep.await_room.extract_if(.., |(_, floor)| free_bytes >= floor / 8 * 9);
+        fitting.for_each(|(id, _)| self.doubt_all(id));
     }
 
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
@@ -32,6 +35,35 @@ impl Net {
                 false => Chunks::None,
             },
         })
+    }
+
+    /// How this phone stands to the chunks that the peer on `link` lacks.
+    pub(super) fn as_sender(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+    ) -> Result<Sender> {
+        if self.metered && self.has_other_way(home, journal, link)? {
+            Ok(Sender::Spared)
+        } else {
+            let is_wanted = self.metered && lacks_a_copy(journal, &mut home.rows)?;
+            self.as_only_sender(home, journal, is_wanted)
+        }
+    }
+
+    /// The same if no other mailbox may have them. It times pending saves only while any chunk `is_wanted`.
+    pub(super) fn as_only_sender(
+        &self,
+        home: &mut Home,
+        journal: &Journal,
+        is_wanted: bool,
+    ) -> Result<Sender> {
+        if !self.metered {
+            return Ok(Sender::Unmetered);
+        }
+        let is_overdue = is_wanted && home.time_pending_saves(journal)?;
+        Ok(if is_overdue { Sender::Overdue } else { Sender::Metered })
     }
 
     /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
@@ -117,8 +149,14 @@ pub(super) fn may_use_reserve(home: &Home, journal: &Journal) -> bool {
         || home.keeper.record(journal.id).is_ok_and(|record| record.is_behind())
 }
 
-/// Whether a chunk would leave the disk room for the phone's own saves, and for everybody's small facts.
-pub(super) fn has_room_for_chunks(home: &Home, journal: &Journal) -> bool {
-    let share = if may_use_reserve(home, journal) { 16 } else { 1 };
-    home.upkeep.free_bytes.is_none_or(|free_bytes| free_bytes >= FREE_BYTES_MIN / share)
+/// What facts of `lane` must leave free on the disk, if it has less. Chunks leave room for everybody's small
+/// facts, and those for the phone's own calls.
+pub(super) fn unmet_floor_bytes(home: &Home, journal: &Journal, lane: Lane) -> Option<u64> {
+    let floor_bytes = match (lane, may_use_reserve(home, journal)) {
+        (Lane::Bulk, false) => FREE_BYTES_MIN,
+        (Lane::Bulk, true) => FREE_BYTES_MIN / 16,
+        (Lane::Main, false) if home.own_journal() != Some(journal.id) => OWN_BYTES_MIN,
+        (Lane::Main, _) => 0,
+    };
+    (home.upkeep.free_bytes? < floor_bytes).then_some(floor_bytes)
 }

@@ -66,6 +66,7 @@ impl Net {
         let wait_ms = (REDIAL_MS << (failures - 1).min(16)).min(most_ms);
         if relay && failures <= 2 {
             self.stirred.extend(self.topics.keys());
+            self.stop_sparing(peer);
         }
         let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
         home.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
@@ -167,7 +168,7 @@ impl Net {
             }
         }
         self.topics.entry(id).or_default().wanted = wanted;
-        Ok(())
+        self.renew_hope(home, journal)
     }
 
     /// Whether the journal wants only listed mailboxes, and has asked each on its only link with no trouble.

@@ -32,6 +32,8 @@ pub(in crate::node) struct Errands {
     failed: BTreeSet<Contact>,
     retry_ms: Option<u64>,
     retries: u32,
+    /// The list of relays that each of the own journal's mailboxes has handed over, unchecked.
+    lists: BTreeMap<PeerKey, Vec<Contact>>,
 }
 
 /// As many errands as one wake takes.
@@ -84,7 +86,9 @@ impl Net {
         let (config, own) = (&home.config, home.keeper.phone().public());
         let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
         let mut peers = BTreeSet::new();
-        for relay in listed.into_iter().chain(named).chain(&noted) {
+        let heard =
+            self.errands.lists.values().flat_map(|it| mailboxes(&journal.0, it, config.mailboxes));
+        for relay in listed.into_iter().chain(heard).chain(named).chain(&noted) {
             let at = |address: &str| Contact { key: relay.key, address: Some(address.into()) };
             peers.extend(self.addresses_of(home, relay.key).into_iter().map(at));
             peers.insert(relay.clone());
@@ -99,6 +103,23 @@ impl Net {
         load.errands.push(Errand { journal, statements, peers: Vec::from_iter(peers), fallback });
     }
 
+    /// Has the errands made again with the list of `relays` that `peer` has, if that is a mailbox of this
+    /// phone's own journal.
+    pub(in crate::node) fn hear_of_relays(
+        &mut self,
+        home: &mut Home,
+        peer: PeerKey,
+        relays: Vec<Contact>,
+    ) {
+        let Some(topic) = home.own_journal().and_then(|id| self.topics.get(&id)) else { return };
+        let Errands { lists, round, .. } = &mut self.errands;
+        lists.retain(|key, _| topic.mailboxes.contains(key));
+        if topic.mailboxes.contains(&peer) && lists.get(&peer) != Some(&relays) {
+            lists.insert(peer, relays);
+            home.due.extend(round.take().and(home.own_journal()));
+        }
+    }
+
     /// Replaces the errands.
     pub(in crate::node) fn begin_errands(
         &mut self,
@@ -108,9 +129,14 @@ impl Net {
     ) {
         let mut parcels = Parcels::new();
         load.errands.iter().for_each(|errand| errand.pack(errand.peers.iter(), &mut parcels));
-        let running = std::mem::take(&mut self.errands.running);
-        self.errands =
-            Errands { round: Some(round), begun: load.errands, running, ..Errands::default() };
+        let Errands { running, lists, .. } = std::mem::take(&mut self.errands);
+        self.errands = Errands {
+            round: Some(round),
+            begun: load.errands,
+            running,
+            lists,
+            ..Errands::default()
+        };
         self.send_parcels(home, parcels);
     }
 

@@ -172,7 +172,7 @@ impl Net {
         link: LinkId,
         heads: &[Head],
     ) -> Result<()> {
-        let heads = journal.not_held(&mut home.rows, heads)?;
+        let heads = journal.still_needed(&mut home.rows, heads)?;
         let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox);
         if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
             self.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
@@ -186,7 +186,7 @@ impl Net {
             let heads = journal.not_held(&mut home.rows, &heads)?;
             topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
             for heads in topic.evidence.forgotten.values_mut() {
-                *heads = journal.not_held(&mut home.rows, heads)?;
+                *heads = journal.still_needed(&mut home.rows, heads)?;
             }
         }
         Ok(())
@@ -300,6 +300,9 @@ impl Net {
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if home.is_draft(id) && channel.denied_chain == 0 => {
                 PeerState::Level
+            }
+            Some(Cause::Denied) if home.is_copied_draft(id) && channel.denied_chain == 0 => {
+                PeerState::Waived(Cause::Denied)
             }
             Some(Cause::Denied) if is_invited && self.denies_with_reason(home, id, channel) => {
                 level

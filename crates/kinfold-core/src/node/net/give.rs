@@ -8,8 +8,9 @@ use crate::node::Home;
 use crate::statement::{Body, Kind, Slot};
 use crate::sync::{
     Access, Awaited, BEAT_MS, Transfer, UNHURRIED_MS, UNREACHED_MS, chunks_to_send, is_recovering,
+    unwanted,
 };
-use crate::wire::{Awaits, Digest, Done};
+use crate::wire::{Awaits, Digest, Done, Message};
 use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 
 /// Saves go with this many questions in a row to a cell that is out of reach. That takes about a minute.
@@ -59,6 +60,24 @@ impl Net {
         Ok(())
     }
 
+    /// Sends a leaver's word on the waits ahead of its first question. No answer shows that a peer lacks
+    /// it, once the leaver may read only the commits.
+    pub(super) fn give_parting_word(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        link: LinkId,
+    ) -> Result<()> {
+        if let Some((Channel { state: State::New, reader, .. }, state)) =
+            self.ends(journal.id, link)
+            && reader.access == Access::Full
+            && let Some(word) = home.parting_word(journal)?
+        {
+            state.session.send(journal.id, &Message::Statement(word));
+        }
+        Ok(())
+    }
+
     /// Gives what the peer lacked of what this phone held when it asked, now or after a wait.
     /// Returns whether there is any such thing that is worth sending.
     pub(super) fn give(
@@ -94,13 +113,18 @@ impl Net {
         let suspects_fork = effort.suspects_fork;
         let (mut theirs, mut chunks, mut lacking, mut is_withheld) =
             (None, None, Vec::new(), false);
-        let mut shown = None;
+        let (mut shown, mut follows_chunks) = (None, false);
         if let Some(has) = &asked.has {
             let mut held = journal.held_by(&mut home.rows, has, suspects_fork)?;
             shown = Some(held.clone());
             self.warn_if_outdated(home, journal, link, &held)?;
             held.join(&self.unshared_orphans(home, journal, &held)?);
-            chunks = chunks_to_send(journal, &mut home.rows, &held, done.chunks, self.metered)?;
+            let sender = self.as_sender(home, journal, link)?;
+            chunks = chunks_to_send(journal, &mut home.rows, &held, done.chunks, sender)?;
+            follows_chunks = chunks.as_ref().is_some_and(|chunks| {
+                let lane = |it: Place| journal.root.branches[it.branch].tip.log.lane;
+                unwanted(journal, &held, chunks).places().any(|it| lane(it) == Lane::Main)
+            });
             for last in asked.facts.places().filter(|last| !held.has(*last)) {
                 let Some(log) = journal.root.branches.get(last.branch).map(|it| it.tip.log) else {
                     continue;
@@ -127,7 +151,11 @@ impl Net {
         let Some((channel, state)) = self.ends(id, link) else { return Ok(false) };
         let has_any = has_facts || !slots.is_empty() || done.chain < journal.root.chain;
         if !has_any || channel.effort.gave == Some(both) {
-            let cause = if channel.is_unfit { Cause::Full } else { Cause::Denied };
+            let cause = match channel.is_unfit {
+                true => Cause::Full,
+                false if follows_chunks => Cause::Metered,
+                false => Cause::Denied,
+            };
             let mut is_short = has_facts || (has_any && channel.is_unfit && !is_withheld);
             if let Some(shown) = shown.filter(|_| is_short && cause == Cause::Full) {
                 notices.push(Notice::NoRoom(shown.clone()));
@@ -146,7 +174,9 @@ impl Net {
             true => Awaited::None,
             false => Awaited::at(journal, state.session.peer),
         };
-        let mut transfer = Transfer::new(done.chain, slots, theirs, chunks).awaiting(awaited);
+        let mut transfer = Transfer::new(done.chain, slots, theirs, chunks)
+            .with_key_shares(journal, state.session.peer, asked.shelves)
+            .awaiting(awaited);
         // The peer may have room only for the first saves.
         transfer.joins = !home.quota().is_overfilled(journal);
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its

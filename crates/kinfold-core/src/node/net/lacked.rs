@@ -6,7 +6,7 @@ use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
 use crate::node::Home;
-use crate::rows::{Dirty, Table};
+use crate::rows::Table;
 use crate::{Head, Result};
 
 impl Net {
@@ -25,14 +25,12 @@ impl Net {
         heads.sort_unstable();
         heads.dedup();
         heads.retain(|head| !stored.contains(head));
-        let mut heads = still_lacked(home, journal, heads)?;
+        let mut heads = journal.still_needed(&mut home.rows, &heads)?;
         if !heads.is_empty() {
             // A full list is never an empty one, so the gap stays known.
             heads.extend(stored);
             heads.truncate(HEADS_MAX);
-            let before = home.rows.dirty;
-            home.rows.put(&journal.key(Table::Lacked), &heads)?;
-            home.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
+            home.rows.write_hearsay(|rows| rows.put(&journal.key(Table::Lacked), &heads))?;
         }
         Ok(())
     }
@@ -41,13 +39,7 @@ impl Net {
 impl Home {
     /// The heads that peers have named in any wake, and that have not come since.
     pub(in crate::node) fn lacked(&mut self, journal: &Journal) -> Result<Vec<Head>> {
-        let heads = self.rows.get(&journal.key(Table::Lacked))?.unwrap_or_default();
-        still_lacked(self, journal, heads)
+        let heads: Vec<Head> = self.rows.get(&journal.key(Table::Lacked))?.unwrap_or_default();
+        journal.still_needed(&mut self.rows, &heads)
     }
-}
-
-/// What a removed device wrote beyond a base is an orphan, which no peer need keep.
-fn still_lacked(home: &mut Home, journal: &Journal, mut heads: Vec<Head>) -> Result<Vec<Head>> {
-    heads.retain(|head| !journal.has_base_for(head.log.seat));
-    journal.not_held(&mut home.rows, &heads)
 }

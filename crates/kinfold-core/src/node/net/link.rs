@@ -32,6 +32,8 @@ pub(in crate::node) struct Link {
     pub retry_ms: u64,
     /// Its pace when it last had a turn for which another waited.
     pub bytes_per_s: Option<u64>,
+    /// The peer is a relay, and of a release after 0.8.0.
+    pub takes_warnings: bool,
     registering: push_token::Registering,
 }
 
@@ -59,6 +61,7 @@ impl Net {
             given_ms: now_ms,
             retry_ms: 0,
             bytes_per_s: None,
+            takes_warnings: false,
             registering: Default::default(),
         };
         self.links.insert(link, state);

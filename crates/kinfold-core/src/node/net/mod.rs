@@ -26,9 +26,11 @@ mod refill;
 pub(super) mod relays;
 mod search;
 mod serve;
+mod sparing;
 mod stamps;
 mod uploads;
 mod versions;
+mod vouching;
 mod waits;
 mod wanted;
 
@@ -84,8 +86,11 @@ pub(super) struct Topic {
     /// The former relays that each mailbox has named, which are only asked for a pass.
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
+    warning: Option<vouching::Warning>,
     meanwhile: Option<uploads::Meanwhile>,
     overdue: uploads::Overdue,
+    /// When the last wake began in which a metered phone has waited for another mailbox's dial.
+    hoped_ms: Option<u64>,
     pub evidence: evidence::TopicEvidence,
 }
 

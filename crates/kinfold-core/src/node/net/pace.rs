@@ -41,7 +41,9 @@ impl Channel {
 
 impl Net {
     pub(in crate::node) fn review_pace(&mut self, home: &mut Home, id: JournalId) {
-        if let Some(link) = self.outrun_link(id) {
+        if let Some(link) =
+            self.outrun_link(id).or_else(|| self.repeating_link(id, home.now.monotonic_ms))
+        {
             return self.reconnect(home, link);
         }
         let now_ms = home.now.monotonic_ms;
@@ -113,6 +115,26 @@ impl Net {
                 && evidence.lacking.iter().all(|(_, holder, _)| *holder != it.reader.peer)
         };
         channels.iter().find(is_outrun).map(|it| it.link)
+    }
+
+    /// A link that brings only the chunks that another has just brought. When the phone's own path jams, the
+    /// turn passes from peer to peer, and all their answers go on. Two mailboxes settle that by their pace.
+    fn repeating_link(&self, id: JournalId, now_ms: u64) -> Option<LinkId> {
+        let answers = || {
+            self.channels_of(id).filter_map(|it| match &it.state {
+                State::Fetching(question) => Some((it, question, self.links.get(&it.link)?)),
+                _ => None,
+            })
+        };
+        let (leader, ..) = answers().find(|(_, question, state)| {
+            question.has_stored && !question.repeats_chunks && now_ms < state.useful_ms + MEASURE_MS
+        })?;
+        let (channel, ..) = answers().find(|(it, question, state)| {
+            question.repeats_chunks
+                && !(it.is_mailbox && leader.is_mailbox)
+                && state.journals.iter().all(|id| !state.session.is_sending(*id))
+        })?;
+        Some(channel.link)
     }
 
     fn give_way(&mut self, home: &mut Home, id: JournalId, link: LinkId) {

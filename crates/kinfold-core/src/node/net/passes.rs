@@ -10,7 +10,7 @@ use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::MAILBOX_PASSES_MAX;
 use crate::node::Home;
-use crate::rows::{Dirty, RowKey, Table};
+use crate::rows::{RowKey, Table};
 use crate::sync::Access;
 use crate::wire::{FORMER_RELAYS_MAX, Message};
 use crate::{Cause, Config, Contact, JournalId, LinkId, Pass, PeerKey, Result, mailboxes};
@@ -19,8 +19,8 @@ use crate::{Cause, Config, Contact, JournalId, LinkId, Pass, PeerKey, Result, ma
 type Held = Vec<(Option<PeerKey>, Pass)>;
 
 impl Net {
-    /// Whether the peer on `link` has given this phone no pass yet, and one would be kept. A phone's
-    /// takes the place of no other.
+    /// Whether a pass from the peer on `link` would be kept. A phone's takes the place of no other. A
+    /// mailbox's replaces its last one, unless it or the operator signed that: any other issuer may be replaced.
     pub(super) fn wants_pass(
         &mut self,
         home: &mut Home,
@@ -29,8 +29,13 @@ impl Net {
     ) -> Result<bool> {
         let held = self.passes(home, id)?;
         Ok(self.channel(id, link).is_some_and(|channel| {
-            held.iter().all(|(source, _)| *source != Some(channel.reader.peer))
-                && (channel.is_mailbox || held.len() < MAILBOX_PASSES_MAX)
+            let peer = Some(channel.reader.peer);
+            match held.iter().find(|(source, _)| *source == peer) {
+                Some((_, pass)) => {
+                    channel.is_mailbox && ![peer, home.config.operator].contains(&Some(pass.issuer))
+                }
+                None => channel.is_mailbox || held.len() < MAILBOX_PASSES_MAX,
+            }
         }))
     }
 
@@ -55,6 +60,10 @@ impl Net {
             return Ok(());
         }
         let mut held = self.passes(home, id)?;
+        if held.contains(&(giver, pass)) {
+            return Ok(());
+        }
+        held.retain(|(source, _)| *source != giver);
         if held.iter().all(|(_, known)| *known != pass) {
             self.try_passes_again(id);
         }
@@ -63,9 +72,8 @@ impl Net {
         if held.iter().filter(|it| given(it)).count() > MAILBOX_PASSES_MAX {
             held.iter().position(given).map(|oldest| held.remove(oldest));
         }
-        // The peer would give it again, so it is worth no sync of its own.
-        let dirty = if home.rows.dirty == Dirty::Yes { Dirty::Yes } else { Dirty::Hearsay };
-        home.rows.put(&row(id), &held).map(|()| home.rows.dirty = dirty)
+        // The peer would give it again.
+        home.rows.write_hearsay(|rows| rows.put(&row(id), &held))
     }
 
     /// The relay has no mailbox for the journal, and founds none unless it is shown a pass.

@@ -9,7 +9,7 @@
 //!   has acknowledged a fact since the deal, and no quorum can have ended the epoch.
 //! - A current mailbox of the journal's home.
 //! - For downtime, all the mailboxes of the home, if none has lost anything. What went through
-//!   any of them is still on its disk.
+//!   any of them is still on its disk. That is not enough for a phone with spares.
 //!
 //! No relay of a service knows whether all of it was away. So beside another mailbox, a service always
 //! counts as having been down.
@@ -27,7 +27,7 @@ use crate::node::Home;
 use crate::rows::{RowKey, Table};
 
 use crate::wire::{Gap, Message, OpenGaps, Witness};
-use crate::{Cause, JournalId, LinkId, PeerKey, Result, SeatKey};
+use crate::{Cause, Contact, JournalId, LinkId, PeerKey, Result, SeatKey};
 
 impl Net {
     /// Whether the mailbox on `link` is a lost one of the home, or lacks settled facts as do all others in
@@ -62,6 +62,16 @@ impl Net {
     /// Whether the peer on `channel` has no gap, or what the others have shown closes it.
     fn is_current(&self, home: &Home, id: JournalId, topic: &Topic, channel: &Channel) -> bool {
         self.is_current_by(home, (id, topic), channel, |it| it.gap)
+    }
+
+    /// Whether each mailbox of the home has shown all that it has, and one of them is current.
+    pub(in crate::node) fn has_heard_home(&self, home: &Home, id: JournalId) -> bool {
+        let Some(topic) = self.topics.get(&id) else { return false };
+        let shown =
+            |key| topic.channels.iter().find(|it| it.reader.peer == key && it.has_shown_all());
+        home.home_of(id).map(shown).collect::<Option<Vec<_>>>().is_some_and(|all| {
+            all.is_empty() || all.iter().any(|it| self.is_current(home, id, topic, it))
+        })
     }
 
     /// Where a journal stands with a peer that holds what this phone does. A gap that has lasted for 30 days
@@ -100,9 +110,19 @@ impl Net {
         match gap(channel) {
             None if !channel.is_service || home.home_of(id).nth(1).is_none() => true,
             None if self.are_all_empty(home, id, topic) => true,
+            Some(Gap::Downtime) if self.has_spare(home, id) => false,
             None | Some(Gap::Downtime) => home.home_of(id).all(has_shown_all),
             Some(Gap::Missed | Gap::Lost | Gap::Moved) => false,
         }
+    }
+
+    /// Whether saves may have gone through another relay while all of the home was down.
+    fn has_spare(&self, home: &Home, id: JournalId) -> bool {
+        // An old key at the address of a listed relay is that relay.
+        let is_listed =
+            |spare: &&Contact| home.config.relays.iter().any(|it| it.address == spare.address);
+        let old_keys = home.config.spare_relays.iter().filter(is_listed).map(|it| it.key);
+        self.next_spare(home, id, &Vec::from_iter(home.home_of(id).chain(old_keys))).is_some()
     }
 
     pub(in crate::node) fn on_refilling(
@@ -239,7 +259,10 @@ impl Net {
     ) -> Result<()> {
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         let is_outdated = channel.is_mailbox && !theirs.covers(&journal.root.settled);
-        if !std::mem::replace(&mut channel.effort.lacks_settled, is_outdated) && is_outdated {
+        let (effort, settled) = (&mut channel.effort, journal.count(&journal.root.settled));
+        let knows = effort.lacks_settled && effort.warned_of == settled;
+        (effort.lacks_settled, effort.warned_of) = (is_outdated, settled);
+        if is_outdated && !knows {
             let mut heads = journal.heads(&mut home.rows, &journal.root.settled)?;
             heads.truncate(HEADS_MAX);
             self.send_confirmed(home, link, Some(journal.id), &Message::Outdated(heads));

@@ -7,6 +7,7 @@
 use super::Net;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
+use crate::statement::Statement;
 use crate::sync::{PAGE_JOURNALS, SEATINGS_MAX, disowning};
 use crate::wire::{Message, Seating};
 use crate::{JournalId, LinkId};
@@ -38,7 +39,6 @@ impl Net {
         }
     }
 
-    /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
     pub(in crate::node) fn on_found(
         &mut self,
         home: &mut Home,
@@ -50,15 +50,27 @@ impl Net {
             return;
         }
         for seating in seatings.iter().take(PAGE_JOURNALS * SEATINGS_MAX) {
-            let record = home.keeper.records().get(&seating.journal);
-            if record.is_none_or(|record| !record.seats.contains(&seating.seat)) {
-                let statement = disowning(seating).sign(seating.journal, home.keeper.phone());
-                self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));
-            }
+            self.disown(home, link, seating, 0);
         }
         match next {
             Some(next) => self.seek(home, link, next),
             None => home.keeper.count_search(home.steady_s()),
+        }
+    }
+
+    /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
+    pub(in crate::node) fn disown(
+        &mut self,
+        home: &mut Home,
+        link: LinkId,
+        seating: &Seating,
+        version: u64,
+    ) {
+        let record = home.keeper.records().get(&seating.journal);
+        if home.keeper.is_searching() && record.is_none_or(|it| !it.seats.contains(&seating.seat)) {
+            let statement = Statement { version, ..disowning(seating) };
+            let statement = statement.sign(seating.journal, home.keeper.phone());
+            self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));
         }
     }
 

@@ -2,7 +2,7 @@
 
 use super::Net;
 use super::channel::Channel;
-use super::chunks::has_room_for_chunks;
+use super::chunks::unmet_floor_bytes;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::node::home::timers::Timer;
@@ -10,7 +10,7 @@ use crate::rows::Dirty;
 use crate::statement::Statement;
 use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, answer, on_beat};
 use crate::wire::{Ask, Message};
-use crate::{LinkId, Result};
+use crate::{Lane, LinkId, Result};
 
 impl Net {
     /// A phone that is asked also learns from that whether it should ask in turn.
@@ -83,7 +83,7 @@ impl Net {
         let is_from_relay = self.is_own_relay(home, peer)
             || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
-        let takes_chunks = has_room_for_chunks(home, journal);
+        let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(home, journal, lane));
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let intake = Intake {
@@ -98,12 +98,14 @@ impl Net {
                 identity: record.identity,
                 access_max,
                 is_from_relay,
-                takes_chunks,
+                takes_lane: floors.map(|floor| floor.is_none()),
                 is_behind: record.is_behind(),
                 forgot: &|statement: &Statement| record.forgot(statement),
             }),
         };
-        let taken = intake.take(goods)?;
+        let mut has_chunks = false;
+        let is_chunk = |it: &Message| it.run().is_some_and(|run| run.log.lane == Lane::Bulk);
+        let taken = intake.take(goods.inspect(|it| has_chunks |= is_chunk(it)))?;
         let is_parked = state.session.parked.iter().any(|(of, _)| *of == id);
         home.counters.refused += taken.refused;
         if taken.has_stored {
@@ -111,7 +113,7 @@ impl Net {
         }
         if taken.is_short_of_room {
             home.counters.full_sent += 1;
-            home.upkeep.await_room.extend((!takes_chunks).then_some(id));
+            home.upkeep.await_room.extend(floors.into_iter().flatten().map(|floor| (id, floor)));
             state.session.send(id, &Message::Full { is_final: taken.is_full });
             self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
         }
@@ -122,6 +124,9 @@ impl Net {
             channel.is_live |= taken.has_stored_facts;
             if let Some(question) = channel.question() {
                 question.has_stored |= taken.has_stored;
+                if has_chunks {
+                    question.repeats_chunks = !taken.has_stored_facts;
+                }
                 question.has_missed |= taken.has_missed;
                 for &(slot, version) in &taken.early {
                     let latest = question.early.entry(slot).or_default();

@@ -4,7 +4,7 @@ use super::Net;
 use super::channel::Channel;
 use crate::journal::Journal;
 use crate::node::Home;
-use crate::sync::{Access, Transfer};
+use crate::sync::{Access, Transfer, owes_lost_bodies};
 use crate::wire::Stretch;
 use crate::{LinkId, Result};
 
@@ -27,7 +27,8 @@ impl Net {
         let may_give = self.channel(journal.id, link).is_some_and(|channel| {
             channel.is_mailbox && channel.reader.access == Access::Full && !channel.is_at_work()
         });
-        if !may_give || self.metered {
+        let sender = self.as_only_sender(home, journal, true)?;
+        if !may_give || !owes_lost_bodies(journal, &mut home.rows, sender)? {
             return Ok(());
         }
         self.start_giving(home, journal, link, Transfer::again(wanted))

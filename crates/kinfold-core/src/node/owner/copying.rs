@@ -1,35 +1,42 @@
 //! Copying the values of a former identity into its successor (R20).
 //!
-//! A copy has its original's date, and names it. A device that has copied all that it holds then
-//! writes a *mark* with its heads of the former journal. So another device copies only what lies
-//! beyond the marks, and never brings back what the owner has since replaced or deleted.
+//! A copy has its original's date, and names it. A device copies each value whose hash the successor
+//! does not name, and so never brings back what the owner has since replaced or deleted. It then
+//! writes a *mark* with its heads of the former journal.
 
+mod audit;
 mod doubts;
+mod judging;
+mod leftovers;
 mod marks;
+mod notes;
 pub(in crate::node) mod origin;
 mod outdated;
 mod placing;
+mod planning;
 mod replaced;
+mod tallies;
 mod twins;
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 
-use self::doubts::Doubt;
+pub(in crate::node) use self::audit::Audit;
 pub(in crate::node) use self::marks::Copied;
 use self::marks::Reach;
 use self::origin::SaveId;
-use self::placing::{Log, OWN};
+use self::placing::Log;
+use self::planning::Plan;
+use self::replaced::Lists;
 use super::values::index::RESERVED;
-use super::values::wards::{self, Note};
-use super::values::writes::{Keys, Write};
+use super::values::wards;
+use super::values::writes::Keys;
 use super::{Owner, OwnerState};
-use crate::ids::encode;
 use crate::journal::{Cut, Journal};
-use crate::limits::WARD_NOTES_MAX;
 use crate::node::Home;
 use crate::node::home::heard::Heard;
+use crate::node::succession::if_readable;
 use crate::rows::Rows;
-use crate::{Entry, Head, Key, Lane, LogId, Result, Scope, Version};
+use crate::{Entry, Error, Head, Key, Lane, LogId, Result, SaveState, Scope, Version};
 
 /// Where a successor keeps its founder's claim.
 pub(in crate::node) const CLAIMS: &str = "kinfold:succeeds";
@@ -53,8 +60,16 @@ pub(in crate::node) struct Pass {
     live: Cut,
     /// Those of them that have spared it a copy.
     relied: Cut,
-    /// The former saves beyond the marks that it has found to be replaced.
+    lists: Lists,
+    /// The former saves that it has found to be replaced.
     replaced: Vec<SaveId>,
+    /// Whether a save counts as replaced because a compaction has dropped it.
+    heeds_releases: bool,
+    /// Whether it sets aside the values that only another phone's pending write has replaced.
+    /// Otherwise it leaves those until that phone joins.
+    pub sets_aside: bool,
+    /// Whether it has left out a put that may yet show again.
+    has_passed_over: bool,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -67,17 +82,11 @@ pub(in crate::node) struct Pass {
 enum Stage {
     Deletes,
     Values,
-    /// One of the library's own contexts.
-    Reserved(&'static str),
+    Doubts,
+    Wards,
 }
 
-const STAGES: [Stage; 5] = [
-    Stage::Deletes,
-    Stage::Values,
-    Stage::Reserved(doubts::NOTES),
-    Stage::Reserved(doubts::VALUES),
-    Stage::Reserved(wards::CONTEXT),
-];
+const STAGES: [Stage; 4] = [Stage::Deletes, Stage::Values, Stage::Doubts, Stage::Wards];
 
 /// One step of a pass.
 struct Copying<'a, 'b> {
@@ -101,9 +110,19 @@ impl Owner<'_> {
     /// short does no harm, since the next copies no value twice.
     pub(in crate::node) fn begin_pass(
         &mut self,
+        former: &Journal,
         successor: &Journal,
         copied: Option<Copied>,
     ) -> Result<Pass> {
+        let inherited =
+            reader_of(former, self.home, &mut OwnerState::new()).firmly_listed(former)?;
+        let lists = self.read_lists(successor, inherited)?;
+        let heeds_releases = former.has_settled_releases(&mut self.home.rows)?;
+        Ok(Pass { lists, heeds_releases, ..self.begin_review(successor, copied)? })
+    }
+
+    /// Begins work that copies no value, and so needs no lists.
+    fn begin_review(&mut self, successor: &Journal, copied: Option<Copied>) -> Result<Pass> {
         let stream = self.home.keeper.record(successor.id)?.device.stream;
         Ok(Pass {
             reading: OwnerState::new(),
@@ -113,7 +132,11 @@ impl Owner<'_> {
             last_log: None,
             live: self.live(successor)?,
             relied: Cut::default(),
+            lists: Lists::default(),
             replaced: Vec::new(),
+            heeds_releases: false,
+            sets_aside: false,
+            has_passed_over: false,
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -128,7 +151,11 @@ impl Owner<'_> {
         successor: &mut Journal,
         pass: &mut Pass,
     ) -> Result<bool> {
-        self.copying(former, successor, pass, |copying| copying.step())
+        self.copying(former, successor, pass, |copying| match copying.step() {
+            // The owner will make room, maybe by deleting what has just been copied.
+            Err(full @ Error::Full { .. }) => if_readable(copying.write_tallies()).and(Err(full)),
+            step => step,
+        })
     }
 
     fn copying<T>(
@@ -138,10 +165,24 @@ impl Owner<'_> {
         pass: &mut Pass,
         work: impl FnOnce(&mut Copying<'_, '_>) -> Result<T>,
     ) -> Result<T> {
-        let reach = Reach::of(pass.copied.as_ref(), former, &mut self.home.rows)?;
+        let reach =
+            reader_of(former, self.home, &mut pass.reading).reach(former, pass.copied.as_ref())?;
         let done = work(&mut Copying { owner: self, former, successor, pass, reach });
         self.turn_to_stream(successor, pass.own.stream)?;
         self.seal(successor).and(done)
+    }
+
+    /// The values in one of the library's own contexts that are no orphans.
+    fn unorphaned(
+        &mut self,
+        journal: &Journal,
+        context: &str,
+        prefix: &str,
+        scope: Scope,
+    ) -> Result<Vec<Version>> {
+        let entries = self.entries(journal, context, prefix, None, usize::MAX, scope)?;
+        let versions = entries.into_iter().flat_map(|it| it.versions);
+        Ok(versions.filter(|it| it.state != SaveState::Orphaned).collect())
     }
 
     fn turn_to_stream(&mut self, journal: &Journal, stream: u32) -> Result<()> {
@@ -156,24 +197,44 @@ impl Copying<'_, '_> {
     fn step(&mut self) -> Result<bool> {
         let full_bytes = self.successor.root.bytes + STEP_BYTES;
         while self.successor.root.bytes < full_bytes {
-            let Some(Entry { key, versions, .. }) = self.next_entry()? else {
-                self.copy_removed_notes()?;
-                self.write_lists()?;
-                return self.write_mark().map(|()| true);
-            };
-            match self.pass.stages[0] {
-                Stage::Reserved(wards::CONTEXT) => self.copy_note(&key, versions)?,
-                Stage::Reserved(_) => self.copy_key(&key, &versions)?,
-                _ if key.context.starts_with(RESERVED) => {}
-                Stage::Values => self.copy_key(&key, &versions)?,
-                Stage::Deletes => {
-                    if self.read(|owner, former| latest(owner, former, &key))?.is_empty() {
-                        self.copy_key(&key, &[])?;
+            match self.next_key()? {
+                Some((Stage::Wards, key, current)) => self.copy_note(&key, &current[0])?,
+                Some((_, key, current)) => {
+                    let plan = self.plan(&key, current)?;
+                    self.pass.has_passed_over |= plan.verdict.has_hidden
+                        || !(self.pass.sets_aside || plan.withheld.is_empty());
+                    match key.context == doubts::VALUES {
+                        true => self.copy_doubt(&key, &plan)?,
+                        false => self.copy_key(&key, plan)?,
                     }
+                }
+                None => {
+                    self.copy_removed_notes()?;
+                    self.write_tallies()?;
+                    self.write_lists()?;
+                    return self.write_mark().map(|()| true);
                 }
             }
         }
         Ok(false)
+    }
+
+    /// The next key of the former journal that a successor takes over, with its values.
+    fn next_key(&mut self) -> Result<Option<(Stage, Key, Vec<Version>)>> {
+        while let Some(Entry { key, versions, .. }) = self.next_entry()? {
+            let (stage, is_reserved) = (self.pass.stages[0], key.context.starts_with(RESERVED));
+            if match stage {
+                Stage::Deletes => {
+                    (!is_reserved || key.context == doubts::VALUES)
+                        && self.read(|owner, former| latest(owner, former, &key))?.is_empty()
+                }
+                Stage::Values => !is_reserved,
+                Stage::Doubts | Stage::Wards => true,
+            } {
+                return Ok(Some((stage, key, versions)));
+            }
+        }
+        Ok(None)
     }
 
     fn next_entry(&mut self) -> Result<Option<Entry>> {
@@ -185,7 +246,9 @@ impl Copying<'_, '_> {
             let page = self.read(|owner, former| match stage {
                 Stage::Deletes => keys_with_deletes(former, &mut owner.home.rows, after),
                 Stage::Values => owner.all_entries(former, after, PAGE_KEYS),
-                Stage::Reserved(context) => {
+                Stage::Doubts | Stage::Wards => {
+                    let context =
+                        if *stage == Stage::Wards { wards::CONTEXT } else { doubts::VALUES };
                     let after = after.map(|key| key.name.as_str());
                     owner.entries(former, context, "", after, PAGE_KEYS, Scope::Latest)
                 }
@@ -199,166 +262,63 @@ impl Copying<'_, '_> {
         Ok(self.pass.page.pop_front())
     }
 
-    fn is_covered(&mut self, save: &Head) -> Result<bool> {
-        let (covered, rows) = (&self.reach.covered, &mut self.owner.home.rows);
-        Ok(covered.places().next().is_some()
-            && self.former.find(rows, save)?.is_some_and(|it| covered.has(it)))
-    }
-
-    /// Brings a key in line with its `current` values in the former journal, if that has any write
-    /// of it beyond the marks.
-    fn copy_key(&mut self, key: &Key, current: &[Version]) -> Result<()> {
-        let mut uncovered = Vec::new();
-        for version in current {
-            uncovered.extend((!self.is_covered(&version.save)?).then_some(version));
+    fn copy_key(&mut self, key: &Key, mut plan: Plan) -> Result<()> {
+        let sets_aside = self.pass.sets_aside || !plan.outdated.is_empty();
+        let withheld = if sets_aside { std::mem::take(&mut plan.withheld) } else { Vec::new() };
+        for source in plan.doubted.iter().chain(&withheld) {
+            self.set_aside(key, source)?;
         }
-        if uncovered.is_empty() && !self.has_uncovered_write(key)? {
+        // Nothing ends before the values that take its place are safe.
+        if !plan.withheld.is_empty() {
+            (plan.verdict.replaced, plan.outdated, plan.unheard) = Default::default();
+        }
+        self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0));
+        self.pass.replaced.extend(&plan.outdated);
+        if plan.values.is_empty() && !plan.is_safe {
             return Ok(());
         }
-        self.note_replaced(key, current)?;
-        let newest = self.owner.newest(self.successor, key)?;
-        let (held, orphans) =
-            self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
-        let known = self.rely_on_copies(key, newest, &held)?;
-        let shown = BTreeSet::from_iter(held.iter().chain(&orphans).filter_map(Write::copy_of));
-        let mut outdated = BTreeSet::new();
-        for original in held.iter().chain(&orphans).filter_map(|it| it.origin.as_ref()?.original) {
-            outdated.extend(self.is_replaced(key, &original, true)?.then_some(original.id));
+        if plan.awaits_doubts {
+            (plan.outdated, plan.unheard) = Default::default();
         }
-        let (ends, is_behind) = self.compare(key, current, &(&known - &outdated), &shown)?;
-        let mut ends = Vec::from_iter(&ends | &outdated);
-        let mut values = Vec::new();
-        for version in uncovered.into_iter().filter(|it| !known.contains(&SaveId::of(it.save.fact)))
-        {
-            let above = self.reach.above(version.save);
-            match above.is_empty() && !is_behind {
-                true => values.push(version),
-                false => self.set_aside(version, &Doubt::new(key, version, above))?,
-            }
-        }
-        // Those that show come last, and so go in one fact with what replaces them.
-        ends.sort_by_key(|it| shown.contains(it));
-        let ends_shown = ends.last().is_some_and(|it| shown.contains(it));
-        self.pass.count += values.len().max(ends_shown.into()) as u64;
-        self.write_copies(key, &held, &values, &ends)
+        let parents = self.take_back_copies(key, &mut plan)?;
+        self.pass.count += plan.values.len().max((!plan.outdated.is_empty()).into()) as u64;
+        let ends = [plan.outdated, plan.unheard].concat();
+        self.write_copies(key, &plan.held, &plan.values, &ends, parents)
     }
 
-    /// The former saves of `key` that the successor has copied or ended, given its `newest` writes
-    /// there and those `held`. An orphan never settles, so it counts only if the owner has dismissed it.
-    fn rely_on_copies(
-        &mut self,
-        key: &Key,
-        newest: Vec<Write>,
-        held: &[Write],
-    ) -> Result<BTreeSet<SaveId>> {
-        let (successor, pass, mut known) = (&*self.successor, &mut *self.pass, BTreeSet::new());
-        self.owner.visit_history(successor, key, newest, |write| {
-            let ground = match pass.live.has(write.place) {
-                true => Some(write),
-                false => held.iter().find(|it| it.lists(&write.stretch(successor))),
-            };
-            if let Some(ground) = ground.filter(|_| write.origin.is_some()) {
-                known.extend(write.ends(true));
-                pass.relied.raise(ground.place);
-            }
-        })?;
-        Ok(known)
-    }
-
-    /// Whether the successor has a write of `key` that is no orphan. If so, the mark will follow it.
-    fn rely_on_key(&mut self, key: &Key) -> Result<bool> {
-        let mut is_written = false;
-        for newest in self.owner.newest(self.successor, key)? {
-            let live = self.owner.write_within(self.successor, key, &newest, &self.pass.live)?;
-            is_written |= live.inspect(|it| _ = self.pass.relied.raise(it.place)).is_some();
-        }
-        Ok(is_written)
-    }
-
-    fn has_uncovered_write(&mut self, key: &Key) -> Result<bool> {
-        let newest = self.read(|owner, former| owner.newest(former, key))?;
-        Ok(newest.iter().any(|write| !self.reach.covered.has(write.place)))
-    }
-
-    /// Compares the former history of `key` with the saves that are `known` to the successor.
-    ///
-    /// Returns the replaced puts to end: those that are `shown` there, and those that another device
-    /// may be copying now. Also whether a device that has left no mark held saves that this one lacks.
-    fn compare(
-        &mut self,
-        key: &Key,
-        current: &[Version],
-        known: &BTreeSet<SaveId>,
-        shown: &BTreeSet<SaveId>,
-    ) -> Result<(BTreeSet<SaveId>, bool)> {
-        let (has_mark, mut ends, mut lacked) =
-            (self.pass.copied.is_some(), BTreeSet::new(), known.clone());
-        // The others wait for the first mark.
-        if !has_mark && known.is_empty() {
-            return Ok((ends, false));
-        }
-        current.iter().for_each(|it| _ = lacked.remove(&SaveId::of(it.save.fact)));
-        let (former, reach) = (&*self.former, &self.reach);
-        let mut reader = reader_of(former, self.owner.home, &mut self.pass.reading);
-        let newest = reader.newest(former, key)?;
-        reader.visit_history(former, key, newest, |write| {
-            let (id, save) = (SaveId::of(write.fact), write.head(former));
-            let is_new = !lacked.remove(&id) && !reach.covered.has(write.place);
-            if write.bytes.is_some()
-                && current.iter().all(|it| it.save != save)
-                && (shown.contains(&id) || (is_new && has_mark))
+    /// Sets aside the values that this seat has copied, and that writes which are not firm have replaced
+    /// since. Plans to end those copies, and returns what that end must follow.
+    fn take_back_copies(&mut self, key: &Key, plan: &mut Plan) -> Result<Vec<Head>> {
+        let mut parents = Vec::new();
+        for copy in &plan.held {
+            let is_meant = |name: &SaveId| copy.originals().any(|it| it == *name);
+            let current = plan.verdict.current.iter().flat_map(|it| &it.names);
+            if !self.pass.sets_aside
+                || plan.awaits_doubts
+                || !self.could_keep_all_with(copy.bytes.unwrap_or(0))
+                || copy.head(self.successor).log.seat != self.pass.own.seat
+                || current.chain(&plan.outdated).any(is_meant)
             {
-                ends.insert(id);
+                continue;
             }
-        })?;
-        Ok((ends, !has_mark && !lacked.is_empty()))
-    }
-
-    /// Saves a value that is in `doubt` where no read of its key finds it, unless that has been done.
-    fn set_aside(&mut self, value: &Version, doubt: &Doubt) -> Result<()> {
-        let [note, key] = [doubts::NOTES, doubts::VALUES].map(|it| Key::new(it, doubt.name()));
-        if !self.rely_on_key(&key)? {
-            self.owner.check_value_fits(self.successor, value.bytes)?;
-            let note = self.write_own(Lane::Main, &note, &encode(doubt), Vec::new())?;
-            self.copy(OWN, &key, value, &[], vec![note])?;
-        }
-        Ok(())
-    }
-
-    /// Copies another phone's note of a ward. Its revocations would be delivered once this phone
-    /// is removed, so they stay behind.
-    fn copy_note(&mut self, key: &Key, current: Vec<Version>) -> Result<()> {
-        let is_own = key.name.ends_with(&self.owner.home.card()?.contact.key.to_string());
-        if !is_own
-            && !self.is_covered(&current[0].save)?
-            && !self.rely_on_key(key)?
-            && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, &current[0]))?)
-        {
-            let note = encode(&Note { revocations: Vec::new(), ..note });
-            let parents = self.owner.seen(self.successor)?;
-            self.write_own(Lane::Main, key, &note, parents)?;
-        }
-        Ok(())
-    }
-
-    /// Copies the notes of removed devices whole, so that the successor goes on revoking their seats.
-    fn copy_removed_notes(&mut self) -> Result<()> {
-        for first in (0..).step_by(WARD_NOTES_MAX) {
-            let (saves, _) = self.read(|owner, former| owner.removed_notes(former, first))?;
-            if saves.is_empty() {
-                break;
-            }
-            for save in saves {
-                let Some(note) = self.read(|owner, former| owner.note(former, &save))? else {
-                    continue;
-                };
-                let key = Key::new(wards::INHERITED, format!("{:.32}", save.fact));
-                if !note.revocations.is_empty() && !self.rely_on_key(&key)? {
-                    self.write_own(Lane::Main, &key, &encode(&note), Vec::new())?;
+            let original = plan.verdict.history.iter().find(|it| is_meant(&SaveId::of(it.fact)));
+            let original = Vec::from_iter(original.cloned());
+            for version in self.read(|owner, former| owner.versions(former, original))? {
+                let saves = self.set_aside(key, &plan.verdict.source(version))?;
+                if saves.iter().all(|it| self.replaces_nothing(it)) {
+                    parents.extend(saves);
+                    plan.outdated.extend(copy.originals());
                 }
             }
         }
-        Ok(())
+        Ok(parents)
+    }
+
+    /// Whether a copy of so many `bytes` may be taken back. The successor then holds its value twice, and
+    /// keeping it takes room for a third.
+    fn could_keep_all_with(&self, bytes: u64) -> bool {
+        let limits = &self.owner.home.config.limits;
+        self.successor.used_bytes(limits) + bytes <= limits.journal_bytes_max / 2
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {

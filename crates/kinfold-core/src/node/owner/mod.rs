@@ -16,7 +16,7 @@ pub(super) use self::values::upload::Spools;
 pub use self::values::upload::Upload;
 pub(super) use self::values::write::Unsigned;
 use super::Home;
-use crate::journal::Journal;
+use crate::journal::{Ancestry, Journal};
 use crate::node::home::calm::Dutiful;
 use crate::node::home::heard::Heard;
 use crate::node::home::heard::Want;
@@ -42,12 +42,21 @@ pub(super) struct OwnerState {
     pub reader: Reader,
     /// Its journal, once it has read that genesis, and the identity that this claims to succeed.
     pub succeeds: Option<(JournalId, Option<crate::IdentityId>)>,
+    pub audited: Option<super::former::Audited>,
 }
 
 impl OwnerState {
     pub fn new() -> Self {
         let (spools, reader) = Default::default();
-        Self { unsigned: None, index_waits: true, indexing: None, spools, reader, succeeds: None }
+        Self {
+            unsigned: None,
+            index_waits: true,
+            indexing: None,
+            spools,
+            reader,
+            succeeds: None,
+            audited: None,
+        }
     }
 }
 
@@ -148,7 +157,9 @@ impl Owner<'_> {
             return Ok(());
         };
         let (base, mut parents) = journal.plan_base(&mut self.home.rows, epoch, closings)?;
-        parents.extend(self.seen(journal)?);
+        let mut seen = self.seen(journal)?;
+        self.home.pass_over_doubted(journal, &mut seen)?;
+        parents.extend(seen);
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
             Err(Error::Refused(_)) => Ok(()),
@@ -175,6 +186,7 @@ impl Owner<'_> {
             ready |=
                 own && journal.closure(&mut self.home.rows, place)?.based >= device.joined.max(1);
         }
+        let ready = ready || self.base_awaits_only_room(journal, device)?;
         if ready && !self.has_base_in_doubt(journal)? {
             self.home.keeper.device_mut(journal.id)?.become_ready();
             self.home.expect_no_answers(journal)?;
@@ -193,16 +205,14 @@ impl Owner<'_> {
         let shown = |log, seq| record.shown.iter().any(|head| head.log == log && head.seq >= seq);
         let acknowledged = journal.root.settled.places().any(|place| {
             let log = journal.root.branches[place.branch].tip.log;
-            record.has_written(log) && !shown(log, place.seq)
+            record.has_written(log) && (!shown(log, place.seq) || journal.is_forked(log))
         });
-        // A tip that 0.7.0 has lowered has no hash, and may stand for a lost save beyond it.
-        let done = |head: &crate::Head| {
-            head.log.seat != device.number
-                && head.fact != crate::FactId::default()
-                && shown(head.log, head.seq)
-        };
-        let written: Vec<_> =
-            record.device.written.iter().copied().filter(|head| !done(head)).collect();
+        let mut written = Vec::new();
+        for head in &record.device.written {
+            let is_done = head.log.seat != device.number
+                && journal.ancestry(&mut self.home.rows, head, &record.shown)? == Ancestry::Yes;
+            written.extend((!is_done).then_some(*head));
+        }
         if written != record.device.written {
             self.home.keeper.device_mut(journal.id)?.review_logs(written);
             self.home.emit(crate::Event::Settled(journal.id));

@@ -16,7 +16,7 @@ fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, Vec<u8>)> {
     let bytes = [bytes, &no_cards(version)].concat();
     let ((journal, role, owner, identity, chain, contacts, card_key, mailboxes), rest) =
         postcard::take_from_bytes(&bytes).ok()?;
-    let (terms, claim) = (None, None);
+    let (terms, claims) = (None, Vec::new());
     let invitation = Invitation {
         journal,
         role,
@@ -28,7 +28,7 @@ fn take_invitation(version: u8, bytes: &[u8]) -> Option<(Invitation, Vec<u8>)> {
         mailboxes,
         home: NamedHome::default(),
         terms,
-        claim,
+        claims,
     };
     Some((invitation, rest.to_vec()))
 }

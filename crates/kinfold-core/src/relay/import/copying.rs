@@ -2,14 +2,15 @@
 //!
 //! They gather under a prefix of their own, where nothing reads them, until one commit makes them the journal.
 
-use super::{Import, Record, later, settle};
+use super::{Import, Record, later, no_room, settle};
 use crate::clock::Clock;
 use crate::journal::{Journal, Kept, STEP_BYTES};
+use crate::relay::forgetting::TAILS_MAX;
 use crate::relay::mailbox::Replica;
 use crate::relay::refill::Gaps;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::Gap;
-use crate::{PeerKey, Result};
+use crate::{Error, PeerKey, Result};
 
 /// A mailbox takes the next prefix each time that it starts again. Each copy has room for this many.
 const PREFIXES: u64 = 1 << 15;
@@ -40,32 +41,48 @@ impl Import<'_> {
             copies.then(|| rows.put(&steps_row(key), &0u64).map(|()| prefix)).transpose()
         })?;
         let Some(prefix) = prefix else { return Ok(false) };
-        let (root, mut steps) = (&self.journal.root, 0);
-        let numbers = root.annex.tail.map(|tail| (tail, prefix));
-        for (old, new) in numbers.into_iter().chain([(root.number, prefix + 1)]) {
+        let steps = self.copy_rows(prefix);
+        if let Err(Error::Refused(_)) = steps {
+            service.step(id, now, |_, replica| drop_unfinished(replica, key))?;
+        }
+        self.adopt(prefix, steps? + 1)
+    }
+
+    /// Returns how many steps that took. It refuses as soon as the rest does not fit.
+    fn copy_rows(&mut self, prefix: u64) -> Result<u64> {
+        let (service, id, key, now) = (self.service, self.journal.id, self.from.key, self.now);
+        let mut left_bytes = self.journal.total_bytes();
+        let (numbers, mut steps) = (self.journal.tails().start..=self.journal.root.number, 0);
+        for (old, new) in numbers.zip(prefix..) {
             let (start, end) = (RowKey::journal(old), RowKey::journal(old + 1));
             let mut from = start.clone();
             while let page = page(&mut self.rows, &from, &end)?
                 && let Some((last, _)) = page.last()
             {
                 (from, steps) = (last.clone().next(), steps + 1);
-                service.step(id, now, |_, Replica { rows, .. }| {
+                let page_bytes = page.iter().map(|(_, row)| row.len() as u64).sum();
+                service.step(id, now, |mailbox, Replica { rows, .. }| {
                     count_step(rows, key, steps)?;
+                    if service.quota().total_room_bytes(rows) < left_bytes.max(page_bytes) {
+                        return Err(no_room());
+                    }
+                    mailbox.take_room(page_bytes);
                     let moved = |key: &RowKey| RowKey::journal(new).bytes(key.after(&start));
                     page.iter().try_for_each(|(key, row)| rows.put_bytes(&moved(key), row))?;
                     rows.take_growth(new);
                     Ok(())
                 })?;
+                left_bytes = left_bytes.saturating_sub(page_bytes);
             }
         }
-        self.adopt(prefix, steps + 1)
+        Ok(steps)
     }
 
     fn adopt(&mut self, prefix: u64, steps: u64) -> Result<bool> {
         let (service, id, key, now) = (self.service, self.journal.id, self.from.key, self.now);
         let mut root = Journal::load(&mut self.rows, id)?;
-        (root.root.number, root.root.annex.tail) =
-            (prefix + 1, root.root.annex.tail.and(Some(prefix)));
+        let number = prefix + root.tails().count() as u64;
+        (root.root.number, root.root.annex.tail) = (number, root.root.annex.tail.and(Some(prefix)));
         root.dirty = true;
         root.save(&mut self.rows)?;
         let mut own_rows = Vec::new();
@@ -93,7 +110,7 @@ impl Import<'_> {
                 Record { awaits_since: Some(Clock::start(now)), ..Record::default() }.save(rows)?;
             } else {
                 held.drop_forgotten_rows(rows)?;
-                journal.replay(rows, held.root.number, || prefix + 1, Kept::ALL)?;
+                journal.replay(rows, held.root.number, || number, Kept::ALL)?;
                 let lacks =
                     !journal.epoch.has_ended() && !journal.not_held(rows, &held.tips())?.is_empty();
                 would_lose =
@@ -118,7 +135,7 @@ pub(super) fn drop_unfinished(
     let prefix = PREFIXES * if journal.root.number / PREFIXES == first { first + 1 } else { first };
     if rows.get::<u64>(&steps_row(from))?.is_some() {
         rows.delete(&steps_row(from))?;
-        rows.drop_journal(prefix).and_then(|()| rows.drop_journal(prefix + 1))?;
+        (prefix..=prefix + TAILS_MAX).try_for_each(|number| rows.drop_journal(number))?;
     }
     Ok(prefix)
 }

@@ -1,6 +1,6 @@
 //! Giving the service what it lacks of a mailbox, through the intake that checks a phone's goods.
 
-use super::{Import, later, settle};
+use super::{Import, later, no_room, settle};
 use crate::journal::{Cut, Miss, Place, STEP_BYTES, Segment};
 use crate::relay::mailbox::Replica;
 use crate::relay::objects;
@@ -8,7 +8,7 @@ use crate::rows::{RowKey, Table, unreadable};
 use crate::statement::{Section, Slot};
 use crate::sync::{Access, Intake, Transfer};
 use crate::wire::Message;
-use crate::{DiskError, Head, Result};
+use crate::{Head, Result};
 
 impl Import<'_> {
     /// Returns the heads of the facts that waited in the mailbox for a refill.
@@ -101,21 +101,22 @@ impl Import<'_> {
     /// They lie by branch, and one may follow from another's. So they are offered until no more fit.
     fn send_tail(&mut self) -> Result<Vec<Head>> {
         let (mut heads, mut has_stored) = (Vec::new(), true);
-        while let Some(tail) = self.journal.root.annex.tail
-            && std::mem::take(&mut has_stored)
-        {
-            let mut from = RowKey::new(tail, Table::Segment);
-            let to = from.clone().end();
+        while std::mem::take(&mut has_stored) {
             heads.clear();
-            while let Some((key, Segment { index, run })) = self.rows.scan(&from, &to, 1)?.pop() {
-                heads.extend(index.ids.last().map(|&fact| Head {
-                    log: run.log,
-                    seq: run.last(),
-                    fact,
-                }));
-                let mut goods = Vec::new();
-                run.is_whole().then(|| Message::Run(run).write(&mut goods));
-                (from, has_stored) = (key.next(), self.give(&goods)? || has_stored);
+            for tail in self.journal.tails() {
+                let mut from = RowKey::new(tail, Table::Segment);
+                let to = from.clone().end();
+                while let Some((key, Segment { index, run })) = self.rows.scan(&from, &to, 1)?.pop()
+                {
+                    heads.extend(index.ids.last().map(|&fact| Head {
+                        log: run.log,
+                        seq: run.last(),
+                        fact,
+                    }));
+                    let mut goods = Vec::new();
+                    run.is_whole().then(|| Message::Run(run).write(&mut goods));
+                    (from, has_stored) = (key.next(), self.give(&goods)? || has_stored);
+                }
             }
         }
         Ok(heads)
@@ -155,7 +156,7 @@ impl Import<'_> {
             },
         )?;
         match taken.is_short_of_room && self.service.is_cramped() {
-            true => Err(DiskError::Full.into()),
+            true => Err(no_room()),
             false => Ok(taken.has_stored),
         }
     }

@@ -10,6 +10,7 @@ use serde::Serialize;
 
 pub(super) use self::record::Record;
 use super::mailbox::Replica;
+use super::objects::want_lacked;
 use super::refill::Gaps;
 use super::{Mailbox, Mailboxes, forgetting};
 use crate::journal::Journal;
@@ -46,7 +47,7 @@ pub enum Imported {
     Merged,
     /// An earlier run has taken it.
     Known,
-    /// Some of it does not follow from what the service holds, or does not fit. Members refill that.
+    /// Some of it is lost, does not follow from what the service holds, or does not fit. Members refill that.
     Incomplete,
     /// It cannot be read. Members refill it.
     Damaged,
@@ -137,7 +138,7 @@ impl Import<'_> {
         Ok(if self.finish(&heads)? { imported } else { Imported::Incomplete })
     }
 
-    /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`.
+    /// Notes the import, and the gaps that are left. Says whether the service holds all `heads`, with their bodies.
     fn finish(&self, heads: &[Head]) -> Result<bool> {
         let (&Self { service, from, now, .. }, id) = (self, self.journal.id);
         let picked = from.picked(id);
@@ -161,6 +162,11 @@ impl Import<'_> {
                 gaps.begin(rows, Gap::Missed, now)?;
                 record.awaits_since = None;
             }
+            for seen in Record::take_stamps(rows, from.key)? {
+                if !gaps.accounts_for(rows, seen)? {
+                    gaps.lose(rows, Some(seen), now)?;
+                }
+            }
             if from.is_earlier {
                 gaps.begin(rows, Gap::Lost, now)?;
                 record.relays.earlier.insert(from.key);
@@ -175,7 +181,8 @@ impl Import<'_> {
             {
                 gaps.end_missed(rows, since)?;
             }
-            record.save(rows).map(|()| is_whole)
+            let lacks_bodies = want_lacked(journal, rows)?;
+            record.save(rows).map(|()| is_whole && !lacks_bodies)
         })
     }
 }
@@ -192,4 +199,9 @@ fn settle(mailbox: &Mailbox, journal: &mut Journal, rows: &mut Rows) -> Result<(
 
 fn later(why: &str) -> Error {
     DiskError::Unavailable(why.into()).into()
+}
+
+fn no_room() -> Error {
+    let why = "the service is too full for this relay's mailboxes: raise `total_bytes_max`, and import again";
+    Error::Refused(why.into())
 }

@@ -7,8 +7,14 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Clock;
 use crate::relay::refill::Gaps;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{Digest, Gap};
+use crate::wire::{Digest, Gap, Generation, Stamp};
 use crate::{PeerKey, Result, Time};
+
+/// A stamp of any further generation counts as a loss at once.
+const KEPT_STAMPS_MAX: usize = 32;
+
+/// The latest version of each generation that phones have brought under each relay's key.
+type KeptStamps = BTreeMap<(PeerKey, Generation), u64>;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(in crate::relay) struct Record {
@@ -85,6 +91,36 @@ impl Record {
         record.save(rows).map(|()| true)
     }
 
+    /// Keeps a stamp that only the import of the relay with `key` can judge, and says whether it has. The gap
+    /// that awaits that import stands for any loss until then.
+    pub fn keep_for_import(
+        (rows, gaps): (&mut Rows, &mut Gaps),
+        key: PeerKey,
+        Stamp { generation, version }: Stamp,
+    ) -> Result<bool> {
+        let record = Self::load(rows)?;
+        let mut kept = rows.get::<KeptStamps>(&stamps_row())?.unwrap_or_default();
+        let is_awaited = record.awaits_since.is_some_and(|it| gaps.missed_since() == Some(it))
+            && (record.relays.missed.contains(&key) && !record.has_all_of(&key));
+        match kept.get(&(key, generation)) {
+            Some(latest) if *latest >= version => return Ok(true),
+            Some(_) => {}
+            None if is_awaited && kept.len() < KEPT_STAMPS_MAX => gaps.dismiss_witnesses(rows)?,
+            None => return Ok(false),
+        }
+        kept.insert((key, generation), version);
+        rows.put(&stamps_row(), &kept).map(|()| true)
+    }
+
+    /// Takes out the stamps that were kept for the import of the relay with `key`.
+    pub fn take_stamps(rows: &mut Rows, key: PeerKey) -> Result<Vec<Stamp>> {
+        let Some(mut kept) = rows.get::<KeptStamps>(&stamps_row())? else { return Ok(Vec::new()) };
+        let stamps = kept.extract_if(.., |(of, _), _| *of == key);
+        let stamps =
+            stamps.map(|((_, generation), version)| Stamp { generation, version }).collect();
+        rows.put(&stamps_row(), &kept).map(|()| stamps)
+    }
+
     /// Notes that the mailbox has missed facts which no import need bring.
     pub fn stop_awaiting(rows: &mut Rows) -> Result<()> {
         let mut record = Self::load(rows)?;
@@ -94,4 +130,8 @@ impl Record {
 
 fn row() -> RowKey {
     RowKey::new(0, Table::Imports)
+}
+
+fn stamps_row() -> RowKey {
+    row().next().next()
 }

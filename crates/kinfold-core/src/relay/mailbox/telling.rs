@@ -92,13 +92,12 @@ impl Mailbox {
         Replica { journal, rows, .. }: &mut Replica,
         now: Time,
     ) -> Result<()> {
-        // Only an answer asks a member for lost bodies, and news alone has no level member ask.
-        let wants_bodies = Refill::is_open(rows)?;
-        wants_bodies.then(|| self.have_all_compare());
         let has_gaps = journal.root.chain == 0
-            || wants_bodies
+            || Refill::is_open(rows)?
             || Gaps::load(rows, relay, self.as_read()?, now)?.to_tell() != Default::default();
         let had_gaps = std::mem::replace(&mut self.has_told_gaps, has_gaps);
+        // Only an answer tells of gaps and lost bodies, and news alone has no level member ask.
+        (has_gaps || had_gaps).then(|| self.have_all_compare());
         let pushes = if has_gaps || had_gaps { None } else { self.told.pushes(journal, rows)? };
         match pushes {
             Some(pushes) => {

@@ -5,8 +5,8 @@ use std::sync::mpsc;
 
 use super::ledger::{Ledger, Thin};
 use super::queue::Chore;
-use super::{Bucket, Delivery, Miss, ObjectName};
-use crate::journal::{Cut, Journal, Load};
+use super::{Bucket, Delivery, Miss, ObjectName, unheld};
+use crate::journal::{Cut, Journal, Load, Place};
 use crate::limits::{CHUNK_BYTES, OBJECT_BYTES_MAX};
 use crate::relay::{Mailboxes, lock};
 use crate::rows::Rows;
@@ -61,6 +61,8 @@ impl Haul<'_> {
         for thin in self.review(chore)? {
             self.recall(thin, chore)?;
         }
+        self.take_back()?;
+        self.set_aside(chore)?;
         while self.is_worth_sending(chore)? {
             self.send(chore)?;
         }
@@ -120,11 +122,41 @@ impl Haul<'_> {
         let ledger = self.commit(|journal, rows| Ledger::load(journal, rows))?;
         listed.iter().for_each(|name| _ = unlisted.remove(name));
         chore.lost.extend(unlisted.iter().filter(|name| ledger.has(name) && !ledger.is_lost(name)));
+        let standing = Vec::from_iter(listed.iter().copied().filter(|name| !ledger.lacks(name)));
+        if standing.iter().any(|name| chore.lost.contains(name)) {
+            self.find_rot(&standing, chore)?;
+        }
         listed.retain(|name| !ledger.has(name));
         if !listed.is_empty() {
             self.bucket.delete(self.id, self.relay.generation(self.id), &listed)?;
         }
         chore.lists = false;
+        Ok(())
+    }
+
+    /// Reads the objects of a journal in which one is rotten, since a listing does not show the others.
+    fn find_rot(&self, names: &[ObjectName], chore: &mut Chore) -> Result<(), Halt> {
+        for &name in names {
+            if chore.lost.contains(&name) {
+                continue;
+            }
+            let Ok(bytes) = read_whole(self.bucket, self.id, name) else {
+                chore.doubt(name);
+                self.bucket.probe()?;
+                continue;
+            };
+            let is_rotten = self.look(|journal, rows, _| {
+                for (branch, span) in journal.objects(rows)?.remove(&name).unwrap_or_default().spans
+                {
+                    let span = (Place { branch, seq: span.start }, span.end);
+                    if journal.first_unsound(rows, span, (name, &bytes))?.is_some() {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            })?;
+            chore.lost.extend(is_rotten.then_some(name));
+        }
         Ok(())
     }
 
@@ -150,6 +182,49 @@ impl Haul<'_> {
             })
         })?;
         chore.lost.extend(is_rotten.get().then_some(name));
+        Ok(())
+    }
+
+    fn take_back(&self) -> Result<(), Halt> {
+        for name in self.look(|_, rows, _| unheld::awaited(rows))? {
+            let bytes = read_whole(self.bucket, self.id, name).unwrap_or_default();
+            if !bytes.is_empty()
+                && self
+                    .commit(|journal, rows| unheld::take_back((journal, rows), (name, &bytes)))?
+            {
+                self.relay.have_compared(self.id);
+            }
+        }
+        Ok(())
+    }
+
+    /// A lost object may be back, so it is read once more. An error proves nothing, and the next question tries again.
+    fn set_aside(&self, chore: &mut Chore) -> Result<(), Halt> {
+        let logs = std::mem::take(&mut chore.unheld);
+        // A relay that is short of room might drop the tail.
+        if logs.is_empty() || self.relay.is_cramped() {
+            return Ok(());
+        }
+        let names = self.look(|journal, rows, ledger| {
+            let mut names = Vec::new();
+            for (name, usage) in journal.objects(rows)? {
+                if ledger.is_lost(&name)
+                    && !unheld::spans((journal, rows), &usage, &logs)?.is_empty()
+                {
+                    names.push(name);
+                }
+            }
+            Ok(names)
+        })?;
+        for name in names {
+            let Ok(bytes) = read_whole(self.bucket, self.id, name) else { continue };
+            let wall_s = self.relay.by_the_store((self.clock)()).wall_s;
+            if self.commit(|journal, rows| {
+                unheld::set_aside((journal, rows), (name, &bytes), &logs, wall_s)
+            })? {
+                self.relay.have_compared(self.id);
+            }
+        }
         Ok(())
     }
 

@@ -8,6 +8,7 @@ mod ledger;
 mod queue;
 mod reading;
 mod refill;
+mod unheld;
 mod upload;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -21,7 +22,8 @@ use self::haul::{Haul, read_whole};
 use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
-pub(super) use self::refill::{Refill, lacked, take_lacked};
+pub(super) use self::refill::{Refill, lacked, take_lacked, want_lacked};
+pub(super) use self::unheld::{forget_aside, still_aside};
 pub(super) use self::upload::{Arrival, Needs, Upload};
 use super::{Mailboxes, lock};
 use crate::journal::Journal;
@@ -104,6 +106,10 @@ impl Objects {
         if let Some(chunk_bytes) = Bulk::of(journal).needs_haul_since(before) {
             self.stir(journal.id, chunk_bytes);
         }
+        // A write that seemed to fail may have left an object with no note.
+        if journal.epoch.has_ended() && !before.has_ended {
+            self.note_forgotten(journal.id);
+        }
     }
 
     fn stir(&self, id: JournalId, chunk_bytes: u64) {
@@ -168,6 +174,7 @@ impl Mailboxes {
                 ))
             };
             let bytes = read_whole(&**bucket, journal.id, name).map_err(down)?;
+            journal.bring_back_to_tails(rows, (name, &bytes))?;
             for (branch, span) in usage.spans {
                 let log = journal.root.branches[branch].tip.log;
                 journal.bring_back(rows, (log, span), |_, away| away.find_in(&bytes, 0))?;

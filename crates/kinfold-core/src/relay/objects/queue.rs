@@ -6,7 +6,7 @@ use super::ObjectName;
 use super::ledger::WRITING_S_MAX;
 use crate::journal::Journal;
 use crate::limits::OBJECT_BYTES_MAX;
-use crate::{JournalId, Lane};
+use crate::{JournalId, Lane, LogId};
 
 /// A haul waits for this many tendings with no upload, so that objects are few and large.
 const QUIET_TENDINGS: u8 = 3;
@@ -36,6 +36,8 @@ pub(super) struct Chore {
     pub lost: BTreeSet<ObjectName>,
     /// Objects whose read has failed, and how many hauls have failed to read each since.
     pub unread: BTreeMap<ObjectName, u8>,
+    /// Logs with lost bodies that their author cannot give again.
+    pub unheld: BTreeSet<LogId>,
     chunk_bytes: u64,
     quiet_tendings: u8,
     is_due: bool,
@@ -47,13 +49,15 @@ pub(in crate::relay) struct Bulk {
     chunks: u64,
     bytes: u64,
     prefixes: (u64, Option<u64>),
+    pub(super) has_ended: bool,
 }
 
 impl Bulk {
     pub fn of(journal: &Journal) -> Self {
         let bulk = journal.branches().filter(|(_, branch)| branch.tip.log.lane == Lane::Bulk);
         let (chunks, root) = (bulk.map(|(tip, _)| tip.seq).sum(), &journal.root);
-        Self { chunks, bytes: root.bytes, prefixes: (root.number.max(1), root.annex.tail) }
+        let prefixes = (root.number.max(1), root.annex.tail);
+        Self { chunks, bytes: root.bytes, prefixes, has_ended: journal.epoch.has_ended() }
     }
 
     /// If chunks have come or bodies have gone: about how many bytes have come.
@@ -89,6 +93,7 @@ impl Chore {
     fn falls_due(&mut self) -> bool {
         let is_urgent = self.chunk_bytes >= OBJECT_BYTES_MAX as u64
             || !self.lost.is_empty()
+            || !self.unheld.is_empty()
             || self.unread.values().max() == Some(&0);
         (is_urgent || !self.is_early()) && !std::mem::replace(&mut self.is_due, true)
     }

@@ -2,13 +2,14 @@
 
 use std::ops::Range;
 
-use super::ObjectName;
 use super::ledger::Ledger;
+use super::{ObjectName, unheld};
 use crate::fact::Run;
-use crate::journal::{Journal, Place, Usage};
-use crate::limits::HEADS_MAX;
+use crate::journal::{Cut, Journal, Place, Usage};
+use crate::limits::{HEADS_MAX, OBJECT_BYTES_MAX, RUN_BYTES_FULL};
 use crate::relay::mailbox::Caller;
 use crate::rows::{RowKey, Rows, Table};
+use crate::sync::{Sender, owes_lost_bodies};
 use crate::wire::{Ask, Chunks, Message, Stretch};
 use crate::{LogId, Result};
 
@@ -30,26 +31,49 @@ impl Refill {
         Ok(!wanted(rows)?.is_empty())
     }
 
-    /// Asks a member for the lost bodies that its question shows it to hold, unless it is metered
-    /// or has its own upload to make.
+    /// Whether metered members would give them too. Those that are level do not ask by themselves.
+    pub fn is_awaited(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+        Ok(Self::is_open(rows)? && owes_lost_bodies(journal, rows, Sender::Metered)?)
+    }
+
+    /// Asks a member for as many as fit of the lost bodies that its question shows it to hold, unless
+    /// they wait for an unmetered link or it has its own upload to make.
     pub fn ask(
         &mut self,
         (journal, rows): (&Journal, &mut Rows),
         caller: &mut Caller,
         ask: &Ask,
     ) -> Result<()> {
-        let (mut wanted, now_ms) = (wanted(rows)?, caller.now.monotonic_ms);
-        if wanted.is_empty() || now_ms < self.turn_ends_ms || caller.relay.is_cramped() {
+        // A haul looks whether they are back.
+        if !journal.tails().is_empty() && !unheld::awaited(rows)?.is_empty() {
+            caller.relay.objects.plan(journal.id, |_| {});
+        }
+        let wanted = wanted(rows)?;
+        let (held, may_give) = match &ask.detail {
+            _ if wanted.is_empty() => return Ok(()),
+            Some(it) if it.chunks != Chunks::OnlyCommits => {
+                // Only the phone knows for how long a save has been pending.
+                let sender =
+                    if it.chunks == Chunks::All { Sender::Unmetered } else { Sender::Overdue };
+                let may_give =
+                    !it.offers_backlog(journal) && owes_lost_bodies(journal, rows, sender)?;
+                (it.held(journal, rows)?.0, may_give)
+            }
+            None if ask.holds == journal.digest() => (journal.whole_cut(), true),
+            _ => return Ok(()),
+        };
+        let unheld = unheld::logs((journal, rows), &wanted, (caller.session.peer, &held))?;
+        if !unheld.is_empty() {
+            caller.relay.objects.plan(journal.id, |chore| chore.unheld.extend(unheld));
+        }
+        if !may_give || caller.now.monotonic_ms < self.turn_ends_ms {
             return Ok(());
         }
-        match &ask.detail {
-            Some(it) if it.chunks == Chunks::All && !it.offers_backlog(journal) => {
-                let held = it.held(journal, rows)?.0;
-                wanted.retain(|it| held.covers(&journal.up_to([(it.last.log, it.last.seq)])));
-            }
-            None if ask.holds == journal.digest() => {}
-            _ => wanted.clear(),
-        }
+        let mut wanted = held_parts(journal, rows, wanted, &held)?;
+        let room_bytes = caller.relay.quota().total_room_bytes(rows);
+        let objects =
+            room_bytes.saturating_sub(RUN_BYTES_FULL as u64).div_ceil(OBJECT_BYTES_MAX as u64);
+        wanted.truncate(objects.min(HEADS_MAX as u64) as usize);
         if !wanted.is_empty() {
             self.vain_turns = self.vain_turns.saturating_add(1);
             self.extend_turn(journal, caller);
@@ -69,7 +93,7 @@ impl Refill {
         if wanted.is_empty() {
             return Ok(false);
         }
-        let (count, mut has_taken) = (wanted.len(), false);
+        let mut has_taken = false;
         for message in goods {
             let Message::Run(run) = message else { continue };
             if caller.relay.quota().total_room_bytes(rows) < run.weight_bytes() {
@@ -91,7 +115,7 @@ impl Refill {
                 has_taken = true;
             }
         }
-        if wanted.len() < count {
+        if has_taken {
             caller.relay.note_short(journal.id);
         }
         Ok(has_taken)
@@ -105,15 +129,46 @@ impl Refill {
     }
 }
 
+/// An object may end with pending facts that nobody holds any more, so a member needs only its settled ones.
+fn held_parts(
+    journal: &Journal,
+    rows: &mut Rows,
+    wanted: Vec<Stretch>,
+    held: &Cut,
+) -> Result<Vec<Stretch>> {
+    let mut parts = Vec::new();
+    for Stretch { first, last } in wanted {
+        if let Some(Place { branch, seq }) = journal.find(rows, &last)?
+            && held.get(branch) >= seq.min(journal.root.settled.get(branch))
+            && let seq = seq.min(held.get(branch))
+            && seq >= first
+        {
+            parts.push(Stretch { first, last: journal.head_at(rows, Place { branch, seq })? });
+        }
+    }
+    Ok(parts)
+}
+
+fn lacked_objects(journal: &Journal, rows: &mut Rows) -> Result<Vec<Usage>> {
+    let ledger = Ledger::load(journal, rows)?;
+    let lacked = journal.objects(rows)?.into_iter().filter(|(name, _)| ledger.lacks(name));
+    Ok(lacked.map(|(_, usage)| usage).collect())
+}
+
 /// The positions of the bodies that are in neither the store nor the bucket.
 pub(in crate::relay) fn lacked(
     journal: &Journal,
     rows: &mut Rows,
 ) -> Result<Vec<(LogId, Range<u64>)>> {
-    let ledger = Ledger::load(journal, rows)?;
-    let lacked = journal.objects(rows)?.into_iter().filter(|(name, _)| ledger.lacks(name));
-    let spans = lacked.flat_map(|(_, usage)| usage.spans);
+    let spans = lacked_objects(journal, rows)?.into_iter().flat_map(|usage| usage.spans);
     Ok(spans.map(|(branch, span)| (journal.root.branches[branch].tip.log, span)).collect())
+}
+
+/// Has members asked for those, also with no bucket and so no haul. Says whether there are any.
+pub(in crate::relay) fn want_lacked(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+    let lacked = lacked_objects(journal, rows)?;
+    want(journal, rows, lacked.iter())?;
+    Refill::is_open(rows)
 }
 
 /// Takes those of them that `run` has. Says whether there were any.

@@ -13,10 +13,12 @@ use serde::{Deserialize, Serialize};
 use crate::Hash;
 use crate::wire::Stamp;
 
-/// A phone that brings a generation from before this many costs one needless refill.
+/// Earlier generations go to the archive.
 const FORMER_MAX: usize = 64;
 /// An import takes over this many, so that those of both old mailboxes fit.
 const TAKEN_MAX: usize = 24;
+/// This many stay in the row that 0.8.0 reads, whose relays may share the store.
+const SHARED_MAX: usize = 8;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Lineage {
@@ -28,14 +30,18 @@ pub(super) struct Lineage {
     run: u64,
 }
 
-/// The part of a [`Lineage`] that changes only with its generation: the run, and all former ones but the last.
+/// The part of a [`Lineage`] that changes only with its generation: the run, and the older former ones.
 pub(super) type Past = (u64, Vec<Stamp>);
 
 impl Lineage {
     /// Whether the mailbox still has what it had at `seen`, or knows that it may not.
     pub fn accounts_for(&self, seen: Stamp) -> bool {
-        let mut known = self.former.iter().chain([&self.stamp]);
-        known.any(|it| it.generation == seen.generation && seen.version <= it.version)
+        self.known().any(|it| it.generation == seen.generation && seen.version <= it.version)
+    }
+
+    /// The last stamp of each generation.
+    pub fn known(&self) -> impl Iterator<Item = &Stamp> {
+        self.former.iter().chain([&self.stamp])
     }
 
     /// Begins a generation for a refill, which makes up for all earlier ones and for any that a phone has `seen`.
@@ -61,7 +67,7 @@ impl Lineage {
     }
 
     pub fn split(mut self) -> (Self, Past) {
-        let past = (self.run, self.former.split_off(self.former.len().min(1)));
+        let past = (self.run, self.former.split_off(self.former.len().min(SHARED_MAX)));
         (self, past)
     }
 
@@ -70,7 +76,13 @@ impl Lineage {
         Self { run, ..self }
     }
 
-    fn begin(&mut self, taken: impl IntoIterator<Item = Stamp>, run: u64, salt: impl Serialize) {
+    /// Begins a generation that has all of this one, and of those that are `taken` over.
+    pub fn begin(
+        &mut self,
+        taken: impl IntoIterator<Item = Stamp>,
+        run: u64,
+        salt: impl Serialize,
+    ) {
         for stamp in taken.into_iter().chain([self.stamp]) {
             let known = self.former.extract_if(.., |it| it.generation == stamp.generation);
             let version = known.fold(stamp.version, |version, it| version.max(it.version));
@@ -79,5 +91,19 @@ impl Lineage {
         self.former.truncate(FORMER_MAX);
         let [a, b, c, d, ..] = Hash::of("kinfold 1 generation", &(&self, run, salt)).0;
         (self.stamp, self.run) = (Stamp { generation: [a, b, c, d], version: 0 }, run);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_relay_that_reads_no_past_knows_eight_former_generations() {
+        let mut lineage = Lineage::default();
+        lineage.count(1);
+        let seen = lineage.stamp;
+        assert!((2..=9).all(|run| lineage.count(run)));
+        assert!(lineage.split().0.accounts_for(seen));
     }
 }

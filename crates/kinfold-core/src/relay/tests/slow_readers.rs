@@ -41,8 +41,9 @@ impl Phone {
     }
 }
 
-/// 32 slow phones come each 10 s, in `waves`. Returns them after a minute, in which a fast one came each 5 s.
-fn crowd(waves: u64) -> Vec<Phone> {
+/// `phones` slow ones come each 10 s, in `waves`. Returns them after a minute, in which a fast one came each 5 s,
+/// and caught up within these `round_trips`.
+fn crowd(phones: usize, waves: u64, round_trips: usize) -> Vec<Phone> {
     let limits = Limits { window_bytes: WINDOW_BYTES, ..Limits::relay() };
     let relay = open_with(&MemoryDisk::default(), limits).0;
     let (mut band, mut slow) = (found(&relay, 2), Vec::new());
@@ -50,12 +51,12 @@ fn crowd(waves: u64) -> Vec<Phone> {
     for second in 0..60 {
         let now = Time { monotonic_ms: second * 1000, ..Time::at(NOW_S) };
         if second % 10 == 0 && second / 10 < waves {
-            slow.extend((0..32).map(|_| Phone::new(&relay, band.rehearse(0, 0), now)));
+            slow.extend((0..phones).map(|_| Phone::new(&relay, band.rehearse(0, 0), now)));
         }
         slow.iter_mut().for_each(|phone| phone.step(BYTES_PER_S, now));
         if second % 5 == 0 {
             let mut fast = Phone::new(&relay, band.rehearse(1, 0), now);
-            (0..5).for_each(|_| fast.step(WINDOW_BYTES, now));
+            (0..round_trips).for_each(|_| fast.step(WINDOW_BYTES, now));
             assert_eq!(fast.call.counters.facts_stored, 4_000, "after {second} s");
             relay.sync(now).unwrap();
         }
@@ -66,7 +67,7 @@ fn crowd(waves: u64) -> Vec<Phone> {
 
 #[test]
 fn slow_readers_keep_their_own_pace_and_hold_up_nobody() {
-    for Phone { call, arrived_bytes, .. } in crowd(1) {
+    for Phone { call, arrived_bytes, .. } in crowd(32, 1, 5) {
         let bytes = call.counters.bytes_received as usize + arrived_bytes;
         assert!(call.counters.busy_received == 0 && bytes > 50 * BYTES_PER_S, "{bytes} bytes");
     }
@@ -74,5 +75,10 @@ fn slow_readers_keep_their_own_pace_and_hold_up_nobody() {
 
 #[test]
 fn slow_readers_that_could_fill_the_window_wait_for_each_other() {
-    assert!(crowd(6).iter().any(|phone| phone.call.counters.busy_received > 0));
+    assert!(crowd(32, 6, 5).iter().any(|phone| phone.call.counters.busy_received > 0));
+}
+
+#[test]
+fn slow_readers_whose_first_pages_alone_would_fill_the_window_hold_up_nobody() {
+    crowd(400, 2, 8);
 }

@@ -173,6 +173,25 @@ impl Turns {
         (first + self.beats_before_own(phone, first)) * pace.beat_ms - shift_ms(pace, phone)
     }
 
+    /// The first time from `from_ms` on at which this relay may remind a phone that has been due a
+    /// reminder since `asleep_ms`. Separate relays take turns, each a few hours long and a week apart.
+    pub(super) fn reminder_from(
+        self,
+        pace: &Pace,
+        phone: PeerKey,
+        asleep_ms: u64,
+        from_ms: u64,
+    ) -> u64 {
+        if self.relays < 2 {
+            return from_ms;
+        }
+        // Each counts from its own first silent push, and those are up to two periods apart.
+        let (open_ms, skew_ms) = (2 * pace.period_ms, 2 * pace.period_ms);
+        let turn_ms = pace.remembered_ms(Kind::Reminder) + open_ms + skew_ms;
+        let first = from_ms.saturating_sub(asleep_ms + open_ms).div_ceil(turn_ms);
+        from_ms.max(asleep_ms + (first + self.beats_before_own(phone, first)) * turn_ms)
+    }
+
     fn beats_before_own(self, phone: PeerKey, beat: u64) -> u64 {
         let relays = u64::from(self.relays.max(1));
         (u64::from(self.place) + relays - (draw(phone, 1) + beat) % relays) % relays

@@ -10,6 +10,7 @@ mod budget;
 mod model;
 mod needs;
 mod plan;
+mod question;
 mod record;
 mod round;
 #[cfg(test)]
@@ -23,11 +24,12 @@ use serde::{Deserialize, Serialize};
 
 pub use self::budget::{PushBudget, Turns};
 use self::plan::Plan;
+pub use self::question::MailboxRank;
 use self::record::{Change, Sent};
 use super::{Inbox, Mailboxes, lock};
 use crate::limits::PUSH_NOTES_MAX;
 use crate::sync::Session;
-use crate::wire::{Message, Registration};
+use crate::wire::{Message, Registration, Serial};
 use crate::{Hash, JournalId, PeerKey, PushRefusal, PushToken, Result, Time};
 
 /// A push must not begin to leave any later than this after the time at which it was planned.
@@ -38,6 +40,7 @@ pub const PUSH_REQUEST_MS: u64 = 10_000;
 /// The notes that wait to be planned, and when to look at each phone again.
 pub struct Waking {
     takes_tokens: bool,
+    rank: Option<Ranking>,
     notes: Mutex<Vec<Note>>,
     plan: Mutex<Plan>,
     /// A count from the plan, which is locked while the store is waited for.
@@ -53,8 +56,11 @@ pub struct PushWays {
     pub wakes_by_key: bool,
     /// Whether the operator can show them a visible push too.
     pub shows_by_key: bool,
+    /// Its place among a journal's mailboxes. Without this, it is the only one.
+    pub rank: Option<Ranking>,
 }
 
+type Ranking = Box<dyn Fn(JournalId) -> MailboxRank + Send + Sync>;
 type TokenCheck = Box<dyn Fn(&PushToken) -> Result<(), PushRefusal> + Send>;
 
 /// A wish that one phone be woken. Say what became of it with [`Waking::report`].
@@ -72,7 +78,7 @@ pub struct PhonePush {
     pub follows_visible: bool,
     /// The serial number of the token's registration, and how long ago that was made.
     #[serde(skip)]
-    registered: Option<(u32, u64)>,
+    registered: Option<(Serial, u64)>,
     #[serde(skip)]
     sent: Sent,
 }
@@ -151,10 +157,10 @@ impl PushReason {
 
 impl Waking {
     /// `seed` should differ among the relays of a service, or they repeat each other's reads.
-    pub fn new(budget: PushBudget, ways: PushWays, seed: u32) -> Arc<Self> {
-        let takes_tokens = ways.by_token.is_some();
+    pub fn new(budget: PushBudget, mut ways: PushWays, seed: u32) -> Arc<Self> {
+        let (takes_tokens, rank) = (ways.by_token.is_some(), ways.rank.take());
         let plan = Mutex::new(Plan::new(budget, ways, seed));
-        Arc::new(Self { takes_tokens, notes: Mutex::default(), plan, phones: 0.into() })
+        Arc::new(Self { takes_tokens, rank, notes: Mutex::default(), plan, phones: 0.into() })
     }
 
     /// Takes what became of a push. One that is never reported counts as sent at the last moment.

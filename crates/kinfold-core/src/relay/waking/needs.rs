@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use super::record::{Change, Need, Question};
+use super::question::{MailboxRank, Question};
+use super::record::{Change, Need};
 use super::{Event, Note, Turns, Waking};
 use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
@@ -60,9 +61,10 @@ impl Waking {
             receipts(journal, &mut needs);
             acknowledgements(journal, settled, &mut needs);
         }
+        let rank = || self.rank.as_ref().map_or(MailboxRank::Only, |rank| rank(journal.id));
         for news in &journal.news {
             agreement(journal, news, &mut needs);
-            questions(journal, rows, news, &mut needs)?;
+            questions((journal, rows), (news, source), rank, &mut needs)?;
         }
         needs.retain(|(phone, _, urge)| *phone != source || *urge == Urge::NoMore);
         if needs.is_empty() {
@@ -157,8 +159,13 @@ fn agreement(journal: &Journal, news: &News, needs: &mut Needs) {
 }
 
 /// A question is shown to the guardians that have not answered it, and to the devices that did not ask it.
-/// An objection is shown to the guardians that have not said no.
-fn questions(journal: &Journal, rows: &mut Rows, news: &News, needs: &mut Needs) -> Result<()> {
+/// An objection is shown to the guardians that have not said no. A no asks nothing.
+fn questions(
+    (journal, rows): (&Journal, &mut Rows),
+    (news, source): (&News, PeerKey),
+    rank: impl Fn() -> MailboxRank,
+    needs: &mut Needs,
+) -> Result<()> {
     let News::Statement(statement) = news else { return Ok(()) };
     let (named, is_objection) = match &statement.body {
         Body::Proposal(proposal) => {
@@ -170,8 +177,9 @@ fn questions(journal: &Journal, rows: &mut Rows, news: &News, needs: &mut Needs)
             (Vec::from_iter(is_asked.then(|| proposal.question_id())), false)
         }
         Body::Stance(stance) => {
-            let open =
-                stance.requests.iter().filter(|(it, _)| it.generation == journal.epoch.generation);
+            let open = stance.requests.iter().filter(|(request, answer)| {
+                request.generation == journal.epoch.generation && *answer != Some(false)
+            });
             (open.map(|(request, _)| request.id()).collect(), false)
         }
         Body::Objections(questions) => (questions.clone(), true),
@@ -181,6 +189,8 @@ fn questions(journal: &Journal, rows: &mut Rows, news: &News, needs: &mut Needs)
         return Ok(());
     }
     let poll = journal.poll(rows)?;
+    let author = journal.epoch.seats().find(|(_, seat)| seat.key == statement.author);
+    let asker = start(author.map_or(source, |(_, seat)| seat.phone()).0);
     for (id, proposal) in poll.proposals.iter().filter(|(_, it)| named.contains(&it.question_id()))
     {
         let is_shown = |(role, seat): &(Role, &Seat)| match (role, &proposal.motion) {
@@ -193,7 +203,7 @@ fn questions(journal: &Journal, rows: &mut Rows, news: &News, needs: &mut Needs)
             (role, _) => *role == Role::Device && !is_objection,
         };
         let id = start(proposal.question_id().0) ^ u64::from(is_objection);
-        let need = Need::Question(Question { journal: start(journal.id.0), id });
+        let need = Need::Question(Question::new(start(journal.id.0), id, asker, rank()));
         needs.extend(
             journal.epoch.seats().filter(is_shown).map(|(_, it)| (it.phone(), need, Urge::Now)),
         );

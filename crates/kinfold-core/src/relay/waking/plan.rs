@@ -12,7 +12,7 @@ use super::timing::{Next, Timing};
 use super::{Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns};
 use crate::relay::{Cells, Inbox, RecordSwap};
 use crate::timers::Timers;
-use crate::wire::Registration;
+use crate::wire::{Registration, Serial};
 use crate::{DiskError, PeerKey, PushRefusal, Result, Time};
 
 /// The most phones whose notes wait, the most whose notes are stored at a time, and the most notes for one.
@@ -48,7 +48,7 @@ struct Look {
     phone: PeerKey,
     push: Option<PhonePush>,
     next: Option<Next>,
-    answer: Option<(Weak<Inbox>, u32, Option<PushRefusal>)>,
+    answer: Option<(Weak<Inbox>, Serial, Option<PushRefusal>)>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -204,7 +204,11 @@ impl Plan {
             next(&record).filter(|it| it.at_ms <= now_ms && occasion == Occasion::Due)
         {
             let push = record.spend(phone, (due.reason, due.kind), now_ms);
-            look.push = Some(PhonePush { token: push.token.filter(|_| has_token), ..push });
+            if due.kind.question().is_some_and(|it| record.leaves_to_other(it)) {
+                record.change(&Change::Fate(Box::new(push), PushFate::Delivered), now_ms, pace);
+            } else {
+                look.push = Some(PhonePush { token: push.token.filter(|_| has_token), ..push });
+            }
         }
 
         // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.

@@ -5,10 +5,11 @@
 use serde::{Deserialize, Serialize};
 
 use super::budget::Pace;
+use super::question::Question;
 use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushFate, PushReason, Turns};
 use crate::ids::{decode, encode};
-use crate::limits::{PUSH_QUESTIONS_MAX, PUSH_WANTS_MAX};
-use crate::wire::Registration;
+use crate::limits::{PUSH_ASKER_QUESTIONS_MAX, PUSH_QUESTIONS_MAX, PUSH_WANTS_MAX};
+use crate::wire::{Registration, Serial};
 use crate::{PeerKey, PushRefusal, PushToken};
 
 /// The first byte of a record. One of another version counts as none.
@@ -38,7 +39,7 @@ pub(super) struct Record {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Registered {
-    serial: u32,
+    serial: Serial,
     /// There is none once it is dead.
     token: Option<PushToken>,
     /// When the phone first sent it, and on which day it last did.
@@ -70,12 +71,6 @@ pub(super) enum Need {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(super) struct Question {
-    pub journal: u64,
-    pub id: u64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Sent {
     pub kind: Kind,
     /// When it was planned, and by when it has left.
@@ -104,6 +99,18 @@ pub(super) enum Change {
     Fate(Box<PhonePush>, PushFate),
 }
 
+impl Need {
+    fn question(self) -> Option<Question> {
+        if let Self::Question(question) = self { Some(question) } else { None }
+    }
+}
+
+impl Kind {
+    pub fn question(self) -> Option<Question> {
+        if let Self::Question(question) = self { Some(question) } else { None }
+    }
+}
+
 impl Record {
     pub fn read(bytes: &[u8]) -> Self {
         bytes.strip_prefix(&[VERSION]).and_then(decode).unwrap_or_default()
@@ -119,6 +126,14 @@ impl Record {
         self.registered.as_ref()?.token.as_ref()
     }
 
+    /// Whether the journal's other mailbox sends this push. A first showing is left to it only if it can
+    /// reach the phone too, since a question had better come twice than late.
+    pub fn leaves_to_other(&self, question: Question) -> bool {
+        let is_alone = |it: &Registered| it.token.is_some() && !it.serial.is_shared();
+        question.is_sent_elsewhere()
+            && (question.is_repeat() || !self.registered.as_ref().is_some_and(is_alone))
+    }
+
     pub fn register(
         &mut self,
         new: &Registration,
@@ -126,7 +141,7 @@ impl Record {
         now_ms: u64,
     ) -> Result<(), PushRefusal> {
         let is_member = is_member || self.registered.as_ref().is_some_and(|it| it.is_member);
-        let same = self.registered.as_ref().filter(|it| it.serial == new.serial);
+        let same = self.registered.as_ref().filter(|it| it.serial.is(new.serial));
         if same.is_some_and(|it| it.token.is_none()) {
             return Err(PushRefusal::Dead);
         }
@@ -170,16 +185,7 @@ impl Record {
     fn want(&mut self, new: Want, pace: &Pace) {
         let is_receipt = |want: &Want| matches!(want.need, Need::Receipt { .. });
         if let Need::Question(question) = new.need {
-            let journal_of = |want: &Want| match want.need {
-                Need::Question(it) => Some(it.journal),
-                _ => None,
-            };
-            if self.sent.iter().all(|it| it.kind != Kind::Question(question)) {
-                self.wants.retain(|want| journal_of(want) != Some(question.journal));
-                let has_room =
-                    self.wants.iter().filter_map(journal_of).count() < PUSH_QUESTIONS_MAX;
-                self.wants.extend(has_room.then_some(new));
-            }
+            self.want_shown(new, question, pace);
         } else if let Some(all) = self.wants.iter_mut().find(|it| it.need == Need::Receipts)
             && is_receipt(&new)
         {
@@ -199,6 +205,25 @@ impl Record {
         } else {
             self.wants.push(new);
         }
+    }
+
+    /// A question takes the place of its asker's earlier one in that journal, but of nobody else's.
+    /// A repeat stays, since the first showing may never have been sent.
+    fn want_shown(&mut self, new: Want, question: Question, pace: &Pace) {
+        if self.sent.iter().any(|it| it.kind.question().is_some_and(|it| it.is(question))) {
+            return;
+        }
+        let is_replaced = |it: Question| {
+            it.journal == question.journal && it.asker == question.asker && !it.is_repeat()
+        };
+        self.wants.retain(|want| !want.need.question().is_some_and(is_replaced));
+        // No more could be shown before they expire.
+        let windows = pace.kept_ms(new.need) / pace.remembered_ms(Kind::Question(question));
+        let waiting = || self.wants.iter().filter_map(|want| want.need.question());
+        let of_asker = waiting().filter(|it| it.asker == question.asker).count();
+        let has_room = waiting().count() < PUSH_QUESTIONS_MAX * windows as usize
+            && of_asker < PUSH_ASKER_QUESTIONS_MAX * windows as usize;
+        self.wants.extend(has_room.then_some(new));
     }
 
     /// Adds a push. Until its fate is known, it counts as leaving at the last moment that it may.
@@ -223,18 +248,28 @@ impl Record {
     fn settle(&mut self, push: &PhonePush, fate: PushFate, at_ms: u64, pace: &Pace) {
         let Some(index) = self.sent.iter().position(|it| *it == push.sent) else { return };
         let (serial, age_ms) = push.registered.unzip();
-        let is_same_token = self.registered.as_ref().map(|it| it.serial) == serial;
+        let number = |serial: Serial| serial.marked(false);
+        let is_same_token =
+            self.registered.as_ref().map(|it| number(it.serial)) == serial.map(number);
         if fate < PushFate::Unknown {
             self.sent.remove(index);
             self.unanswered_ms.take_if(|since_ms| *since_ms == push.sent.at_ms);
         } else {
             self.sent[index].left_ms = at_ms.max(push.sent.at_ms);
+            // All tries of one question count as one push.
+            let Sent { kind, at_ms, .. } = push.sent;
+            self.sent
+                .retain(|it| kind.question().is_none() || it.kind != kind || it.at_ms >= at_ms);
         }
         match fate {
             PushFate::Delivered => {
                 (self.failures, self.quiet_ms) = (0, 0);
                 if let Kind::Question(question) = push.sent.kind {
-                    self.wants.retain(|want| want.need != Need::Question(question));
+                    let is_shown =
+                        |it: &mut Want| it.need.question().is_some_and(|it| it.is(question));
+                    let shown = self.wants.extract_if(.., is_shown).last();
+                    let repeat = shown.zip(question.repeat().map(Need::Question));
+                    self.wants.extend(repeat.map(|(want, need)| Want { need, ..want }));
                 }
             }
             PushFate::Undelivered { retry_ms } if is_same_token => {
@@ -283,7 +318,7 @@ mod tests {
     /// Never change these bytes: a relay may hold such a record, and would forget its token.
     #[test]
     fn a_record_of_version_1_is_read() {
-        let question = Question { journal: 7, id: 8 };
+        let question = Question::new(7, 8, 0, crate::MailboxRank::Only);
         let needs = [
             Need::Question(question),
             Need::Agreement,
@@ -295,7 +330,7 @@ mod tests {
         let token = Some(PushToken::Fcm { token: "ab".into() });
         let record = Record {
             registered: Some(Registered {
-                serial: 2,
+                serial: Serial(2),
                 token,
                 first_ms: 3,
                 last_ms: 4,

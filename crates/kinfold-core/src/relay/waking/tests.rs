@@ -1,11 +1,13 @@
 //! The plan of pushes, given the notes that links and mailboxes would leave.
 
 mod service;
+mod visible;
 
 use self::service::Service;
 use super::PushReason::{Acknowledgement, Agreement, Receipt, Reminder};
 use super::budget::Pace;
-use super::record::{Need, Question};
+use super::question::Question;
+use super::record::Need;
 use super::*;
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
@@ -31,6 +33,10 @@ fn wanted(need: Need) -> Event {
     Event::Change(Change::Wanted { need, is_spare: false, turns: None })
 }
 
+fn asked(journal: u64, id: u64, asker: u64, rank: MailboxRank) -> Event {
+    wanted(Need::Question(Question::new(journal, id, asker, rank)))
+}
+
 fn heard(second: u64) -> Event {
     Event::Heard(Arc::new(Heard { at_ms: (second * 1000).into(), is_noted: true.into() }))
 }
@@ -40,7 +46,10 @@ fn token(serial: u32) -> Option<PushToken> {
 }
 
 fn registers(serial: u32) -> Event {
-    Event::Register(Box::new(Registration { serial, token: token(serial) }), Weak::new())
+    Event::Register(
+        Box::new(Registration { serial: Serial(serial), token: token(serial) }),
+        Weak::new(),
+    )
 }
 
 #[test]
@@ -256,7 +265,7 @@ fn a_question_is_shown_once_and_outside_the_budget() {
     relay.note(0, 0, 0, wanted(Need::Agreement));
     assert_eq!(relay.pushes(0..100).len(), 2);
     for (second, shown) in [(100, vec![105]), (1000, vec![])] {
-        relay.note(0, 0, second, wanted(Need::Question(Question { journal: 1, id: 1 })));
+        relay.note(0, 0, second, asked(1, 1, 1, MailboxRank::Only));
         assert_eq!(relay.times(second..second + 900, PushReason::Question), shown);
     }
     let later = relay.pushes(1900..HOUR_S + 1800);
@@ -271,7 +280,7 @@ fn a_flood_of_questions_is_bounded_and_hides_no_other_journals() {
     for (journals, most) in [(1, 6), (100, 24)] {
         let (relay, mut shown) = (service(1), 0);
         let ask = |second, journal| {
-            relay.note(0, 0, second, wanted(Need::Question(Question { journal, id: second })))
+            relay.note(0, 0, second, asked(journal, second, journal, MailboxRank::Only))
         };
         for minute in 0..23 * 60 {
             ask(minute * 60, minute % journals);

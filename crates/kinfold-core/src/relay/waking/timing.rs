@@ -1,10 +1,11 @@
 //! When a phone gets its next push, given its record.
 
 use super::budget::Pace;
-use super::record::{Kind, Need, Question, Record, Sent, Want};
+use super::question::Question;
+use super::record::{Kind, Need, Record, Sent, Want};
 use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PushReason, Turns};
 use crate::PeerKey;
-use crate::limits::{PUSH_JOURNAL_QUESTIONS_MAX, PUSH_QUESTIONS_MAX};
+use crate::limits::{PUSH_ASKER_QUESTIONS_MAX, PUSH_JOURNAL_QUESTIONS_MAX, PUSH_QUESTIONS_MAX};
 
 /// One phone at one time.
 pub(super) struct Timing<'a> {
@@ -90,24 +91,41 @@ impl Timing<'_> {
     fn visible(&self, want: &Want) -> Option<Next> {
         let pace = self.pace;
         match want.need {
-            Need::Question(question @ Question { journal, .. }) => {
+            Need::Question(question) => {
                 let kind = Kind::Question(question);
-                let (is_any, window_ms) =
-                    (|it| matches!(it, Kind::Question(_)), pace.remembered_ms(kind));
-                let is_of_journal = |it| matches!(it, Kind::Question(it) if it.journal == journal);
+                let window_ms = pace.remembered_ms(kind);
+                let free_ms = |count, window_ms, counts: &dyn Fn(Question) -> bool| {
+                    self.free_ms(count, window_ms, |it| {
+                        it != kind && it.question().is_some_and(counts)
+                    })
+                };
+                // A try of unknown fate is replaced by the next, after a wait that doubles.
+                let retry_ms = self.newest(|it| it == kind).next().map_or(0, |it| {
+                    let waited_ms = it.left_ms.saturating_sub(want.due_ms);
+                    it.left_ms + (waited_ms + pace.gap_ms).min(pace.period_ms.max(pace.gap_ms))
+                });
+                let is_of_journal = &|it: Question| it.journal == question.journal;
+                let is_repeated =
+                    &|it: Question| it.is(question) && question.is_repeat() && !it.is_repeat();
                 let free_ms = [
-                    self.free_ms(1, pace.gap_ms, is_of_journal),
-                    self.free_ms(PUSH_JOURNAL_QUESTIONS_MAX, window_ms, is_of_journal),
-                    self.free_ms(PUSH_QUESTIONS_MAX, window_ms, is_any),
+                    retry_ms,
+                    free_ms(1, pace.gap_ms, is_of_journal),
+                    free_ms(1, window_ms + pace.grace_ms, is_repeated),
+                    free_ms(PUSH_JOURNAL_QUESTIONS_MAX, window_ms, is_of_journal),
+                    free_ms(PUSH_ASKER_QUESTIONS_MAX, window_ms, &|it| it.asker == question.asker),
+                    free_ms(PUSH_QUESTIONS_MAX, window_ms, &|_| true),
                 ];
                 let at_ms = free_ms.into_iter().fold(want.due_ms, u64::max);
                 Some(Next { at_ms, reason: PushReason::Question, kind })
             }
             Need::Receipt { .. } | Need::Receipts => {
                 let kind = Kind::Reminder;
+                let turns = self.record.turns.unwrap_or(self.turns);
                 let asleep_ms = self.record.unanswered_ms? + pace.asleep_ms;
                 let free_ms = self.free_ms(1, pace.remembered_ms(kind), |it| it == kind);
                 let at_ms = asleep_ms.max(free_ms).max(want.due_ms + pace.period_ms);
+                let at_ms =
+                    turns.reminder_from(pace, self.phone, asleep_ms, at_ms.max(self.now_ms));
                 Some(Next { at_ms, reason: PushReason::Reminder, kind })
             }
             Need::Agreement | Need::Acknowledgement => None,

@@ -154,14 +154,18 @@ fn with_a_stuck_base(left: &[usize], is_vouched: bool) -> (World, OperationId) {
 pub fn with_a_base_above_rival_junk(is_vouched: bool) -> (World, OperationId) {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 500_000);
     world.set_online(PHONES, false);
+    // No closing waits for a home that has been gone for this long.
+    world.pass_a_week();
     world.put(OWNER, "note", b"precious");
     world.run();
-    // A thief with both devices fills guardian 4 with other facts than the rest.
-    for (device, guardians) in [(OWNER, &[4][..]), (SECOND, &[2, 3, 5])] {
+    // A thief with both devices fills guardian 4 with other facts than the rest, and more than they would take.
+    world.set_quota(&[OWNER, 4], 1_000_000);
+    for (device, guardians, count) in [(OWNER, &[4][..], 900_000), (SECOND, &[2, 3, 5], 450_000)] {
         world.only(&[&[device], guardians].concat());
-        world.put(device, "junk", &bytes(device as u8, 450_000));
+        world.put(device, "junk", &bytes(device as u8, count));
         world.run();
     }
+    world.set_quota(&[4], 500_000);
     lose(&mut world, &[OWNER, SECOND, 6]);
     [2, 3, 4].into_iter().for_each(|guardian| set_metered(&mut world, guardian));
     let recovery = world.recover(NEW, &[2, 3, 4]);

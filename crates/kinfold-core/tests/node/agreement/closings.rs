@@ -160,6 +160,39 @@ fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
     }
 }
 
+/// A recovery commits through one relay. The other has missed that and, unless it `has_closings`, all
+/// closings too. The thief writes through it, and a late guardian makes the commit again there.
+fn note_after_a_second_commit(has_closings: bool) -> Vec<Vec<u8>> {
+    let mut world = with_a_note();
+    let recovery = world.recover(NEW, &[2, 3, 4]);
+    world.set_online(PHONES + 1, has_closings);
+    world.wake(&[2, 3, 4, 2, 3, 4]);
+    world.only(&[]);
+    world.set_online(PHONES + 1, false);
+    assert_eq!(until_committed(&mut world, &[2]), 2);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.set_online(PHONES + 1, true);
+    world.put(OWNER, "note", b"the thief's");
+    world.wake(&[OWNER, 5, 4, 5, NEW]);
+    assert!(world.status(5).epoch == Some(1) && world.status(5).facts > 1);
+    world.set_online(PHONES, true);
+    world.only(&[&GUARDIANS[..], &[NEW]].concat());
+    assert!(world.done(NEW, recovery));
+    world.settled(NEW, "note")
+}
+
+#[test]
+fn a_guardian_that_sees_a_closing_for_a_removal_vouches_for_no_more_of_that_device() {
+    assert_eq!(note_after_a_second_commit(true), [b"precious"]);
+}
+
+#[test]
+#[should_panic(expected = "the thief's write has settled")]
+fn known_issue_a_guardian_that_has_receipted_a_thiefs_write_makes_no_commit_with_it() {
+    assert!(note_after_a_second_commit(false) == [b"precious"], "the thief's write has settled");
+}
+
 #[test]
 fn a_guardian_that_has_not_heard_of_a_waiting_period_keeps_to_it() {
     let mut world = with_a_note();
@@ -272,7 +305,7 @@ fn a_late_closing_stands_in_only_for_the_log_whose_fact_was_lost() {
     assert_eq!(note_after_a_late_receipt(OWNER, b"the thief's"), [b"precious"]);
 }
 
-/// The known issue below, as the three guardians that are left see it. Here the late guardian's fact
+/// The next test, as the three guardians that are left would see it without the trails. Here the late guardian's fact
 /// was acknowledged, and the lost one is above it. So no rule may leave that fact out.
 #[test]
 fn a_late_closing_restores_an_acknowledged_save_below_a_fact_that_was_lost() {
@@ -291,8 +324,7 @@ fn a_late_closing_restores_an_acknowledged_save_below_a_fact_that_was_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's write has settled")]
-fn known_issue_a_late_closing_settles_a_thiefs_fork_of_a_fact_that_was_lost() {
+fn a_late_closing_leaves_out_a_thiefs_fork_of_a_fact_that_was_lost() {
     let note = note_after_a_late_receipt(OWNER, &bytes(2, 70_000));
     assert!(note == [b"precious"], "the thief's write has settled");
 }

@@ -54,14 +54,48 @@ fn miss_three_rotations(world: &mut World) {
 }
 
 #[test]
-#[should_panic = "facts came before their keys"]
-fn known_issue_a_device_that_missed_rotations_can_save_throughout_its_next_wake() {
-    let mut world = World::new(1);
-    miss_three_rotations(&mut world);
-    world.set_online(SECOND, true);
-    while world.settled(SECOND, "note 0").is_empty() {
+fn a_device_that_missed_rotations_can_save_throughout_its_next_wake() {
+    for relays in [0, 1, 2] {
+        let mut world = World::new(relays);
+        miss_three_rotations(&mut world);
+        world.set_online(SECOND, true);
+        save_until_it_has(&mut world, "note 0");
+    }
+}
+
+#[test]
+fn a_device_can_save_throughout_a_fetch_that_rotations_overtake() {
+    for (relays, frames) in itertools::iproduct!([1, 2], 0..16) {
+        let mut world = World::new(relays);
+        world.set_online(SECOND, false);
+        world.put(OWNER, "video", &bytes(1, 1_500_000));
+        world.run();
+        world.set_online(SECOND, true);
+        world.run_frames(frames);
+        world.hold_frames(SECOND);
+        for epoch in 0..3 {
+            world.put(OWNER, "photo", &bytes(epoch, 70_000));
+            world.propose(OWNER, Operation::Rotate);
+            world.run_for(500);
+            world.put(OWNER, &format!("note {epoch}"), b"text");
+        }
+        world.run_for(100);
+        world.release_frames();
+        save_until_it_has(&mut world, "video");
+        save_until_it_has(&mut world, "note 2");
+    }
+}
+
+fn save_until_it_has(world: &mut World, key: &str) {
+    for step in 0u32.. {
         world.run_frames(1);
         assert!(!world.status(SECOND).keys_wait, "facts came before their keys");
+        if step.is_power_of_two() {
+            world.put(SECOND, "mine", b"text");
+        }
+        if !world.settled(SECOND, key).is_empty() {
+            return;
+        }
     }
 }
 
@@ -74,6 +108,7 @@ fn a_wake_that_ends_before_the_keys_have_come_takes_no_value_away() {
     miss_three_rotations(&mut world);
     world.put(OWNER, "video", &bytes(1, 3_000_000));
     world.run();
+    world.delays_keys = true;
     world.set_online(SECOND, true);
     let mut has_lacked_keys = false;
     while world.settled(SECOND, "note 0").is_empty() {
@@ -138,6 +173,7 @@ fn removed_without_keys(has_read: bool) -> (World, Head) {
     world.put(OWNER, "draft", b"text");
     world.put(OWNER, "video", &bytes(1, 3_000_000));
     world.run();
+    world.delays_keys = true;
     world.set_online(SECOND, true);
     while !matches!(world.status(SECOND), Status { keys_wait: true, bytes: 50_000.., .. }) {
         world.run_frames(1);

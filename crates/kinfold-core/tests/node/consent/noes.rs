@@ -144,3 +144,79 @@ fn a_newcomer_approves_by_itself_only_on_the_word_of_the_guardian_who_left() {
         assert_eq!(world.status(4).phase == Phase::Active, declines);
     }
 }
+
+#[test]
+fn leavers_that_wake_only_after_the_take_over_still_clear_the_wait() {
+    // The frames after which their first wake is cut.
+    for frames in [2, 4, 6, 1_000] {
+        let (mut world, leavers) = (founded(&[]), [5, 6]);
+        world.put(OWNER, "note", b"held");
+        agree(&mut world, OWNER, Operation::Delete);
+        let mut holders = world.call(OWNER, Node::holders).unwrap();
+        holders.guardians.retain(|it| leavers.iter().all(|leaver| *it != world.peers[*leaver].key));
+        holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &SPARE[..2]));
+        leavers.into_iter().for_each(|leaver| world.set_online(leaver, false));
+        commit(&mut world, Operation::SetHolders(holders));
+        for leaver in leavers {
+            world.only(&[]);
+            world.set_online(leaver, true);
+            world.run_frames(frames);
+            world.vanish(leaver);
+            pass_days(&mut world, 1, &[leaver]);
+        }
+        assert_eq!(world.status(5).facts, 0);
+        // Two who stay are asleep, so the end needs both newcomers.
+        [31, 1]
+            .into_iter()
+            .for_each(|days| pass_days(&mut world, days, &[OWNER, 2, SPARE[0], SPARE[1]]));
+        assert_eq!(world.status(2).phase, Phase::Deleted, "cut after {frames} frames");
+    }
+}
+
+fn set_guardians(world: &mut World, stay: &[usize], join: &[usize], threshold: u8) {
+    let mut guardians = Vec::from_iter(stay.iter().map(|phone| world.peers[*phone].key));
+    guardians.extend(world.enlist(OWNER, Role::Guardian, join));
+    let holders = Holders { guardians, friends: Vec::new(), threshold, wait_s: 0 };
+    let id = world.propose(OWNER, Operation::SetHolders(holders));
+    world.run_for(60_000);
+    for &guardian in stay {
+        for question in world.call(guardian, Node::questions).unwrap() {
+            if matches!(question.subject, Subject::Holders { .. }) {
+                world.call(guardian, |it| it.answer(question.journal, question.id, true)).unwrap();
+            }
+        }
+    }
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).phase, Phase::Active);
+    assert!(world.done(OWNER, id), "{:?}", world.operation(OWNER, id));
+}
+
+#[test]
+fn no_guardian_change_makes_enough_noes_too_few() {
+    let seven = [&GUARDIANS[..], &SPARE[..2]].concat();
+    let all = [&seven[..], &[OWNER]].concat();
+    // Only adding, and only removing.
+    for (first, threshold, noes, stay, join, next) in [
+        (&[][..], 3, &seven[..3], &seven[..5], &seven[5..], 4),
+        (&seven[5..], 4, &seven[..4], &seven[2..], &[], 3),
+    ] {
+        let mut world = founded(&[]);
+        set_guardians(&mut world, &GUARDIANS, first, threshold);
+        world.propose(OWNER, Operation::Delete);
+        world.run_for(60_000);
+        world.approve_all(&GUARDIANS);
+        world.run_for(60_000);
+        pass_days(&mut world, 31, &seven);
+        decline_all(&mut world, noes);
+        pass_days(&mut world, 0, &all);
+        set_guardians(&mut world, stay, join, next);
+        let now = [stay, join].concat();
+        // A second change does not make them forget the first.
+        set_guardians(&mut world, &now, &[], next);
+        pass_days(&mut world, 40, &all);
+        assert_eq!(world.status(6).phase, Phase::Active);
+        world.approve_all(&Vec::from_iter(now.into_iter().filter(|it| !noes.contains(it))));
+        world.run_for(60_000);
+        assert_eq!(world.status(6).phase, Phase::Deleted);
+    }
+}

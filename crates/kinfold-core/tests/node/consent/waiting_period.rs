@@ -2,12 +2,20 @@
 
 use super::*;
 
-/// An identity that waits two days, and a thief's request with three yeses that have not left.
-fn with_three_yeses(relays: usize) -> World {
+const RELAY: usize = PHONES;
+
+/// An identity that waits two days.
+fn with_a_wait(relays: usize) -> World {
     let mut world = World::unfounded(relays, |_| {});
     world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
     world.only(&ALONE);
     world.only(&[]);
+    world
+}
+
+/// The same, and a thief's request with three yeses that have not left.
+fn with_three_yeses(relays: usize) -> World {
+    let mut world = with_a_wait(relays);
     world.recover(THIEFS, &YES);
     world
 }
@@ -66,4 +74,141 @@ fn a_mailbox_that_always_forgets_blocks_no_recovery() {
         wipe(&mut world, &[0]);
         assert_eq!(has_won(&mut world, 2), wins);
     }
+}
+
+/// A wait that has begun, and of whose two days `hide` keeps the owner from seeing any.
+fn assert_waits_again(relays: usize, hide: impl Fn(&mut World)) {
+    let mut world = with_three_yeses(relays);
+    assert!(!has_won(&mut world, 0));
+    world.only(&[]);
+    hide(&mut world);
+    assert!(!has_won(&mut world, 0));
+    assert!(!has_won(&mut world, 1));
+    assert!(has_won(&mut world, 1));
+}
+
+#[test]
+fn a_yes_to_a_request_that_another_guardian_passed_on_waits_until_a_mailbox_shows_it() {
+    let mut world = with_a_wait(1);
+    world.recover(THIEFS, &[5]);
+    world.wake(&[5, 2, 3, 4]);
+    wipe(&mut world, &[0]);
+    world.approve_all(&YES);
+    assert!(!has_won(&mut world, 2));
+    assert!(has_won(&mut world, 2));
+}
+
+#[test]
+fn neither_a_second_request_nor_a_lost_data_folder_nor_a_refill_hides_a_wipe() {
+    let hides: [fn(&mut World); 3] = [
+        |world| _ = world.recover(SPARE[1], &YES),
+        |world| {
+            for guardian in YES {
+                world.peers[guardian].disk.wipe();
+                world.restart(guardian);
+            }
+        },
+        |world| world.wake(&[5, 6]),
+    ];
+    for hide in hides {
+        assert_waits_again(2, |world| {
+            world.wake(&[5]);
+            wipe(world, &[0, 1]);
+            pass_days(world, 2, &[OWNER]);
+            world.only(&[]);
+            hide(world);
+        });
+    }
+}
+
+#[test]
+fn a_dead_mailbox_does_not_stand_in_for_a_wiped_one() {
+    assert_waits_again(2, |world| {
+        wipe(world, &[0]);
+        world.set_online(RELAY + 1, false);
+        pass_days(world, 2, &[OWNER]);
+    });
+}
+
+#[test]
+fn a_wait_stands_still_while_the_only_mailbox_is_down_or_out_of_reach() {
+    for restarts in [true, false] {
+        assert_waits_again(1, |world| {
+            world.set_online(RELAY, false);
+            pass_days(world, 9, &[]);
+            match restarts {
+                true => world.restart(RELAY),
+                false => world.wake(&YES),
+            }
+            world.only(&[]);
+            world.set_online(RELAY, true);
+        });
+    }
+}
+
+#[test]
+fn a_wait_stands_still_while_all_relays_of_a_service_are_down() {
+    for is_down in [false, true] {
+        let (mut world, _) = crate::service::unfounded(1);
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
+        world.only(&ALONE);
+        world.only(&[]);
+        world.recover(THIEFS, &YES);
+        assert!(!has_won(&mut world, 0));
+        world.only(&[]);
+        let down = (RELAY..RELAY + crate::service::RELAYS).filter(|_| is_down);
+        down.clone().for_each(|relay| world.set_online(relay, false));
+        pass_days(&mut world, 2, &[]);
+        for relay in down {
+            world.restart(relay);
+            world.set_online(relay, true);
+        }
+        assert_eq!(has_won(&mut world, 0), !is_down);
+        assert!(has_won(&mut world, 2));
+    }
+}
+
+#[test]
+fn a_wait_ends_on_time_with_either_of_two_mailboxes_down() {
+    for (dead, is_early) in [(RELAY, true), (RELAY, false), (RELAY + 1, true), (RELAY + 1, false)] {
+        let mut world = with_three_yeses(2);
+        world.set_online(dead, !is_early);
+        assert!(!has_won(&mut world, 0));
+        world.set_online(dead, false);
+        assert!(has_won(&mut world, 2), "{dead} {is_early}");
+    }
+}
+
+#[test]
+fn a_yes_can_be_withdrawn_for_as_long_as_the_phone_holds_it_back() {
+    let mut world = with_three_yeses(1);
+    assert!(!has_won(&mut world, 0));
+    pass_days(&mut world, 3, &[]);
+    let asked = world.call(2, Node::questions).unwrap().remove(0);
+    assert!(matches!(asked.answer, Answer::Waiting(_)));
+    world.call(2, |node| node.answer(asked.journal, asked.id, false)).unwrap();
+    assert!(!has_won(&mut world, 3));
+}
+
+#[test]
+#[should_panic(expected = "the owner never saw it")]
+fn known_issue_a_wait_outlasts_three_wipes_that_each_hide_the_request_for_all_of_it() {
+    let mut world = with_three_yeses(1);
+    assert!(!has_won(&mut world, 0));
+    for _ in 0..3 {
+        wipe(&mut world, &[0]);
+        assert!(!has_won(&mut world, 2), "the owner never saw it");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the owner never saw it")]
+fn known_issue_a_wait_stands_still_while_the_only_relay_is_cut_off_unnoticed() {
+    let mut world = with_three_yeses(1);
+    assert!(!has_won(&mut world, 0));
+    world.only(&[]);
+    world.set_online(RELAY, false);
+    pass_days(&mut world, 2, &[]);
+    world.set_online(RELAY, true);
+    assert!(!has_won(&mut world, 0), "the owner never saw it");
 }

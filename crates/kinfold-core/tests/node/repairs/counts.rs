@@ -202,3 +202,25 @@ fn a_small_value_that_a_large_one_replaced_is_no_orphan() {
     assert_film_counts_once(&mut world);
     assert_eq!(world.get(SECOND, "film", Scope::History).unwrap().len(), 1);
 }
+
+#[test]
+fn the_history_has_the_orphans_behind_a_damaged_save() {
+    let mut world = World::new(1);
+    world.put(OWNER, "will", b"old");
+    world.only(&ROSTER);
+    world.only(&[]);
+    let lost = put_one_to_hit(&mut world);
+    world.put(OWNER, "will", b"new");
+    world.put(OWNER, "pin", b"1234");
+    hit(&mut world, OWNER, RUNS, lost);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.get(OWNER, "will", Scope::History).unwrap(), [b"new", b"old"]);
+    let listed = world.call(OWNER, |node| node.list("", "", None, 9, Scope::History)).unwrap();
+    assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.key.name)), ["pin", "will"]);
+    let kinfold_core::Entry { key, versions, .. } = &listed[1];
+    for (at, after) in versions.iter().enumerate() {
+        let rest = world.call(OWNER, |node| node.history(key, Some(&after.save), 9));
+        assert_eq!(rest.unwrap(), versions[at + 1..]);
+    }
+}

@@ -74,8 +74,7 @@ fn a_compaction_takes_the_parked_runs_of_a_phones_removed_seat_along() {
 }
 
 #[test]
-#[should_panic = "the wake falls short"]
-fn known_issue_a_draft_whose_vault_was_copied_back_can_sync() {
+fn a_draft_whose_vault_was_copied_back_can_sync() {
     let mut world = World::unfounded(1, |_| {});
     world.only(&[]);
     world.journal = world.call(OWNER, Node::create_identity).unwrap();
@@ -156,4 +155,32 @@ fn a_new_key_forgets_no_loss_behind_a_kept_save_whose_original_came_back() {
     world.propose(OWNER, Operation::ReplaceKey);
     world.run_for(60_000);
     assert_eq!(world.status(OWNER).lost_facts, 1);
+}
+
+#[test]
+fn parked_writes_are_read_out_on_a_disk_that_has_no_room_to_list_them() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let lost = put_one_to_hit(&mut world);
+    let keys = BTreeSet::from_iter((0..9_000).map(|number| Key::new("", number.to_string())));
+    world
+        .call(OWNER, |node| keys.iter().rev().try_for_each(|key| node.put(key, b"x").map(drop)))
+        .unwrap();
+    hit(&mut world, OWNER, RUNS, lost);
+    let used = |world: &World| -> usize {
+        world.peers[OWNER].disk.snapshot().rows().map(|it| it.1.len()).sum()
+    };
+    let (before, mut listed) = (used(&world), Vec::new());
+    loop {
+        let page = world.call(OWNER, |node| {
+            node.set_free_bytes(Some(0));
+            node.list_stale(listed.last(), 1_000)
+        });
+        match page.unwrap() {
+            page if page.is_empty() => break,
+            page => listed.extend(page.into_iter().map(|entry| entry.key)),
+        }
+    }
+    assert!(listed.iter().eq(&keys));
+    assert!(used(&world) < before + 1_000, "listing them took room");
 }

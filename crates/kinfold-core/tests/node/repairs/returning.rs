@@ -324,3 +324,51 @@ fn a_delete_stands_against_a_parked_photo_that_a_backup_brings_back_after_it_was
     world.run_for(60_000);
     assert!(latest(&mut world, OWNER, "photo").is_empty());
 }
+
+/// The owner's next write has not seen that value, so both show until the lost save turns up (R5).
+#[test]
+fn a_lost_save_replaces_nothing_until_it_turns_up() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let before = world.peers[OWNER].disk.snapshot();
+    world.put(SECOND, "pin", b"other");
+    world.only(&[OWNER, SECOND]);
+    world.only(&[]);
+    assert_eq!(latest(&mut world, OWNER, "pin"), [b"other"]);
+    world.put(OWNER, "pin", b"lost");
+    let after = world.peers[OWNER].disk.snapshot();
+    world.peers[OWNER].disk.restore_data(&before);
+    world.restart(OWNER);
+    wipe_relay(&mut world);
+    world.only(&[OWNER, 2, 3, 4]);
+    assert!(latest(&mut world, OWNER, "pin").is_empty() && world.status(OWNER).lost_facts == 1);
+    world.put(OWNER, "pin", b"new");
+    world.only(&ROSTER);
+    let shown = BTreeSet::from_iter(world.settled(SECOND, "pin"));
+    assert_eq!(shown, [b"new".to_vec(), b"other".to_vec()].into());
+    world.peers[OWNER].disk.restore_data(&after);
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.settled(SECOND, "pin"), [b"new"]);
+}
+
+#[test]
+fn a_device_knows_which_keys_a_lost_save_may_still_replace() {
+    let mut world = World::new(1);
+    world.put(OWNER, "pin", b"good");
+    world.put(OWNER, "other", b"good");
+    world.only(&[]);
+    let backup = world.peers[OWNER].disk.snapshot();
+    world.restart(OWNER);
+    world.put(OWNER, "pin", b"spoiled");
+    world.peers[OWNER].disk.restore_data(&backup);
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    let lost = |world: &mut World| {
+        ["pin", "other"].map(|key| world.call(OWNER, |it| it.may_have_lost(&key.into())).unwrap())
+    };
+    assert_eq!(lost(&mut world), [true, false]);
+    world.put(OWNER, "pin", b"good");
+    assert_eq!(lost(&mut world), [false, false]);
+}

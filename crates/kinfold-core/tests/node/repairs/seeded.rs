@@ -4,6 +4,8 @@
 //! The model knows only what each write's device showed before it, and which saves were hit.
 //! Each sound save must end acknowledged or listed as an orphan, and no replaced value may return unasked.
 
+use std::collections::BTreeMap;
+
 use kinfold_core::crypto::Rng;
 
 use super::*;
@@ -38,6 +40,10 @@ struct Story {
     hits_both: bool,
     /// How often damage has struck. Each third time it spares the second copy.
     damages: u64,
+    /// The facts that each fact names.
+    follows: BTreeMap<FactId, BTreeSet<FactId>>,
+    /// Of each device: the facts of which a fault has taken its last copy.
+    taken: [BTreeSet<FactId>; 2],
 }
 
 impl Story {
@@ -50,6 +56,37 @@ impl Story {
         let rows = self.world.peers[device].disk.snapshot();
         let runs = (0..).zip(rows.rows()).filter(|(_, (key, _))| key[5] == RUNS);
         runs.map(|(number, (_, row))| (number, row[row.len() - 32..].to_vec())).collect()
+    }
+
+    /// The facts in a device's rows, whether held or parked. It notes what they name.
+    fn stored(&mut self, device: usize) -> BTreeSet<FactId> {
+        let (rows, mut facts) = (self.world.peers[device].disk.snapshot(), BTreeSet::new());
+        for run in rows.rows().filter_map(|(key, row)| tap::run_in_row(key, row)) {
+            let mut named = run.follows;
+            for fact in run.facts {
+                self.follows
+                    .entry(fact)
+                    .or_default()
+                    .extend(std::mem::replace(&mut named, vec![fact]));
+                facts.insert(fact);
+            }
+        }
+        facts
+    }
+
+    /// Whether a loss explains that `deed` is an orphan. A parked one needs an ancestor that is still
+    /// gone. One that is held came back, or an ancestor did, only after its seat had left.
+    fn has_lost_ancestor(&mut self, deed: usize) -> bool {
+        let Deed { device, save, .. } = self.deeds[deed];
+        let (stored, is_held) =
+            (self.stored(device), self.world.fact_ids(device).contains(&save.fact));
+        let (mut below, mut due) = (BTreeSet::from([save.fact]), vec![save.fact]);
+        while let Some(fact) = due.pop() {
+            due.extend(
+                self.follows.get(&fact).into_iter().flatten().filter(|it| below.insert(**it)),
+            );
+        }
+        below.intersection(&self.taken[device]).any(|fact| is_held || !stored.contains(fact))
     }
 
     fn shown(&mut self, device: usize, key: &str, scope: Scope) -> Result<Vec<usize>> {
@@ -135,6 +172,8 @@ impl Story {
             it.may_be_lost |=
                 it.rows.contains(end) || run.facts.contains(&it.save.fact) || has_chunks;
         }
+        self.stored(device);
+        self.taken[device].extend(run.facts.iter().filter(|_| !is_spared));
         self.told.push(format!("{device} has damage in {:?}, one copy: {is_spared}", run.facts));
         match is_spared {
             true => _ = self.world.peers[device].disk.rot(row).unwrap(),
@@ -149,10 +188,13 @@ impl Story {
     }
 
     fn restore(&mut self, device: usize) {
+        let before = self.stored(device);
         let Some((backup, deeds)) = &self.backups[device] else { return };
         self.deeds[*deeds..].iter_mut().for_each(|it| it.may_be_lost |= it.device == device);
         self.told.push(format!("{device} goes back to before #{deeds}"));
         self.world.peers[device].disk.restore_data(backup);
+        let after = self.stored(device);
+        self.taken[device].extend(before.difference(&after));
         self.world.restart(device);
     }
 
@@ -210,6 +252,9 @@ impl Story {
             {
                 return Some(format!("unasked: {key} shows a save that no user made"));
             }
+            let has_cause = Vec::from_iter(
+                (0..states.len()).map(|it| is_orphan(it) && self.has_lost_ancestor(it)),
+            );
             let deeds = || self.deeds.iter().enumerate();
             for (number, deed) in deeds().filter(|(_, it)| it.key == key) {
                 if first.contains(&number) {
@@ -223,10 +268,8 @@ impl Story {
                     it.may_replace.contains(&number) && (!is_orphan(by) || is_orphan(number))
                 });
                 let is_settled_delete = !deed.is_put && states[number] == SaveState::Acknowledged;
-                // Only a loss makes an orphan of a sound save.
-                let has_cause = deeds().any(|(_, it)| it.may_be_lost);
-                let is_reported =
-                    (is_listed(deed) && has_cause) || (deed.may_be_lost && has_lost[deed.device]);
+                let is_reported = (is_listed(deed) && has_cause[number])
+                    || (deed.may_be_lost && has_lost[deed.device]);
                 if !(is_replaced || is_settled_delete || is_reported) {
                     return Some(format!("lost: #{number} is gone, and {key} shows {first:?}"));
                 }
@@ -262,9 +305,18 @@ impl Story {
 fn play(seed: u64) -> Story {
     let (mut world, rng) = (World::new(1), Rng::new(Hash::of("story", &seed).0));
     world.only(&[]);
-    let (deeds, backups, told) = Default::default();
-    let mut story =
-        Story { world, rng, deeds, backups, told, hits_both: seed >= HITS_BOTH, damages: seed };
+    let (deeds, backups, told, follows, taken) = Default::default();
+    let mut story = Story {
+        world,
+        rng,
+        deeds,
+        backups,
+        told,
+        hits_both: seed >= HITS_BOTH,
+        damages: seed,
+        follows,
+        taken,
+    };
     for _ in 0..6 + seed % 4 * 6 {
         if seed % 5 == 1 && story.rng.below(8) == 0 {
             let device = story.pick(&DEVICES);

@@ -222,3 +222,21 @@ fn a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowle
     assert!(world.settled(SECOND, "pin") == [third]);
     assert_eq!(world.status(OWNER).lost_facts, 0);
 }
+
+/// The later one is conditional, so it does not dismiss the earlier.
+#[test]
+fn no_clock_decides_which_of_two_parked_orphans_is_kept() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let lost = put_one_to_hit(&mut world);
+    world.put(OWNER, "pin", b"earlier");
+    hit(&mut world, OWNER, RUNS, lost);
+    world.wake(&[OWNER]);
+    world.only(&[]);
+    world.peers[OWNER].clock_s -= 86_400;
+    let lost = put_one_to_hit(&mut world);
+    world.call(OWNER, |node| node.put_if(&"pin".into(), b"later", &[])).unwrap();
+    hit(&mut world, OWNER, RUNS, lost);
+    assert_eq!(meet_and_keep(&mut world, &ROSTER), ["pin"]);
+    assert_eq!(world.settled(SECOND, "pin"), [b"later"]);
+}

@@ -335,6 +335,8 @@ fn an_orphan_for_which_others_have_no_room_fails_no_wake() {
 fn with_orphan_on_a_guardian() -> World {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
     world.set_online(PHONES, false);
+    // No closing waits for a home that has been gone for this long.
+    world.pass_a_week();
     world.only(&[SECOND, 6]);
     world.put(SECOND, "film", &bytes(1, 700_000));
     world.run_for(60_000);

@@ -2,24 +2,26 @@
 
 use kinfold_core::*;
 
-use super::QUOTA_BYTES;
+use super::{HOLDERS, QUOTA_BYTES};
 use crate::deletion::pass_days;
 use crate::world::*;
 
-/// The second device is offline in a journal that is over half full, while others fill all that holders take.
-/// The first device stands for them, with a larger quota.
+/// With this quota at the holders, the album uses up its device's allotment.
+const LOWERED_BYTES: u64 = 550_000;
+
+/// The second device is offline in a journal that is over half full, while the first fills all that holders take.
 fn filled_meanwhile() -> World {
-    filled_after(|_| {})
+    filled_after(LOWERED_BYTES, |_| {})
 }
 
-fn filled_after(last_wake: fn(&mut World)) -> World {
+fn filled_after(holders_bytes: u64, last_wake: fn(&mut World)) -> World {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
-    world.put(OWNER, "album", &bytes(1, 600_000));
+    world.put(SECOND, "album", &bytes(1, 600_000));
     world.put(OWNER, "note", b"old");
     world.run();
     last_wake(&mut world);
-    world.peers[OWNER].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
-    world.restart(OWNER);
+    world.set_quota(&[OWNER], 2 * QUOTA_BYTES);
+    world.set_quota(&HOLDERS, holders_bytes);
     world.only(&[OWNER, 2, 3, 4, 5, 6]);
     world.put(OWNER, "other", &bytes(2, 560_000));
     world.run();
@@ -57,7 +59,7 @@ fn saves_that_fit_do_not_share_a_run_with_a_later_one_that_does_not() {
 
 #[test]
 fn deletes_take_effect_though_a_new_key_adopts_them_with_a_save_that_does_not_fit() {
-    let mut world = filled_after(|world| {
+    let mut world = filled_after(LOWERED_BYTES, |world| {
         world.only(&[SECOND]);
         world.propose(SECOND, Operation::ReplaceKey);
         world.run();
@@ -72,9 +74,8 @@ fn deletes_take_effect_though_a_new_key_adopts_them_with_a_save_that_does_not_fi
 }
 
 #[test]
-#[should_panic(expected = "the delete is still pending")]
-fn known_issue_a_delete_behind_a_put_that_does_not_fit_is_shown_as_acknowledged() {
-    let mut world = filled_meanwhile();
+fn a_delete_behind_a_put_that_passes_the_quota_is_acknowledged() {
+    let mut world = filled_after(QUOTA_BYTES, |_| {});
     world.put(SECOND, "film", &bytes(3, 185_000));
     world.put(SECOND, "film", b"see the album");
     let save = delete(&mut world, "album");

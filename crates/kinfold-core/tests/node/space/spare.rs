@@ -22,7 +22,7 @@ fn value(index: usize) -> Vec<u8> {
 
 fn check(writes: &[Write], is_filled: bool) {
     let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = QUOTA_BYTES);
-    world.put(OWNER, "album", &bytes(9, 55_000));
+    world.put(SECOND, "album", &bytes(9, 55_000));
     KEYS.into_iter().for_each(|key| _ = world.put(OWNER, key, b"old"));
     world.run();
     world.only(&[OWNER, 2, 3, 4, 5, 6]);
@@ -36,9 +36,10 @@ fn check(writes: &[Write], is_filled: bool) {
         assert!(shown == is_put.then(|| value(index)).as_slice(), "{writes:?}");
     }
     // With larger quotas, one device can fill the holders, and the other repeats no delete.
-    for device in [OWNER, SECOND] {
-        world.peers[device].config.limits.journal_bytes_max = 2 * QUOTA_BYTES;
-        world.restart(device);
+    world.set_quota(&[OWNER, SECOND], 2 * QUOTA_BYTES);
+    if is_filled {
+        // The album then uses up its device's allotment.
+        world.set_quota(&super::HOLDERS, QUOTA_BYTES / 2);
     }
     world.put(OWNER, "both", b"unseen");
     world.put(OWNER, "other", &bytes(8, if is_filled { 55_000 } else { 1 }));

@@ -6,18 +6,21 @@ use crate::deletion::pass_days;
 #[test]
 fn a_successor_goes_on_revoking_the_seats_of_a_removed_device() {
     const WARD: usize = SPARE[3];
-    for is_founded in [false, true] {
+    for (is_founded, commits_late) in [(false, false), (true, false), (true, true)] {
         let mut world = World::new(1);
         let ward = world.found(WARD, &[], &[SECOND, SPARE[4], SPARE[5], SPARE[6], GUARDIANS[4]], 0);
         world.run();
         let stolen = world.peers[SECOND].key;
-        world.only(&[&GUARDIANS[..3], &[OWNER]].concat());
+        world.only(&[&GUARDIANS[..3 - usize::from(commits_late)], &[OWNER]].concat());
         let removal = world.propose(OWNER, Operation::RemoveDevice(stolen));
         world.run_for(60_000);
-        assert!(world.done(OWNER, removal));
+        assert_eq!(world.done(OWNER, removal), !commits_late);
         succeed(&mut world, OWNER).unwrap();
         if is_founded {
             found(&mut world, &[]);
+            if commits_late {
+                meet(&mut world, &GUARDIANS[2..]);
+            }
             world.call(OWNER, |node| node.abandon_former(false)).unwrap();
         }
         // The ward's mailbox loses the revocation before any member has fetched it.
@@ -42,6 +45,9 @@ fn deleting_a_successor_erases_a_former_identity_only_once_that_is_abandoned() {
     let mut world = World::new(1);
     world.put(OWNER, "photo", &bytes(1, 300_000));
     world.run();
+    // A first try leaves its copies too.
+    succeed(&mut world, OWNER).unwrap();
+    world.call(OWNER, Node::abandon_identity).unwrap();
     succeed(&mut world, OWNER).unwrap();
     found(&mut world, &[SECOND]);
     world.call(OWNER, |node| node.abandon_former(false)).unwrap();

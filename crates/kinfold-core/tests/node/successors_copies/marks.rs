@@ -2,15 +2,15 @@
 
 use super::*;
 
-fn former(world: &mut World, phone: usize) -> FormerJournal {
+pub(super) fn former(world: &mut World, phone: usize) -> FormerJournal {
     world.call(phone, Node::former_journal).unwrap().unwrap()
 }
 
-fn is_refused<T>(result: Result<T>) -> bool {
+pub(super) fn is_refused<T>(result: Result<T>) -> bool {
     matches!(result, Err(Error::Refused(_)))
 }
 
-fn set_quota(world: &mut World, phones: &[usize], bytes: u64) {
+pub(super) fn set_quota(world: &mut World, phones: &[usize], bytes: u64) {
     for &phone in phones {
         world.peers[phone].config.limits.journal_bytes_max = bytes;
         world.restart(phone);

@@ -8,6 +8,16 @@ use crate::service::{founded, unfounded};
 
 const LOST: [(Cause, Option<usize>); 1] = [(Cause::Refilling, Some(RELAY))];
 
+impl World {
+    /// Stands for a resumption with its memory, since relays that are `opened` at the same time are in the same run.
+    pub fn reopen_as_at(&mut self, relay: usize, opened: Time) {
+        self.only(&[]);
+        let host = &mut self.peers[relay];
+        let relay = RelayNode::open(host.disk.store(), host.config.limits.clone(), opened);
+        host.relay = Some(relay.unwrap().into());
+    }
+}
+
 fn assert_a_quorum_mends_it(world: &mut World) {
     assert_eq!(sync(world, SECOND), LOST);
     world.wake(&[2, 3, 4]);
@@ -51,10 +61,31 @@ fn so_it_does_if_another_has_raised_the_version_again() {
 }
 
 #[test]
+fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
+    let mut world = World::new(1);
+    let opened = world.time(RELAY);
+    world.reopen_as_at(RELAY, opened);
+    world.put(OWNER, "note", b"first");
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.only(&[]);
+    let disk = world.peers[RELAY].disk.snapshot();
+    world.put(SECOND, "other", b"pending");
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.only(&[]);
+    world.peers[RELAY].disk.restore_data(&disk);
+    world.reopen_as_at(RELAY, opened);
+    for byte in 0..9 {
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert_eq!(sync(&mut world, SECOND), LOST);
+}
+
+#[test]
 fn restarts_cost_a_phone_that_has_slept_through_them_no_refill() {
     let mut world = World::new(1);
     assert_eq!(sync(&mut world, SECOND), []);
-    for byte in 0..60 {
+    for byte in 0..100 {
         world.only(&[]);
         world.pass(1);
         world.restart(RELAY);
@@ -62,6 +93,38 @@ fn restarts_cost_a_phone_that_has_slept_through_them_no_refill() {
         assert_eq!(sync(&mut world, OWNER), []);
     }
     assert_eq!(sync(&mut world, SECOND), []);
+}
+
+#[test]
+fn nor_do_failovers() {
+    let (mut world, service) = founded(1);
+    assert_eq!(sync(&mut world, SECOND), []);
+    for byte in 0..100 {
+        world.only(&[]);
+        service.replace_primary(0);
+        service.heal();
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert_eq!(sync(&mut world, SECOND), []);
+}
+
+#[test]
+#[should_panic(expected = "goes unnoticed")]
+fn known_issue_a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its_clocks() {
+    let (mut world, service) = founded(1);
+    world.only(&[]);
+    let snapshot = service.back_up();
+    world.put(SECOND, "other", b"pending");
+    assert_eq!(sync(&mut world, SECOND), []);
+    world.only(&[]);
+    service.resume(&snapshot);
+    (RELAY..world.peers.len()).for_each(|relay| world.restart(relay));
+    for byte in 0..9 {
+        world.put(OWNER, "note", &[byte]);
+        assert_eq!(sync(&mut world, OWNER), []);
+    }
+    assert_eq!(sync(&mut world, SECOND), LOST, "it goes unnoticed");
 }
 
 #[test]
@@ -97,6 +160,42 @@ fn a_service_that_was_restored_or_wiped_is_no_evidence() {
         save_without_the_second_device(&mut world);
         service.restore(&backup);
         assert_a_quorum_mends_it(&mut world);
+    }
+}
+
+#[test]
+fn guardians_that_stay_online_mend_a_restore_that_has_changed_nothing() {
+    let (mut world, service) = founded(1);
+    world.only(&GUARDIANS);
+    world.run_for(60_000);
+    service.restore(&service.back_up());
+    world.set_online(OWNER, true);
+    world.run_for(60_000);
+    assert_eq!(sync(&mut world, OWNER), []);
+}
+
+#[test]
+fn a_guardians_word_from_before_a_restore_does_not_count_after_it() {
+    for frames in 1..40 {
+        let (mut world, service) = founded(1);
+        let backup = service.back_up();
+        save_without_the_second_device(&mut world);
+        service.restore(&service.back_up());
+        world.set_online(2, true);
+        world.run_frames(frames);
+        world.hold_frames(2);
+        world.run_for(500);
+        service.restore(&backup);
+        let relay = RELAY + 2 % SITES;
+        for (link, frame) in world.take_frames() {
+            world.peers[relay].relay.as_mut().unwrap().handle_frame(link, &frame).unwrap();
+        }
+        world.stir(relay);
+        for guardian in [5, 6] {
+            world.set_online(guardian, true);
+        }
+        world.run();
+        assert_told_no_more_than_it_has(&mut world);
     }
 }
 

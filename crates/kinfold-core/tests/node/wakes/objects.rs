@@ -12,10 +12,10 @@ use crate::deletion::pass_days;
 use crate::world::*;
 
 const NEW: usize = SPARE[0];
-const MISSING: [(Cause, Option<usize>); 1] = [(Cause::Missing, Some(RELAY))];
+pub(super) const MISSING: [(Cause, Option<usize>); 1] = [(Cause::Missing, Some(RELAY))];
 
 /// Phones that cannot reach each other, and one relay with a bucket.
-fn with_bucket(keep: Keep) -> (World, MemoryBucket) {
+pub(super) fn with_bucket(keep: Keep) -> (World, MemoryBucket) {
     let (mut world, bucket) = (World::new(1), MemoryBucket::default());
     world.only(&[]);
     bucket.state().keep = keep;
@@ -28,21 +28,21 @@ fn with_bucket(keep: Keep) -> (World, MemoryBucket) {
 }
 
 /// The same with this many photos, each in an object, which only the owner holds.
-fn with_photos(count: u8) -> (World, MemoryBucket) {
+pub(super) fn with_photos(count: u8) -> (World, MemoryBucket) {
     let (mut world, bucket) = with_bucket(Keep::Always);
     (0..count).for_each(|number| upload(&mut world, number));
     assert_eq!(bucket.state().objects.len(), usize::from(count));
     (world, bucket)
 }
 
-fn upload(world: &mut World, number: u8) {
+pub(super) fn upload(world: &mut World, number: u8) {
     world.put(OWNER, &format!("photo-{number}"), &bytes(number, PHOTO_BYTES));
     assert_eq!(sync(world, OWNER), []);
     rest(world);
 }
 
 /// The relay sweeps its mailbox, and runs its hauls.
-fn rest(world: &mut World) {
+pub(super) fn rest(world: &mut World) {
     let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
     (0..2).for_each(|_| mailboxes.tend(world.time(RELAY)).unwrap());
     world.stir(RELAY);
@@ -62,7 +62,7 @@ fn object_bytes(bucket: &MemoryBucket) -> usize {
     bucket.state().objects.values().map(Vec::len).sum()
 }
 
-fn uploaded_bytes(world: &World) -> usize {
+pub(super) fn uploaded_bytes(world: &World) -> usize {
     world.frames.iter().filter(|(_, to, _)| *to == RELAY).map(|(.., frame)| frame.len()).sum()
 }
 
@@ -254,6 +254,18 @@ fn one_member_refills_only_the_object_that_is_lost_or_rotten() {
 }
 
 #[test]
+fn one_read_of_a_rotten_object_has_all_such_objects_refilled() {
+    let (mut world, bucket) = with_photos(4);
+    world.wake(&GUARDIANS);
+    world.only(&[]);
+    bucket.state().objects.values_mut().for_each(|object| object.fill(0));
+    assert_eq!(sync(&mut world, SECOND), MISSING);
+    rest(&mut world);
+    assert_eq!(sync(&mut world, 2), []);
+    assert_fetches_photos(&mut world, 4);
+}
+
+#[test]
 fn an_object_whose_reads_keep_failing_is_refilled_even_if_no_listing_works() {
     for hides_names in [false, true] {
         let (mut world, bucket) = with_photos(2);
@@ -338,6 +350,27 @@ fn a_level_member_refills_a_lost_object_once_anothers_turn_has_run_out() {
     world.only(&[OWNER, SECOND]);
     world.run_for(60_000);
     assert!(world.get(SECOND, "photo-0", Scope::Latest).unwrap() == [bytes(0, PHOTO_BYTES)]);
+}
+
+#[test]
+fn guardians_refill_their_part_of_an_object_that_ends_with_a_pending_photo() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    bucket.state().is_down = true;
+    world.put(OWNER, "photo", &bytes(0, 100_000));
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.wake(&GUARDIANS);
+    world.put(OWNER, "later", &bytes(1, 100_000));
+    assert_eq!(sync(&mut world, OWNER), []);
+    world.only(&[]);
+    bucket.state().is_down = false;
+    rest(&mut world);
+    assert_eq!(std::mem::take(&mut bucket.state().objects).len(), 1);
+    assert_eq!(sync(&mut world, SECOND), MISSING);
+    rest(&mut world);
+    world.wake(&GUARDIANS);
+    rest(&mut world);
+    sync(&mut world, SECOND);
+    assert!(world.get(SECOND, "photo", Scope::Latest).unwrap() == [bytes(0, 100_000)]);
 }
 
 #[test]
@@ -571,16 +604,29 @@ fn a_compaction_gives_room_back_and_a_store_that_is_put_back_reads_nothing_wrong
     assert!(object_bytes(&bucket) < PHOTO_BYTES + 50_000);
 }
 
-#[test]
-fn the_objects_of_a_deleted_identity_or_a_forgotten_mailbox_go_at_once() {
-    let (mut world, bucket) = with_photos(2);
+fn delete_within_two_days(world: &mut World) {
     world.only(&ROSTER);
     world.propose(OWNER, Operation::Delete);
     world.run();
     world.approve_all(&GUARDIANS);
     world.run();
     [OWNER, SECOND].into_iter().for_each(|it| _ = world.propose(it, Operation::DeleteFinally));
-    pass_days(&mut world, 29, &ROSTER);
+    pass_days(world, 29, &ROSTER);
+}
+
+#[test]
+fn a_deletion_takes_an_object_that_has_no_note() {
+    let (mut world, bucket) = with_photos(0);
+    delete_within_two_days(&mut world);
+    bucket.state().objects.insert((world.journal, [1; 8]), bytes(0, 100));
+    pass_days(&mut world, 2, &ROSTER);
+    assert!(bucket.state().objects.is_empty());
+}
+
+#[test]
+fn the_objects_of_a_deleted_identity_or_a_forgotten_mailbox_go_at_once() {
+    let (mut world, bucket) = with_photos(2);
+    delete_within_two_days(&mut world);
     assert_eq!(bucket.state().objects.len(), 2);
     pass_days(&mut world, 2, &ROSTER);
     assert!(world.status(2).phase == Phase::Deleted && bucket.state().objects.is_empty());

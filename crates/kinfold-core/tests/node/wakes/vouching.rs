@@ -88,7 +88,8 @@ fn a_first_guardian_has_caught_up_only_after_the_founding_or_after_30_days() {
 /// Three relays. Each phone's list has the first two, but for what `change` does with all three.
 pub(super) fn with_a_third_relay(change: impl Fn(usize, &mut Config, &[Contact])) -> World {
     let mut world = World::unfounded(3, |_| {});
-    let all = world.peers[OWNER].config.relays.clone();
+    let mut all = world.peers[OWNER].config.relays.clone();
+    all[2].address = Some("third:1".into());
     for phone in ROSTER {
         let config = &mut world.peers[phone].config;
         config.relays.truncate(2);
@@ -129,7 +130,7 @@ fn nor_is_it_needed_after_a_restart() {
 }
 
 #[test]
-fn a_dead_spare_is_not_needed_after_a_restart() {
+fn a_quorum_makes_up_for_a_dead_spare_after_a_restart() {
     let mut world = with_a_third_relay(|_, config, all| config.spare_relays = all[2..].to_vec());
     [RELAY, RELAY + 1, THIRD].into_iter().for_each(|relay| world.set_online(relay, false));
     world.set_online(OWNER, true);
@@ -138,6 +139,8 @@ fn a_dead_spare_is_not_needed_after_a_restart() {
         world.restart(relay);
         world.set_online(relay, true);
     }
+    assert!(sync(&mut world, OWNER).starts_with(&BOTH));
+    world.wake(&[2, 3, 4]);
     assert_eq!(sync(&mut world, OWNER), []);
 }
 
@@ -425,8 +428,7 @@ fn a_phone_does_not_take_its_own_relays_for_the_new_ones_of_a_list_that_it_does_
 }
 
 #[test]
-#[should_panic(expected = "caught up without the save")]
-fn known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare() {
+fn mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare() {
     let mut world = with_a_third_relay(|_, config, all| config.spare_relays = all[2..].to_vec());
     set_shared_online(&mut world, false);
     save_without_the_second_device(&mut world);

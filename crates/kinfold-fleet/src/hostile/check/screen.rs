@@ -17,6 +17,8 @@ pub(in crate::hostile) struct Screen {
     pub(in crate::hostile) orphans: Vec<Orphan>,
     /// The state of each save that was asked about and that it holds or has as an orphan.
     pub(in crate::hostile) states: BTreeMap<FactId, SaveState>,
+    /// Those of the others that it reports as lost.
+    pub(in crate::hostile) lost: BTreeSet<FactId>,
 }
 
 impl Screen {
@@ -40,17 +42,19 @@ impl Screen {
             values.insert(entry.key.name, versions);
         }
         let held = BTreeSet::from_iter(node.fact_ids(journal)?);
-        let mut states = BTreeMap::new();
+        let (mut states, mut lost) = (BTreeMap::new(), BTreeSet::new());
         for save in saves {
             let state = node.save_state(save)?;
             // A repair's orphans are parked, and so not among the facts that it holds.
             if held.contains(&save.fact) || state == SaveState::Orphaned {
                 states.insert(save.fact, state);
+            } else if state == SaveState::Lost {
+                lost.insert(save.fact);
             }
         }
         let mut orphans = node.orphans(None, usize::MAX)?;
         orphans.retain(|orphan| orphan.key.context == CONTEXT);
-        Ok(Some(Self { status: node.status(journal)?, values, orphans, states }))
+        Ok(Some(Self { status: node.status(journal)?, values, orphans, states, lost }))
     }
 
     pub(in crate::hostile) fn of(&self, key: &str) -> &[(Version, Vec<u8>)] {

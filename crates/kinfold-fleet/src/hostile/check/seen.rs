@@ -21,6 +21,8 @@ pub(in crate::hostile) struct Seen {
     writes: Vec<Write>,
     /// The writes that each phone has made or shown since its disk was last harmed.
     known: BTreeMap<HostId, BTreeSet<FactId>>,
+    /// The saves that their own phones have reported as lost.
+    lost: BTreeSet<FactId>,
 }
 
 /// What a user did.
@@ -91,10 +93,13 @@ impl Seen {
                 version.state == SaveState::Orphaned || act.value.as_deref() == Some(bytes)
             });
         }
+        self.lost.extend(before.iter().flat_map(|screen| &screen.lost));
         let is_plain = matches!(act.reach, Reach::Blind | Reach::Plain);
         for (index, earlier) in self.of(&act.key).rev() {
             let Act { phone, save, ref value, has_returned, .. } = earlier.act;
-            if ends.contains(&save.fact) {
+            let is_held = before.is_some_and(|screen| screen.states.contains_key(&save.fact));
+            // A lost save replaces nothing, unless it turns up.
+            if ends.contains(&save.fact) && (is_held || !self.lost.contains(&save.fact)) {
                 ends.extend(&earlier.ends);
             }
             let is_own = is_plain && phone == act.phone;
@@ -102,7 +107,6 @@ impl Seen {
             if act.reach == Reach::Blind || is_own || is_shown {
                 may_end.insert(index);
             }
-            let is_held = before.is_some_and(|screen| screen.states.contains_key(&save.fact));
             if is_held || (who.may_repeat)(&earlier.act) {
                 may_end.extend(&earlier.may_end);
             }
@@ -156,6 +160,9 @@ impl Seen {
         let Write { act, ends, is_exposed, .. } = &self.writes[index];
         let status = &screen.status;
         let Some(state) = screen.states.get(&act.save.fact) else {
+            let may_be_lost = act.phone == who.phone && (*is_exposed || who.is_frail);
+            let says_lost = screen.lost.contains(&act.save.fact);
+            ensure!(may_be_lost || !says_lost, "it calls this lost, though no fault has taken it");
             let is_own = act.phone == who.phone && act.has_returned && who.remembers;
             if is_own && !self.is_accounted_for(index, screen, who) {
                 ensure!(*is_exposed || who.is_frail, "this save returned, and is gone");
@@ -171,6 +178,13 @@ impl Seen {
             return Ok(());
         }
         ensure!(self.is_accounted_for(index, screen, who), "no user replaced this, and it is gone");
+        let mut ends = ends.clone();
+        for (_, Write { act: Act { save, .. }, ends: its, .. }) in self.of(&act.key).rev() {
+            let counts = screen.states.get(&save.fact).is_some_and(|it| *it != SaveState::Orphaned);
+            if counts && ends.contains(&save.fact) {
+                ends.extend(its);
+            }
+        }
         for (version, _) in screen.of(&act.key).iter().filter(|it| ends.contains(&it.0.save.fact)) {
             ensure!(*state == SaveState::Orphaned, "it replaced {:?}, which shows", version.save);
         }

@@ -80,7 +80,10 @@ impl Words {
             // For a seat that ended before its epoch, a closing answers by naming its take-over.
             let covers = |head: &Head| {
                 self.covers(heads(later), head, || seat_end(head.log))
-                    || seat_end(head.log).is_some_and(|end| end <= later.epoch)
+                    || seat_end(head.log).is_some_and(|end| {
+                        end <= later.epoch
+                            || (end == later.epoch + 1 && self.is_ruled_out(head, later, threshold))
+                    })
             };
             follows(earlier, later, covers)
                 .map_err(|why| anyhow::anyhow!("{why}: {earlier:?}, then {later:?}"))?;
@@ -97,6 +100,17 @@ impl Words {
         let bases = self.bases.iter().filter(|((log, seq), _)| has(*log, *seq));
         has(head.log, head.seq)
             || seat_end().is_some_and(|end| bases.map(|(_, epoch)| *epoch).max() >= Some(end))
+    }
+
+    /// Whether a quorum of the other guardians has closed the epoch of `closing` without `head`. If its
+    /// author left then, no quorum can have vouched for it (R9).
+    fn is_ruled_out(&self, head: &Head, closing: &Said, threshold: usize) -> bool {
+        let lies = self.lies.values().filter(|lie| lie.epoch == closing.epoch);
+        let without = self
+            .closings(closing.epoch)
+            .chain(lies)
+            .filter(|it| it.author != closing.author && !self.covers(heads(it), head, || None));
+        BTreeSet::from_iter(without.map(|it| it.author)).len() >= threshold
     }
 
     /// The last position of each log that is one of `heads` or an ancestor of one.

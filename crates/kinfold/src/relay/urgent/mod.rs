@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kinfold_core::{PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking};
+use kinfold_core::{MailboxRank, PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking};
 
 use self::provider::Providers;
 use self::queue::{Desk, Queue};
@@ -23,6 +23,7 @@ pub use self::settings::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
 use crate::driver::Clock;
+use crate::net::Directory;
 use crate::{Hook, Result, files};
 
 /// How often the relay stores its notes, and works out which pushes are due.
@@ -51,7 +52,12 @@ pub(super) struct Pusher {
 
 impl Pusher {
     /// There is none if the options name nobody to hand pushes to.
-    pub fn start(options: &RelayOptions, clock: Clock) -> Result<Option<Self>> {
+    pub fn start(
+        options: &RelayOptions,
+        key: PeerKey,
+        directory: Arc<Directory>,
+        clock: Clock,
+    ) -> Result<Option<Self>> {
         let callback = options.on_urgent_mail.clone();
         let usual = callback.as_ref().map(|_| UrgentMail::default());
         let Some(mail) = options.urgent_mail.clone().or(usual) else { return Ok(None) };
@@ -70,6 +76,7 @@ impl Pusher {
             by_token: (!providers.is_empty()).then(|| Box::new(check) as _),
             wakes_by_key: post.is_some() || command.is_some() || callback.is_some(),
             shows_by_key: post.is_some(),
+            rank: Some(Box::new(move |id| MailboxRank::of(key, id, &directory.relays()))),
         };
         let seed = u32::from_le_bytes(files::entropy()?.as_chunks().0[0]);
         let (waking, counts) = (Waking::new(mail.budget(), ways, seed), Arc::<Counts>::default());

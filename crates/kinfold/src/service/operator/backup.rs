@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ServiceOperator;
 use super::held::{TABLES, Table, survey};
+use super::lists::{ban, bans};
 use super::unnamed::Unnamed;
 use crate::files::cannot;
 use crate::service::partitions::PARTITIONS;
@@ -27,6 +28,10 @@ const SNAPSHOT: &str = "begin isolation level repeatable read read only;
 impl ServiceOperator {
     /// Writes every partition to a new file, each as it was at one moment. Returns the file's size.
     pub async fn backup(&self, path: &Path) -> Result<u64> {
+        self.mending(async || self.write_backup(path).await).await
+    }
+
+    async fn write_backup(&self, path: &Path) -> Result<u64> {
         let failed = |error| cannot(format!("write {}", path.display()))(error);
         if path.exists() {
             return Err(Error::Invalid(format!("{} exists already", path.display())));
@@ -65,6 +70,7 @@ impl ServiceOperator {
         self.init().await?;
         let (mut cells, mut file) = (self.hold_cells().await?, open_backup(path, key)?);
         self.finish_moves(&mut cells).await?;
+        let banned = bans(&mut cells).await?;
         for (number, rows) in survey(&mut cells).await?.into_iter().enumerate() {
             let (index, moves) = rows.first().map_or((0, 0), |(index, part)| (*index, part.moves));
             let cell = &mut cells[index];
@@ -73,9 +79,10 @@ impl ServiceOperator {
             while let Some((table, dump)) = read_record(&mut file, number).map_err(failed)? {
                 cell.load(table, dump).await?;
             }
+            ban(cell, &[number], &banned).await?;
             cell.open(number, moves, None).await?;
         }
-        self.merge_admitted(&mut cells).await
+        self.merge_lists(&mut cells).await
     }
 }
 

@@ -35,17 +35,24 @@ impl ServiceOperator {
         for (cell, name) in cells.iter_mut().zip(&names) {
             schema::is_cell(cell.session(), key, name).await?;
         }
-        let members = require_whole(&mut cells).await?;
+        let members = require_whole(&mut cells, &self.lost).await?;
         let all = Vec::from_iter(members.all.iter().chain(names.iter().copied()).unique());
+        // Any partition may come to any cell, with its past.
+        let mut has_unknown_past = false;
+        for cell in &mut cells {
+            let sql = "select exists(select from cell where has_unknown_past)";
+            has_unknown_past |= cell.session().value::<bool>(sql, &[]).await?;
+        }
         for (cell, name) in cells.iter_mut().zip(&names) {
-            let sql =
-                "insert into cell (service, name, all_cells, origin) values ($1, $2, $3, origin())
-                on conflict (is_only) do update set all_cells = $3";
-            cell.change_with(sql, &[&&key.0[..], name, &all]).await?;
+            let sql = "insert into cell (service, name, all_cells, has_unknown_past, origin)
+                values ($1, $2, $3, $4, origin())
+                on conflict (is_only) do update set all_cells = $3, has_unknown_past = $4";
+            cell.change_with(sql, &[&&key.0[..], name, &all, &has_unknown_past]).await?;
         }
         note_emptied(&mut cells, &members.emptied).await?;
 
-        let reopened = reopen_stranded(&mut cells).await?;
+        let moves = self.outbid_lost(&mut cells).await?;
+        let reopened = self.reopen_stranded(&mut cells, moves).await?;
         let owners = self.finish_moves(&mut cells).await?;
         let orphans = Vec::from_iter(owners.iter().positions(Option::is_none));
         let takers = (0..cells.len()).min_set_by_key(|&cell| {
@@ -56,8 +63,9 @@ impl ServiceOperator {
         for (cell, numbers) in
             takers.iter().zip(orphans.chunks(orphans.len().div_ceil(takers.len()).max(1)))
         {
+            self.restore_bans(&mut cells[*cell], numbers).await?;
             let sql = format!(
-                "insert into partitions select unnest(array{numbers:?}), 'open', null, 0,
+                "insert into partitions select unnest(array{numbers:?}), 'open', null, {moves},
                     (select new_generation() & {mask}); {ANNOUNCE}"
             );
             cells[*cell].change(&sql).await?;
@@ -72,20 +80,41 @@ impl ServiceOperator {
             }
             cell.change(ANNOUNCE).await?;
         }
-        self.merge_admitted(&mut cells).await?;
+        self.merge_lists(&mut cells).await?;
         Ok(reopened + orphans.len())
     }
-}
 
-/// Empties and opens each partition of which only some rows have come, from a backup or from a cell that has
-/// been wiped since. Returns how many.
-async fn reopen_stranded(cells: &mut [Held]) -> Result<usize> {
-    let all = survey(cells).await?;
-    let firsts = all.iter().filter_map(|rows| rows.first());
-    let stranded = Vec::from_iter(firsts.filter(|(_, part)| part.state == State::Arriving));
-    for (cell, part) in &stranded {
-        cells[*cell].empty(part.number).await?;
-        cells[*cell].open(part.number, part.moves, None).await?;
+    /// Returns a count of moves that no lost cell can claim if it returns. Each partition that was leaving for
+    /// such a cell opens again with it, under a new generation, since that cell may have served it.
+    async fn outbid_lost(&self, cells: &mut [Held]) -> Result<i32> {
+        if self.lost.is_empty() {
+            return Ok(0);
+        }
+        let firsts = Vec::from_iter(
+            survey(cells).await?.into_iter().filter_map(|rows| rows.into_iter().next()),
+        );
+        let minutes = "select (extract(epoch from now()) / 60)::integer";
+        let minutes = cells[0].session().value(minutes, &[]).await?;
+        let moves = firsts.iter().map(|(_, part)| part.moves + 1).fold(minutes, i32::max);
+        for (cell, part) in firsts {
+            if matches!(&part.state, State::Leaving { to } if self.lost.contains(to)) {
+                cells[cell].open(part.number, moves, None).await?;
+            }
+        }
+        Ok(moves)
     }
-    Ok(stranded.len())
+
+    /// Empties and opens each partition of which only some rows have come, from a backup or from a cell that has
+    /// been wiped since. Returns how many.
+    async fn reopen_stranded(&self, cells: &mut [Held], moves_min: i32) -> Result<usize> {
+        let all = survey(cells).await?;
+        let firsts = all.iter().filter_map(|rows| rows.first());
+        let stranded = Vec::from_iter(firsts.filter(|(_, part)| part.state == State::Arriving));
+        for (cell, part) in &stranded {
+            cells[*cell].empty(part.number).await?;
+            self.restore_bans(&mut cells[*cell], &[part.number]).await?;
+            cells[*cell].open(part.number, part.moves.max(moves_min), None).await?;
+        }
+        Ok(stranded.len())
+    }
 }

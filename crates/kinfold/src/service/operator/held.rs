@@ -90,6 +90,7 @@ impl Held {
         if !primary.session.value(LOCK, &[]).await? {
             return Err(primary.session.fail("another `kinfold service` command is running"));
         }
+        schema::renew_if_put_back(&mut primary.session, name, false).await?;
         primary.confirm().await?;
         primary.session.socket.deadline = DEADLINE;
         Ok(Self { name: name.into(), primary })
@@ -162,12 +163,12 @@ impl Held {
         self.change(&(deletes(number) + &rest)).await
     }
 
-    /// The name and the state of each of a partition's rows.
+    /// The name and the state of each of a partition's rows. It fails if the table has lost any.
     pub async fn list(&mut self, table: Table, number: usize) -> Result<Vec<(Vec<u8>, i64)>> {
+        let (Table { name, state, .. }, [from, to]) = (table, bounds(number).map(hex::encode));
         let sql = format!(
-            "select name, {}::bigint from {} where {}",
-            table.state,
-            table.name,
+            "select name, {state}::bigint from {name} where {}
+                and (select is_whole_1('{name}', decode('{from}', 'hex'), decode('{to}', 'hex')))",
             range(number)
         );
         let Session { client, socket, .. } = self.session();
@@ -248,7 +249,13 @@ fn named(table: Table, rows: &[(Vec<u8>, i64)]) -> String {
 }
 
 fn deletes(number: usize) -> String {
-    TABLES.map(|table| format!("delete from {} where {};", table.name, range(number))).concat()
+    let range = range(number);
+    let delete = |Table { name, .. }| {
+        format!(
+            "delete from {name} where {range}; delete from roll where list = '{name}' and {range};"
+        )
+    };
+    TABLES.map(delete).concat()
 }
 
 /// Adds a partition to the cell's sums or takes it off them, if it is open.

@@ -32,8 +32,8 @@ impl Members {
     }
 }
 
-/// Refuses unless `cells` are one whole service. They may lack only a cell that was emptied.
-pub async fn require_whole(cells: &mut [Held]) -> Result<Members> {
+/// Refuses unless `cells` are one whole service. They may lack only a cell that was emptied, or is `lost`.
+pub async fn require_whole(cells: &mut [Held], lost: &[String]) -> Result<Members> {
     let (members, partitions) = (Members::of(cells).await?, survey(cells).await?);
     let is_listed = |name: &String| cells.iter().any(|cell| cell.name == *name);
     let have_all = partitions.iter().all(|rows| match rows.first().map(|(_, part)| &part.state) {
@@ -41,11 +41,12 @@ pub async fn require_whole(cells: &mut [Held]) -> Result<Members> {
         Some(State::Leaving { to }) => is_listed(to),
         Some(State::Arriving) | None => false,
     });
-    let is_spare = |name: &String| have_all && members.emptied.contains(name);
+    let is_spare =
+        |name: &String| lost.contains(name) || (have_all && members.emptied.contains(name));
     if let Some(name) = members.all.iter().find(|name| !is_listed(name) && !is_spare(name)) {
         return Err(Error::Invalid(format!(
             "`service.cells` has no cell named {name}, but the service has: use the newest settings. If that \
-             cell is gone for good, stop all relays, give its name to an empty database, and run `kinfold service init`"
+             cell is gone for good, stop all relays, and run `kinfold service init` or `restore` with `--lost {name}`"
         )));
     }
     for rows in &partitions {

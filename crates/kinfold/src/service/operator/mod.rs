@@ -1,9 +1,9 @@
 //! What an operator does to a service's cells. Relays may run meanwhile, and a command that is killed can be run again.
 
-mod admitted;
 mod backup;
 mod founding;
 mod held;
+mod lists;
 mod members;
 mod mending;
 #[cfg(test)]
@@ -32,6 +32,8 @@ pub struct ServiceOperator {
     cells: Vec<Copies>,
     options: RelayOptions,
     needs_passes: bool,
+    /// The cells that the operator says are gone for good.
+    lost: Vec<String>,
 }
 
 impl ServiceOperator {
@@ -42,7 +44,18 @@ impl ServiceOperator {
             cells: Copies::of(options.service.as_ref().ok_or_else(missing)?, "kinfold operator")?,
             options: options.clone(),
             needs_passes: matches!(options.pass_issuer(), Ok(Some(_))),
+            lost: Vec::new(),
         })
+    }
+
+    /// Lets `init` and `restore` go on without these cells, which are gone for good. The others take their partitions.
+    pub fn without_lost(self, lost: Vec<String>) -> Result<Self> {
+        match lost.iter().find(|name| self.index_of(name).is_ok()) {
+            Some(name) => {
+                Err(Error::Invalid(format!("take the lost cell {name} out of `service.cells`")))
+            }
+            None => Ok(Self { lost, ..self }),
+        }
     }
 
     /// Gives the partitions of one cell, or of all, a new generation. Do this after a cell was put back or failed
@@ -89,7 +102,7 @@ impl ServiceOperator {
         for copies in &self.cells {
             all.push(self.hold_cell(copies).await?);
         }
-        members::require_whole(&mut all).await.map(|_| all)
+        members::require_whole(&mut all, &[]).await.map(|_| all)
     }
 
     async fn hold_cell(&self, copies: &Copies) -> Result<Held> {

@@ -12,8 +12,10 @@
 //! has every write. A move that was killed after step 2 is finished by the next command.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use itertools::Itertools;
+use tokio::time::{Instant, sleep};
 
 use super::ServiceOperator;
 use super::held::{Held, State, TABLES, parts, survey};
@@ -37,8 +39,8 @@ impl ServiceOperator {
             )));
         }
         let to = self.index_of(to)?;
-        self.rearrange(&[], |owners| numbers.iter().for_each(|number| owners[*number] = to), moved)
-            .await
+        let plan = |owners: &mut [usize]| numbers.iter().for_each(|number| owners[*number] = to);
+        self.mending(async || self.rearrange(&[], plan, &moved).await).await
     }
 
     /// The same for as few as give each cell an equal share, but for those in `emptied`, which get none.
@@ -48,7 +50,8 @@ impl ServiceOperator {
         if takers.is_empty() {
             return Err(Error::Invalid("one cell at least must keep the partitions".into()));
         }
-        self.rearrange(&emptied, |owners| even_out(owners, takers), moved).await
+        let plan = |owners: &mut [usize]| even_out(owners, takers.clone());
+        self.mending(async || self.rearrange(&emptied, plan, &moved).await).await
     }
 
     /// `plan` changes each partition's cell to the one that should have it, and gives none to those in `emptied`.
@@ -151,13 +154,23 @@ async fn copy_changes(old: &mut Held, new: &mut Held, number: usize) -> Result<(
     Ok(())
 }
 
+/// A relay that has lost its connections to a cell has new ones within this time.
+const RECONNECTING: Duration = Duration::from_secs(15);
+
 /// A relay whose settings lack the new cell could serve none of the journals that move there.
 async fn check_relays([old, new]: [&mut Held; 2]) -> Result<()> {
     let sql = "select array(select distinct application_name from pg_stat_activity
         where datname = current_database() and starts_with(application_name, $1))";
     let mut relays: Vec<String> = old.session().value(sql, &[&RELAY_NAME]).await?;
-    let known: Vec<String> = new.session().value(sql, &[&RELAY_NAME]).await?;
-    relays.retain(|relay| !known.contains(relay));
+    let due = Instant::now() + RECONNECTING;
+    loop {
+        let known: Vec<String> = new.session().value(sql, &[&RELAY_NAME]).await?;
+        relays.retain(|relay| !known.contains(relay));
+        if relays.is_empty() || Instant::now() > due {
+            break;
+        }
+        sleep(RECONNECTING / 100).await;
+    }
     match relays.len() {
         0 => Ok(()),
         count => Err(Error::Refused(format!(

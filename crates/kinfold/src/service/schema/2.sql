@@ -1,5 +1,11 @@
+-- A dump of 0.8.0 that is loaded over this schema leaves its tables and functions behind.
+drop table if exists imported, former_writers;
+
+-- The last commit of each relay whose row in `writers` has gone, in case it returns.
+create table former_writers (id bigint primary key, commits bigint not null);
+
 -- The journals whose ban was ever lifted. No import bans them.
-create table lifted (name bytea primary key);
+create table if not exists lifted (name bytea primary key);
 
 -- The keys of the stopped relays whose every mailbox has been imported.
 create table imported (name bytea primary key);
@@ -14,7 +20,7 @@ alter table cell add emptied_cells text[] not null default '{}';
 
 -- Adds names to the table `list` or takes them off, and says whether that changed anything. It returns null, and does
 -- nothing, unless the cell serves them all.
-create function set_listed_2(writer bigint, commit_number bigint, list text, ids bytea[], is_listed boolean)
+create or replace function set_listed_2(writer bigint, commit_number bigint, list text, ids bytea[], is_listed boolean)
 returns boolean language plpgsql as $$
 declare
     changes bigint;
@@ -45,7 +51,7 @@ $$;
 
 -- Bans those of the journals whose ban was never lifted, and says of each whether it is banned now. The answer is
 -- empty unless the cell serves them all. The lock on the cell's row keeps a lift from coming in between.
-create function import_bans_1(writer bigint, commit_number bigint, ids bytea[])
+create or replace function import_bans_1(writer bigint, commit_number bigint, ids bytea[])
 returns boolean[] language plpgsql as $$
 begin
     perform pg_advisory_xact_lock_shared(fence());
@@ -65,12 +71,47 @@ begin
     );
 end $$;
 
--- Whether the cell holds more than this. The commits that ask take turns, so each sees what those before it have added.
-create function holds_over_1(bytes bigint) returns boolean language plpgsql strict as $$
+-- The room that a relay's next commit is to take, which commits in other cells leave alone. It lapses if the relay dies.
+alter table writers add reserved_bytes bigint not null default 0, add reserved_until timestamptz;
+
+create or replace function reserve_1(writer bigint, commit_number bigint, bytes bigint) returns void language plpgsql as $$
+begin
+    update writers set reserved_bytes = bytes, reserved_until = clock_timestamp() + interval '30 s' where id = writer;
+    perform end_commit_1(writer, commit_number, 0, 0);
+end $$;
+
+-- Whether the cell holds more than this, or the writer's reservation may lapse before this commit, which ends it.
+-- The commits that ask take turns, so each sees what those before it have added.
+create or replace function holds_over_1(writer bigint, bytes bigint) returns boolean language plpgsql strict as $$
+declare
+    is_late boolean;
 begin
     perform pg_advisory_xact_lock_shared(fence()), pg_advisory_xact_lock(fence() + 4);
-    return (select held_bytes > bytes from sums);
+    is_late := (select reserved_until < clock_timestamp() + interval '15 s' from writers where id = writer);
+    update writers set reserved_until = null where id = writer and is_late is not null;
+    return is_late is true or (select held_bytes > bytes from sums);
 end $$;
 
 -- Whether the service has had a bucket with a marker. No relay then marks another by itself.
 alter table cell add has_marked boolean not null default false;
+
+-- A cell that no relay has written to for 10 s may have been resumed from a snapshot with its memory, so it begins a run.
+alter table cell add resumption bigint not null default 0;
+
+create or replace function note_silence_1() returns void language plpgsql as $$
+begin
+    if (select max(seen) < now() - interval '10 s' from writers) then
+        update cell set resumption = fresh() # (extract(epoch from now()) * 1000000)::bigint;
+        notify kinfold;
+    end if;
+end $$;
+
+create or replace function barrier_1(writer bigint) returns void language plpgsql as $$
+begin
+    update writers set seen = now() where id = writer and seen >= now() - interval '10 s';
+    if not found then
+        perform note_silence_1();
+        update writers set seen = now() where id = writer returning id into strict writer;
+    end if;
+    perform set_config('kinfold.barrier', pg_current_wal_insert_lsn()::text, false);
+end $$;

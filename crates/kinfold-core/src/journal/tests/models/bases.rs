@@ -105,3 +105,40 @@ fn a_base_within_a_full_peers_facts_leaves_out_none_that_may_be_acknowledged() {
     }
     assert!(planned > 0);
 }
+
+/// A late guardian has vouched for all that it holds of a log that forks below a fact which it may lack.
+#[test]
+fn a_late_closing_leaves_out_only_what_the_commit_rules_out_and_with_trails_all_of_that() {
+    let mut story = Story::new();
+    let (log, after) = (story.facts[1].1.log, Some(story.facts[1].1));
+    story.facts.push(story.stage.fact(log, after, Vec::new(), vec![4]));
+    let holdings = Vec::from_iter(HOLDINGS.into_iter().chain([19, 23, 27, 31]));
+    let holder = |epoch, facts| {
+        let mut replica = story.stage.replica(epoch);
+        story.of(facts).for_each(|(run, _)| assert_eq!(replica.run(run), Verdict::Stored));
+        replica
+    };
+    let trails = |facts| {
+        let Replica { rows, journal, .. } = &mut holder(0, facts);
+        journal.trails(rows, &story.stage.epochs[1], &story.tips(facts)).unwrap()
+    };
+    for named in holdings.iter().copied().combinations_with_replacement(QUORUM) {
+        let closings = named.iter().enumerate();
+        let closings = closings.map(|(by, facts)| story.stage.closing(by, 0, story.tips(*facts)));
+        let (closings, all) = (Vec::from_iter(closings), named[0] | named[1] | named[2]);
+        for (&held, has_trails) in holdings.iter().cartesian_product([false, true]) {
+            let mut late = holder(1, held);
+            for (by, facts) in named.iter().enumerate().filter(|_| has_trails) {
+                let said = |body| Statement::new(story.stage.guardian(by), 0, 1, body);
+                trails(*facts).map(said).inspect(|said| _ = late.hear(said));
+            }
+            let (Replica { rows, journal, .. }, epoch) = (&mut late, &story.stage.epochs[0]);
+            let heads = journal.heads_to_close(rows, epoch, [&[], &closings], &story.tips(held));
+            let heads = heads.unwrap().unwrap();
+            let mut below = |heads| journal.find_all(rows, heads).unwrap().unwrap().ancestors;
+            let owed = story.tips(held & all);
+            let (closed, owed) = (below(&heads), below(&owed));
+            assert!(closed.covers(&owed) && (closed == owed || !has_trails), "{named:?} {held}");
+        }
+    }
+}

@@ -254,9 +254,11 @@ impl Sources {
             Junk::Logs => logs.into_iter().map(|log| (log, 4)).collect(),
             Junk::Bases if based == 0 => Vec::new(),
             Junk::Bases => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
-            Junk::Saves => [(logs[0], 2), (logs[0], 8), (logs[0].spare(), 4)]
-                .map(|(log, part)| (log, QUOTA_BYTES / part - 256))
-                .to_vec(),
+            Junk::Saves => {
+                let saves = logs.iter().copied().cartesian_product([2, 8]);
+                let deletes = logs.iter().map(|log| (log.spare(), 4));
+                saves.chain(deletes).map(|(log, part)| (log, QUOTA_BYTES / part - 256)).collect()
+            }
         };
         for (log, bytes) in pieces {
             loop {

@@ -4,12 +4,17 @@
 
 use super::Keeper;
 use crate::node::home::stretches::Stretch;
-use crate::{Head, JournalId, Result};
+use crate::{Head, JournalId, LogId, Result};
 
 impl Keeper {
     /// Notes a write that is still to be signed.
     pub fn note_write(&mut self, id: JournalId, write: Stretch, key: (&str, &str)) -> Result<()> {
         self.change_record(id).map(|record| record.note_write(write, key.0, key.1))
+    }
+
+    /// Notes the last position that this device has shown of each of its own forks.
+    pub fn note_settled(&mut self, id: JournalId, ends: &[(LogId, u64)]) -> Result<()> {
+        self.change_record(id).map(|record| record.device_mut().settle_writes(ends))
     }
 
     /// Notes the new tip of one of this device's logs.

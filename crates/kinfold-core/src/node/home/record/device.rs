@@ -18,7 +18,8 @@ pub(in crate::node) struct DeviceFields {
     pub stream: u32,
     /// The tips of its own logs. After a tip that went missing may come the last fact that was held.
     pub written: Vec<Head>,
-    /// The tips of those logs of its earlier seats in which an orphan stands.
+    /// The tips of those logs of its earlier seats in which an orphan stands, and the last lost fact
+    /// before each log's parked runs once those may go.
     pub orphaned: Vec<Head>,
     /// Its writes that may not be settled, so that it can name them if it loses them (R5).
     pub at_risk: Vec<Keyed>,
@@ -170,6 +171,18 @@ impl DeviceRecord {
         self.0.orphaned = tips;
     }
 
+    /// It has lost the fact `gap`, whose hash nothing else will keep.
+    pub fn find_gap(&mut self, gap: Head) {
+        self.0.orphaned.push(gap);
+    }
+
+    /// Forgets the writes that it can no longer lose, given the last such position in each log.
+    pub fn settle_writes(&mut self, ends: &[(LogId, u64)]) {
+        let is_safe =
+            |it: &Stretch| ends.iter().any(|&(log, last)| log == it.log && it.last <= last);
+        self.0.at_risk.retain(|(it, _)| !is_safe(it));
+    }
+
     pub fn dismiss_old_discards(&mut self) {
         self.0.has_old_discards = false;
     }
@@ -286,12 +299,11 @@ impl Record {
         self.has_its_data() && self.device.unsure
     }
 
-    /// Notes a `write` of this device, and forgets those that it can no longer lose.
+    /// Notes a `write` of this device, and forgets those in the logs that it has done with.
     pub fn note_write(&mut self, write: Stretch, context: &str, name: &str) {
         let mut list = std::mem::take(&mut self.0.device.0.at_risk);
         list.retain(|(it, _)| {
-            (it.log == write.log || self.device.saves().any(|tip| tip.log == it.log))
-                && !self.shown.iter().any(|head| head.log == it.log && head.seq >= it.last)
+            it.log == write.log || self.device.saves().any(|tip| tip.log == it.log)
         });
         stretches::add(&mut list, (write, key_bit(context, name)), SITTINGS_MAX);
         self.0.device.0.at_risk = list;

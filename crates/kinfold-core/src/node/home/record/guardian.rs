@@ -63,6 +63,8 @@ pub(in crate::node) enum Notice {
     Drops,
     /// or without telling.
     DropsNow,
+    /// It has accepted a friend's seat since, and so has resigned only as a guardian.
+    StaysAsFriend,
 }
 
 /// The seats that a guardian had when it got a fresh one while it was behind. They may still owe
@@ -171,12 +173,6 @@ impl GuardianRecord {
         self.take_request(request).map(|index| self.0.requests[index].1 = answer)
     }
 
-    /// Gives each yes that `is_untimed` its `timed` wait.
-    pub fn time_yeses(&mut self, is_untimed: impl Fn(&(Request, Answer)) -> bool, timed: Answer) {
-        let untimed = self.0.requests.iter_mut().filter(|asked| is_untimed(asked));
-        untimed.for_each(|(_, answer)| *answer = timed);
-    }
-
     /// Time or a generation has passed, and these are the `requests` that are left.
     pub fn age_requests(&mut self, requests: Vec<(Request, Answer)>) {
         self.0.requests = requests;
@@ -212,8 +208,9 @@ impl GuardianRecord {
 }
 
 impl Record {
+    /// Whether it means to leave the journal.
     pub fn has_resigned(&self) -> bool {
-        self.guardian.notice.is_some()
+        self.guardian.notice.is_some_and(|it| it != Notice::StaysAsFriend)
     }
 
     /// The seats that the requests to recover ask for, of those that this guardian keeps.

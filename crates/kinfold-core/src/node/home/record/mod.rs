@@ -185,7 +185,7 @@ impl Record {
             mailboxes: Vec::new(),
             home: Default::default(),
             terms: None,
-            claim: None,
+            claims: Vec::new(),
         }
     }
 }

@@ -1,6 +1,6 @@
 //! How a phone takes and loses its seats in one journal.
 
-use super::{DeviceFields, DeviceRecord, ReadOnly, Recall, Record, RecordFields};
+use super::{DeviceFields, DeviceRecord, Notice, ReadOnly, Recall, Record, RecordFields};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::roster::{Circle, Epoch};
@@ -60,6 +60,7 @@ impl Record {
 
     /// It has asked for `seat`. A phone that had left comes back in this `role`.
     pub fn await_seat(&mut self, role: Role, seat: SeatKey) {
+        let notice = self.guardian.notice.filter(|_| role == Role::Friend && !self.has_left());
         if std::mem::take(&mut self.0.retired.0) {
             self.0.role = role;
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
@@ -71,7 +72,7 @@ impl Record {
                 DeviceFields { needs_base, written, orphaned, unsure, ..DeviceFields::default() };
         }
         (self.0.unseated, self.0.invited) = (Some(seat), None);
-        self.0.guardian.0.notice = None;
+        self.0.guardian.0.notice = notice.map(|_| Notice::StaysAsFriend);
     }
 
     pub fn stop_awaiting_seat(&mut self) {

@@ -2,7 +2,7 @@
 //!
 //! One device saves one key, and is opened again at any time. It loses its data folder once, and is
 //! put back once from a snapshot, which may be from the middle of a sitting. Its list is the
-//! production code's. What a list covers depends on no other fact, so the order in which facts
+//! production code's. It may replace its key once. What a list covers depends on no other fact, so the order in which facts
 //! settle plays no part, and what was hidden stays hidden.
 
 use stateright::{Checker, Model, Property};
@@ -32,10 +32,17 @@ enum Trap {
     CountedSittings,
     /// A full list drops its oldest sitting.
     DropsOldest,
+    /// A write lists a joined stretch of its own seat, as in 0.8.0.
+    ListsJoined,
+    /// A write lists none even after a new key. That key adopts a lost save which turns up.
+    ForgetsJoined,
+    /// A joined stretch ends an orphan on the phone that made it, too.
+    HidesOrphans,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Vault {
+    seat: u32,
     stream: u32,
     tip: u64,
     sittings: u8,
@@ -54,6 +61,10 @@ struct State {
     snapshot: Option<Vault>,
     has_lost: bool,
     is_put_back: bool,
+    /// The seat that the commits give it.
+    seat: u32,
+    /// One bit for each save that was made after its seat had left.
+    orphans: u8,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -63,16 +74,23 @@ enum Action {
     Snapshot,
     LoseFolder,
     PutBack,
+    ReplaceKey,
 }
 
 impl State {
     /// Whether each write and each save in an earlier log are as they should be.
-    fn holds(&self, is_right: impl Fn(Pair) -> bool) -> bool {
+    fn holds(&self, naming: &Naming, is_right: impl Fn(Pair) -> bool) -> bool {
         let all =
             itertools::iproduct!(self.saves.iter().enumerate(), self.saves.iter().enumerate());
         let mut pairs = all.filter(|((_, (write, _)), (_, (save, _)))| save.log < write.log);
         pairs.all(|((write, (_, vault)), (number, (save, _)))| {
-            let is_listed = vault.at_risk.iter().any(|it| it.0.covers(save));
+            let needs_name = match naming.trap {
+                Some(Trap::ForgetsJoined) => true,
+                Some(Trap::HidesOrphans) => false,
+                _ => self.orphans >> number & 1 == 1 && number > write,
+            };
+            let mut list = vault.at_risk.iter().filter(|it| !(needs_name && it.0.is_joined()));
+            let is_listed = list.any(|it| it.0.covers(save));
             is_right(Pair {
                 is_listed,
                 is_own: vault.made >> number & 1 == 1,
@@ -90,14 +108,22 @@ struct Pair {
 }
 
 impl Naming {
-    fn save(&self, State { saves, vault, sitting, .. }: &mut State) {
+    /// `None` if the save is refused.
+    fn save(&self, State { saves, vault, sitting, seat, orphans, .. }: &mut State) -> Option<()> {
+        let log = LogId { seat: vault.seat, stream: vault.stream, lane: Lane::Main };
+        let is_lost = |it: &Stretch| it.log.seat == log.seat && it.log != log;
+        if self.trap != Some(Trap::ListsJoined)
+            && vault.at_risk.iter().any(|(it, _)| is_lost(it) && it.is_joined())
+        {
+            return None;
+        }
         let number = saves.len() as u8;
+        *orphans |= u8::from(vault.seat < *seat) << number;
         vault.sittings += u8::from(sitting.is_none());
         let name = if self.trap == Some(Trap::CountedSittings) { vault.sittings } else { number };
         let sitting = Sitting([*sitting.get_or_insert(name); 3]);
         let imprint = Imprint { sitting, saved_s: if self.has_clock { number.into() } else { 0 } };
         vault.tip += 1;
-        let log = LogId { seat: 0, stream: vault.stream, lane: Lane::Main };
         let head = Head { log, seq: vault.tip, fact: FactId::default() };
         let save = Stretch::of(head, (self.trap != Some(Trap::NoImprint)).then_some(imprint));
         saves.push((save, vault.clone()));
@@ -106,6 +132,7 @@ impl Naming {
         }
         add(&mut vault.at_risk, (save, 1), self.sittings_max);
         vault.made |= 1 << number;
+        Some(())
     }
 
     fn broken(self) -> Vec<&'static str> {
@@ -132,13 +159,16 @@ impl Model for Naming {
             actions.extend(state.snapshot.is_none().then_some(Action::Snapshot));
             actions.extend((!state.has_lost).then_some(Action::LoseFolder));
             actions.extend((!state.is_put_back).then_some(Action::PutBack));
+            let may_replace = state.seat == 0 && state.vault.stream == 1;
+            actions.extend(may_replace.then_some(Action::ReplaceKey));
         }
     }
 
     fn next_state(&self, last: &State, action: Action) -> Option<State> {
         let mut state = last.clone();
         match action {
-            Action::Save => self.save(&mut state),
+            Action::Save => self.save(&mut state)?,
+            Action::ReplaceKey => (state.seat, state.vault.seat, state.vault.tip) = (1, 1, 0),
             Action::Reopen => state.sitting = None,
             Action::Snapshot => state.snapshot = Some(state.vault.clone()),
             Action::LoseFolder => {
@@ -155,15 +185,21 @@ impl Model for Naming {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(STRANGER, |_, it: &State| it.holds(|it| it.is_own || !it.is_listed)),
-            Property::always(LATER, |_, it: &State| it.holds(|it| !(it.is_later && it.is_listed))),
-            Property::always(RETURNS, |_, it: &State| it.holds(|it| it.is_listed || !it.is_own)),
+            Property::always(STRANGER, |naming, it: &State| {
+                it.holds(naming, |it| it.is_own || !it.is_listed)
+            }),
+            Property::always(LATER, |naming, it: &State| {
+                it.holds(naming, |it| !(it.is_later && it.is_listed))
+            }),
+            Property::always(RETURNS, |naming, it: &State| {
+                it.holds(naming, |it| it.is_listed || !it.is_own)
+            }),
         ]
     }
 }
 
 const WITHIN_BOUND: Naming = Naming { sittings_max: SAVES_MAX, has_clock: false, trap: None };
-const PAST_BOUND: Naming = Naming { sittings_max: 2, has_clock: true, trap: None };
+const PAST_BOUND: Naming = Naming { sittings_max: 2, has_clock: false, trap: None };
 
 #[test]
 fn a_write_dismisses_just_its_authors_lost_saves_whatever_the_clock() {
@@ -172,9 +208,10 @@ fn a_write_dismisses_just_its_authors_lost_saves_whatever_the_clock() {
 
 /// It may then replace an earlier save of its phone, which a snapshot had made that forget.
 #[test]
-fn past_the_bound_no_lost_save_returns_and_the_clock_protects_later_ones() {
-    assert_eq!(PAST_BOUND.broken(), [STRANGER]);
-    assert_eq!(Naming { has_clock: false, ..PAST_BOUND }.broken(), [STRANGER, LATER]);
+fn past_the_bound_no_lost_save_returns_and_no_later_one_is_hidden_whatever_the_clock() {
+    for has_clock in [true, false] {
+        assert_eq!(Naming { has_clock, ..PAST_BOUND }.broken(), [STRANGER]);
+    }
 }
 
 #[test]
@@ -182,5 +219,10 @@ fn each_wrong_way_to_name_lost_saves_is_caught() {
     for trap in [Trap::NoImprint, Trap::CountedSittings] {
         assert_eq!(Naming { trap: Some(trap), ..WITHIN_BOUND }.broken(), [STRANGER, LATER]);
     }
-    assert_eq!(Naming { trap: Some(Trap::DropsOldest), ..PAST_BOUND }.broken(), [RETURNS]);
+    for trap in [Trap::DropsOldest, Trap::ForgetsJoined] {
+        assert_eq!(Naming { trap: Some(trap), ..PAST_BOUND }.broken(), [RETURNS]);
+    }
+    for trap in [Trap::ListsJoined, Trap::HidesOrphans] {
+        assert_eq!(Naming { trap: Some(trap), ..PAST_BOUND }.broken(), [STRANGER, LATER]);
+    }
 }

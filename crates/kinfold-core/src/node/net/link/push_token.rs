@@ -1,7 +1,8 @@
 //! Telling relays where this phone's pushes go.
 //!
 //! A relay that takes tokens names its *book* on each link: a number that changes whenever it may have
-//! lost them. The phone registers if its token or that number is new, and otherwise once a day.
+//! lost them. A relay drops a dead token without a word, so the phone sends one that is held on every link.
+//! The word that it is dead, or the answer to a removal, stands for a day while that number does.
 
 use serde::{Deserialize, Serialize};
 
@@ -9,7 +10,7 @@ use super::Net;
 use crate::ids::decode;
 use crate::node::Home;
 use crate::rows::{RowKey, Table};
-use crate::wire::{Message, Registration};
+use crate::wire::{Message, Registration, Serial};
 use crate::{LinkId, PeerKey, PushRefusal, PushRelay, PushStatus, PushToken, Result};
 
 const REFRESH_S: u64 = 24 * 3600;
@@ -23,14 +24,14 @@ const ANSWERS_MAX: usize = 128;
 pub(in crate::node) struct Registering {
     book: Option<[u8; 4]>,
     /// The serial number that was last sent on it.
-    sent: Option<u32>,
+    sent: Option<Serial>,
     /// Until when the answer is awaited.
     pub awaited_ms: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
 struct Kept {
-    /// A folder that has moved to another phone must not register the old phone's token.
+    /// A folder that lies beside another phone's vault must not register the old phone's token.
     phone: PeerKey,
     registration: Registration,
     answers: Vec<Answer>,
@@ -57,7 +58,8 @@ impl Net {
         }) {
             return Ok(());
         }
-        let registration = Registration { serial: home.rng.u64() as u32, token: token.cloned() };
+        let registration =
+            Registration { serial: Serial(home.rng.u64() as u32), token: token.cloned() };
         home.rows.put(
             &row(),
             &Kept {
@@ -66,8 +68,22 @@ impl Net {
                 answers: Vec::new(),
             },
         )?;
-        let links = Vec::from_iter(self.links.keys().copied());
-        links.into_iter().try_for_each(|link| self.register(home, link))
+        // So that a folder from before this counts as old.
+        home.keeper.own_mut();
+        self.register_everywhere(home)
+    }
+
+    /// For an old data folder, whose token the app may have replaced or removed since.
+    pub(in crate::node) fn forget_push_token(home: &mut Home) -> Result<()> {
+        home.rows.delete(&row())
+    }
+
+    /// For a folder that has just moved in. Its token is the old handset's, so relays are told to drop it.
+    pub(in crate::node) fn withdraw_push_token(home: &mut Home) -> Result<()> {
+        let Some(Kept { phone, .. }) = stored(home)? else { return Ok(()) };
+        let registration = Registration { serial: Serial(home.rng.u64() as u32), token: None };
+        home.rows.put(&row(), &Kept { phone, registration, answers: Vec::new() })?;
+        home.rows.commit()
     }
 
     pub(in crate::node) fn push_status(home: &mut Home) -> Result<PushStatus> {
@@ -94,32 +110,40 @@ impl Net {
         &mut self,
         home: &mut Home,
         link: LinkId,
-        serial: u32,
+        serial: Serial,
         refusal: Option<PushRefusal>,
     ) -> Result<()> {
         if let Some(state) = self.links.get_mut(&link)
             && let Some(book) = state.registering.book
-            && state.registering.sent == Some(serial)
+            && let Some(sent) = state.registering.sent.filter(|sent| sent.is(serial))
             && let Some(mut kept) = kept(home)?
         {
-            state.registering.awaited_ms = None;
+            state.registering.awaited_ms.take_if(|_| sent == serial);
             let relay = PushRelay { key: state.session.peer, refusal };
             kept.answers.retain(|it| it.relay.key != relay.key);
             kept.answers.insert(0, Answer { relay, book, at_s: home.now.wall_s });
             kept.answers.truncate(ANSWERS_MAX);
             home.rows.put(&row(), &kept)?;
+            self.register_everywhere(home)?;
         }
         Ok(())
+    }
+
+    fn register_everywhere(&mut self, home: &mut Home) -> Result<()> {
+        let links = Vec::from_iter(self.links.keys().copied());
+        links.into_iter().try_for_each(|link| self.register(home, link))
     }
 
     fn register(&mut self, home: &mut Home, link: LinkId) -> Result<()> {
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let Some(book) = state.registering.book else { return Ok(()) };
-        let Some(Kept { registration, answers, .. }) = kept(home)? else { return Ok(()) };
+        let Some(Kept { mut registration, answers, .. }) = kept(home)? else { return Ok(()) };
+        let is_shared = others_hold_token(home, state.session.peer, &answers);
+        registration.serial = registration.serial.marked(is_shared);
         let stands = |it: &Answer| {
             (it.relay.key, it.book) == (state.session.peer, book)
                 && it.at_s.abs_diff(home.now.wall_s) < REFRESH_S
-                && it.relay.refusal != Some(PushRefusal::NoRoom)
+                && is_final(it.relay.refusal, &registration)
         };
         if !answers.iter().any(stands) && state.registering.sent != Some(registration.serial) {
             state.registering.sent = Some(registration.serial);
@@ -130,13 +154,44 @@ impl Net {
     }
 }
 
+/// Whether asking again would change nothing. An operator can mend any other refusal, and keep the book.
+fn is_final(refusal: Option<PushRefusal>, registration: &Registration) -> bool {
+    refusal.map_or(registration.token.is_none(), |it| it == PushRefusal::Dead)
+}
+
+/// Whether each journal that has a mailbox on `relay` has the token in its other mailboxes.
+fn others_hold_token(home: &Home, relay: PeerKey, answers: &[Answer]) -> bool {
+    let holds = |key: &PeerKey| {
+        *key == relay || answers.iter().any(|it| it.relay == PushRelay { key: *key, refusal: None })
+    };
+    home.keeper.records().iter().filter(|(_, record)| !record.has_left()).all(|(id, _)| {
+        let listed = home.listed_mailboxes(*id).into_iter().map(|it| it.key);
+        let mailboxes = Vec::from_iter(home.home_of(*id).chain(listed));
+        !mailboxes.contains(&relay) || mailboxes.iter().all(holds)
+    })
+}
+
 fn kept(home: &mut Home) -> Result<Option<Kept>> {
-    let found = home.rows.first_bytes(&row(), &row().next())?;
-    Ok(found
-        .and_then(|(_, bytes)| decode::<Kept>(&bytes))
-        .filter(|kept| kept.phone == PeerKey(home.keeper.phone().public())))
+    Ok(stored(home)?.filter(|kept| kept.phone == PeerKey(home.keeper.phone().public())))
+}
+
+fn stored(home: &mut Home) -> Result<Option<Kept>> {
+    Ok(home.rows.first_bytes(&row(), &row().next())?.and_then(|(_, bytes)| decode(&bytes)))
 }
 
 fn row() -> RowKey {
     RowKey::new(0, Table::PushToken)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_is_sent_again_after_a_refusal_that_an_operator_can_mend() {
+        let token = Some(PushToken::Fcm { token: "a".into() });
+        let registration = Registration { serial: Serial(1), token };
+        let refusals = [PushRefusal::NoProvider, PushRefusal::UnlistedHost, PushRefusal::Dead];
+        assert_eq!(refusals.map(|it| is_final(Some(it), &registration)), [false, false, true]);
+    }
 }

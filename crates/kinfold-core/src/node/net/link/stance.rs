@@ -2,9 +2,11 @@
 
 use crate::journal::Journal;
 use crate::node::Home;
+use crate::node::home::stance_holders::{Look, Reach};
 use crate::node::net::Net;
+use crate::statement::{Body, Kind, Slot};
 use crate::wire::Message;
-use crate::{LinkId, Result};
+use crate::{Cause, LinkId, Result};
 
 impl Net {
     /// Call it before `message` ends its question.
@@ -15,9 +17,20 @@ impl Net {
         link: LinkId,
         message: &Message,
     ) -> Result<()> {
-        let Some(stance) = home.watched_stance(journal)? else { return Ok(()) };
+        let held_back = home.held_back(journal);
+        if held_back.is_empty() {
+            return Ok(());
+        }
+        let (record, at_s) = (home.keeper.record(journal.id)?, home.steady_s());
+        let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
+        let slot = Slot::new(0, Kind::Stance, seat, 0);
+        let Some(stance) = journal.item(&mut home.rows, slot)? else { return Ok(()) };
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
-        let peer = channel.reader.peer;
+        let (peer, has_gap) = (channel.reader.peer, channel.gap.is_some());
+        if has_gap && matches!(message, Message::Refilling(gaps) if gaps.worst.is_none()) {
+            // Its next answer names the generation that has just begun.
+            channel.doubt();
+        }
         let asked = channel.question().filter(|it| it.items.contains(&stance));
         let holds = match (message, asked) {
             (Message::Holds(digest), _) if *digest == journal.digest() => true,
@@ -29,14 +42,54 @@ impl Net {
             (Message::Denied { .. }, _) => false,
             _ => return Ok(()),
         };
-        let is_shared = journal.epoch.seats().any(|(_, seat)| seat.phone() == peer)
-            || home.home_of(journal.id).any(|mailbox| mailbox == peer);
-        let now_s = home.steady_s();
-        home.with_stance_holders(journal, |holders| {
-            holders.has_left |= holds;
-            if is_shared {
-                holders.note(peer, holds, now_s);
+        let reach = if home.home_of(journal.id).any(|mailbox| mailbox == peer) {
+            Reach::Home
+        } else if journal.epoch.seats().any(|(_, seat)| seat.phone() == peer) {
+            Reach::Member
+        } else if home.is_out_of_patience(journal)? {
+            Reach::Spare
+        } else {
+            return Ok(());
+        };
+        // Within one generation a mailbox loses nothing, so all it can lack is a newer stance.
+        let stamp = self.last_stamp(home, journal, link)?;
+        let mark = stamp.map_or(0, |it| u32::from_be_bytes(it.generation).into());
+        let has_lost = !holds && (stamp.is_none() || matches!(message, Message::Denied { .. }));
+        // Nobody closes the gap of a mailbox outside the home.
+        let has_break = has_lost || (has_gap && reach == Reach::Home);
+        let said = journal.statement(&mut home.rows, slot)?.map(|it| it.body);
+        let Some(Body::Stance(said)) = said else { return Ok(()) };
+        let named = said.requests.iter().map(|(request, _)| request.id());
+        for request in named.filter(|it| held_back.contains(it)) {
+            home.with_stance_holders(journal, request, |holders| {
+                if has_break {
+                    holders.note_break(peer);
+                }
+                if holds {
+                    holders.note(peer, Look { reach, mark, at_s });
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Notes each mailbox that two dials have failed to reach. It may never know that it was cut off.
+    pub(in crate::node) fn note_silent_holders(
+        &self,
+        home: &mut Home,
+        journal: &Journal,
+    ) -> Result<()> {
+        for request in home.held_back(journal) {
+            for mailbox in Vec::from_iter(home.home_of(journal.id)) {
+                if let Some(peer) = self.peers.get(&mailbox)
+                    && self.channels_of(journal.id).all(|it| it.reader.peer != mailbox)
+                    && peer.evidence.failures >= 2
+                    && peer.evidence.fault != Some(Cause::Busy)
+                {
+                    home.with_stance_holders(journal, request, |it| it.note_break(mailbox))?;
+                }
             }
-        })
+        }
+        Ok(())
     }
 }

@@ -4,16 +4,24 @@
 //! successor, with a note. That makes it an orphan, until the owner or the former journal decides.
 //! A value for which its key has no place beside the others is kept in the same way.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
-use super::latest;
-use crate::ids::decode;
+use super::judging::Source;
+use super::origin::{Original, SaveId};
+use super::placing::ENDING;
+use super::planning::Plan;
+use super::{Copying, PAGE_KEYS};
+use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
 use crate::node::Owner;
 use crate::node::owner::values::body::{Mutation, Value};
+use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::write::Lost;
-use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, Scope, Version};
+use crate::node::owner::values::writes::Keys;
+use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Scope, Version};
 
 pub(super) const VALUES: &str = "kinfold:doubted";
 pub(super) const NOTES: &str = "kinfold:doubts";
@@ -25,14 +33,14 @@ pub(super) struct Doubt {
     original: Head,
     device: PeerKey,
     device_name: String,
-    /// The marks' heads that may descend from the original. If one does, the value was replaced.
+    /// The marks' heads that may descend from the original. Only 0.8.0 wrote any, and goes by them.
     above: Vec<Head>,
 }
 
 impl Doubt {
-    pub fn new(key: &Key, original: &Version, above: Vec<Head>) -> Self {
+    pub fn new(key: &Key, original: &Version) -> Self {
         let Version { save, device, device_name, .. } = original.clone();
-        Self { key: key.clone(), original: save, device, device_name, above }
+        Self { key: key.clone(), original: save, device, device_name, above: Vec::new() }
     }
 
     /// The name of both the note and the value.
@@ -75,38 +83,88 @@ impl Owner<'_> {
         Ok(orphans)
     }
 
-    /// Deletes the values of `key` that are in doubt. Returns the last delete.
+    /// The values of `key` that are or were in doubt, until a compaction drops them. The latest is first.
+    pub(in crate::node::owner) fn set_aside_of(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<Vec<Version>> {
+        let mut versions = Vec::new();
+        if !key.context.starts_with(RESERVED) {
+            self.visit_set_aside(journal, &prefix_of(key), |_, it| versions.push(it))?;
+        }
+        versions.sort_by_key(|it| std::cmp::Reverse(it.saved_s));
+        Ok(versions)
+    }
+
+    /// The first `count` keys that have any, from `first` on.
+    pub(in crate::node::owner) fn keys_set_aside(
+        &mut self,
+        journal: &Journal,
+        first: &Key,
+        count: usize,
+    ) -> Result<BTreeSet<Key>> {
+        let mut keys = BTreeSet::new();
+        self.visit_set_aside(journal, "", |key, _| {
+            if key >= *first && keys.insert(key) && keys.len() > count {
+                keys.pop_last();
+            }
+        })?;
+        Ok(keys)
+    }
+
+    fn visit_set_aside(
+        &mut self,
+        journal: &Journal,
+        prefix: &str,
+        mut visit: impl FnMut(Key, Version),
+    ) -> Result<()> {
+        let mut keys = Keys::at(journal, VALUES, prefix);
+        while let Some(aside) = keys.key(&mut self.home.rows)?
+            && aside.context == VALUES
+            && aside.name.starts_with(prefix)
+        {
+            let newest = keys.newest(&mut self.home.rows)?;
+            if let Some(value) = self.history(journal, &aside, newest, None, 1)?.pop()
+                && let Some(Doubt { key, device, device_name, .. }) =
+                    self.doubt(journal, &aside.name)?
+            {
+                visit(key, Version { state: SaveState::Orphaned, device, device_name, ..value });
+            }
+            keys.skip();
+        }
+        Ok(())
+    }
+
+    /// Deletes the values of `key` that are in doubt. That settles only with the save that has just `kept` one.
+    /// Returns the last delete.
     pub(in crate::node) fn end_doubts(
         &mut self,
         journal: &mut Journal,
         key: &Key,
+        kept: Option<Head>,
     ) -> Result<Option<Head>> {
         let mut last = None;
         for value in self.doubted(journal, &prefix_of(key), None, usize::MAX)? {
-            last = Some(self.end_doubt(journal, &value.key.name)?);
+            last = Some(self.end_doubt_behind(journal, &value.key.name, kept)?);
         }
         Ok(last)
     }
 
-    /// Deletes each value in doubt that the `former` journal shows to be covered by a mark.
+    /// Deletes each value in doubt that the `former` journal shows to be replaced.
     pub(in crate::node) fn settle_doubts(
         &mut self,
-        former: &Journal,
+        former: &mut Journal,
         successor: &mut Journal,
     ) -> Result<()> {
         let mut after = None;
         loop {
-            let page = self.doubted(successor, "", after.as_deref(), super::PAGE_KEYS)?;
+            let page = self.doubted(successor, "", after.as_deref(), PAGE_KEYS)?;
             let Some(last) = page.last() else { return Ok(()) };
             after = Some(last.key.name.clone());
-            for Entry { key, .. } in &page {
-                let Some(doubt) = self.doubt(successor, &key.name)? else { continue };
-                let below = former.find_held(&mut self.home.rows, &doubt.above)?.ancestors;
-                let original = former.find(&mut self.home.rows, &doubt.original)?;
-                if original.is_some_and(|it| below.has(it)) {
-                    self.end_doubt(successor, &key.name)?;
-                }
-            }
+            self.reviewing(former, successor, |copying| {
+                page.iter().try_for_each(|it| copying.settle_doubt(&it.key.name))
+            })?;
         }
     }
 
@@ -121,7 +179,10 @@ impl Owner<'_> {
     }
 
     fn doubt(&mut self, journal: &Journal, name: &str) -> Result<Option<Doubt>> {
-        let notes = latest(self, journal, &Key::new(NOTES, name))?;
+        // A delete that is not firm may have hidden it.
+        let key = Key::new(NOTES, name);
+        let newest = self.newest(journal, &key)?;
+        let notes = self.reduce(journal, &key, newest, Scope::History, 1)?;
         let note = notes.first().map(|it| self.value(journal, it)).transpose()?;
         Ok(note.and_then(|it| decode(&it)))
     }
@@ -149,14 +210,77 @@ impl Owner<'_> {
         Ok(Mutation::decode(&plain).filter(|it| it.context == VALUES).map(|it| it.name.into()))
     }
 
+    pub(super) fn end_doubt(&mut self, journal: &mut Journal, name: &str) -> Result<Head> {
+        self.end_doubt_behind(journal, name, None)
+    }
+
     /// The note comes first and goes last, so no value is ever without one.
-    fn end_doubt(&mut self, journal: &mut Journal, name: &str) -> Result<Head> {
+    fn end_doubt_behind(
+        &mut self,
+        journal: &mut Journal,
+        name: &str,
+        kept: Option<Head>,
+    ) -> Result<Head> {
         let mut delete = |context| {
             let key = Key::new(context, name);
-            self.write_mutation(journal, &key, Lane::Main, Value::Deleted, Lost::Keep)
+            match kept {
+                Some(kept) => self.delete_behind(journal, &key, kept.log.lane),
+                None => self.write_mutation(journal, &key, Lane::Main, Value::Deleted, Lost::Keep),
+            }
         };
         delete(VALUES)?;
         delete(NOTES)
+    }
+}
+
+impl Copying<'_, '_> {
+    /// Saves a value of `key` where only its history shows it, unless that has been done. Returns those saves.
+    pub(super) fn set_aside(&mut self, key: &Key, value: &Source) -> Result<Vec<Head>> {
+        self.write_doubt(value, &Doubt::new(key, &value.version))
+    }
+
+    /// Copies a value that is in doubt in the former journal, under `key`.
+    pub(super) fn copy_doubt(&mut self, key: &Key, plan: &Plan) -> Result<()> {
+        // Its first original may have a copy that shows, so neither is ended with the other.
+        let is_own =
+            |name: &SaveId| plan.verdict.history.iter().any(|it| SaveId::of(it.fact) == *name);
+        self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0).filter(is_own));
+        self.pass.replaced.extend(&plan.outdated);
+        let withheld = plan.withheld.iter().filter(|_| self.pass.sets_aside);
+        let value = plan.values.iter().chain(&plan.doubted).chain(withheld).next();
+        if let Some(value) = value
+            && let Some(doubt) = self.read(|owner, former| owner.doubt(former, &key.name))?
+        {
+            self.write_doubt(&Source { first: None, ..value.clone() }, &doubt)?;
+            self.pass.count += 1;
+        }
+        Ok(())
+    }
+
+    fn write_doubt(&mut self, value: &Source, doubt: &Doubt) -> Result<Vec<Head>> {
+        let [note, key] = [NOTES, VALUES].map(|it| Key::new(it, doubt.name()));
+        let saves = self.rely_on_key(&key)?;
+        if !saves.is_empty() {
+            return Ok(saves);
+        }
+        self.owner.check_value_fits(self.successor, value.version.bytes)?;
+        let note = self.write_own_in((ENDING, Lane::Main), &note, &encode(doubt), Vec::new())?;
+        self.copy(ENDING, &key, value, &[], vec![note])?;
+        Ok(Vec::from_iter(self.pass.last_log.map(|it| self.pass.tips[&it])))
+    }
+
+    fn settle_doubt(&mut self, name: &str) -> Result<()> {
+        let heeds_releases = self.pass.heeds_releases;
+        if let Some(Doubt { key, original, .. }) = self.owner.doubt(self.successor, name)?
+            // One from an earlier identity is ended only with the former journal's own value in doubt.
+            && self.former.find(&mut self.owner.home.rows, &original)?.is_some()
+            && let Some(plan) = self.plan_unasked(&key)?
+            && let of = Original::of(original, None)
+            && self.read(|owner, it| owner.is_replaced(it, &plan.verdict, &of, heeds_releases))?
+        {
+            self.owner.end_doubt(self.successor, name)?;
+        }
+        Ok(())
     }
 }
 

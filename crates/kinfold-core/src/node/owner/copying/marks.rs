@@ -7,16 +7,19 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{CLAIMS, Copying};
+use super::Copying;
+use super::judging::Verdict;
 use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
 use crate::rows::Rows;
-use crate::{Head, JournalId, Key, Lane, LogId, Result, SaveState, Scope};
+use crate::{Head, JournalId, Key, Lane, PeerKey, Result, SaveState, Scope};
 
 pub(super) const MARKS: &str = "kinfold:copied";
 /// The end of a mark's name. Those of 0.8.0 lack it, and follow only the copies of their own pass.
 const FOLLOWS_ALL: &str = "/all";
+/// It stands before that, if the pass has left out a put that may yet show again.
+const PASSED_OVER: &str = "/over";
 
 /// Facts of the former journal up to which a device has copied their logs. A position would not do,
 /// since a log may have forked (R2).
@@ -24,13 +27,22 @@ const FOLLOWS_ALL: &str = "/all";
 struct Mark(BTreeSet<Head>);
 
 /// What a successor's marks say together.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(in crate::node) struct Copied {
     heads: BTreeSet<Head>,
-    /// Those of them that this phone's own marks name.
+    /// Those of them that this phone's own sound mark names.
     own: BTreeSet<Head>,
+    /// Those that a *sound* mark names: one whose ancestors are no orphans, and account for each put that it covers.
+    sound: BTreeSet<Head>,
+    /// Those that marks of 0.8.0 name, and the founder's first among these.
+    old: BTreeSet<Head>,
+    first_old: BTreeSet<Head>,
+    /// Those of the settled marks, each with the phone that has saved it.
+    settled: Vec<(PeerKey, Head)>,
+    /// Whether one is this phone's.
+    pub has_own: bool,
     /// The marks themselves.
-    saves: Vec<Head>,
+    pub saves: Vec<Head>,
 }
 
 /// How far the marks reach into the former journal that this phone holds.
@@ -39,6 +51,14 @@ pub(super) struct Reach {
     pub covered: Cut,
     /// Their heads that it lacks.
     lacked: Vec<Head>,
+    /// Whether one of those is of a seat that it does not know to be removed.
+    lacks_live: bool,
+    old: Cut,
+    /// What the founder's first mark of 0.8.0 covers, unless this phone lacks another's facts below it.
+    first_old: Cut,
+    lacks_founders: bool,
+    /// This phone's facts, and those that a settled mark of their own phone covers.
+    pub brought: Cut,
 }
 
 impl Copied {
@@ -47,28 +67,18 @@ impl Copied {
         self.heads.contains(head)
     }
 
-    /// Whether that is all that this phone holds of the `former` journal.
+    /// The same for a fact that this phone lacks, and so cannot look for in the successor.
+    pub fn vouches_for(&self, head: &Head) -> bool {
+        self.sound.contains(head)
+    }
+
+    /// Whether they name all that this phone holds of the `former` journal.
     pub fn covers(&self, former: &Journal) -> bool {
         former.branches().all(|(tip, branch)| tip.seq == branch.start || self.has(&branch.tip))
     }
 }
 
 impl Reach {
-    pub fn of(copied: Option<&Copied>, former: &Journal, rows: &mut Rows) -> Result<Self> {
-        let mut reach = Self::default();
-        for head in copied.iter().flat_map(|it| &it.heads) {
-            let Some(place) = former.find(rows, head)? else {
-                reach.lacked.push(*head);
-                continue;
-            };
-            // The start of a fork lies in another branch of the same log.
-            let below = former.closure(rows, place)?.ancestors;
-            let is_in_log = |it: &Place| former.root.branches[it.branch].tip.log == head.log;
-            below.places().filter(is_in_log).for_each(|it| _ = reach.covered.raise(it));
-        }
-        Ok(reach)
-    }
-
     /// The heads that cover `save` unless their log has forked, which this phone cannot see.
     pub fn above(&self, save: Head) -> Vec<Head> {
         let may_cover = |it: &Head| *it == save || (it.log == save.log && it.seq > save.seq);
@@ -77,6 +87,40 @@ impl Reach {
 }
 
 impl Owner<'_> {
+    pub(super) fn reach(&mut self, former: &Journal, copied: Option<&Copied>) -> Result<Reach> {
+        let none = Copied::default();
+        let (copied, phone) = (copied.unwrap_or(&none), self.home.card()?.contact.key);
+        let tips = former.branches().map(|(_, it)| (phone, it.tip));
+        let mut brought = Vec::new();
+        for (by, head) in tips.chain(copied.settled.iter().copied()) {
+            // The seat may be from a commit that this phone lacks.
+            if former.tenure(&mut self.home.rows, head.log.seat)?.is_some()
+                && self.author(former, head.log.seat)?.0 == by
+            {
+                brought.push(head);
+            }
+        }
+        let rows = &mut self.home.rows;
+        let (mut lacked, mut lacks_live) = (Vec::new(), false);
+        for head in &copied.heads {
+            if former.find(rows, head)?.is_none() {
+                lacked.push(*head);
+                lacks_live |= former.removal_of(rows, head.log.seat)?.is_none();
+            }
+        }
+        let unseen = Vec::from_iter(lacked.iter().filter(|it| copied.first_old.contains(it)));
+        let lacks_others = unseen.iter().any(|it| !brought.contains(it));
+        Ok(Reach {
+            covered: up_to(former, rows, &copied.heads)?,
+            old: up_to(former, rows, &copied.old)?,
+            first_old: up_to(former, rows, copied.first_old.iter().filter(|_| !lacks_others))?,
+            lacks_founders: !unseen.is_empty(),
+            brought: up_to(former, rows, &brought)?,
+            lacked,
+            lacks_live,
+        })
+    }
+
     /// What the marks in `successor` within `scope` say, if it has any.
     pub(in crate::node) fn copied_from(
         &mut self,
@@ -85,18 +129,22 @@ impl Owner<'_> {
         scope: Scope,
     ) -> Result<Option<Copied>> {
         let (prefix, phone) = (former.to_string(), self.home.card()?.contact.key);
-        let old_marks_count = self.has_all_old_marks(successor, &prefix, scope)?;
         let mut copied = None::<Copied>;
         for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
             for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
-                // The founder's first stream relies on nothing else.
-                let is_first = (mark.save.log.seat, mark.save.log.stream) == (0, 0);
-                if is_old(&entry.key) && !is_first && !old_marks_count {
-                    continue;
-                }
                 let Mark(heads) = decode(&self.value(successor, mark)?).unwrap_or_default();
                 let all = copied.get_or_insert_default();
-                all.own.extend(heads.iter().filter(|_| mark.device == phone));
+                let (is_old, is_first) = (is_old(&entry.key), is_first_old(&entry.key, mark.save));
+                let below = successor.find_held(&mut self.home.rows, &[mark.save])?.ancestors;
+                let is_sound = (is_first || !(is_old || entry.key.name.contains(PASSED_OVER)))
+                    && self.live(successor)?.covers(&below);
+                all.sound.extend(heads.iter().filter(|_| is_sound));
+                all.own.extend(heads.iter().filter(|_| is_sound && mark.device == phone));
+                all.old.extend(heads.iter().filter(|_| is_old));
+                all.first_old.extend(heads.iter().filter(|_| is_first));
+                let settled = heads.iter().filter(|_| mark.state == SaveState::Acknowledged);
+                all.settled.extend(settled.map(|it| (mark.device, *it)));
+                all.has_own |= mark.device == phone;
                 all.heads.extend(heads);
                 all.saves.push(mark.save);
             }
@@ -104,50 +152,59 @@ impl Owner<'_> {
         Ok(copied)
     }
 
-    /// Whether no mark of 0.8.0 seems to be missing from `scope`. Any other may have relied on it.
-    fn has_all_old_marks(
-        &mut self,
-        successor: &Journal,
-        prefix: &str,
-        scope: Scope,
-    ) -> Result<bool> {
-        for entry in self.entries(successor, MARKS, prefix, None, usize::MAX, Scope::Latest)? {
-            for mark in entry.versions.iter().filter(|_| is_old(&entry.key)) {
-                if (scope != Scope::Latest && mark.state != SaveState::Acknowledged)
-                    || mark.state == SaveState::Orphaned
-                    || self.has_overtaken(successor, &entry.key, mark.save)?
-                {
-                    return Ok(false);
-                }
-            }
+    /// The founder's facts below its first mark, if that is of 0.8.0. It stands in for their tally.
+    pub(super) fn below_first_old_mark(&mut self, successor: &Journal) -> Result<Cut> {
+        let mut marks = Vec::new();
+        for entry in self.entries(successor, MARKS, "", None, usize::MAX, Scope::Settled)? {
+            let saves = entry.versions.iter().map(|it| it.save);
+            marks.extend(saves.filter(|it| is_first_old(&entry.key, *it)));
         }
-        Ok(true)
-    }
-
-    /// Whether a `mark` of 0.8.0 may be here without its device's earlier pass. A pass could move
-    /// its device to a later stream, and the founder's first one saved the claim.
-    fn has_overtaken(&mut self, successor: &Journal, key: &Key, mark: Head) -> Result<bool> {
-        // Copies that a compaction has dropped look missing too, and copying them again would undo deletes.
-        if successor.has_released(&mut self.home.rows)? {
-            return Ok(false);
-        }
-        let LogId { seat, stream, .. } = mark.log;
-        let claims = self.entries(successor, CLAIMS, "", None, 1, Scope::Latest)?;
-        let mut claims = claims.iter().flat_map(|it| &it.versions).map(|it| it.save.log);
-        if stream == 0 || claims.any(|it| (it.seat, it.stream) == (seat, stream)) {
-            return Ok(false);
-        }
-        let mut held = successor.find_held(&mut self.home.rows, &[mark])?.ancestors;
-        self.newest(successor, key)?.iter().for_each(|it| _ = held.raise(it.place));
-        let mut logs = held.places().map(|it| successor.root.branches[it.branch].tip.log);
-        Ok(!logs.any(|it| it.lane == Lane::Bulk && (it.seat, it.stream) < (seat, stream)))
+        let (below, mut cut) = (successor.find_held(&mut self.home.rows, &marks)?, Cut::default());
+        let is_own = |it: &Place| successor.root.branches[it.branch].tip.log.seat == 0;
+        below.ancestors.places().filter(is_own).for_each(|it| _ = cut.raise(it));
+        Ok(cut)
     }
 }
 
 impl Copying<'_, '_> {
+    pub(super) fn is_covered(&mut self, save: &Head) -> Result<bool> {
+        is_within(self.former, &mut self.owner.home.rows, &self.reach.covered, save)
+    }
+
+    /// Whether a device that has left a mark may have had a reason not to copy `save`, which this
+    /// one cannot see. Or a compaction may have dropped the copy, of which 0.8.0 kept no tally.
+    pub(super) fn is_in_doubt(&mut self, save: Head) -> Result<bool> {
+        let rows = &mut self.owner.home.rows;
+        Ok(!self.reach.above(save).is_empty()
+            || (is_within(self.former, rows, &self.reach.old, &save)?
+                && self.successor.has_released(rows)?)
+            || (self.reach.lacks_live && self.is_covered(&save)?))
+    }
+
+    /// Whether the founder's first mark of 0.8.0 accounts for `save`, in place of a list or a tally.
+    /// Its pass copied each value that no write had hidden, so all such writes must be firm.
+    pub(super) fn first_old_mark_stands_in(
+        &mut self,
+        save: &Head,
+        verdict: &Verdict,
+    ) -> Result<bool> {
+        let (reach, rows) = (&self.reach, &mut self.owner.home.rows);
+        let mut hiding = verdict
+            .infirm
+            .iter()
+            .filter(|it| it.fact != save.fact && reach.first_old.has(it.place));
+        // The founder's own were firm then, even if they are orphans now.
+        Ok(is_within(self.former, rows, &reach.first_old, save)?
+            && hiding.clone().all(|it| reach.brought.has(it.place))
+            && (hiding.next().is_some()
+                || reach.lacks_founders
+                || self.successor.has_released(rows)?))
+    }
+
     pub(super) fn write_mark(&mut self) -> Result<()> {
         let phone = self.owner.home.card()?.contact.key;
-        let key = Key::new(MARKS, format!("{}/{phone}{FOLLOWS_ALL}", self.former.id));
+        let over = if self.pass.has_passed_over { PASSED_OVER } else { "" };
+        let key = Key::new(MARKS, format!("{}/{phone}{over}{FOLLOWS_ALL}", self.former.id));
         let (mark, parents) = (self.mark()?, self.grounds()?);
         // In the main lane, later saves would wait for the large copies.
         self.write_own(Lane::Bulk, &key, &encode(&mark), parents).map(drop)
@@ -190,4 +247,30 @@ impl Copying<'_, '_> {
 
 fn is_old(mark: &Key) -> bool {
     !mark.name.ends_with(FOLLOWS_ALL)
+}
+
+/// The founder's first stream relies on nothing else.
+fn is_first_old(mark: &Key, save: Head) -> bool {
+    is_old(mark) && (save.log.seat, save.log.stream) == (0, 0)
+}
+
+fn is_within(journal: &Journal, rows: &mut Rows, cut: &Cut, save: &Head) -> Result<bool> {
+    Ok(cut.places().next().is_some() && journal.find(rows, save)?.is_some_and(|it| cut.has(it)))
+}
+
+/// Each of the `heads` that `journal` holds, with the earlier facts of its own log.
+pub(super) fn up_to<'a>(
+    journal: &Journal,
+    rows: &mut Rows,
+    heads: impl IntoIterator<Item = &'a Head>,
+) -> Result<Cut> {
+    let mut cut = Cut::default();
+    for head in heads {
+        let Some(place) = journal.find(rows, head)? else { continue };
+        // The start of a fork lies in another branch of the same log.
+        let below = journal.closure(rows, place)?.ancestors;
+        let is_in_log = |it: &Place| journal.root.branches[it.branch].tip.log == head.log;
+        below.places().filter(is_in_log).for_each(|it| _ = cut.raise(it));
+    }
+    Ok(cut)
 }

@@ -7,11 +7,14 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+use crate::ids::encode_into;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
+use crate::node::owner::values::body::{Dismissed, Mutation};
+use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::rows::Rows;
-use crate::{FactId, Head, Key, LogId, Result};
+use crate::{FactId, Head, Key, LogId, Result, Scope};
 
 /// The most saves that one copy ends.
 pub(in crate::node::owner) const ENDS_MAX: usize = 64;
@@ -26,16 +29,26 @@ pub(in crate::node) struct Original {
     pub id: SaveId,
     log: LogId,
     seq: u64,
+    /// If that put is a copy too, the save with which the line of copies began.
+    #[serde(skip)]
+    first: Option<SaveId>,
 }
 
 /// What a write in a successor says of the former journal.
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(from = "StoredOrigin", into = "StoredOrigin")]
 pub(in crate::node) struct Origin {
-    /// The put that it stands for, unless it is a delete.
+    /// The put that it stands for, if it is a copy.
     pub original: Option<Original>,
     /// Puts of its key that were replaced there. Their copies are replaced too.
     pub ends: Vec<SaveId>,
 }
+
+/// A first original follows the ends and [`FIRST_FOLLOWS`], where it means nothing to 0.8.0.
+#[derive(Serialize, Deserialize)]
+struct StoredOrigin(Option<Original>, Vec<SaveId>);
+
+const FIRST_FOLLOWS: SaveId = SaveId([0; 8]);
 
 /// The former saves of one key whose copies are all replaced.
 #[derive(Default)]
@@ -48,8 +61,13 @@ impl SaveId {
 }
 
 impl Original {
-    pub fn of(Head { log, seq, fact }: Head) -> Self {
-        Self { id: SaveId::of(fact), log, seq }
+    pub fn of(Head { log, seq, fact }: Head, first: Option<SaveId>) -> Self {
+        Self { id: SaveId::of(fact), log, seq, first }
+    }
+
+    /// The hashes by which a write or a list may name it.
+    pub fn names(self) -> impl Iterator<Item = SaveId> {
+        [self.id].into_iter().chain(self.first)
     }
 
     /// Where `former` holds it, with or without its body.
@@ -67,16 +85,66 @@ impl Original {
     }
 }
 
+impl Origin {
+    /// The former saves that it stands for, or ends.
+    pub fn names(&self) -> impl Iterator<Item = SaveId> {
+        self.original.into_iter().flat_map(Original::names).chain(self.ends.iter().copied())
+    }
+}
+
+impl From<StoredOrigin> for Origin {
+    fn from(StoredOrigin(mut original, mut ends): StoredOrigin) -> Self {
+        if let (Some(original), &[.., FIRST_FOLLOWS, first]) = (&mut original, &ends[..]) {
+            original.first = Some(first);
+            ends.truncate(ends.len() - 2);
+        }
+        Self { original, ends }
+    }
+}
+
+impl From<Origin> for StoredOrigin {
+    fn from(Origin { original, mut ends }: Origin) -> Self {
+        ends.extend(
+            original.and_then(|it| it.first).into_iter().flat_map(|it| [FIRST_FOLLOWS, it]),
+        );
+        Self(original, ends)
+    }
+}
+
+impl Mutation<'_> {
+    /// Whether a pass may have written it. The owner's delete of a pending copy looks just like an end.
+    pub fn is_of_pass(&self) -> bool {
+        let is_end =
+            self.value.bytes().is_none() && self.dismissed.as_ref().is_some_and(Vec::is_empty);
+        let is_reserved = self.context.starts_with(RESERVED);
+        self.origin.as_ref().is_some_and(|it| it.original.is_some() || is_reserved || is_end)
+    }
+}
+
 impl Write {
     /// The former save that it is a copy of.
-    pub fn copy_of(&self) -> Option<SaveId> {
-        Some(self.origin.as_ref()?.original?.id)
+    pub fn copy_of(&self) -> Option<Original> {
+        self.origin.as_ref()?.original
+    }
+
+    /// The names of that save.
+    pub fn originals(&self) -> impl Iterator<Item = SaveId> {
+        self.copy_of().into_iter().flat_map(Original::names)
+    }
+
+    /// The hashes by which a further successor may know it.
+    pub fn names(&self) -> impl Iterator<Item = SaveId> {
+        [SaveId::of(self.fact)].into_iter().chain(self.originals())
+    }
+
+    pub fn is_twin_of(&self, other: &Self) -> bool {
+        self.originals().any(|name| other.originals().any(|it| it == name))
     }
 
     /// The former saves that it shows to be replaced. If it `is_replaced`, so is its original.
     pub fn ends(&self, is_replaced: bool) -> impl Iterator<Item = SaveId> {
         let listed = self.origin.iter().flat_map(|it| &it.ends).copied();
-        listed.chain(self.copy_of().filter(|_| is_replaced))
+        listed.chain(self.originals().filter(move |_| is_replaced))
     }
 }
 
@@ -86,7 +154,7 @@ impl Ended {
     }
 
     pub fn has(&self, write: &Write) -> bool {
-        write.copy_of().is_some_and(|it| self.0.contains(&it))
+        write.originals().any(|it| self.0.contains(&it))
     }
 }
 
@@ -111,7 +179,34 @@ impl Owner<'_> {
         })?;
         let mut shown = BTreeSet::new();
         for writes in [current, orphans] {
-            writes.retain(|it| !ended.has(it) && it.copy_of().is_none_or(|of| shown.insert(of)));
+            writes.retain(|it| !ended.has(it) && it.originals().all(|of| shown.insert(of)));
+        }
+        Ok(())
+    }
+
+    /// Adds to the `plain` text of a save the originals of the unacknowledged copies that it replaces.
+    /// Those may end up as orphans, which say nothing of their twins. It follows the `dismissed`.
+    pub(in crate::node::owner) fn end_dismissed_copies(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        dismissed: Option<&Dismissed>,
+        plain: &mut Vec<u8>,
+    ) -> Result<()> {
+        let seat = self.home.device(journal).map(|it| it.number);
+        let is_at_risk =
+            |it: Place| !journal.root.settled.has(it) && Some(journal.seat_at(it)) != seat;
+        if dismissed.is_none() || !journal.branches().any(|(tip, _)| is_at_risk(tip)) {
+            return Ok(());
+        }
+        let newest = self.newest(journal, key)?;
+        if newest.iter().any(|it| is_at_risk(it.place) && it.copy_of().is_some()) {
+            let (shown, orphans) = self.current(journal, key, newest, Scope::Latest)?;
+            let copies = shown.iter().chain(&orphans).filter(|it| is_at_risk(it.place));
+            let ends = Vec::from_iter(copies.flat_map(Write::originals).take(ENDS_MAX));
+            if !ends.is_empty() {
+                encode_into(plain, &Origin { original: None, ends });
+            }
         }
         Ok(())
     }

@@ -3,9 +3,10 @@
 //! A write replaces the writes of its key that it descends from. So a copy that must stand beside
 //! another value goes into one of the device's *side streams*, which follow nothing but each other.
 
+use super::Copying;
+use super::judging::Source;
 use super::marks::MARKS;
 use super::origin::{ENDS_MAX, Origin, Original, SaveId};
-use super::{Copying, Doubt};
 use crate::ids::encode_into;
 use crate::journal::Cut;
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
@@ -17,21 +18,37 @@ use crate::{Head, Key, Lane, LogId, Result, Version};
 /// A stream of this device, as 0 for its own or the number of a side stream, and a lane.
 pub(super) type Log = (usize, Lane);
 
-pub(super) const OWN: usize = 0;
-/// The side stream that only ends copies. It has no values, so its writes replace none.
-const ENDING: usize = COPIED_VALUES_MAX + 1;
+const OWN: usize = 0;
+/// The side stream that ends copies and sets values aside. None of its values shows, so its writes replace none.
+pub(super) const ENDING: usize = COPIED_VALUES_MAX + 1;
 const _: () = assert!(ENDING <= LogId::SIDES_MAX);
+
+/// What a fact of a pass holds.
+#[derive(Clone, Copy, PartialEq)]
+enum Content {
+    Chunk,
+    Copy,
+    /// An end, a note, a list, a tally or a mark.
+    Record,
+}
 
 impl Copying<'_, '_> {
     /// Adds `values` to those `held` for `key`, in their order, and `ends` some former saves.
+    /// All of that follows `parents`.
     pub(super) fn write_copies(
         &mut self,
         key: &Key,
         held: &[Write],
-        values: &[&Version],
+        values: &[Source],
         ends: &[SaveId],
+        mut parents: Vec<Head>,
     ) -> Result<()> {
-        let is_ended = |it: &Write| it.copy_of().is_some_and(|of| ends.contains(&of));
+        // A first original takes two places. The pass's list ends the rest.
+        let ends = &ends[..ends.len().min(ENDS_MAX - 2)];
+        if values.is_empty() && ends.is_empty() {
+            return Ok(());
+        }
+        let is_ended = |it: &Write| it.originals().any(|of| ends.contains(&of));
         // A copy dismisses nothing, so a write that does must stay.
         let staying = Vec::from_iter(held.iter().filter(|it| {
             (it.bytes.is_some() && !is_ended(it))
@@ -45,15 +62,11 @@ impl Copying<'_, '_> {
         let (values, rest) =
             values.split_at(values.len().min(streams.len()).min(COPIED_VALUES_MAX));
         for value in rest {
-            self.set_aside(value, &Doubt::new(key, value, Vec::new()))?;
+            self.set_aside(key, value)?;
         }
-        let (more, ends) = ends.split_at(ends.len().saturating_sub(ENDS_MAX));
-        for ends in more.chunks(ENDS_MAX) {
-            self.end(ENDING, key, ends, Vec::new())?;
-        }
-        let mut parents = Vec::new();
+        let mut below = parents.clone();
         if own.is_some() {
-            parents = self.owner.seen(self.successor)?;
+            parents.extend(self.owner.seen(self.successor)?);
             parents.extend(held.iter().map(|it| it.head(self.successor)));
         }
         let [first, others @ ..] = values else {
@@ -61,7 +74,6 @@ impl Copying<'_, '_> {
         };
         // Values are ordered by their number of ancestors. So each follows all that the later ones
         // do, and at least one fact of its own log.
-        let mut below = Vec::new();
         for (value, &stream) in others.iter().zip(&streams[1..]).rev() {
             self.begin_log((stream, lane_of(value)))?;
             below.extend(self.copy(stream, key, value, &[], below.clone())?);
@@ -81,8 +93,7 @@ impl Copying<'_, '_> {
         self.owner.seal(self.successor)?;
         let newest = self.owner.newest(self.successor, key)?;
         self.owner.visit_history(self.successor, key, newest, |write| {
-            let is_twin = |of| staying.iter().any(|it| it.copy_of() == Some(of));
-            kept.extend(write.copy_of().is_some_and(is_twin).then_some(write.place));
+            kept.extend(staying.iter().any(|it| it.is_twin_of(write)).then_some(write.place));
         })?;
         let mut sides = Vec::new();
         for side in 1..ENDING {
@@ -90,6 +101,11 @@ impl Copying<'_, '_> {
             sides.extend(kept.iter().all(|it| !below.has(*it)).then_some(side));
         }
         Ok(sides)
+    }
+
+    /// Whether a write can descend from `save` without replacing a value that shows.
+    pub(super) fn replaces_nothing(&self, save: &Head) -> bool {
+        save.log == self.id_of((ENDING, save.log.lane))
     }
 
     fn below(&mut self, stream: usize) -> Result<Cut> {
@@ -130,11 +146,11 @@ impl Copying<'_, '_> {
         &mut self,
         stream: usize,
         key: &Key,
-        version: &Version,
+        source: &Source,
         ends: &[SaveId],
         parents: Vec<Head>,
     ) -> Result<Option<Head>> {
-        let (log, mut spans) = ((stream, lane_of(version)), Vec::new());
+        let (log, version, mut spans) = ((stream, lane_of(source)), &source.version, Vec::new());
         let whole;
         let value = if log.1 == Lane::Main {
             whole = self.chunk(version, 0)?;
@@ -148,12 +164,16 @@ impl Copying<'_, '_> {
             for index in chunks {
                 let parents = if index == 0 { parents.clone() } else { Vec::new() };
                 let chunk = self.chunk(version, index)?;
-                Span::extend(&mut spans, self.write_fact(log, true, &chunk, parents)?.seq);
+                Span::extend(
+                    &mut spans,
+                    self.write_fact(log, Content::Chunk, &chunk, parents)?.seq,
+                );
             }
             Value::Chunks { bytes: version.bytes, spans }
         };
         let before = self.tip(log);
-        let origin = Origin { original: Some(Original::of(version.save)), ends: ends.into() };
+        let origin =
+            Origin { original: Some(Original::of(version.save, source.first)), ends: ends.into() };
         self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
         Ok(before)
     }
@@ -172,8 +192,18 @@ impl Copying<'_, '_> {
         value: &[u8],
         parents: Vec<Head>,
     ) -> Result<Head> {
+        self.write_own_in((OWN, lane), key, value, parents)
+    }
+
+    pub(super) fn write_own_in(
+        &mut self,
+        log: Log,
+        key: &Key,
+        value: &[u8],
+        parents: Vec<Head>,
+    ) -> Result<Head> {
         let now_s = self.owner.home.now.wall_s;
-        self.write((OWN, lane), (key, Value::Whole(value)), now_s, &Origin::default(), parents)
+        self.write(log, (key, Value::Whole(value)), now_s, &Origin::default(), parents)
     }
 
     fn write(
@@ -187,13 +217,14 @@ impl Copying<'_, '_> {
         let imprint = self.owner.home.imprint(saved_s);
         let mut plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
         encode_into(&mut plain, origin);
-        self.write_fact(log, false, &plain, parents)
+        let content = if origin.original.is_some() { Content::Copy } else { Content::Record };
+        self.write_fact(log, content, &plain, parents)
     }
 
     fn write_fact(
         &mut self,
         log: Log,
-        is_chunk: bool,
+        content: Content,
         plain: &[u8],
         parents: Vec<Head>,
     ) -> Result<Head> {
@@ -203,12 +234,22 @@ impl Copying<'_, '_> {
         if self.pass.last_log.replace(log) != Some(log) {
             self.owner.seal(self.successor)?;
         }
-        let head = self.owner.write_fact(self.successor, lane, is_chunk, plain, parents, 0)?;
+        let head = match content {
+            Content::Record => self.owner.write_even_if_full(self.successor, lane, plain, parents),
+            _ => self.owner.write_fact(
+                self.successor,
+                lane,
+                content == Content::Chunk,
+                plain,
+                parents,
+                0,
+            ),
+        }?;
         self.pass.tips.insert(log, head);
         Ok(head)
     }
 }
 
-fn lane_of(value: &Version) -> Lane {
-    if value.bytes > CHUNK_BYTES as u64 { Lane::Bulk } else { Lane::Main }
+fn lane_of(value: &Source) -> Lane {
+    if value.version.bytes > CHUNK_BYTES as u64 { Lane::Bulk } else { Lane::Main }
 }

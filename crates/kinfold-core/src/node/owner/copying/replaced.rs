@@ -7,21 +7,90 @@ use std::collections::BTreeSet;
 
 use super::Copying;
 use super::origin::SaveId;
+use super::tallies::TALLIES;
 use crate::ids::{decode, encode};
-use crate::journal::{Journal, Place, Segment};
+use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
-use crate::{Hash, Key, Lane, Result, Scope, Version};
+use crate::{Hash, Key, Lane, Result, SaveState, Scope, Version};
 
 const LISTS: &str = "kinfold:replaced";
 /// As many as fit in one fact, with their number.
 const LIST_SAVES_MAX: usize = CHUNK_BYTES / size_of::<SaveId>() - 1;
 
+/// The hashes in a successor's lists and tallies, each sorted.
+#[derive(Default)]
+pub(super) struct Lists {
+    /// Those of the settled ones, and those of the pending.
+    replaced: [Vec<SaveId>; 2],
+    tallied: [Vec<SaveId>; 2],
+    /// Those in the former journal's own lists, if that is a successor too.
+    inherited: Vec<SaveId>,
+    /// The lists and tallies themselves.
+    pub saves: Cut,
+}
+
+impl Lists {
+    pub fn has_replaced(&self, name: SaveId) -> bool {
+        self.replaced.iter().any(|it| it.binary_search(&name).is_ok())
+    }
+
+    pub fn has_inherited(&self, name: SaveId) -> bool {
+        self.inherited.binary_search(&name).is_ok()
+    }
+
+    /// How safe it is that a value with these `names` needs no copy.
+    pub fn state_of(&self, names: &[SaveId]) -> Option<SaveState> {
+        let has = |list: &Vec<SaveId>| names.iter().any(|it| list.binary_search(it).is_ok());
+        match has(&self.replaced[0]) || has(&self.tallied[0]) {
+            true => Some(SaveState::Acknowledged),
+            false => {
+                (has(&self.replaced[1]) || has(&self.tallied[1])).then_some(SaveState::Pending)
+            }
+        }
+    }
+}
+
 impl Owner<'_> {
+    pub(super) fn read_lists(
+        &mut self,
+        successor: &Journal,
+        inherited: Vec<SaveId>,
+    ) -> Result<Lists> {
+        let mut lists = Lists { inherited, ..Lists::default() };
+        for context in [LISTS, TALLIES] {
+            for it in self.unorphaned(successor, context, "", Scope::Latest)? {
+                let part = usize::from(it.state == SaveState::Pending);
+                match context {
+                    LISTS => lists.replaced[part].extend(self.list(successor, &it)?),
+                    _ => lists.tallied[part].extend(self.tally(successor, &it)?.saves),
+                }
+                successor.find(&mut self.home.rows, &it.save)?.map(|it| lists.saves.raise(it));
+            }
+        }
+        let all = lists.replaced.iter_mut().chain(&mut lists.tallied);
+        all.chain([&mut lists.inherited]).for_each(|it| it.sort_unstable());
+        Ok(lists)
+    }
+
+    /// The saves in the [firm](super::judging) lists of the `former` journal.
+    pub(super) fn firmly_listed(&mut self, former: &Journal) -> Result<Vec<SaveId>> {
+        let (phone, mut saves) = (self.home.card()?.contact.key, Vec::new());
+        for it in self.unorphaned(former, LISTS, "", Scope::Latest)? {
+            if it.state == SaveState::Acknowledged || it.device == phone {
+                saves.extend(self.list(former, &it)?);
+            }
+        }
+        Ok(saves)
+    }
+
+    fn list(&mut self, journal: &Journal, list: &Version) -> Result<Vec<SaveId>> {
+        Ok(decode(&self.value(journal, list)?).unwrap_or_default())
+    }
+
     /// The settled lists. A list descends from its pass's copies, so what replaced its saves is safe.
     pub(super) fn lists_of_replaced(&mut self, successor: &Journal) -> Result<Vec<Version>> {
-        let lists = self.entries(successor, LISTS, "", None, usize::MAX, Scope::Settled)?;
-        Ok(lists.into_iter().flat_map(|it| it.versions).collect())
+        self.unorphaned(successor, LISTS, "", Scope::Settled)
     }
 
     /// Those of `saves` that one of the `lists` has.
@@ -33,36 +102,25 @@ impl Owner<'_> {
     ) -> Result<BTreeSet<SaveId>> {
         let mut found = BTreeSet::new();
         for list in lists {
-            let list: Vec<SaveId> = decode(&self.value(successor, list)?).unwrap_or_default();
-            found.extend(list.into_iter().filter(|it| saves.contains(it)));
+            found.extend(self.list(successor, list)?.into_iter().filter(|it| saves.contains(it)));
         }
         Ok(found)
     }
 }
 
 impl Copying<'_, '_> {
-    /// Notes the puts of `key` beyond the marks that are not among its `current` values.
-    pub(super) fn note_replaced(&mut self, key: &Key, current: &[Version]) -> Result<()> {
-        let (former, reach) = (&*self.former, &self.reach);
-        let (mut replaced, mut standing) = (Vec::new(), Vec::new());
-        let mut reader = super::reader_of(former, self.owner.home, &mut self.pass.reading);
-        let newest = reader.newest(former, key)?;
-        reader.visit_history(former, key, newest, |write| {
-            if current.iter().any(|it| it.save.fact == write.fact) {
-                standing.extend(write.copy_of());
-            } else if write.bytes.is_some() && !reach.covered.has(write.place) {
-                replaced.push((SaveId::of(write.fact), write.copy_of()));
-            }
-        })?;
-        // The former identity may be a successor too, in which a value's twin is only hidden.
-        replaced.retain(|(_, of)| of.is_none_or(|it| !standing.contains(&it)));
-        self.pass.replaced.extend(replaced.into_iter().map(|(id, _)| id));
-        Ok(())
-    }
-
     pub(super) fn write_lists(&mut self) -> Result<()> {
         self.note_compacted()?;
-        for list in std::mem::take(&mut self.pass.replaced).chunks(LIST_SAVES_MAX) {
+        let mut replaced = std::mem::take(&mut self.pass.replaced);
+        replaced.extend(&self.pass.lists.inherited);
+        let found = replaced.len();
+        replaced.retain(|it| !self.pass.lists.has_replaced(*it));
+        if replaced.len() < found {
+            self.pass.relied.join(&self.pass.lists.saves);
+        }
+        replaced.sort_unstable();
+        replaced.dedup();
+        for list in replaced.chunks(LIST_SAVES_MAX) {
             let name = format!("{:.32}", Hash::of("kinfold 1 replaced saves", &list));
             let parents = self.grounds()?;
             self.write_own(Lane::Bulk, &Key::new(LISTS, name), &encode(&list), parents)?;
@@ -70,7 +128,7 @@ impl Copying<'_, '_> {
         Ok(())
     }
 
-    /// Notes the facts beyond the marks that a compaction has dropped, and so taken out of the index.
+    /// Notes the facts that a compaction has dropped, and so taken out of the index.
     fn note_compacted(&mut self) -> Result<()> {
         let (former, rows) = (&*self.former, &mut self.owner.home.rows);
         if !former.has_released(rows)? || !former.has_settled_releases(rows)? {
@@ -78,7 +136,7 @@ impl Copying<'_, '_> {
         }
         for Place { branch, seq: last } in former.root.settled.places() {
             let held = &former.root.branches[branch];
-            let mut seq = self.reach.covered.get(branch).max(held.start) + 1;
+            let mut seq = held.start + 1;
             // A release names only positions.
             while seq <= last && !former.is_forked(held.tip.log) {
                 let Segment { index, run } = former.run_from(rows, Place { branch, seq })?;

@@ -10,6 +10,7 @@ use crate::journal::{Cut, Journal};
 use crate::limits::LETTER_BYTES_MAX;
 use crate::node::Owner;
 use crate::node::owner::space::survey::Survey;
+use crate::node::succession::{claimed_by, if_readable};
 use crate::statement::{Letter, Topic};
 use crate::{Head, Result, Role, SeatKey};
 
@@ -23,7 +24,8 @@ impl Letter for NoMoreTwins {
 }
 
 impl Owner<'_> {
-    /// Says so of the copies that `survey` has found, unless one is pending.
+    /// Says so of the copies that `survey` has found, unless one is pending. Also writes what else
+    /// a compaction of a successor needs.
     pub(in crate::node::owner) fn rule_out_twins(
         &mut self,
         journal: &mut Journal,
@@ -37,10 +39,13 @@ impl Owner<'_> {
                 self.home.say(journal, seat, 0, word.body())?;
             }
         }
-        Ok(())
+        if claimed_by(journal, &mut self.home.rows)?.is_some() {
+            if_readable(self.free_leftovers(journal, survey))?;
+        }
+        self.tally_strays(journal, survey)
     }
 
-    /// The copies of which each other device has said so. A word counts only if `survey` has read
+    /// The tallied copies of which each other device has said so. A word counts only if `survey` has read
     /// all that it names.
     pub(in crate::node::owner) fn without_unsent_twins(
         &mut self,
@@ -49,6 +54,7 @@ impl Owner<'_> {
     ) -> Result<Cut> {
         let own = self.home.device(journal).map(|it| it.seat.key);
         let mut cut = survey.finds.copies.clone();
+        cut.meet(&self.tallied(journal)?);
         for device in journal.epoch.devices.iter().filter(|it| Some(it.seat.key) != own) {
             let said = self.ruled_out_by(journal, device.seat.key)?;
             cut.meet(&if survey.covered.covers(&said) { said } else { Cut::default() });

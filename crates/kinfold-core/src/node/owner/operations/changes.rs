@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{NO_ROOM, check};
+use super::{NO_ROOM, awaits_addition, check, may_seat};
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::node::Owner;
@@ -87,12 +87,7 @@ impl Owner<'_> {
         let poll = journal.poll(&mut self.home.rows)?;
         if operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
             && self.is_undone_later(operation)
-            && !poll.proposals.values().any(|it| match (it.change(), &operation.intent) {
-                (Some(Change::SeatDevice(out, _)), Intent::SeatDevice(own, _)) => {
-                    out.phone() == own.phone()
-                }
-                _ => false,
-            })
+            && !matches!(&operation.intent, Intent::SeatDevice(own, _) if may_seat(&poll, own.phone()))
         {
             if may_sign.is_none() {
                 return Ok(());
@@ -107,6 +102,11 @@ impl Owner<'_> {
         let poll = journal.poll(&mut self.home.rows)?;
         if may_sign.is_some() && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
             self.home.due.insert(journal.id);
+            return Ok(());
+        }
+        if awaits_addition(journal, &poll, &operation.intent)
+            && self.may_propose_unasked(journal)?
+        {
             return Ok(());
         }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
@@ -153,6 +153,11 @@ impl Owner<'_> {
                 proposer,
                 Proposal { prior: journal.epoch.state, motion },
             );
+        }
+        if let Intent::RemoveDevice(phone) = intent
+            && journal.epoch.devices.iter().all(|it| it.seat.phone() != phone)
+        {
+            self.say_unwanted(journal, proposer, phone)?;
         }
         let change = match self.change(journal, &intent) {
             Ok(Some(change)) => Ok(change),

@@ -7,12 +7,14 @@ mod recovery;
 mod removal;
 mod stalled;
 mod stuck_base;
+mod unwanted;
 
-use crate::journal::Journal;
+use crate::journal::{Journal, Poll};
 use crate::limits::OPERATIONS_MAX;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
+use crate::proposal::{Change, Proposal};
 use crate::roster::{Circle, Seat};
 use crate::{Event, OperationId, OperationState, PeerKey, Result};
 
@@ -47,6 +49,8 @@ impl Owner<'_> {
         may_sign: Option<MaySign>,
     ) -> Result<()> {
         self.home.dates_since(journal)?;
+        may_sign.map_or(Ok(()), |_| self.repeat_unwanted(journal))?;
+        self.remove_unwanted(journal)?;
         self.put_urgent_first();
         while let Some(operation) = self.home.keeper.own().open.first().cloned() {
             // Any other operation ends the epoch by itself.
@@ -136,6 +140,18 @@ impl Intent {
         };
         device.into_iter().chain(circle.into_iter().flat_map(Circle::seats))
     }
+}
+
+/// Whether a proposal that may still win would make `phone` a device.
+fn may_seat(poll: &Poll, phone: PeerKey) -> bool {
+    let mut changes = poll.proposals.values().filter_map(Proposal::change);
+    changes.any(|it| matches!(it, Change::SeatDevice(seat, _) if seat.phone() == phone))
+}
+
+/// Whether `intent` removes a phone that is no device, but may be one when this epoch has ended.
+pub(in crate::node) fn awaits_addition(journal: &Journal, poll: &Poll, intent: &Intent) -> bool {
+    matches!(intent, Intent::RemoveDevice(phone) if may_seat(poll, *phone)
+        && journal.epoch.devices.iter().all(|it| it.seat.phone() != *phone))
 }
 
 /// Says why `intent` would not give a valid roster now.

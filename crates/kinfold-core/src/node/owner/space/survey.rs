@@ -74,6 +74,13 @@ impl Survey {
         Ok(true)
     }
 
+    /// Whether the fact at `place` in a bulk lane is a write in the index, a chunk of one, or released.
+    pub fn knows(&self, journal: &Journal, Place { branch, seq }: Place) -> bool {
+        let log = journal.root.branches[branch].tip.log;
+        [&self.finds.needed, &self.released].into_iter().any(|it| has(it, log, seq))
+            || self.finds.dead.get(&branch).is_some_and(|dead| dead.has(seq))
+    }
+
     /// The first `most` spans of `branch` that can go and are not in `named`. Of the copies, only
     /// those that are `free` can.
     fn spans(

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::index::check_key;
 use crate::crypto::DataKey;
+pub(in crate::node) use crate::fact::Envelope;
 use crate::fact::FactBody;
 use crate::fact::Run;
 use crate::ids::{decode, encode, encode_into};
@@ -14,15 +15,6 @@ use crate::node::home::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::copying::origin::{ENDS_MAX, Origin};
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
-
-/// The start of a body, in the clear. The ciphertext follows.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-pub(in crate::node) struct Envelope {
-    /// 0 is the founder's own key, and `e + 1` is that of epoch `e`.
-    pub key_number: u64,
-    /// Whether the plaintext is a piece of a value rather than a [`Mutation`].
-    pub chunk: bool,
-}
 
 /// A put or a delete.
 #[derive(Deserialize)]
@@ -79,10 +71,6 @@ pub(in crate::node) enum Value<'a> {
 }
 
 impl Envelope {
-    pub fn split(body: &[u8]) -> Option<(Self, &[u8])> {
-        postcard::take_from_bytes(body).ok()
-    }
-
     pub fn close(
         self,
         key: &DataKey,

@@ -6,14 +6,43 @@
 use super::writes::{Write, visit_older};
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::{Error, FactId, Head, Key, Result};
+use crate::{Error, FactId, Head, Key, Result, Scope, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
 type Rank = (u64, FactId);
 
 impl Owner<'_> {
-    /// One page of the history of `key`, given its [`newest`](Self::newest) writes.
-    pub(in crate::node) fn earlier_puts(
+    /// One page of the history of `key`, given its [`newest`](Self::newest) writes. Its parked orphans
+    /// come first, and the values that a successor has set aside last.
+    pub(in crate::node) fn history(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        after: Option<&Head>,
+        count: usize,
+    ) -> Result<Vec<Version>> {
+        let mut page = self.parked_orphan_versions(journal, key, &[])?;
+        if !page.is_empty() {
+            let current = self.current(journal, key, newest.clone(), Scope::Latest)?.0;
+            page = self.parked_orphan_versions(journal, key, &current)?;
+        }
+        let aside = self.set_aside_of(journal, key)?;
+        let past =
+            |all: &[Version]| all.iter().position(|it| Some(&it.save) == after).map(|at| at + 1);
+        if let Some(shown) = past(&aside) {
+            return Ok(aside.into_iter().skip(shown).take(count).collect());
+        }
+        let shown = past(&page);
+        page.drain(..after.map_or(0, |_| shown.unwrap_or(page.len())));
+        let (after, left) = (after.filter(|_| shown.is_none()), count.saturating_sub(page.len()));
+        let puts = self.earlier_puts(journal, key, newest, after, left)?;
+        page.extend(self.versions(journal, puts)?.into_iter().chain(aside));
+        page.truncate(count);
+        Ok(page)
+    }
+
+    fn earlier_puts(
         &mut self,
         journal: &Journal,
         key: &Key,

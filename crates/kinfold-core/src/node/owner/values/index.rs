@@ -52,17 +52,28 @@ impl Owner<'_> {
         history_max: usize,
     ) -> Result<Vec<Version>> {
         if scope == Scope::History {
-            let puts = self.earlier_puts(journal, key, newest, None, history_max)?;
-            return self.versions(journal, puts);
+            return self.history(journal, key, newest, None, history_max);
         }
         let (current, orphans) = self.current(journal, key, newest, scope)?;
         let mut shown = distinct_puts(journal, &current);
         shown.extend(orphans);
         let mut versions = self.versions(journal, shown)?;
         if scope == Scope::Latest {
-            for orphan in self.parked_orphans(journal, key, &current)? {
-                versions.extend(self.parked_version(journal, &orphan, SaveState::Orphaned)?);
-            }
+            versions.extend(self.parked_orphan_versions(journal, key, &current)?);
+        }
+        Ok(versions)
+    }
+
+    /// The puts among the parked orphans of `key`, given its `current` writes.
+    pub(super) fn parked_orphan_versions(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        current: &[Write],
+    ) -> Result<Vec<Version>> {
+        let mut versions = Vec::new();
+        for orphan in self.parked_orphans(journal, key, current)? {
+            versions.extend(self.parked_version(journal, &orphan, SaveState::Orphaned)?);
         }
         Ok(versions)
     }
@@ -118,7 +129,8 @@ impl Owner<'_> {
             let (named, live) = (orphan.stretch(journal), self.live(journal)?);
             let mut is_dismissed = false;
             for write in &current {
-                is_dismissed |= write.dismisses(journal, &mut self.home.rows, &named)?
+                is_dismissed |= (write.dismisses(journal, &mut self.home.rows, &named)?
+                    && !self.may_mean_another(journal, write, &orphan)?)
                     || write.dismisses_within(journal, &mut self.home.rows, &named, &live)?
                     || write.hides(journal, &mut self.home.rows, &orphan, branches)?;
             }
@@ -126,6 +138,23 @@ impl Owner<'_> {
         }
         self.drop_ended_copies(journal, key, replaced, [&mut current, &mut shown])?;
         Ok((current, shown))
+    }
+
+    /// Whether `write` covers this phone's own `orphan` only by a joined stretch that the vault does not
+    /// remember. The phone may then be a snapshot, which made the orphan after that write.
+    fn may_mean_another(
+        &mut self,
+        journal: &Journal,
+        write: &Write,
+        orphan: &Write,
+    ) -> Result<bool> {
+        let named = orphan.stretch(journal);
+        if write.dismissed.iter().flatten().any(|it| !it.is_joined() && it.covers(&named)) {
+            return Ok(false);
+        }
+        let remembered = &self.home.keeper.record(journal.id)?.device.at_risk;
+        Ok(!remembered.iter().any(|(it, _)| it.is_joined() && it.covers(&named))
+            && self.is_own_log(journal, named.log)? == Some(true))
     }
 
     /// The facts that are settled, or that settle once the current devices' saves are acknowledged.

@@ -1,6 +1,6 @@
 //! What has become of the saves that the vault remembers and the journal lacks (R14).
 
-use crate::journal::{Journal, Spans};
+use crate::journal::{Ancestry, Journal, Spans};
 use crate::node::Owner;
 use crate::proposal::Span;
 use crate::{FactId, Head, Result};
@@ -30,7 +30,14 @@ impl Owner<'_> {
     ) -> Result<Lacked> {
         let mut counts = Lacked::default();
         for tip in tips {
+            if counts.lost_tips.iter().any(|it| it.log == tip.log && it.seq >= tip.seq) {
+                continue;
+            }
             let (parked, is_pending) = self.parked_facts(journal, tip.log)?;
+            // Positions only tell how many are lacked. Another fork may have the same ones.
+            let is_lacked = !journal.holds_tip(&mut self.home.rows, &tip)?
+                && self.home.has_shown(journal, &tip)? != Ancestry::Yes;
+            let gap = if is_lacked { self.last_gap(journal, tip)? } else { None };
             let (record, landmarks) =
                 (self.home.keeper.record(journal.id)?, self.home.keeper.landmarks(journal.id));
             let known = journal.branches().map(|(_, branch)| &branch.tip).chain(&record.shown);
@@ -44,8 +51,12 @@ impl Owner<'_> {
             let rescued = landmarks.and_then(|it| it.rescued_logs.get(&tip.log));
             let is_short =
                 tip.fact == FactId::default() && rescued.is_some_and(|it| it.last_lost > last);
-            let missing = (lacked.count - sound.count_within(lacked)).max(is_short.into());
-            counts.pending += if is_pending { parked.count_within(lacked) } else { 0 };
+            let has_gap = gap.is_some_and(|gap| !replaced.is_some_and(|it| it.has(gap.seq)));
+            let missing =
+                (lacked.count - sound.count_within(lacked)).max((is_short || has_gap).into());
+            let is_parked = is_lacked && gap != Some(tip);
+            counts.pending +=
+                if is_pending { parked.count_within(lacked).max(is_parked.into()) } else { 0 };
             counts.missing += missing;
             counts.lost_tips.extend((missing > 0).then_some(tip));
         }

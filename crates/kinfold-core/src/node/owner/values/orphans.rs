@@ -145,7 +145,9 @@ impl Owner<'_> {
     /// Repeats the put or delete at `place`, if that is one and is its key's last word.
     fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        let Some(Mutation { context, name, .. }) = Mutation::decode(&plain) else { return Ok(()) };
+        // What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
+        let saved = Mutation::decode(&plain).filter(|it| !it.is_of_pass());
+        let Some(Mutation { context, name, .. }) = saved else { return Ok(()) };
         let key = Key::new(context, name);
         if self.is_last_word(journal, &key, place, followed)? {
             self.write_again(journal, &key, place, Lost::Dismiss)?;
@@ -179,6 +181,7 @@ impl Owner<'_> {
             return self.write_mutation(journal, key, Lane::Main, value, lost);
         };
         self.check_value_fits(journal, bytes)?;
+        self.check_can_dismiss(journal, key, lost)?;
         let mut spans = Vec::new();
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, save, index)? else { break };

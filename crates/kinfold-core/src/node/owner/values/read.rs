@@ -1,7 +1,10 @@
 //! Reading the owner's data.
 
+use std::collections::BTreeSet;
+
 use super::body::{Mutation, Value};
 use super::index::RESERVED;
+use super::parked::ParkedKeys;
 use super::writes::{Keys, Write};
 use crate::journal::{Journal, Place};
 use crate::limits::LISTED_VERSIONS_MAX;
@@ -10,18 +13,20 @@ use crate::node::owner::values::reader::KeyCheck;
 use crate::rows::{Rows, Table};
 use crate::{Busy, Entry, Error, Head, Key, Phase, Result, Scope, Version};
 
-/// A way through the keys that have held writes or may have parked orphans.
+/// A way through the keys that have held writes, may have parked orphans, or have had a value set aside.
 struct ShownKeys<'a> {
     held: Keys<'a>,
-    parked: Option<Keys<'a>>,
-    /// Whether each of the two is at the key that it returned last.
-    is_at: [bool; 2],
+    parked: Option<ParkedKeys<'a>>,
+    aside: BTreeSet<Key>,
+    /// Whether each of the three is at the key that it returned last.
+    is_at: [bool; 3],
 }
 
 impl ShownKeys<'_> {
-    fn key(&mut self, rows: &mut Rows) -> Result<Option<Key>> {
-        let parked = self.parked.as_mut().map(|keys| keys.key(rows)).transpose()?.flatten();
-        let keys = [self.held.key(rows)?, parked];
+    fn key(&mut self, owner: &mut Owner, journal: &Journal) -> Result<Option<Key>> {
+        let parked =
+            self.parked.as_mut().map(|keys| keys.key(owner, journal)).transpose()?.flatten();
+        let keys = [self.held.key(&mut owner.home.rows)?, parked, self.aside.first().cloned()];
         let first = keys.iter().flatten().min();
         self.is_at = keys.each_ref().map(|key| key.as_ref() == first);
         Ok(keys.into_iter().flatten().min())
@@ -32,9 +37,23 @@ impl ShownKeys<'_> {
     }
 
     fn skip(&mut self) {
-        let both = [Some(&mut self.held), self.parked.as_mut()].into_iter().zip(self.is_at);
-        both.filter_map(|(keys, is_at)| keys.filter(|_| is_at)).for_each(Keys::skip);
+        if self.is_at[0] {
+            self.held.skip();
+        }
+        self.parked.iter_mut().filter(|_| self.is_at[1]).for_each(ParkedKeys::skip);
+        if self.is_at[2] {
+            self.aside.pop_first();
+        }
     }
+}
+
+/// After how many keys a page of a listing ends.
+#[derive(Clone, Copy)]
+pub(in crate::node) enum PageLimit {
+    /// Only those with a value count.
+    Found(usize),
+    /// All count.
+    Seen(usize),
 }
 
 impl Owner<'_> {
@@ -107,7 +126,10 @@ impl Owner<'_> {
                 if !self.can_show(journal, &journal.root.settled)? {
                     return Ok(false);
                 }
-                self.home.rows.put(&row, &())?;
+                match self.home.is_disk_full() {
+                    true => self.home.rows.with_next_commit(|rows| rows.put(&row, &()))?,
+                    false => self.home.rows.put(&row, &())?,
+                }
             }
             self.reader(journal).has_all_shown = true;
         }
@@ -127,7 +149,7 @@ impl Owner<'_> {
     ) -> Result<Vec<String>> {
         let (mut from, mut contexts) = (String::new(), Vec::new());
         while let Some(Key { context, .. }) =
-            self.shown_keys(journal, &from, "", scope)?.key(&mut self.home.rows)?
+            self.shown_keys(journal, &from, "", scope, 1)?.key(self, journal)?
         {
             from = format!("{context}\0");
             if !context.starts_with(RESERVED)
@@ -148,11 +170,31 @@ impl Owner<'_> {
         count: usize,
         scope: Scope,
     ) -> Result<Vec<Entry>> {
+        Ok(self.page(journal, context, prefix, after, PageLimit::Found(count), scope)?.0)
+    }
+
+    /// If it reaches the `limit`, it also returns the last key that it has looked at.
+    pub(in crate::node) fn page(
+        &mut self,
+        journal: &Journal,
+        context: &str,
+        prefix: &str,
+        after: Option<&str>,
+        limit: PageLimit,
+        scope: Scope,
+    ) -> Result<(Vec<Entry>, Option<String>)> {
         let after = after.filter(|after| *after >= prefix);
-        let mut keys = self.shown_keys(journal, context, after.unwrap_or(prefix), scope)?;
-        let mut entries = Vec::new();
-        while entries.len() < count
-            && let Some(key) = keys.key(&mut self.home.rows)?
+        let (PageLimit::Found(count) | PageLimit::Seen(count)) = limit;
+        let mut keys = self.shown_keys(
+            journal,
+            context,
+            after.unwrap_or(prefix),
+            scope,
+            count.saturating_add(1),
+        )?;
+        let (mut entries, mut counted, mut last) = (Vec::new(), 0, String::new());
+        while counted < count
+            && let Some(key) = keys.key(self, journal)?
             && key.context == context
             && key.name.starts_with(prefix)
         {
@@ -165,23 +207,31 @@ impl Owner<'_> {
                 self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
             let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;
             versions.truncate(versions.len() - usize::from(more));
+            counted += usize::from(!versions.is_empty() || matches!(limit, PageLimit::Seen(_)));
+            last.clone_from(&key.name);
             entries.extend((!versions.is_empty()).then_some(Entry { key, versions, more }));
             keys.skip();
         }
-        Ok(entries)
+        Ok((entries, (counted == count).then_some(last)))
     }
 
+    /// It is whole for the first `count` keys that have a value.
     fn shown_keys<'a>(
         &mut self,
         journal: &'a Journal,
         context: &str,
         name: &str,
         scope: Scope,
+        count: usize,
     ) -> Result<ShownKeys<'a>> {
-        let is_latest = scope == Scope::Latest;
-        let parked = is_latest.then(|| self.keys_with_parked_orphans(journal, context, name));
+        let aside = match scope == Scope::History {
+            true => self.keys_set_aside(journal, &Key::new(context, name), count)?,
+            false => BTreeSet::new(),
+        };
+        let has_orphans = matches!(scope, Scope::Latest | Scope::History);
+        let parked = has_orphans.then(|| self.keys_with_parked_orphans(journal, context, name));
         let (held, parked) = (Keys::at(journal, context, name), parked.transpose()?.flatten());
-        Ok(ShownKeys { held, parked, is_at: [true; 2] })
+        Ok(ShownKeys { held, parked, aside, is_at: [true; 3] })
     }
 
     pub(in crate::node) fn value(

@@ -40,8 +40,12 @@ impl Owner<'_> {
             for put in puts {
                 let listed = versions.iter().find(|it| it.save == put.save);
                 let state = listed.map_or(SaveState::Pending, |it| it.state);
-                // It replaces the values of its own log. Beside others, only the clocks are left to go by.
-                versions.retain(|held| held.save.log != put.save.log);
+                // It replaces the earlier values of its log. Beside others, only the clocks are left to go by.
+                for held in std::mem::take(versions) {
+                    let is_gone =
+                        held.save == put.save || self.is_later_in_log(journal, &put, held.save)?;
+                    versions.extend((!is_gone).then_some(held));
+                }
                 let place = versions.iter().take_while(|held| held.saved_s > put.saved_s).count();
                 versions.splice(place..place, self.parked_version(journal, &put, state)?);
             }

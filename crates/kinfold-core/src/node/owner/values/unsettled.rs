@@ -16,7 +16,7 @@ use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Owner;
 use crate::node::home::record::{DeviceFields, advance};
 use crate::rows::Table;
-use crate::{Event, Head, Key, Orphan, PeerKey, Result, Scope};
+use crate::{Event, Head, Key, LogId, Orphan, PeerKey, Result, Scope};
 
 impl Owner<'_> {
     /// Tells the app of the keys whose writes have become orphans or have stopped being so.
@@ -152,12 +152,21 @@ impl Owner<'_> {
     }
 
     /// The current writes of `key`, and its orphans, the latest first. Clocks decide only among
-    /// those that no other is known to replace.
+    /// those that no other is known to come after.
     pub(in crate::node) fn split_orphans(
         &mut self,
         journal: &Journal,
         key: &Key,
     ) -> Result<(Vec<Write>, Vec<Orphan>)> {
+        self.rank_orphans(journal, key).map(|(current, orphans, _)| (current, orphans))
+    }
+
+    /// The same, and how many of those orphans no other is known to come after.
+    pub(in crate::node) fn rank_orphans(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<(Vec<Write>, Vec<Orphan>, usize)> {
         check_key(&key.context, &key.name)?;
         self.check_all_opened(journal)?;
         let newest = self.newest(journal, key)?;
@@ -165,7 +174,7 @@ impl Owner<'_> {
         let parked = self.parked_orphans(journal, key, &current)?;
         let (mut orphans, mut replaced) = (Vec::new(), Vec::new());
         for write in held {
-            if parked.iter().any(|it| it.replaces(&write.stretch(journal))) {
+            if self.any_replaces(journal, &parked, (write.head(journal), write.stretch(journal)))? {
                 replaced.push(write.head(journal));
             }
             orphans.push(self.orphan(
@@ -179,8 +188,14 @@ impl Owner<'_> {
         for ParkedWrite { save, bytes, saved_s, .. } in parked {
             orphans.push(self.orphan(journal, key.clone(), save, bytes, saved_s)?);
         }
+        for orphan in &orphans {
+            let mut same_phone = orphans.iter().filter(|it| it.device == orphan.device);
+            let is_earlier = same_phone.any(|it| turn(it.save.log) > turn(orphan.save.log));
+            replaced.extend(is_earlier.then_some(orphan.save));
+        }
         orphans.sort_by_key(|it| (replaced.contains(&it.save), Reverse((it.saved_s, it.save))));
-        Ok((current, orphans))
+        let last = orphans.iter().filter(|it| !replaced.contains(&it.save)).count();
+        Ok((current, orphans, last))
     }
 
     /// Up to `count` orphans that come `after` one: the held ones, and then the parked ones.
@@ -301,6 +316,11 @@ impl Owner<'_> {
         let (_, orphans) = self.current(journal, &key, newest, Scope::Latest)?;
         Ok(orphans.into_iter().find(|write| write.place == place).map(|write| (key, write)))
     }
+}
+
+/// The order in which one phone has used its logs. It uses both lanes of a stream at once.
+pub(super) fn turn(log: LogId) -> (u32, u32) {
+    (log.seat, log.device_stream())
 }
 
 /// Each branch of a seat that has left, with the positions in it that are not settled.

@@ -46,7 +46,11 @@ pub(in crate::node) struct Unsigned {
 
 impl Owner<'_> {
     /// Fails unless a value of `bytes` fits whole, so that no chunk is written in vain.
-    pub(in crate::node) fn check_value_fits(&self, journal: &Journal, bytes: u64) -> Result<()> {
+    pub(in crate::node) fn check_value_fits(
+        &mut self,
+        journal: &Journal,
+        bytes: u64,
+    ) -> Result<()> {
         let chunks =
             if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
         // Past the quota, each chunk also pays for its row's position in each branch.
@@ -83,7 +87,8 @@ impl Owner<'_> {
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let is_delete = matches!(value, Value::Deleted);
         let imprint = self.home.imprint(self.home.now.wall_s);
-        let plain = Mutation::encode(key, value, imprint, dismissed.as_ref());
+        let mut plain = Mutation::encode(key, value, imprint, dismissed.as_ref());
+        self.end_dismissed_copies(journal, key, dismissed.as_ref(), &mut plain)?;
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
                 > self.home.config.limits.journal_bytes_max
@@ -128,10 +133,12 @@ impl Owner<'_> {
         }
         self.index_waiting(journal)?;
         let mut parents = self.seen(journal)?;
+        let doubts = self.home.pass_over_doubted(journal, &mut parents)?;
         let device = self.writer(journal)?;
         let log = self.own_log(journal, &device, lane)?;
         // If those heads are all the tips, and it has nothing to list, the key's writes add nothing.
-        let is_above_all = parents.len() >= journal.root.branches.len()
+        let is_above_all = !doubts
+            && parents.len() >= journal.root.branches.len()
             && journal.epoch.removal == 0
             && journal.branches().all(|(tip, branch)| {
                 branch.tip.log.device_stream() == 0 && !dismissing::must_list(journal, log, tip)
@@ -209,11 +216,18 @@ impl Owner<'_> {
         let key_number =
             journal.root.local.newest_key.filter(is_secret).ok_or(Error::Busy(Busy::Keys))?;
         let key = self.data_key(journal, key_number)?.ok_or_else(missing)?;
+        let is_past_quota = room.save_bytes > journal.root.room.save_bytes;
         journal.root.room = room;
         let (id, envelope) = (journal.id, Envelope { key_number, chunk });
         let head = self.append(journal, &device, log, parents, None, |log, seq| {
             envelope.close(&key, id, log, seq, plain)
         })?;
+        // Holders count a run's parents too, and those are known only now.
+        if let Some(new) =
+            self.state.unsigned.as_ref().filter(|it| is_past_quota && it.ids.len() == 1)
+        {
+            journal.root.room.save_bytes += new.run.parents.len() as u64 * FACT_OVERHEAD_BYTES;
+        }
         if !chunk && let Some(it) = Mutation::decode(plain) {
             let write = Stretch::of(head, Imprint::of(it.sitting, it.saved_s));
             self.home.keeper.note_write(id, write, (it.context, it.name))?;
@@ -241,12 +255,24 @@ impl Owner<'_> {
 
     fn used_bytes(&self, journal: &Journal) -> u64 {
         journal.used_bytes(&self.home.config.limits)
+            + self.own_stranded_bytes(journal)
             + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
+    }
+
+    /// These have left the quota, but holders still count them in this seat's allotment.
+    fn own_stranded_bytes(&self, journal: &Journal) -> u64 {
+        journal.stranded_bytes(|seat| self.home.device(journal).is_some_and(|it| it.number == seat))
+    }
+
+    fn stranded_by_next_save(&mut self, journal: &Journal) -> Result<u64> {
+        let Some(device) = self.home.device(journal) else { return Ok(0) };
+        let next = self.own_log(journal, &device, Lane::Bulk)?;
+        journal.stranded_by(&mut self.home.rows, next)
     }
 
     /// The journal's room after a save of `bytes`.
     pub(in crate::node) fn check_room(
-        &self,
+        &mut self,
         journal: &Journal,
         bytes: u64,
         slack_bytes: u64,
@@ -260,6 +286,14 @@ impl Owner<'_> {
         }
         let room =
             journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes, 0);
+        let used_bytes = used_bytes - self.own_stranded_bytes(journal);
+        if room.is_none()
+            && (used_bytes + weight_bytes).saturating_sub(self.stranded_by_next_save(journal)?)
+                <= quota_bytes
+        {
+            let why = "the parts of a value that was never finished take this device's room: replace its key";
+            return Err(Error::Refused(why.into()));
+        }
         room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 

@@ -45,6 +45,7 @@ impl Service {
             by_token: Some(Box::new(|_| Ok(()))),
             wakes_by_key: true,
             shows_by_key: true,
+            rank: None,
         };
         relay.wake_phones(Waking::new(self.budget, ways, id));
         relay

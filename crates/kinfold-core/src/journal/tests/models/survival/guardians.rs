@@ -167,8 +167,10 @@ impl Guardians {
         let mut words = Vec::new();
         for epoch in epochs {
             // It names less of a device once it has heard that the device has left.
-            for heard in (epoch..=current).rev() {
-                let named = self.replicas.named(history, (epoch, heard), held, vouched);
+            let commits = history.closings(epoch).sorted().combinations(QUORUM).unique();
+            let late = commits.cartesian_product((epoch + 1..=current).rev());
+            for (commit, heard) in late.chain([(Vec::new(), epoch)]) {
+                let named = self.replicas.named(history, (epoch, heard), held, vouched, &commit);
                 let word = |held| Word { epoch: epoch as u8, kind: Said::Closing, held };
                 words.extend(named.map(word).filter(|word| !words.contains(word)));
             }

@@ -17,8 +17,9 @@ pub(super) type Facts = u8;
 type Bases = [Option<Facts>; 2];
 /// An epoch, what each guardian held as it closed the one before, and what a replica holds.
 type TakeOver = (Bases, usize, Vec<Facts>, Facts);
-/// The epochs that a guardian closes and is in, what it holds and has vouched for, and its take-over.
-type Closer = (Bases, [usize; 2], [Facts; 2], Vec<Head>);
+/// The epochs that a guardian closes and is in, what it holds and has vouched for, the heads of each
+/// closing in the commit, and its take-over.
+type Closer = (Bases, [usize; 2], [Facts; 2], Vec<Vec<Head>>, Vec<Head>);
 
 pub(super) struct Replicas {
     pub stage: Stage,
@@ -92,26 +93,32 @@ impl Replicas {
     }
 
     /// The facts below the closing of `epoch` by a guardian that is in epoch `heard`, holds `held`
-    /// and has vouched for `vouched`. `None` if no guardian in that epoch can hold those.
+    /// and has vouched for `vouched`. `None` if no guardian in that epoch can hold those. The closings in
+    /// its copy of the commit, if it has one, name `commit`.
     pub fn named(
         &mut self,
         history: &History,
         (epoch, heard): (usize, usize),
         held: Facts,
         vouched: Facts,
+        commit: &[Facts],
     ) -> Option<Facts> {
         if !has(self.writable(heard), held) {
             return None;
         }
         let taken_over = self.take_over(history, epoch, held).unwrap_or_default();
+        let commit = commit.iter().map(|named| self.closing_heads(history.bases, epoch, *named));
+        let commit = Vec::from_iter(commit);
         let (written, stage) = (self.written(history.bases), &self.stage);
-        let key = (history.bases, [epoch, heard], [held, vouched], taken_over);
-        Some(*self.named.entry(key).or_insert_with_key(|(.., taken_over)| {
+        let key = (history.bases, [epoch, heard], [held, vouched], commit, taken_over);
+        Some(*self.named.entry(key).or_insert_with_key(|(.., commit, taken_over)| {
             let mut replica = stage.replica(heard);
             written.give(&mut replica, held);
             let closings = [stage.closing(0, 0, taken_over.clone())];
             let (Replica { rows, journal, .. }, vouched) = (&mut replica, written.tips(vouched));
-            let heads = journal.heads_to_close(rows, &stage.epochs[epoch], &closings, &vouched);
+            let commit = Vec::from_iter(commit.iter().map(|it| stage.closing(0, 0, it.clone())));
+            let heads =
+                journal.heads_to_close(rows, &stage.epochs[epoch], [&closings, &commit], &vouched);
             written.below(&mut replica, &heads.unwrap().unwrap())
         }))
     }

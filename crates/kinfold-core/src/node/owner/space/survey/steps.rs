@@ -129,7 +129,7 @@ impl Owner<'_> {
                 work = work.saturating_sub(1);
                 step.note_copy(&write);
                 if !journal.root.settled.has(write.place) {
-                    step.standing.extend(write.copy_of());
+                    step.standing.extend(write.originals());
                     step.keep(write);
                 } else if settled.last().is_some_and(|it| it.place.branch == write.place.branch) {
                     step.note_replaced(write);
@@ -154,7 +154,7 @@ impl Owner<'_> {
 impl Step<'_> {
     fn note_copy(&mut self, write: &Write) {
         let (journal, place) = (self.journal, write.place);
-        if write.origin.is_some()
+        if write.ends(true).next().is_some()
             && let log = write.head(journal).log
             && (journal.root.settled.has(place) || journal.epoch.has_device(log.seat))
             && !has(&self.released, log, place.seq)
@@ -175,7 +175,7 @@ impl Step<'_> {
         let hidden = Vec::from_iter(current.extract_if(.., |write| ended.has(write)));
         let is_held = |it: &&Write| !has(&self.released, it.head(self.journal).log, it.place.seq);
         let mut standing = std::mem::take(&mut self.standing);
-        standing.extend(hidden.iter().filter(is_held).filter_map(Write::copy_of));
+        standing.extend(hidden.iter().filter(is_held).flat_map(Write::originals));
         for (writes, is_replaced) in [(replaced, true), (hidden, false)] {
             for write in writes {
                 let is_needed = write.ends(is_replaced).any(|it| standing.contains(&it));

@@ -13,12 +13,18 @@ use crate::journal::{Journal, Segment, Spans};
 use crate::node::home::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation};
 use crate::node::owner::values::index::RESERVED;
-use crate::node::owner::values::writes::{Keys, entry_key};
+use crate::node::owner::values::writes::entry_key;
 use crate::node::{Home, Owner};
 use crate::packed::Loader;
 use crate::proposal::Span;
-use crate::rows::{RowKey, Table, unreadable};
+use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::{Head, JournalId, Key, LogId, Result};
+
+/// About the most that making the map takes of the disk.
+const MAP_BYTES_PER_FACT: u64 = 256;
+
+/// Is shown a parked write with its key, and the number of its branch.
+type Visitor<'a> = dyn FnMut(&mut Rows, Key, usize, ParkedWrite) -> Result<()> + 'a;
 
 /// The first row.
 #[derive(Serialize, Deserialize)]
@@ -81,14 +87,15 @@ impl ParkedWrite {
         Stretch::of(self.save, Imprint::of(self.sitting, self.saved_s))
     }
 
-    /// Whether it is known to replace `other`, a write of its key.
-    pub fn replaces(&self, other: &Stretch) -> bool {
-        if other.log == self.save.log {
-            other.last < self.save.seq
-        } else {
-            self.follows.iter().any(|&(log, last)| log == other.log && other.last <= last)
-                || self.dismissed.iter().any(|it| it.covers(other))
-        }
+    /// Whether it dismisses `other`, a write of its key in another log.
+    pub(super) fn lists(&self, other: &Stretch) -> bool {
+        other.log != self.save.log && self.dismissed.iter().any(|it| it.covers(other))
+    }
+
+    /// Whether it descends from a fact at the position of `other`.
+    pub(super) fn is_past(&self, other: &Head) -> bool {
+        let own = (self.save.log, self.save.seq.saturating_sub(1));
+        self.follows.iter().chain([&own]).any(|&(log, last)| log == other.log && other.seq <= last)
     }
 }
 
@@ -114,15 +121,23 @@ impl Owner<'_> {
         let stored = self.home.rows.first_sealed(&row, &row.clone().next(), true)?;
         match stored.map(|(_, it)| decode::<Catalog>(&it).ok_or_else(unreadable)).transpose()? {
             Some(it) if it.retry.is_none_or(|then| then == it.progress(journal)) => Ok(Some(it)),
-            stale => self.make_catalog(journal, stale.is_some()).map(Some),
+            stale => self.make_catalog(journal, stale.is_some_and(|it| it.is_listed)).map(Some),
         }
     }
 
-    /// The catalog with its map.
+    /// The catalog with its map, if the disk has room for that.
     pub(super) fn listed_catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
-        match self.catalog(journal)? {
-            Some(it) if !it.is_listed => self.make_catalog(journal, true).map(Some),
-            catalog => Ok(catalog),
+        let Some(catalog) = self.catalog(journal)? else { return Ok(None) };
+        let facts: u64 =
+            catalog.branches.iter().flat_map(|it| it.facts.iter()).map(|it| it.count).sum();
+        let map_bytes = facts.saturating_mul(MAP_BYTES_PER_FACT);
+        let lacks_room =
+            !catalog.is_listed && self.home.upkeep.free_bytes.is_some_and(|free| free < map_bytes);
+        self.reader(journal).parked.lacks_room = lacks_room;
+        if catalog.is_listed || lacks_room {
+            Ok(Some(catalog))
+        } else {
+            self.make_catalog(journal, true).map(Some)
         }
     }
 
@@ -130,43 +145,17 @@ impl Owner<'_> {
         self.home.rows.put_sealed(&catalog_key(id), &encode(catalog))
     }
 
-    /// A way through the keys that have parked writes, from `name` in `context` on.
-    pub(super) fn parked_keys<'a>(journal: &'a Journal, context: &str, name: &str) -> Keys<'a> {
-        Keys::in_map(journal, map_key(journal.id), context, name)
-    }
-
-    /// The last write of `key` in each parked branch, unless the journal has taken that in since.
-    pub(super) fn parked_writes(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-    ) -> Result<Vec<ParkedWrite>> {
-        let mut writes = Vec::new();
-        for value in
-            Self::parked_keys(journal, &key.context, &key.name).values(&mut self.home.rows)?
-        {
-            let write: ParkedWrite = decode(&value).ok_or_else(unreadable)?;
-            if journal.find(&mut self.home.rows, &write.save)?.is_none()
-                && writes.iter().all(|it: &ParkedWrite| it.save != write.save)
-            {
-                writes.push(write);
-            }
-        }
-        Ok(writes)
-    }
-
     fn make_catalog(&mut self, journal: &Journal, is_listed: bool) -> Result<Catalog> {
         self.home.forget_parked_writes(journal.id)?;
-        let (mut starts, mut branches, mut descent) = (Vec::new(), Vec::new(), Descent::default());
+        self.reader(journal).parked.window = None;
+        let (mut starts, mut branches) = (Vec::new(), Vec::new());
         for number in self.home.parked(journal.id)? {
             starts.extend(Journal::logs_under(&mut self.home.rows, number)?);
         }
-        let logs = BTreeSet::from_iter(starts.iter().map(|(log, _)| *log));
         for (log, start) in starts {
             let (mut from, mut facts) = (start.clone(), Vec::<Span>::new());
             while let Some(Segment { run, .. }) = self.next_run(&start, &mut from)? {
                 (run.first..=run.last()).for_each(|seq| Span::extend(&mut facts, seq));
-                descent.add(&run, &logs);
             }
             let start = start.into();
             branches.push(ParkedBranch { log, start, facts: facts.into_iter().collect() });
@@ -175,20 +164,42 @@ impl Owner<'_> {
         let mut catalog =
             Catalog { branches, is_listed, retry: None, lacks_keys: false, rest, orphaned: 0 };
         let mut map = Loader::new(map_key(journal.id), catalog_key(journal.id).bytes(&[1]));
-        for branch in (0..catalog.branches.len()).filter(|_| is_listed) {
-            self.list_branch(journal, &mut catalog, branch, &descent, &mut map)?;
+        if is_listed {
+            self.visit_parked(journal, &mut catalog, &mut |rows, key, branch, write| {
+                map.add(rows, &entry_key(&key.context, &key.name, branch), &encode(&write))?;
+                if map.is_full() { map.merge(rows, &mut |_, _, _| Ok(())) } else { Ok(()) }
+            })?;
         }
         map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
         self.store_catalog(journal.id, &catalog).map(|()| catalog)
     }
 
-    fn list_branch(
+    /// Visits each parked write that is whole, and notes in the `catalog` why it has left any out.
+    pub(super) fn visit_parked(
+        &mut self,
+        journal: &Journal,
+        catalog: &mut Catalog,
+        visit: &mut Visitor,
+    ) -> Result<()> {
+        let logs = BTreeSet::from_iter(catalog.branches.iter().map(|it| it.log));
+        let mut descent = Descent::default();
+        for start in catalog.branches.iter().map(|it| RowKey::from(&it.start[..])) {
+            let mut from = start.clone();
+            while let Some(Segment { run, .. }) = self.next_run(&start, &mut from)? {
+                descent.add(&run, &logs);
+            }
+        }
+        (0..catalog.branches.len())
+            .try_for_each(|it| self.visit_branch(journal, catalog, it, &descent, visit))
+    }
+
+    fn visit_branch(
         &mut self,
         journal: &Journal,
         catalog: &mut Catalog,
         branch: usize,
         descent: &Descent,
-        map: &mut Loader,
+        visit: &mut Visitor,
     ) -> Result<()> {
         let start = RowKey::from(&catalog.branches[branch].start[..]);
         let is_own = self.is_own_log(journal, catalog.branches[branch].log)?;
@@ -228,11 +239,7 @@ impl Owner<'_> {
                     sitting: write.sitting,
                     dismissed: write.dismissed.unwrap_or_default(),
                 };
-                let entry = entry_key(write.context, write.name, branch);
-                map.add(&mut self.home.rows, &entry, &encode(&parked))?;
-            }
-            if map.is_full() {
-                map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
+                visit(&mut self.home.rows, Key::new(write.context, write.name), branch, parked)?;
             }
         }
         Ok(())
@@ -256,6 +263,6 @@ fn catalog_key(id: JournalId) -> RowKey {
     RowKey::new(0, Table::ParkedWrites).bytes(&id.0)
 }
 
-fn map_key(id: JournalId) -> RowKey {
+pub(super) fn map_key(id: JournalId) -> RowKey {
     catalog_key(id).bytes(&[2])
 }

@@ -4,14 +4,17 @@
 //! keys. So it lists those writes in a [catalog] and reads them where they lie. Its own become
 //! [orphans] once it knows that no quorum had them.
 
+mod ancestry;
 mod catalog;
 mod chunks;
 mod descent;
+mod keys;
 mod orphans;
 mod parts;
 
-use self::catalog::Catalog;
 pub(in crate::node) use self::catalog::ParkedWrite;
+use self::catalog::{Catalog, ParkedBranch};
+pub(in crate::node::owner) use self::keys::ParkedKeys;
 use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::rows::RowKey;
@@ -26,6 +29,9 @@ pub(in crate::node::owner) struct ParkedCache {
     last: Option<Segment>,
     /// That of the value that was read last.
     trail: chunks::Trail,
+    /// Whether the catalog's map was needed, and the disk had no room for it.
+    lacks_room: bool,
+    window: Option<keys::Window>,
 }
 
 impl Owner<'_> {
@@ -108,16 +114,27 @@ impl Owner<'_> {
     }
 
     fn parked_run(&mut self, catalog: &Catalog, head: &Head) -> Result<Option<Segment>> {
-        for branch in
-            catalog.branches.iter().filter(|it| it.log == head.log && it.facts.has(head.seq))
-        {
-            let start = RowKey::from(&branch.start[..]);
-            let row = self.home.rows.scan(&start.clone().number(head.seq), &start.end(), 1)?.pop();
-            if let Some((_, segment)) = row.filter(|(_, segment)| has(segment, head)) {
+        for branch in &catalog.branches {
+            if let Some(segment) = self.run_in(branch, head)? {
                 return Ok(Some(segment));
             }
         }
         Ok(None)
+    }
+
+    /// The run of `branch` that has `head`.
+    fn run_in(&mut self, branch: &ParkedBranch, head: &Head) -> Result<Option<Segment>> {
+        if branch.log != head.log || !branch.facts.has(head.seq) {
+            return Ok(None);
+        }
+        Ok(self.run_from(branch, head.seq)?.filter(|segment| has(segment, head)))
+    }
+
+    /// The first run of `branch` that is still parked and reaches position `seq`.
+    fn run_from(&mut self, branch: &ParkedBranch, seq: u64) -> Result<Option<Segment>> {
+        let start = RowKey::from(&branch.start[..]);
+        let row = self.home.rows.scan(&start.clone().number(seq), &start.end(), 1)?.pop();
+        Ok(row.map(|(_, segment)| segment))
     }
 }
 

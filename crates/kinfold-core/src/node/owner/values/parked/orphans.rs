@@ -9,11 +9,13 @@
 
 use std::cmp::Reverse;
 
+use super::ParkedKeys;
 use super::catalog::{Catalog, ParkedWrite};
 use crate::journal::{Journal, Place, Spans};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Dismissed, Mutation};
-use crate::node::owner::values::writes::{Keys, Write};
+use crate::node::owner::values::unsettled::turn;
+use crate::node::owner::values::writes::Write;
 use crate::proposal::Span;
 use crate::{Error, Event, Head, Key, LogId, Result, SaveState, Scope};
 
@@ -72,15 +74,17 @@ impl Owner<'_> {
             return Ok(Vec::new());
         }
         let (writes, mut dismissed) = (self.parked_writes(journal, key)?, Vec::new());
-        let device = &self.home.keeper.record(journal.id)?.device;
         for write in writes {
             let last = write.stretch();
-            if orphans.iter().any(|it| it.save == write.save || it.replaces(&last)) {
-                let known = device.writes_up_to((last.log, last.last), key);
+            if orphans.iter().any(|it| it.save == write.save)
+                || self.any_replaces(journal, &orphans, (write.save, last))?
+            {
+                let device = &self.home.keeper.record(journal.id)?.device;
+                let mut known = device.writes_up_to((last.log, last.last), key);
                 // A vault that was put back does not know that log's sittings.
-                dismissed
-                    .extend((!known.iter().any(|it| it.covers(&last))).then(|| last.and_before()));
-                dismissed.extend(known);
+                known.extend((!known.iter().any(|it| it.covers(&last))).then(|| last.and_before()));
+                known.retain(|it| !it.is_joined() || !journal.epoch.has_device(it.log.seat));
+                dismissed.extend(known.into_iter().chain([last]));
             }
         }
         Ok(dismissed)
@@ -92,11 +96,11 @@ impl Owner<'_> {
         journal: &'a Journal,
         context: &str,
         name: &str,
-    ) -> Result<Option<Keys<'a>>> {
+    ) -> Result<Option<ParkedKeys<'a>>> {
         let rest = self.own_catalog(journal)?.and_then(|catalog| catalog.rest);
         Ok(rest.map(|rest| {
             let (context, name) = (context, name).max((&rest.context, &rest.name));
-            Self::parked_keys(journal, context, name)
+            ParkedKeys::at(journal, context, name)
         }))
     }
 
@@ -121,7 +125,7 @@ impl Owner<'_> {
             return Ok(found);
         };
         while found.len() < count
-            && let Some(key) = keys.key(&mut self.home.rows)?
+            && let Some(key) = keys.key(self, journal)?
         {
             let current = self.current_writes(journal, &key, Scope::Latest)?;
             let mut orphans = self.parked_orphans(journal, &key, &current)?;
@@ -147,10 +151,10 @@ impl Owner<'_> {
             return Ok(found);
         }
         let Key { context, name } = after.unwrap_or(&first);
-        let mut keys = Self::parked_keys(journal, context, name);
+        let mut keys = ParkedKeys::at(journal, context, name);
         keys.skip();
         while found.len() < count
-            && let Some(key) = keys.key(&mut self.home.rows)?
+            && let Some(key) = keys.key(self, journal)?
         {
             let current = self.current_writes(journal, &key, Scope::Latest)?;
             let mut puts = self.unreplaced(journal, &key, &current)?;
@@ -237,13 +241,14 @@ impl Owner<'_> {
     ) -> Result<Vec<ParkedWrite>> {
         let (all, mut left) = (self.parked_writes(journal, key)?, Vec::new());
         for write in &all {
-            let mut is_replaced = all.iter().any(|other| other.replaces(&write.stretch()));
+            let mut is_replaced =
+                self.any_replaces(journal, &all, (write.save, write.stretch()))?;
             for other in current {
                 is_replaced |= other.dismisses(journal, &mut self.home.rows, &write.stretch())?;
             }
             left.extend((!is_replaced).then(|| write.clone()));
         }
-        left.sort_by_key(|write| Reverse((write.saved_s, write.save)));
+        left.sort_by_key(|write| Reverse((turn(write.save.log), write.saved_s, write.save)));
         Ok(left)
     }
 
@@ -278,9 +283,9 @@ impl Owner<'_> {
         if self.home.upkeep.unfinished.contains(&journal.id) {
             return Ok(());
         }
-        let mut keys = Self::parked_keys(journal, &rest.context, &rest.name);
+        let mut keys = ParkedKeys::at(journal, &rest.context, &rest.name);
         for passed in 0.. {
-            catalog.rest = keys.key(&mut self.home.rows)?;
+            catalog.rest = keys.key(self, journal)?;
             let Some(key) = &catalog.rest else { break };
             if passed == CLEARED_KEYS_MAX {
                 self.home.upkeep.unfinished.insert(journal.id);
@@ -296,13 +301,26 @@ impl Owner<'_> {
         }
         for branch in &catalog.branches {
             if self.is_own_log(journal, branch.log)? == Some(true) {
-                let held = journal.highest(branch.log);
+                // The runs before that have been taken in.
+                let Some(Head { seq: held, .. }) = self.before_run(branch, 0)? else { continue };
                 let spans =
                     branch.facts.iter().map(|it| Span::between(it.first.max(held + 1), it.end()));
                 self.home.keeper.note_replaced(journal.id, branch.log, spans);
             }
         }
+        self.remember_gaps(journal)?;
         self.home.emit(Event::Settled(journal.id));
+        Ok(())
+    }
+
+    /// Has the vault remember the lost facts that only parked runs name.
+    fn remember_gaps(&mut self, journal: &Journal) -> Result<()> {
+        let tips = Vec::from_iter(self.home.keeper.record(journal.id)?.device.saves().copied());
+        for tip in &tips {
+            if let Some(gap) = self.last_gap(journal, *tip)?.filter(|gap| !tips.contains(gap)) {
+                self.home.keeper.device_mut(journal.id)?.find_gap(gap);
+            }
+        }
         Ok(())
     }
 }

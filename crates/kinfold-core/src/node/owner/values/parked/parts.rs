@@ -38,7 +38,11 @@ impl Owner<'_> {
             let Ok(record) = self.home.keeper.record(journal.id) else { break };
             let mut later = record.device.written.clone();
             later.retain(|it| it.log == head.log && it.seq >= head.seq);
-            if later.is_empty() || later.iter().any(|it| it.seq <= journal.highest(head.log)) {
+            let mut is_known = later.is_empty();
+            for tip in &later {
+                is_known |= tip.seq == head.seq || journal.holds_tip(&mut self.home.rows, tip)?;
+            }
+            if is_known {
                 continue;
             }
             if self.home.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()

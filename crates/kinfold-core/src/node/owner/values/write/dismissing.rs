@@ -3,12 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Lost;
-use crate::journal::{Journal, Place};
+use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::node::home::stretches::{Imprint, SITTINGS_MAX, Stretch, Which, add};
+use crate::node::home::stretches::{
+    Imprint, Keyed, SITTINGS_MAX, Stretch, Which, add, count_sittings,
+};
 use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Mutation};
+use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
-use crate::{FactId, Head, Key, LogId, Result};
+use crate::statement::{Body, Kind, Slot};
+use crate::{Error, FactId, Head, Key, Lane, LogId, Result};
+
+const TOO_MANY_LOST: &str =
+    "too many saves that may be of this key were lost to tell them from later ones";
 
 impl Owner<'_> {
     /// What a write in `log` dismisses, given its key's newest `writes`: those that it [must
@@ -24,24 +31,113 @@ impl Owner<'_> {
     ) -> Result<Option<Dismissed>> {
         let mut all = self.parked_to_dismiss(journal, key)?;
         let previous = writes.iter().find(|write| write.head(journal).log == log);
-        for write in writes.iter().filter(|write| must_list(journal, log, write.place)) {
+        let held = writes.iter().filter(|write| must_list(journal, log, write.place));
+        for write in held.clone() {
             all.extend(self.unsettled_up_to(journal, key, write, previous)?);
         }
         let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
         let lost = if own == Lost::Dismiss { self.lost_writes(journal, key)? } else { Vec::new() };
-        for stretch in earlier.chain(lost) {
-            all.extend((!self.has_settled(journal, &stretch)?).then_some(stretch));
-        }
-        let (mut logs, mut list) = (BTreeSet::new(), Vec::new());
-        for stretch in all {
-            // A thief's list must not crowd out the orphans that this write can name.
-            let fits = logs.len() < DISMISSED_MAX || writes.len() > DISMISSED_MAX;
-            if fits || logs.contains(&stretch.log) {
-                logs.insert(stretch.log);
-                add(&mut list, (stretch, 0), SITTINGS_MAX);
+        for stretch in lost.iter().filter(|it| it.is_joined() && may_wait(key)) {
+            if !writes.iter().any(|write| write.lists(stretch))
+                && !self.is_within(journal, stretch, &journal.root.settled)?
+            {
+                self.check_all_know_end_of(journal, stretch.log.seat)?;
             }
         }
-        Ok((logs.len() <= DISMISSED_MAX).then(|| list.into_iter().map(|it| it.0).collect()))
+        for stretch in earlier.chain(lost) {
+            let is_settled = self.is_within(journal, &stretch, &journal.root.settled)?;
+            all.extend((!is_settled).then_some(stretch));
+        }
+        let mut logs = BTreeSet::new();
+        all.retain(|stretch| {
+            // A thief's list must not crowd out the orphans that this write can name.
+            if logs.len() < DISMISSED_MAX || writes.len() > DISMISSED_MAX {
+                logs.insert(stretch.log);
+            }
+            logs.contains(&stretch.log)
+        });
+        if logs.len() > DISMISSED_MAX {
+            return Ok(None);
+        }
+        let (seated, left): (Dismissed, Dismissed) =
+            all.into_iter().partition(|it| journal.epoch.has_device(it.log.seat));
+        let seated = self.name_exactly(journal, key, writes, seated)?;
+        let left = gather(left, SITTINGS_MAX.saturating_sub(count_sittings(&seated)));
+        let mut list = Dismissed::from_iter(left.into_iter().chain(seated).map(|it| it.0));
+        // A joined stretch does not end an orphan on the phone that made it.
+        let parked = self.parked_orphans(journal, key, &[])?;
+        for last in held.map(|it| it.stretch(journal)).chain(parked.iter().map(|it| it.stretch())) {
+            if logs.contains(&last.log)
+                && !list.iter().any(|it| !it.is_joined() && it.covers(&last))
+            {
+                list.push(last);
+            }
+        }
+        Ok(Some(list))
+    }
+
+    /// Fails where a large value of `key` would at its end, so that no chunk is written in vain.
+    pub(in crate::node) fn check_can_dismiss(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        own: Lost,
+    ) -> Result<()> {
+        self.place_write(journal, key, Lane::Bulk, own).map(drop)
+    }
+
+    /// The list for `stretches` of current seats. Such a seat's snapshot can still have a save
+    /// acknowledged, so this fails rather than join any that the key's newest `writes` have not.
+    fn name_exactly(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        writes: &[Write],
+        stretches: Dismissed,
+    ) -> Result<Vec<Keyed>> {
+        let is_exact = |list: &[Keyed]| {
+            list.iter().all(|(it, _)| !it.is_joined() || writes.iter().any(|write| write.lists(it)))
+        };
+        let list = gather(stretches.clone(), SITTINGS_MAX);
+        if is_exact(&list) || !may_wait(key) {
+            return Ok(list);
+        }
+        // The new write descends from those that are held.
+        let (held, mut lost) = (journal.whole_cut(), Vec::new());
+        for stretch in stretches {
+            lost.extend((!self.is_within(journal, &stretch, &held)?).then_some(stretch));
+        }
+        let way_out = "replace the key of the device that lost them, or make a conditional save";
+        let list = gather(lost, SITTINGS_MAX);
+        if is_exact(&list) {
+            Ok(list)
+        } else {
+            Err(Error::Refused(format!("{TOO_MANY_LOST}: {way_out}")))
+        }
+    }
+
+    /// Fails if `seat` has left, and another device may not know that. It would build on what a snapshot
+    /// saves in that seat, and so get it acknowledged.
+    fn check_all_know_end_of(&mut self, journal: &Journal, seat: u32) -> Result<()> {
+        let (own, rows) = (self.home.device(journal).map(|it| it.number), &mut self.home.rows);
+        let Some(left) = journal.tenure(rows, seat)?.and_then(|it| it.left) else { return Ok(()) };
+        for device in journal.epoch.devices.iter().filter(|it| Some(it.number) != own) {
+            let mut heads = journal.tips();
+            heads.retain(|tip| tip.log.seat == device.number);
+            let said =
+                journal.statement(rows, Slot::new(0, Kind::Challenge, device.seat.key, 0))?;
+            if let Some(Body::Challenge { facts, .. }) = said.map(|it| it.body) {
+                heads.extend(facts);
+            }
+            if device.joined.max(journal.find_held(rows, &heads)?.based) < left {
+                let (_, name) = self.author(journal, device.number)?;
+                return Err(Error::Refused(format!(
+                    "{TOO_MANY_LOST}, and {name:?} may have missed the new key: sync that device and \
+                     check health on it, or remove it, or make a conditional save"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// The unsettled writes of `key` in the branch of `newest`. Any of them may settle without the
@@ -69,22 +165,47 @@ impl Owner<'_> {
         Ok(list.into_iter().map(|it| it.0).collect())
     }
 
-    /// Whether the writes of `stretch` are settled, so that a new write descends from them. A
-    /// snapshot's saves at their positions do not count.
-    fn has_settled(&mut self, journal: &Journal, stretch: &Stretch) -> Result<bool> {
+    /// Whether `cut` has the writes of `stretch`. A snapshot's saves at their positions do not count.
+    fn is_within(&mut self, journal: &Journal, stretch: &Stretch, cut: &Cut) -> Result<bool> {
         let tips = journal.branches().filter(|(_, it)| it.tip.log == stretch.log);
         let ends = Vec::from_iter(tips.map(|(tip, _)| Place { seq: stretch.last, ..tip }));
-        if !ends.iter().all(|end| journal.root.settled.has(*end)) {
+        if !ends.iter().all(|end| cut.has(*end)) {
             return Ok(false);
         }
         if !matches!(stretch.which, Which::Imprinted { .. }) {
             return Ok(!ends.is_empty());
         }
+        // A chunk or a dropped body has no imprint. It may be any fork's if this device's tip is lost.
+        let device = &self.home.keeper.record(journal.id)?.device;
+        let reaches = |tip: &&Head| tip.log == stretch.log && tip.seq <= journal.highest(tip.log);
+        let mut is_other_fork = false;
+        for tip in device.written.iter().filter(reaches) {
+            is_other_fork |= !journal.holds_tip(&mut self.home.rows, tip)?;
+        }
         let head = Head { log: stretch.log, seq: stretch.last, fact: FactId::default() };
         for end in ends.into_iter().filter(|it| it.seq > journal.root.branches[it.branch].start) {
             let plain = self.plaintext(journal, end)?.unwrap_or_default();
             let imprint = Mutation::decode(&plain).map(|it| Imprint::of(it.sitting, it.saved_s));
-            if imprint.is_none_or(|imprint| stretch.covers(&Stretch::of(head, imprint))) {
+            if imprint.map_or(!is_other_fork, |imprint| stretch.covers(&Stretch::of(head, imprint)))
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Whether this phone may have a lost or parked save of `key` that no write has dismissed.
+    pub(in crate::node) fn may_have_lost(&mut self, journal: &Journal, key: &Key) -> Result<bool> {
+        let mut lost = self.lost_writes(journal, key)?;
+        // Any key may have one of an earlier release, unless today's has gone on in that log.
+        let device = &self.home.keeper.record(journal.id)?.device;
+        lost.retain(|it| {
+            it.which != Which::Bare || device.at_risk.iter().all(|known| known.0.log != it.log)
+        });
+        for stretch in lost {
+            if !self.is_within(journal, &stretch, &journal.whole_cut())?
+                && !self.newest(journal, key)?.iter().any(|write| write.lists(&stretch))
+            {
                 return Ok(true);
             }
         }
@@ -111,8 +232,12 @@ impl Owner<'_> {
             *end = head.seq.max(*end);
         }
         let mut lost = Vec::new();
-        for (log, end) in ends.into_iter().filter(|(log, end)| journal.highest(*log) < *end) {
-            if journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
+        for (log, end) in ends {
+            let mut is_lost = journal.highest(log) < end;
+            for tip in written.iter().filter(|tip| tip.log == log) {
+                is_lost |= !journal.holds_tip(&mut self.home.rows, tip)?;
+            }
+            if is_lost && journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
                 // 0.7.0 has lowered such a tip, so a lost save may be at any later position.
                 let is_lowered =
                     written.iter().any(|it| it.log == log && it.fact == FactId::default());
@@ -122,6 +247,18 @@ impl Owner<'_> {
         lost.sort_by_key(|(log, _)| written.iter().rposition(|it| it.log == *log));
         Ok(lost)
     }
+}
+
+/// The library's own notes must not wait for the owner.
+fn may_wait(key: &Key) -> bool {
+    !key.context.starts_with(RESERVED)
+}
+
+/// A list that covers `stretches`, and tells up to `sittings_max` sittings apart.
+fn gather(stretches: Dismissed, sittings_max: usize) -> Vec<Keyed> {
+    let mut list = Vec::new();
+    stretches.into_iter().for_each(|stretch| add(&mut list, (stretch, 0), sittings_max));
+    list
 }
 
 /// Whether a write in `log` lists a write of its key at `place`, which it holds. An orphan cannot be

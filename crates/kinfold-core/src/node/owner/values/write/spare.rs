@@ -4,9 +4,10 @@
 //! fit then blocks its log. So these writes go in a spare log, for which holders keep room, and descend
 //! only from what is settled.
 
-use super::weight_bytes;
+use super::{Lost, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Starter};
 use crate::node::Owner;
+use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::{Error, Head, Key, Lane, LogId, Result};
 
@@ -41,6 +42,33 @@ impl Owner<'_> {
         }
         let room = self.spare_room(journal, weight_bytes(journal, plain))?;
         self.write_in(journal, main, room, false, plain, parents)
+    }
+
+    /// Writes a fact that is no value of the owner's in `lane`. Past the quota it takes the room for deletes.
+    pub(in crate::node::owner) fn write_even_if_full(
+        &mut self,
+        journal: &mut Journal,
+        lane: Lane,
+        plain: &[u8],
+        parents: Vec<Head>,
+    ) -> Result<Head> {
+        let device = self.writer(journal)?;
+        let room = self.check_room(journal, plain.len() as u64, 0);
+        let room = room.or_else(|_| self.spare_room(journal, weight_bytes(journal, plain)))?;
+        self.write_in(journal, self.own_log(journal, &device, lane)?, room, false, plain, parents)
+    }
+
+    /// Deletes `key` behind this device's last save in `lane`, and so never in the spare log.
+    pub(in crate::node::owner) fn delete_behind(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+    ) -> Result<Head> {
+        let (parents, dismissed) = self.place_write(journal, key, lane, Lost::Keep)?;
+        let imprint = self.home.imprint(self.home.now.wall_s);
+        let plain = Mutation::encode(key, Value::Deleted, imprint, dismissed.as_ref());
+        self.write_even_if_full(journal, lane, &plain, parents)
     }
 
     /// The spare log, if a delete with `parents` belongs there though it fits the quota: other devices

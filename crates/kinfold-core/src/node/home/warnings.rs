@@ -1,0 +1,96 @@
+//! A guardian warns the home before it helps to drop a device's key (R8), so that no look-up takes that key for current.
+
+use serde::{Deserialize, Serialize};
+
+use super::Home;
+use super::heard::{Heard, Want};
+use crate::Result;
+use crate::journal::Journal;
+use crate::limits::WARNING_PATIENCE_S;
+use crate::proposal::Proposal;
+use crate::rows::Table;
+use crate::statement::Body;
+use crate::token::Certainty;
+
+/// A word that lapses this much later than the last is not worth a write. The patience has room for that.
+const SLACK_S: u64 = 3600;
+
+/// What a guardian's words to the mailboxes still bind it to. A data folder that may be behind loses it.
+#[derive(PartialEq, Serialize, Deserialize)]
+struct Pledge {
+    /// The steady time by which they have all lapsed.
+    until_s: u64,
+    /// The epoch of whose end it has begun to warn.
+    warns: Option<u64>,
+    /// Otherwise it only fears that it has forgotten some.
+    has_vouched: bool,
+}
+
+impl Home {
+    /// Returns whether this phone may vouch that the journal's last epoch has not ended, and notes that it does.
+    pub fn begin_vouch(&mut self, journal: &Journal) -> Result<bool> {
+        let record = self.keeper.record(journal.id)?;
+        // The row of its warning may be lost, and 0.8.0 accepted without one.
+        let has_accepted = record.guardian.vote.as_ref().is_some_and(|said| {
+            said.epoch == journal.epoch.number
+                && matches!(said.body, Body::Vote { vote, .. } if vote.accept.is_some())
+        });
+        if has_accepted
+            || !self.is_sure_of_home(journal)
+            || !record.is_up_to_date_guardian(&journal.epoch)
+        {
+            return Ok(false);
+        }
+        let (row, until_s) = (journal.key(Table::Pledge), self.end_of_wait(WARNING_PATIENCE_S));
+        match self.rows.get::<Pledge>(&row)? {
+            Some(pledge) if pledge.warns == Some(journal.epoch.number) => return Ok(false),
+            Some(pledge)
+                if pledge.has_vouched && until_s <= pledge.until_s.saturating_add(SLACK_S) =>
+            {
+                return Ok(true);
+            }
+            _ => {}
+        }
+        // The vault then tells a folder without this row from the latest.
+        self.keeper.note_statement(journal.id, journal.root.chain)?;
+        self.rows.put(&row, &Pledge { until_s, warns: None, has_vouched: true }).map(|()| true)
+    }
+
+    /// Whether it remembers having given its word, which no relay of 0.8.0 asks for.
+    pub fn has_vouched(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(self.rows.get::<Pledge>(&journal.key(Table::Pledge))?.is_some_and(|it| it.has_vouched))
+    }
+
+    fn is_sure_of_home(&self, journal: &Journal) -> bool {
+        self.keeper.record(journal.id).is_ok_and(|it| it.home.certainty == Certainty::Sure)
+    }
+}
+
+impl Heard {
+    /// Returns whether its accept of `proposal` must wait, since a look-up may still rest on this guardian's word.
+    pub fn put_off_for_warning(
+        &mut self,
+        home: &mut Home,
+        journal: &Journal,
+        proposal: &Proposal,
+    ) -> Result<bool> {
+        let epoch = journal.epoch.number;
+        let drops_key = journal.epoch.follow(proposal).is_ok_and(|next| next.removal > epoch);
+        // One that is not sure of the home has never vouched.
+        if !drops_key || !home.is_sure_of_home(journal) {
+            return Ok(false);
+        }
+        let before = home.rows.get::<Pledge>(&journal.key(Table::Pledge))?;
+        let until_s = before.as_ref().map_or(home.end_of_wait(WARNING_PATIENCE_S), |it| it.until_s);
+        let has_vouched = before.as_ref().is_some_and(|it| it.has_vouched);
+        let pledge = Pledge { until_s, warns: Some(epoch), has_vouched };
+        if before.as_ref() != Some(&pledge) {
+            home.rows.put(&journal.key(Table::Pledge), &pledge)?;
+        }
+        if self.warned == Some(epoch) || until_s <= home.steady_s() {
+            return Ok(false);
+        }
+        self.want(home, Want::Warn(epoch));
+        Ok(!self.wait_until(home, until_s))
+    }
+}

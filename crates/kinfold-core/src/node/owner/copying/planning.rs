@@ -1,0 +1,163 @@
+//! What a successor lacks of one key (R20).
+//!
+//! A former value is *accounted for* if the successor names its hash: in a copy, a list or a tally.
+//! A mark names only positions, so it can put a value in doubt, but does not account for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Copying;
+use super::doubts::{self, Doubt};
+use super::judging::{Source, Verdict};
+use super::origin::SaveId;
+use crate::journal::Place;
+use crate::node::owner::values::writes::Write;
+use crate::{Head, Key, Result, SaveState, Scope, Version};
+
+/// What would bring a key of the successor in line with the former journal.
+#[derive(Default)]
+pub(super) struct Plan {
+    pub verdict: Verdict,
+    /// The key's current writes in the successor.
+    pub held: Vec<Write>,
+    /// The former values that are not accounted for: those to copy, those in doubt, and the withheld.
+    pub values: Vec<Source>,
+    pub doubted: Vec<Source>,
+    pub withheld: Vec<Source>,
+    /// Replaced saves whose copies show.
+    pub outdated: Vec<SaveId>,
+    /// Those that another device may be copying now.
+    pub unheard: Vec<SaveId>,
+    /// Whether settled facts account for each value that the former journal shows.
+    pub is_safe: bool,
+    /// Whether a replaced save may live on as a value in doubt there. Only the list follows the copy of that.
+    pub awaits_doubts: bool,
+}
+
+/// The former saves that a key's writes have copied or ended, each with the fact that says so.
+type Known = BTreeMap<SaveId, Place>;
+
+impl Copying<'_, '_> {
+    /// Compares the successor's `key` with its `current` values in the former journal.
+    pub(super) fn plan(&mut self, key: &Key, current: Vec<Version>) -> Result<Plan> {
+        let brought = self.reach.brought.clone();
+        let verdict = self.read(|owner, former| owner.judge(former, key, current, &brought))?;
+        let newest = self.owner.newest(self.successor, key)?;
+        let (held, orphans) =
+            self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
+        let known = self.known(key, newest, &held)?;
+        // A device that has left no mark held saves of this key that this one lacks.
+        let is_behind = self.pass.copied.is_none() && !known.is_empty() && {
+            let names = BTreeSet::from_iter(verdict.history.iter().flat_map(Write::names));
+            known.keys().any(|it| !names.contains(it))
+        };
+        let mut plan = Plan { is_safe: true, ..Plan::default() };
+        for source in &verdict.current {
+            let state = self.account_for(key, source, &verdict, &known)?;
+            plan.is_safe &= state == Some(SaveState::Acknowledged);
+            if state.is_none() {
+                match is_behind || self.is_in_doubt(source.version.save)? {
+                    true => plan.doubted.push(source.clone()),
+                    false => plan.values.push(source.clone()),
+                }
+            }
+        }
+        for source in &verdict.withheld {
+            if self.account_for(key, source, &verdict, &known)?.is_none() {
+                plan.withheld.push(source.clone());
+            }
+        }
+        let heeds_releases = self.pass.heeds_releases;
+        for of in held.iter().chain(&orphans).filter_map(Write::copy_of) {
+            if self.read(|owner, it| owner.is_replaced(it, &verdict, &of, heeds_releases))? {
+                plan.outdated.extend(of.names());
+            }
+        }
+        let is_unheard = |(name, place): &&(SaveId, Place)| {
+            self.pass.copied.is_some()
+                && !known.contains_key(name)
+                && !self.reach.covered.has(*place)
+        };
+        plan.unheard = verdict.replaced.iter().filter(is_unheard).map(|it| it.0).collect();
+        plan.awaits_doubts = !verdict.replaced.is_empty()
+            && !self.read(|owner, former| owner.doubted_of(former, key))?.is_empty();
+        plan.is_safe &= !plan.awaits_doubts;
+        Ok(Plan { verdict, held, ..plan })
+    }
+
+    /// How safe the facts are that account for `source`, if there are any. The mark will follow them.
+    fn account_for(
+        &mut self,
+        key: &Key,
+        source: &Source,
+        verdict: &Verdict,
+        known: &Known,
+    ) -> Result<Option<SaveState>> {
+        let mut grounds =
+            Vec::from_iter(source.names.iter().filter_map(|it| known.get(it)).copied());
+        if grounds.is_empty() {
+            let aside = match key.context == doubts::VALUES {
+                true => key.clone(),
+                false => Key::new(doubts::VALUES, Doubt::new(key, &source.version).name()),
+            };
+            grounds.extend(self.live_writes(&aside)?.iter().map(|it| it.place));
+        }
+        // The original of a value in doubt may have another copy, which ends without it.
+        let own = [SaveId::of(source.version.save.fact)];
+        let names = if key.context == doubts::VALUES { &own[..] } else { &source.names };
+        let listed = self.pass.lists.state_of(names);
+        if listed == Some(SaveState::Acknowledged)
+            || source.names.iter().any(|it| self.pass.lists.has_inherited(*it))
+            || (grounds.is_empty()
+                && self.first_old_mark_stands_in(&source.version.save, verdict)?)
+        {
+            return Ok(Some(SaveState::Acknowledged));
+        }
+        let settled = grounds.iter().find(|it| self.successor.root.settled.has(**it));
+        match (settled.or(grounds.first()), listed) {
+            (Some(ground), _) => self.pass.relied.raise(*ground),
+            (None, Some(_)) => self.pass.relied.join(&self.pass.lists.saves),
+            (None, None) => return Ok(None),
+        };
+        Ok(Some(if settled.is_some() { SaveState::Acknowledged } else { SaveState::Pending }))
+    }
+
+    /// Reads the history of `key`, given its `newest` writes and those `held`. An orphan never
+    /// settles, so it counts only if the owner has dismissed it.
+    fn known(&mut self, key: &Key, newest: Vec<Write>, held: &[Write]) -> Result<Known> {
+        let (successor, live, mut known) = (&*self.successor, &self.pass.live, Known::new());
+        self.owner.visit_history(successor, key, newest, |write| {
+            let ground = match live.has(write.place) {
+                true => Some(write),
+                false => held.iter().find(|it| it.lists(&write.stretch(successor))),
+            };
+            let Some(&Write { place, .. }) = ground else { return };
+            for name in write.ends(true) {
+                let best = known.entry(name).or_insert(place);
+                if successor.root.settled.has(place) {
+                    *best = place;
+                }
+            }
+        })?;
+        Ok(known)
+    }
+
+    /// The successor's writes of `key`, if it has any that is no orphan. The mark will follow them.
+    pub(super) fn rely_on_key(&mut self, key: &Key) -> Result<Vec<Head>> {
+        let writes = self.live_writes(key)?;
+        writes.iter().for_each(|it| _ = self.pass.relied.raise(it.place));
+        Ok(writes.iter().map(|it| it.head(self.successor)).collect())
+    }
+
+    fn live_writes(&mut self, key: &Key) -> Result<Vec<Write>> {
+        let mut writes = Vec::new();
+        for newest in self.owner.newest(self.successor, key)? {
+            writes.extend(self.owner.write_within(
+                self.successor,
+                key,
+                &newest,
+                &self.pass.live,
+            )?);
+        }
+        Ok(writes)
+    }
+}

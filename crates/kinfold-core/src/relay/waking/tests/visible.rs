@@ -1,0 +1,109 @@
+//! The bounds on visible pushes, against one asker and across separate relays.
+
+use super::*;
+
+const RANKS: [MailboxRank; 2] = [MailboxRank::First, MailboxRank::Later];
+const WINDOW_S: u64 = 8 * HOUR_S;
+
+/// When a relay shows which question, if it is asked one in each of these journals, 100 s apart.
+fn shown(journals: &[u64], rank: impl Fn(u64) -> MailboxRank) -> Vec<(u64, Question)> {
+    let (relay, mut all) = (service(1), Vec::new());
+    for (second, &journal) in (0..).step_by(100).zip(journals) {
+        relay.note(0, 0, second, asked(journal, second, journal, rank(journal)));
+        all.extend(relay.pushes(second..second + 100));
+    }
+    all.extend(relay.pushes(100 * journals.len() as u64..7 * DAY_S));
+    all.iter().map(|(at, push)| (*at, push.sent.kind.question().unwrap())).collect()
+}
+
+#[test]
+fn separate_relays_together_keep_the_bounds_and_each_shows_every_journal() {
+    for journals in [vec![1], vec![1, 1, 1], Vec::from_iter((0..12).chain(0..12))] {
+        let each = [0, 1].map(|relay| shown(&journals, |it| RANKS[(it as usize + relay) % 2]));
+        for alone in &each {
+            assert!(journals.iter().all(|journal| alone.iter().any(|it| it.1.journal == *journal)));
+        }
+        let all = each.concat();
+        for &(start, question) in &all {
+            let window = all.iter().filter(|(at, _)| (start..start + WINDOW_S).contains(at));
+            assert_eq!(window.clone().filter(|it| it.1.is(question)).count(), 1, "{all:?}");
+            assert!(window.clone().filter(|it| it.1.journal == question.journal).count() <= 2);
+            assert!(window.count() <= 8);
+        }
+    }
+}
+
+#[test]
+fn a_phone_that_has_woken_is_not_shown_a_question_again() {
+    let relay = service(1);
+    relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+    assert_eq!(relay.pushes(0..HOUR_S), []);
+    relay.note(0, 0, HOUR_S, heard(HOUR_S));
+    assert_eq!(relay.pushes(HOUR_S..7 * DAY_S), []);
+}
+
+#[test]
+fn the_second_mailbox_shows_a_question_at_once_unless_the_first_has_the_token_too() {
+    for (is_shared, hours) in [(false, vec![0, 8]), (true, vec![8])] {
+        let relay = service(1);
+        relay.note(0, 0, 0, registers(Serial(1).marked(is_shared).0));
+        relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+        let times = relay.times(0..DAY_S, PushReason::Question);
+        assert_eq!(Vec::from_iter(times.iter().map(|at| at / HOUR_S)), hours);
+    }
+}
+
+#[test]
+fn new_questions_do_not_put_off_the_second_mailbox() {
+    let (relay, mut times) = (service(1), Vec::new());
+    for second in (0..DAY_S).step_by(HOUR_S as usize) {
+        relay.note(0, 0, second, asked(1, second, 1, MailboxRank::Later));
+        times.extend(relay.times(second..second + HOUR_S, PushReason::Question));
+    }
+    assert_eq!(times.first().map(|at| at / HOUR_S), Some(8));
+}
+
+#[test]
+fn questions_past_the_bounds_wait() {
+    assert_eq!(shown(&Vec::from_iter(0..40), |_| MailboxRank::Only).len(), 40);
+}
+
+#[test]
+fn one_phone_hides_no_question_of_another() {
+    let (relay, thief, friend) = (service(1), 1, 2);
+    for journal in 0..200 {
+        relay.note(0, 0, journal * 10, asked(journal, 1, thief, MailboxRank::Only));
+        relay.pushes(journal * 10..journal * 10 + 10);
+    }
+    // He passes the friend's question on first, and then asks another in the same journal.
+    for (id, asker) in [(2, thief), (2, friend), (3, thief)] {
+        relay.note(0, 0, HOUR_S, asked(50, id, asker, MailboxRank::Only));
+    }
+    assert_eq!(relay.times(HOUR_S..2 * HOUR_S, PushReason::Question), [HOUR_S + 5]);
+}
+
+#[test]
+fn separate_relays_take_turns_at_the_weekly_reminder() {
+    let keys = [0, 1].map(|it| PeerKey([it; 32]));
+    let each = keys.map(|own| {
+        let relay = Service { turns: Turns::among(own, &keys), ..service(1) };
+        relay.note(0, 0, 0, wanted(RECEIPT));
+        relay.times(0..30 * DAY_S, Reminder)
+    });
+    let mut times = each.concat();
+    times.sort();
+    assert_eq!(Vec::from_iter(times.iter().map(|at| at / DAY_S)), [3, 10, 17, 24]);
+    assert!(times.windows(2).all(|two| two[1] - two[0] >= 7 * DAY_S));
+}
+
+#[test]
+fn tries_of_unknown_fate_do_not_hold_their_own_question_back() {
+    for (outage_s, tries_max) in [(600, 4), (WINDOW_S, 14)] {
+        let mut relay = Service { fate: PushFate::Unknown, ..service(1) };
+        relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Only));
+        assert!(relay.pushes(0..outage_s).len() <= tries_max);
+        relay.fate = PushFate::Delivered;
+        let times = relay.times(outage_s..DAY_S, PushReason::Question);
+        assert!(times.len() == 1 && times[0] <= outage_s + outage_s.min(HOUR_S), "{times:?}");
+    }
+}

@@ -1,0 +1,457 @@
+//! Only a value's hash accounts for it, and only a firm write replaces it.
+
+use super::marks::{former, is_refused, set_quota};
+use super::*;
+
+const THIEF: usize = SPARE[5];
+
+fn abandon(world: &mut World, phone: usize) -> Result<()> {
+    world.call(phone, |node| node.abandon_former(false))
+}
+
+fn copy(world: &mut World, phone: usize) -> Result<u64> {
+    world.call(phone, |node| node.succeed(true)).map(|it| it.copied)
+}
+
+fn meet(world: &mut World, phones: &[usize], devices: &[usize]) {
+    world.only(&[phones, devices].concat());
+    world.run_for(60_000);
+    world.only(&[]);
+}
+
+/// `remover` has removed a thief. The `sleeper` knows only that he has deleted one value and replaced another.
+fn robbed(remover: usize, sleeper: usize) -> World {
+    let mut world = World::unfounded(0, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, THIEF], &GUARDIANS, 0);
+    world.put(OWNER, "note", b"precious");
+    world.put(OWNER, "pin", b"1234");
+    meet(&mut world, &ROSTER, &[THIEF]);
+    world.propose(remover, Operation::RemoveDevice(world.peers[THIEF].key));
+    meet(&mut world, &GUARDIANS, &[remover]);
+    delete(&mut world, THIEF, "note");
+    world.put(THIEF, "pin", b"thief");
+    meet(&mut world, &[THIEF], &[sleeper]);
+    assert_eq!(world.get(sleeper, "pin", Scope::Latest).unwrap(), [b"thief"]);
+    world
+}
+
+/// The same, with a successor that only its founder has joined.
+fn with_a_thief(remover: usize, sleeper: usize) -> World {
+    let mut world = robbed(remover, sleeper);
+    succeed(&mut world);
+    found(&mut world);
+    wake(&mut world, &[OWNER]);
+    world
+}
+
+fn assert_has_values(world: &mut World, phone: usize) {
+    assert_eq!(world.settled(phone, "note"), [b"precious"]);
+    assert!(world.settled(phone, "pin").contains(&b"1234".to_vec()));
+}
+
+#[test]
+fn a_value_that_only_an_orphan_had_replaced_is_copied_though_a_mark_covers_it() {
+    let mut world = with_a_thief(SECOND, OWNER);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_has_values(&mut world, OWNER);
+    abandon(&mut world, OWNER).unwrap();
+}
+
+#[test]
+fn a_value_that_shows_again_in_the_former_journal_counts_as_pending() {
+    let mut world = with_a_thief(SECOND, OWNER);
+    assert_eq!(world.status(OWNER).pending_facts, 0);
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    assert!(world.status(OWNER).pending_facts > 0);
+    assert_eq!(copy(&mut world, OWNER), Ok(2));
+    wake(&mut world, &[OWNER]);
+    assert_eq!(world.status(OWNER).pending_facts, 0);
+    assert_has_values(&mut world, OWNER);
+}
+
+#[test]
+fn acknowledged_values_under_another_phones_pending_writes_are_not_given_up() {
+    let mut world = with_a_thief(SECOND, OWNER);
+    assert_eq!(orphans(&mut world, OWNER), []);
+    assert!(is_refused(abandon(&mut world, OWNER)));
+    copy(&mut world, OWNER).unwrap();
+    assert!(former(&mut world, OWNER).awaits_guardians);
+    wake(&mut world, &[OWNER]);
+    abandon(&mut world, OWNER).unwrap();
+    assert_eq!(
+        Vec::from_iter(orphans(&mut world, OWNER).iter().map(|it| it.bytes)),
+        [Some(8), Some(4)]
+    );
+}
+
+#[test]
+fn a_mark_that_has_passed_over_a_value_excuses_no_lost_former_journal() {
+    let mut world = with_a_thief(SECOND, OWNER);
+    fetch_again(&mut world, OWNER);
+    for _ in 0..2 {
+        assert!(is_refused(abandon(&mut world, OWNER)));
+        copy(&mut world, OWNER).unwrap();
+        wake(&mut world, &[OWNER]);
+    }
+}
+
+#[test]
+fn a_pending_write_replaces_a_value_for_good_once_its_own_phone_has_joined() {
+    for is_set_aside in [false, true] {
+        let mut world = World::new(0);
+        world.put(OWNER, "list", b"milk");
+        meet(&mut world, &ROSTER, &[]);
+        world.put(SECOND, "list", b"oat milk");
+        meet(&mut world, &[OWNER], &[SECOND]);
+        succeed(&mut world);
+        if is_set_aside {
+            copy(&mut world, OWNER).unwrap();
+        }
+        assert_eq!(orphans(&mut world, OWNER).len(), usize::from(is_set_aside));
+        join(&mut world);
+        assert_eq!(world.settled(OWNER, "list"), [b"oat milk"]);
+        assert_eq!(orphans(&mut world, OWNER), []);
+        abandon(&mut world, OWNER).unwrap();
+    }
+}
+
+#[test]
+fn a_device_that_has_missed_a_removal_ends_no_copy_for_the_thief() {
+    let mut world = with_a_thief(OWNER, SECOND);
+    abandon(&mut world, OWNER).unwrap();
+    for _ in 0..2 {
+        wake(&mut world, &[SECOND, OWNER]);
+        assert_has_values(&mut world, OWNER);
+        copy(&mut world, SECOND).unwrap();
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: []")]
+fn known_issue_a_thiefs_delete_is_not_firm_though_a_sleepers_save_has_settled_it() {
+    let mut world = robbed(SECOND, OWNER);
+    world.put(OWNER, "other", b"on top");
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    succeed(&mut world);
+    join(&mut world);
+    assert_has_values(&mut world, OWNER);
+}
+
+/// The second device builds on the founder's pending copy, does `work`, and removes the founder.
+fn with_an_orphaned_copy(work: impl FnOnce(&mut World)) -> World {
+    let mut world = World::new(0);
+    world.put(OWNER, "secret", b"gone");
+    meet(&mut world, &ROSTER, &[]);
+    assert_eq!(world.settled(SECOND, "secret"), [b"gone"]);
+    succeed(&mut world);
+    found(&mut world);
+    set_quota(&mut world, &NEXT, 1);
+    meet(&mut world, &NEXT[..2], &[OWNER]);
+    meet(&mut world, &[OWNER], &[SECOND]);
+    wake(&mut world, &[SECOND]);
+    work(&mut world);
+    world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    wake(&mut world, &[SECOND]);
+    set_quota(&mut world, &NEXT, 1 << 24);
+    wake(&mut world, &[SECOND]);
+    world
+}
+
+#[test]
+fn a_deleted_copy_stays_so_though_it_then_becomes_an_orphan() {
+    let mut world = with_an_orphaned_copy(|world| delete(world, SECOND, "secret"));
+    assert_eq!(copy(&mut world, SECOND), Ok(0));
+}
+
+#[test]
+fn a_joiners_edit_ends_the_old_copy_though_a_pending_write_hides_that_edit() {
+    let mut world = World::unfounded(0, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, THIEF], &GUARDIANS, 0);
+    world.put(OWNER, "pin", b"old");
+    meet(&mut world, &ROSTER, &[THIEF]);
+    for (phone, pin) in [(SECOND, b"new"), (THIEF, b"his")] {
+        world.put(phone, "pin", pin);
+        meet(&mut world, &[SECOND], &[THIEF]);
+    }
+    succeed(&mut world);
+    join(&mut world);
+    assert_eq!(world.settled(OWNER, "pin"), [b"his"]);
+    assert_eq!(orphans(&mut world, OWNER).len(), 1);
+}
+
+/// The founder's copy of a film is an orphan, and it has made a pass between its two seats.
+fn seated_again() -> World {
+    let mut world = World::new(0);
+    world.put(SECOND, "film", &bytes(1, 200_000));
+    meet(&mut world, &ROSTER, &[]);
+    succeed(&mut world);
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    let phone = world.peers[OWNER].key;
+    world.propose(SECOND, Operation::RemoveDevice(phone));
+    wake(&mut world, &[SECOND]);
+    world.enlist(SECOND, Role::Device, &[OWNER]);
+    copy(&mut world, OWNER).unwrap();
+    world.propose(SECOND, Operation::AddDevice(phone));
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+    wake(&mut world, &[SECOND, OWNER, SECOND]);
+    world
+}
+
+#[test]
+fn a_device_that_is_seated_again_makes_its_copies_again() {
+    let mut world = seated_again();
+    assert!([OWNER, SECOND].iter().all(|it| is_refused(abandon(&mut world, *it))));
+    world.call(OWNER, |node| node.succeed(false)).unwrap();
+    wake(&mut world, &[OWNER, SECOND]);
+    assert!(world.settled(SECOND, "film") == [bytes(1, 200_000)]);
+    assert_eq!(orphans(&mut world, OWNER), []);
+}
+
+#[test]
+fn deleting_an_orphaned_copy_ends_its_twin() {
+    let mut world = seated_again();
+    assert_eq!(copy(&mut world, SECOND), Ok(1));
+    delete(&mut world, OWNER, "film");
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    assert!([OWNER, SECOND].iter().all(|it| world.settled(*it, "film").is_empty()));
+}
+
+#[test]
+fn a_copy_from_a_pass_that_was_cut_short_stays_deleted_after_a_compaction() {
+    for is_killed in [false, true] {
+        let mut world = World::new(0);
+        world.only(&[]);
+        succeed(&mut world);
+        world.found(OWNER, &[], &NEXT, 0);
+        world.put(SECOND, "secret", b"gone");
+        ["video", "wedding"].iter().for_each(|it| _ = world.put(SECOND, it, &bytes(1, 4_500_000)));
+        meet(&mut world, &[OWNER], &[SECOND]);
+        if is_killed {
+            cut_after_first_step(&mut world);
+        } else {
+            set_quota(&mut world, &[OWNER], 1 << 20);
+            assert!(matches!(copy(&mut world, OWNER), Err(Error::Full { .. })));
+            set_quota(&mut world, &[OWNER], 1 << 26);
+        }
+        delete(&mut world, OWNER, "secret");
+        wake(&mut world, &[OWNER]);
+        compact(&mut world, &[OWNER]);
+        let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+        world.propose(OWNER, Operation::AddDevice(phone));
+        wake(&mut world, &[OWNER, SECOND]);
+        assert_eq!(world.settled(SECOND, "wedding").len(), 1);
+        assert!(world.get(SECOND, "secret", Scope::History).unwrap().is_empty());
+    }
+}
+
+#[test]
+fn a_joining_devices_delete_fits_in_a_full_successor() {
+    let mut world = World::new(0);
+    world.put(OWNER, "secret", b"gone");
+    meet(&mut world, &ROSTER, &[]);
+    delete(&mut world, SECOND, "secret");
+    succeed(&mut world);
+    world.put(OWNER, "film", &bytes(1, 1_050_000));
+    set_quota(&mut world, &[SECOND], 1_000_000);
+    join(&mut world);
+    assert!(world.settled(OWNER, "secret").is_empty());
+    abandon(&mut world, SECOND).unwrap();
+}
+
+fn cut_after_first_step(world: &mut World) {
+    use kinfold_core::memory::{Fault, Point};
+    for after in 0.. {
+        let error = DiskError::Failed("the power failed".into());
+        let fault = Fault { point: Point::Sync, after, error, lands: false };
+        world.peers[OWNER].disk.set_fault(Some(fault));
+        assert!(copy(world, OWNER).is_err());
+        world.peers[OWNER].disk.set_fault(None);
+        world.restart(OWNER);
+        if !world.get(OWNER, "secret", Scope::Latest).unwrap().is_empty() {
+            return;
+        }
+    }
+}
+
+/// Founds a further successor, with the first guardians.
+fn succeed_again(world: &mut World, edit: impl FnOnce(&mut World)) {
+    for phone in [OWNER, SECOND] {
+        world.call(phone, |node| node.abandon_former(true)).unwrap();
+    }
+    succeed(world);
+    edit(world);
+    world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    [OWNER, SECOND, OWNER].iter().for_each(|it| meet(world, &GUARDIANS, &[*it]));
+}
+
+#[test]
+fn twins_are_one_value_in_a_further_successor_though_no_device_holds_both() {
+    let (mut world, keys) = (World::new(0), ["same", "deleted before", "deleted after"]);
+    world.only(&[]);
+    succeed(&mut world);
+    keys.iter().for_each(|key| _ = world.put(SECOND, key, b"old"));
+    meet(&mut world, &[OWNER], &[SECOND]);
+    found(&mut world);
+    wake(&mut world, &[OWNER, SECOND]);
+    assert_eq!(copy(&mut world, OWNER), Ok(3));
+    delete(&mut world, SECOND, "deleted before");
+    succeed_again(&mut world, |world| delete(world, OWNER, "deleted after"));
+    assert_eq!(keys.map(|key| world.settled(OWNER, key).len()), [1, 0, 0]);
+}
+
+#[test]
+fn a_list_ends_a_stale_copy_in_a_further_successor_too() {
+    let mut world = World::new(0);
+    world.put(OWNER, "secret", b"old");
+    meet(&mut world, &ROSTER, &[]);
+    delete(&mut world, OWNER, "secret");
+    succeed(&mut world);
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    assert_eq!(copy(&mut world, SECOND), Ok(1));
+    world.peers[SECOND].node.as_mut().unwrap().set_metered(false);
+    succeed_again(&mut world, |_| {});
+    assert!(world.settled(OWNER, "secret").is_empty());
+}
+
+#[test]
+fn a_value_in_doubt_outlasts_another_phones_pending_discard() {
+    let mut world = with_a_thief(SECOND, OWNER);
+    copy(&mut world, OWNER).unwrap();
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    let orphan = orphans(&mut world, SECOND).remove(0);
+    world.call(SECOND, |node| node.discard_orphan(&orphan)).unwrap();
+    abandon(&mut world, OWNER).unwrap();
+    meet(&mut world, &[OWNER], &[SECOND]);
+    succeed(&mut world);
+    copy(&mut world, OWNER).unwrap();
+    assert!(!former(&mut world, OWNER).has_uncopied);
+    assert_eq!(orphans(&mut world, OWNER).len(), 2);
+}
+
+#[test]
+fn the_end_of_a_copy_does_not_account_for_the_same_value_in_doubt() {
+    let mut world = World::unfounded(0, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, THIEF], &GUARDIANS, 0);
+    world.put(OWNER, "will", &bytes(1, 500_000));
+    meet(&mut world, &ROSTER, &[THIEF]);
+    succeed(&mut world);
+    join(&mut world);
+    delete(&mut world, THIEF, "will");
+    meet(&mut world, &[THIEF], &[OWNER]);
+    assert_eq!(copy(&mut world, OWNER), Ok(1));
+    for phone in [OWNER, SECOND] {
+        world.call(phone, |node| node.abandon_former(true)).unwrap();
+    }
+    // There is room to end the will's next copy, but not to set it aside.
+    set_quota(&mut world, &[OWNER], 700_000);
+    world.call(SECOND, |node| node.succeed(true)).unwrap();
+    world.journal = world.found(SECOND, &[OWNER], &GUARDIANS, 0);
+    [SECOND, OWNER].iter().for_each(|it| meet(&mut world, &GUARDIANS, &[*it]));
+    let has_will =
+        |world: &mut World| world.settled(OWNER, "will").len() + orphans(world, OWNER).len();
+    assert_eq!(has_will(&mut world), 1);
+    set_quota(&mut world, &[OWNER], 1 << 26);
+    copy(&mut world, OWNER).unwrap();
+    meet(&mut world, &GUARDIANS, &[OWNER]);
+    assert_eq!(has_will(&mut world), 1);
+}
+
+#[test]
+#[should_panic = "a replaced value stays an orphan"]
+fn known_issue_a_value_in_doubt_goes_once_the_owner_has_replaced_another_devices_copy() {
+    let (mut world, third) = (World::unfounded(0, |_| {}), SPARE[5]);
+    world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
+    world.put(OWNER, "pin", b"old");
+    world.only(&[&ROSTER[..], &[third]].concat());
+    world.only(&[]);
+    succeed(&mut world);
+    join(&mut world);
+    world.put(SECOND, "pin", b"new");
+    // The founder sets the value aside for a pending delete, before it hears of that put.
+    delete(&mut world, third, "pin");
+    world.only(&[OWNER, third]);
+    world.run_for(60_000);
+    succeed(&mut world);
+    wake(&mut world, &[OWNER, SECOND, OWNER, SECOND]);
+    assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
+    assert!(orphans(&mut world, OWNER).is_empty(), "a replaced value stays an orphan");
+}
+
+/// The founder copies once more, after it has heard of the second device's pending deletes.
+fn succeed_after_deletes_of(world: &mut World, keys: &[&str], copies_first: bool) {
+    let begin = |world: &mut World| {
+        world.call(OWNER, |node| node.succeed(true)).unwrap();
+        world.journal = world.found(OWNER, &[], &NEXT, 0);
+        wake(world, &[OWNER]);
+    };
+    world.only(&ROSTER);
+    world.only(&[]);
+    copies_first.then(|| begin(world));
+    keys.iter().for_each(|key| delete(world, SECOND, key));
+    world.only(&[OWNER, SECOND]);
+    world.run_for(60_000);
+    world.only(&[]);
+    (!copies_first).then(|| begin(world));
+    succeed(world);
+    wake(world, &[OWNER]);
+    world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+}
+
+#[test]
+fn values_that_are_set_aside_can_be_read_and_outlast_the_keeping_of_one() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(SECOND, "b", b"milk");
+    ["a", "b", "c", "d"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"tea"));
+    succeed_after_deletes_of(&mut world, &["a", "b", "d"], false);
+    let mut after = None;
+    for key in [Some("a"), Some("b"), Some("c"), Some("d"), None] {
+        let page = world.call(OWNER, |node| node.list("", "", after, 1, Scope::History)).unwrap();
+        assert_eq!(page.first().map(|it| it.key.name.as_str()), key);
+        after = key;
+    }
+    assert_eq!(world.call(OWNER, |node| node.last_orphan(&"b".into())), Err(Error::Conflict));
+    let first = world.call(OWNER, |node| node.orphans_of(&"b".into())).unwrap().remove(0);
+    world.call(OWNER, |node| node.keep_orphan(&first)).unwrap();
+    let history = world.get(OWNER, "b", Scope::History).unwrap();
+    assert!(history.contains(&b"tea".to_vec()) && history.contains(&b"milk".to_vec()));
+}
+
+#[test]
+fn a_device_takes_back_no_more_copies_than_it_has_room_to_keep() {
+    let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 1_000_000);
+    let keys = ["a", "b", "c", "d", "e", "f", "g"];
+    keys.into_iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 60_000)));
+    succeed_after_deletes_of(&mut world, &keys, true);
+    let set_aside = orphans(&mut world, OWNER);
+    assert!(!set_aside.is_empty());
+    for orphan in set_aside {
+        world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
+    }
+    world.put(OWNER, "new", &bytes(2, 60_000));
+    wake(&mut world, &[OWNER]);
+    assert!(keys.into_iter().all(|key| world.settled(OWNER, key) == [bytes(1, 60_000)]));
+}
+
+#[test]
+fn a_film_stays_in_doubt_until_the_save_that_keeps_it_has_left_the_phone() {
+    let mut world = World::new(0);
+    world.put(OWNER, "film", &bytes(1, 300_000));
+    succeed_after_deletes_of(&mut world, &["film"], false);
+    for is_metered in [true, false] {
+        let film = orphans(&mut world, OWNER).pop().expect("the film is lost");
+        world.peers[OWNER].node.as_mut().unwrap().set_metered(is_metered);
+        world.call(OWNER, |node| node.keep_orphan(&film)).unwrap();
+        let note = world.put(OWNER, "note", b"later");
+        wake(&mut world, &[OWNER]);
+        assert!(world.acked(OWNER, note) && orphans(&mut world, OWNER).is_empty());
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
+        wake(&mut world, &[OWNER]);
+    }
+    assert!(world.settled(OWNER, "film") == [bytes(1, 300_000)]);
+    assert!(orphans(&mut world, OWNER).is_empty());
+}

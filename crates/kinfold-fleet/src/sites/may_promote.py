@@ -1,0 +1,1 @@
+../../../../packaging/may_promote.py

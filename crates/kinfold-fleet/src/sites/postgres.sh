@@ -1,0 +1,1 @@
+../../../../packaging/postgres.sh

@@ -1,0 +1,136 @@
+//! The client against a small S3 server, which has only get, put, list and the delete of one object.
+
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{TcpListener, TcpStream};
+
+use super::*;
+
+#[derive(Default)]
+struct Server {
+    objects: std::collections::BTreeMap<String, String>,
+    /// Requests whose first line has this text get this status and code.
+    fault: Option<(&'static str, u16, &'static str)>,
+}
+
+impl Server {
+    /// With a client that has marked it.
+    fn start() -> (Arc<Mutex<Self>>, OpenBucket) {
+        let (listener, home) = (TcpListener::bind("127.0.0.1:0").unwrap(), Folder::new());
+        let credentials = home.0.path().join("credentials");
+        fs::write(&credentials, "AWS_ACCESS_KEY_ID=a\nAWS_SECRET_ACCESS_KEY=b").unwrap();
+        let options = BucketOptions {
+            url: Some(format!("http://{}/b", listener.local_addr().unwrap())),
+            credentials_file: Some(credentials),
+            ..Default::default()
+        };
+        let server = Arc::<Mutex<Self>>::default();
+        let served = server.clone();
+        std::thread::spawn(move || {
+            listener.incoming().flatten().for_each(|stream| served.lock().serve(&stream))
+        });
+        let bucket = OpenBucket::new(&options, KEY).unwrap();
+        bucket.client.mark_if_new(&[ORIGINAL]).unwrap();
+        (server, bucket)
+    }
+
+    fn serve(&mut self, mut stream: &TcpStream) {
+        let mut reader = BufReader::new(stream);
+        let lines = reader.by_ref().lines().map_while(Result::ok);
+        let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
+        let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
+        let body = std::io::read_to_string(reader.take(length.unwrap_or(0))).unwrap();
+        let (status, body) = self.answer(&head[0], body);
+        let answer = format!(
+            "HTTP/1.1 {status} \r\nconnection: close\r\netag: \"1\"\r\nx-amz-version-id: 1\r\n\
+             last-modified: Wed, 01 Jan 2020 00:00:00 GMT\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        stream.write_all(answer.as_bytes()).unwrap();
+    }
+
+    fn answer(&mut self, request: &str, body: String) -> (u16, String) {
+        match self.fault.filter(|(text, ..)| request.contains(text)) {
+            Some((_, status, "")) => return (status, "a gateway's own page".into()),
+            Some((_, status, code)) => return (status, format!("<Code>{code}</Code>")),
+            None => {}
+        }
+        let words = Vec::from_iter(request.split(' '));
+        let found = match (words[0], words[1].strip_prefix("/b/")) {
+            ("PUT", Some(key)) => self.objects.insert(key.into(), body).or(Some(String::new())),
+            ("DELETE", Some(key)) => self.objects.remove(key),
+            ("GET" | "HEAD", Some(key)) => self.objects.get(key).cloned(),
+            ("GET", None) => words[1].split_once("prefix=").map(|(_, it)| self.listing(it)),
+            _ => return (400, "<Code>NotImplemented</Code>".into()),
+        };
+        found.map_or((404, String::new()), |it| (200, it))
+    }
+
+    fn listing(&self, prefix: &str) -> String {
+        let prefix = prefix.replace("%2F", "/");
+        let rows = self.objects.iter().filter(|it| it.0.starts_with(&prefix)).map(|(key, body)| {
+            format!(
+                "<Contents><Key>{key}</Key><Size>{}</Size>\
+                 <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
+                body.len()
+            )
+        });
+        format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
+    }
+
+    fn probes(&self) -> usize {
+        self.objects.keys().filter(|key| key.contains("/probes/")).count()
+    }
+}
+
+#[test]
+fn only_an_answer_that_names_a_wrong_setting_is_a_refusal() {
+    let (server, bucket) = Server::start();
+    for (status, code, is_refusal) in [
+        (403, "RequestTimeTooSkewed", false),
+        (400, "RequestTimeout", false),
+        (403, "SomeProvidersDailyCap", false),
+        (404, "", false),
+        (403, "InvalidAccessKeyId", true),
+        (403, "SignatureDoesNotMatch", true),
+        (403, "AccessDenied", true),
+        (401, "", true),
+        (404, "NoSuchBucket", true),
+        (400, "AuthorizationHeaderMalformed", true),
+        (301, "PermanentRedirect", true),
+    ] {
+        server.lock().fault = Some(("", status, code));
+        let trouble = bucket.client.check().unwrap_err();
+        assert_eq!(matches!(trouble, Trouble::Refused(_)), is_refusal, "{trouble}");
+    }
+}
+
+#[test]
+fn a_server_that_deletes_only_one_object_at_a_time_is_used() {
+    let (_, bucket) = Server::start();
+    for _ in 0..2 {
+        put(&bucket.client, ORIGINAL).unwrap();
+    }
+    assert_eq!(left_by(&bucket.client, ORIGINAL), [].into());
+}
+
+#[test]
+fn refused_deletes_leave_one_probe_and_only_while_they_last() {
+    let (server, bucket) = Server::start();
+    server.lock().fault = Some(("DELETE", 403, "AccessDenied"));
+    for _ in 0..3 {
+        assert_eq!(put(&bucket.client, ORIGINAL), Err(Miss::OutOfReach));
+    }
+    assert_eq!(server.lock().probes(), 1);
+    server.lock().fault = None;
+    put(&bucket.client, ORIGINAL).unwrap();
+    assert_eq!(server.lock().probes(), 0);
+}
+
+#[test]
+fn a_passing_error_does_not_show_that_a_bucket_keeps_no_versions() {
+    for (code, is_shown) in [("RequestTimeout", false), ("InvalidArgument", true)] {
+        let (server, bucket) = Server::start();
+        server.lock().fault = Some(("versionId", 400, code));
+        assert_eq!(put(&bucket.client, ORIGINAL).is_ok(), is_shown, "{code}");
+    }
+}

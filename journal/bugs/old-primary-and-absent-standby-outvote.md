@@ -1,0 +1,17 @@
+# A primary's old disk still wins, if the other voter has been away (gap in a7c73199)
+
+**Promise.** promotion.md's invariant; P94, P10. Its "What it cannot see" names only a standby's old disk, and disks from before the last failover. This is neither.
+
+**Trigger.** Site B is down. A's disk is snapshotted, and A and C confirm a note. A and C stop. A returns with the snapshot, together with B. C returns afterwards. No operator's step.
+
+**Came.** B has less than A, so A has not "gone back". A is promoted and C is rewound. The tablet's sync exits 0 and shows `old`, though `new` was acknowledged (guardians still hold it).
+
+**Cause.** packaging/may_promote.py `has_gone_back` has only the candidate's log as evidence.
+
+**Repeats.** 2 of 2; the control passes.
+
+**Cure to try.** Compare `last_as_primary` with the leader's last position in etcd (`/status`, `optime`), which helps if etcd's disk is not old too. If the whole site is put back, A and B cannot tell, so the page and known-issues.md should say so.
+
+Found by the tester of failovers (a model).
+
+**Open.** That cure has not been tried, for lack of time. The case of this name is in known-issues/cases/services/.

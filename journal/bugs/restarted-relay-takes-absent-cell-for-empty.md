@@ -1,0 +1,10 @@
+# A relay that starts while a cell is out of reach counts that cell as empty
+**Promise.** P53, P237: `total_bytes_max` counts all cells together.
+**Trigger.** Limit 50 MB, cell1 holds 45 MB. The only relay restarts while cell1 is out of reach, and takes 45 MB more in cell0.
+**Came.** 90 MB. The control holds 49.97 MB. Unlike the known issue, nobody fills the absent cell.
+**Cause.** service/room.rs `usage` falls back on `seen.held_bytes`, which is 0 for a cell never seen.
+**Repeats.** 2 of 2. Minor. **Cure to try.** Keep each cell's last size in the others.
+
+Found by the tester of failovers (a model).
+
+**Open.** No cure was built. Counting such a cell as its share of the limit would also stop votes in any cell that holds more than its own share, so the last sizes must be kept. The case is in known-issues/cases/services/.

@@ -1,0 +1,12 @@
+# A successor's status reads every key (open)
+
+Case: known-issues/cases/successors/successor-status-reads-every-key.sh. Found by the tester of connectors (a model). Breaks P46.
+
+**How it shows.** While a successor keeps its former identity, each `status`, `delete` or `get` of a missing key takes 0.8 s at 40,000 keys, in place of 0.01 s. The answers are right.
+
+**Cause.** `status` audits the copies (`Node::with_backlog`), and the result lasts only as long as the process. The other two commands ask for the status.
+
+**Why it is open.** No cure was built. A stored audit would be trusted across restarts and upgrades, and it is what lets `abandon --former` erase the originals. That needs its own argument, and this bug costs only time.
+`get` and `delete` could instead use a call that leaves the audit out.
+
+**Way out.** Run `serve`, which keeps the audit, or `abandon --former` once all is acknowledged.
