@@ -462,20 +462,24 @@ TESTED: dict[str, tuple[str, Edit]] = {
         Edit("node/net/refill.rs", "&& channel.denied_chain > 0", ""),
     ),
     "any-mailbox-is-filled": (
-        "a_relay_outside_the_home_is_not_current_though_a_device_uses_it",
+        "a_lost_mailbox_is_not_taken_for_the_home",
         Edit("node/net/refill.rs", "has_all(it) && self.has_a_say(home, id, it)", "has_all(it)"),
     ),
     "a-silent-spare-is-excused": (
-        "no_mailbox_is_current_while_a_spare_is_silent",
-        Edit("sign_in/look_up.rs", "unheard.as_deref()", "gap.and(unheard.as_deref())"),
+        "a_service_is_not_current_while_a_spare_that_was_named_is_silent",
+        Edit("sign_in/look_up.rs", "!has_answered(it))", "false && !has_answered(it))"),
     ),
-    "a-denier-is-the-home": (
-        "a_relay_that_has_denied_the_identity_is_not_taken_for_its_home",
-        Edit("sign_in/look_up.rs", "!disowns(it)", "true || !disowns(it)"),
+    "one-mailbox-is-enough": (
+        "a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it",
+        Edit("sign_in/look_up.rs", "(doubts.is_empty() &&", "(doubts.len() < inquiries.len() &&"),
     ),
-    "a-look-up-forgets-the-home": (
-        "a_server_that_has_met_the_home_trusts_no_mailbox_that_a_thief_founds_elsewhere",
-        Edit("sign_in/look_up.rs", "self.home.is_empty() ||", "true ||"),
+    "a-closing-warns-nobody": (
+        "a_commit_that_has_not_left_its_guardian_is_not_missed",
+        Edit("node/home/warnings.rs", "if !drops_key ||", "if true || !drops_key ||"),
+    ),
+    "words-outlast-a-start": (
+        "mailboxes_that_are_put_back_with_their_whole_disks_are_doubted",
+        Edit("relay/refill/vouchers.rs", "kept.run == run", "kept.run != 0"),
     ),
     "a-late-copy-is-not-checked": (
         "a_copy_that_arrives_after_the_last_pass_is_ended_too",
@@ -483,7 +487,11 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "a-listed-copy-stays": (
         "stale_copies_end_though_no_device_of_the_former_identity_is_left",
-        Edit("node/owner/copying/outdated.rs", "listed.contains(&of.id)", "false"),
+        Edit(
+            "node/owner/copying/outdated.rs",
+            "listed.contains(&name)",
+            "false && listed.contains(&name)",
+        ),
     ),
     "a-thiefs-delete-ends-a-copy": (
         "a_later_delete_in_the_former_journal_ends_no_copy_unasked",

@@ -244,7 +244,8 @@ class Checker:
             + self.events["crowd"]
             + self.events["moving"]
         ):
-            if call["code"] not in range(7):
+            is_unknown_save = call["code"] == 8 and call["words"][0] in ("put", "delete", "import")
+            if call["code"] not in range(7) and not is_unknown_save:
                 yield f"{where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
             if (harms := self._harms_before(call)) < LOGS_SPENT_HARMS:

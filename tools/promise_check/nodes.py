@@ -88,14 +88,6 @@ class Node:
         if process := self._process:
             process.send_signal(number)
 
-    def terminate(self) -> None:
-        """Lets it finish its writes and exit."""
-        process, self._process = self._process, None
-        if process is not None:
-            self.pids.discard(process.pid)
-            process.terminate()
-            process.wait()
-
     def kill(self) -> None:
         process, self._process = self._process, None
         if process is None:

@@ -166,7 +166,7 @@ class Owner:
 
     def add_device(self) -> None:
         phone = self._new_phone()
-        token = phone.insist("accept", self.lead.insist("invite", "device")["invitation"])
+        token = self._invite(phone, "device")
 
         def is_added() -> bool:
             self._operate("devices", "add", token["acceptance"], "--code", token["code"])
@@ -298,8 +298,23 @@ class Owner:
         requests = (self.lead.call("requests") or {}).get("requests", [])
         return {request["code"] for request in requests if request["subject"] != "recovery"}
 
+    def _invite(self, phone: Phone, role: str) -> Any:
+        """Returns its acceptance. Only an upgrade may void an invitation, which is then made again."""
+        tokens: list[Any] = []
+        invitations: dict[str, str] = {}
+
+        def has_accepted() -> bool:
+            program = self.world.binary
+            if program not in invitations:
+                invitations[program] = self.lead.insist("invite", role)["invitation"]
+            tokens[:] = [phone.call("accept", invitations[program])]
+            return tokens[0] is not None
+
+        until(f"{phone.name} accepts a seat as a {role}", has_accepted)
+        return tokens[0]
+
     def _admit(self, guardian: Phone) -> None:
-        token = guardian.insist("accept", self.lead.insist("invite", "guardian")["invitation"])
+        token = self._invite(guardian, "guardian")
         self.lead.insist("admit", token["acceptance"], "--code", token["code"])
 
     def _members(self) -> dict[str, Any]:

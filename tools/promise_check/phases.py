@@ -33,7 +33,7 @@ class Traveller(Owner):
     def _travel(self, phone: Phone) -> None:
         """It is invited, seated, wiped and removed. Each copy then comes back, in part and whole."""
         role = "guardian" if phone in self.pool else "device"
-        phone.insist("accept", self.lead.insist("invite", role)["invitation"])
+        self._invite(phone, role)
         self._copy(phone)
         self._show_something_new(phone)
         self._copy(phone)
@@ -94,7 +94,7 @@ class Traveller(Owner):
             return phase == "active"
         members = self._members()
         if phone not in self.pool:
-            token = phone.insist("accept", self.lead.insist("invite", "device")["invitation"])
+            token = self._invite(phone, "device")
             self._operate("devices", "add", token["acceptance"], "--code", token["code"])
         elif phone.name in members:
             self._seat(phone)

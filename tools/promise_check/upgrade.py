@@ -29,6 +29,7 @@ WAIT_DAYS, SERVED_DAYS = 30, 20
 FIRST_WITH_MOVES_AND_UPTIME = [0, 6, 0]
 # Earlier relays confirm an upload up to a second before they sync it.
 FIRST_WITH_DURABLE_UPLOADS = [0, 7, 0]
+OLD_RELAYS_SYNC_S = 3
 
 
 def main() -> int:
@@ -137,9 +138,8 @@ class Upgrade:
     def _update(self, program: str) -> None:
         """With the relay down, each phone can show only what it has kept itself."""
         if self.world.version < FIRST_WITH_DURABLE_UPLOADS:
-            self.world.relays[0].terminate()
-        else:
-            self.world.relays[0].kill()
+            time.sleep(OLD_RELAYS_SYNC_S)
+        self.world.relays[0].kill()
         self.world.install(program)
         for move in self.moves:
             self.unmet += move.finish()

@@ -35,6 +35,17 @@ class Write:
         return f"{'delete' if self.size is None else 'put'} {'/'.join(self.key)} ({self.size} B, {self.fact}) on {self.n} at {self.t0}"
 
 
+def saved_nothing(c: Entry) -> bool:
+    """Whether the answer to one put or delete says so."""
+    if c["rc"] == 1:
+        return not re.search("kinfold orphans|lost data folder", c["err"])
+    return c["rc"] in range(2, 8) and not ("--wait" in c["a"] and c["rc"] in (4, 5))
+
+
+def may_save(c: Entry) -> bool:
+    return c["a"][0] in ("put", "delete", "import") or (c["a"][0] == "orphans" and "key" in c)
+
+
 class Checker:
     HARMS = ("wipe", "old_data", "old_home", "flip", "tear")
 
@@ -104,11 +115,7 @@ class Checker:
                     size,
                     c["out"]["fact"][:12] if c["out"] and "fact" in c["out"] else None,
                 )
-                w.refused = (
-                    "sizes" not in c
-                    and c["rc"] in (2, 3, 4, 5, 6, 7)
-                    and not ("--wait" in c["a"] and c["rc"] in (4, 5))
-                )
+                w.refused = "sizes" not in c and saved_nothing(c)
                 if size is not None:
                     self.sized[w.key, size] = w
                 if not w.refused:
@@ -916,7 +923,7 @@ class Checker:
             if c["err"] == "hung":
                 self.bad("P85 hang", f"{where} did not end in 75 s")
             elif c["rc"] is not None and (
-                c["rc"] not in range(8)
+                c["rc"] not in range(9 if may_save(c) else 8)
                 or c["rc"] == 2
                 and c["a"][0] in ("put", "get", "list", "delete", "sync", "status")
             ):
@@ -926,7 +933,7 @@ class Checker:
             elif c["rc"] and '{"error":{"kind"' not in c["err"]:
                 self.bad("P84 error format", f"{where}: {c['err']}", c["a"][0])
             elif (
-                c["rc"] == 1
+                c["rc"] in (1, 8)
                 and not self.faulted(
                     c["n"], ("disk_full", "flip", "tear", "old_home"), since, c["t"]
                 )

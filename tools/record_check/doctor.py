@@ -33,9 +33,9 @@ def doctor(events: list[Entry]) -> list[str]:
             es, "list", lambda c: c["n"] == winner and c["scope"] == scope and c["ctx"] == ""
         )[-1]
 
-    def refuse(es: list[Entry]) -> None:
+    def refuse(es: list[Entry], rc: int = 6) -> None:
         for c in calls(es, "put", lambda c: "--wait" not in c["a"])[:50]:
-            c.update(rc=6, out=None, err='{"error":{"kind"')
+            c.update(rc=rc, out=None, err='{"error":{"kind"')
 
     lies: list[tuple[str, Callable[[list[Entry]], object]]] = [
         ("P4 recovery", lambda es: last(es, "history")["out"].clear()),
@@ -73,6 +73,8 @@ def doctor(events: list[Entry]) -> list[str]:
             ),
         ),
         ("P99/P101 refused save shows", refuse),
+        ("P99/P101 refused save shows", lambda es: refuse(es, rc=1)),
+        ("P83 exit code", lambda es: calls(es, "get")[0].update(rc=8, out=None)),
         (
             "P11 acknowledged early",
             lambda es: calls(es, "put")[0]["out"].update(state="acknowledged"),
