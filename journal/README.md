@@ -176,4 +176,13 @@ Each `.patch` is a design that lost its trial, and an entry names it.
 - [Mending a cell](mending-a-cell.md)
 - [Second copies that are there when they are needed](second-copies.md)
 - [Who may delete an object](who-may-delete-an-object.md)
+- [A wait needs proof](a-wait-needs-proof.md)
+- [Accounting for a successor's values by hash](accounting-by-hash.md)
+- [Closings after a removal](closings-after-a-removal.md)
+- [Guardians vouch for the mailboxes that a look-up trusts](guardians-vouch.md)
+- [Room for each device](room-for-each-device.md)
+- [A removed device's facts must be upheld](upheld-facts.md)
+- [Who becomes a cell's primary](who-becomes-primary.md)
+- [Model checks of kept approvals and waits](approvals-and-waits-checked.md)
+- [How each weakened promise ended](weakened-promises.md)
 - [What the fixes of 0.9.0 cost](cost-of-0.9.0.md)

@@ -27,6 +27,14 @@ proposal, as in 0.8.0, and if a late guardian approves by itself. The earlier mo
 
 The first version judged from the guardians' statements whether a wait could be over. [That was wrong](bugs/newcomer-reviews-before-it-hears.md): a newcomer now needs each leaver's word too.
 
+## Guardian changes
+
+Noes stop an end while fewer than a quorum have no bar. A change keeps that true if each newcomer has a bar and the threshold does not fall. If it falls, everybody takes a bar.
+Those bars go only on the word of a former quorum, each given after its author has the commit, which shows that the end was not stopped. A guardian that sleeps through a fall, or meets the next change
+with that bar, keeps it until a yes. `tests/agreement/consents/changes.rs` checks this over two changes, and fails if those who stay take no notice.
+
+The first version barred everybody after any change. It asked two more people in a plain replacement, where the newcomer's bar is enough.
+
 ## Homes of 0.8.0
 
 Their noes name proposals. The end of each epoch can be derived again, and so can a release that is still open, so those noes carry over exactly. A release of a past epoch is gone.
@@ -39,5 +47,4 @@ While any guardian bars a wait, the owner is shown a code, even if the others wi
 
 ## What it does not do
 
-A no is one guardian's. If a guardian change, which takes a quorum's yeses, only removes those who said no, the rest may be a quorum.
 A vault that is put back unnoticed, with its whole disk, forgets a no as it forgets a vote.

@@ -24,4 +24,4 @@ These ran on a release build of 91b264a4, with fresh seeds, on a busy machine. L
 
 Of 31,000 seeds on 3052ca17, three failed. One was the same oversight of `audit`, and one the known overshoot of `total_bytes_max`.
 In `buckets --service` 30003951, `seen` expects a value to stay replaced although only a lost save had replaced it, which R5 does not order.
-[lost-replacements.patch](lost-replacements.patch) passes that seed, but also excuses saves that are only pending. So it is not applied, and the seed still fails.
+A first patch passed that seed, but also excused saves that are only pending, so it was not applied. [The rule was decided later](bugs/value-that-only-a-lost-save-replaced.md).

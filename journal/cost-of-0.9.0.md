@@ -12,3 +12,13 @@
 The median rate is 6.5% lower, but the ranges overlap. Memory is 5% higher, outside the noise, and that has not been traced.
 The one known cost to every save is a second sync, which makes the vault's name durable. No fix was timed by itself.
 Each file in [bugs/](bugs/) gives its fix's cost in availability.
+
+The same comparison with the later fixes, on another machine with 32 cores. Again no run broke a promise.
+
+| | 9aba19a7 (0.8.0) | 99c538a5 |
+| --- | --- | --- |
+| Acknowledged facts per CPU second | 165, 155, 155 | 153, 145, 146 |
+| Saves on time, % | 99.58, 99.61, 99.47 | 99.67, 99.36, 99.30 |
+| Largest process, in MiB | 183, 185, 187 | 192, 197, 198 |
+
+The median rate is 6% lower, and now the ranges do not overlap. Memory is 6% higher. A service was not timed.

@@ -81,7 +81,7 @@ faults in order. It catches the planted bug on 10 of its first 60 seeds, and its
 Some bound must break promise 1 or 2, or refuse saves. Dropping the oldest sitting brings a deleted value back after one lost folder. Refusing would stop a draft, which has nobody to acknowledge it.
 Showing the joined sittings' saves beside the later write, as a conflict, is the same as dropping them.
 Joining needs all of these at once to hide a save: over 32 sittings with pending saves, their loss, a snapshot from before, the same key, and a clock that is set back into the time of the joined sittings.
-It is a known issue.
+It was [cured later](bugs/joined-stretch-hid-a-later-save.md), by refusing some saves.
 
 ## Wrong guess
 

@@ -203,7 +203,7 @@ The depot could also delete its last segment just as another thread began to wri
 Left:
 
 - A bad relay can still slow a copy by serving a piece every few seconds, and can keep a `sync` from reporting success. [guarantees.md](../docs/guarantees.md#who-can-do-what) says so.
-- A phone remembers 16 heads that it lacks of a journal. If a link that named more is cut just when those 16 have come, another peer can excuse the rest.
+- A phone remembers 16 heads that it lacks of a journal. If a link that named more is cut just when those 16 have come, another peer can excuse the rest. [That was fixed later](bugs/sync-says-caught-up-without-proof.md).
 - A newcomer whose guardian change was cancelled stays on a relay's lists, at about 100 bytes of memory.
 - Damage that a relay meets only as it saves a mailbox makes it open its disk again, which cuts every link. Forgetting that mailbox would do.
 

@@ -21,7 +21,7 @@ Asking only for the commits after `earlier` misses a chain of the same length th
 If that differs, it cannot be verified, since the state lacks the epoch before it. Calling that an error would let one bad relay fail every sign-in.
 So the inquiry asks that mailbox again from the genesis, and only two chains that both verify are an error.
 
-A chain that differs and is shorter than `earlier` is not noticed. It changes no key, and its mailbox does not count as current.
+A chain that differs and is shorter than `earlier` went unnoticed at first, so [the state now has a short hash for each epoch](bugs/shorter-rival-chain-goes-unnoticed.md).
 
 ## A halt
 
@@ -75,6 +75,8 @@ Letting it in once it is level with the others would let the thief's in too. A s
 Two forms are left: a server that has never had that relay's answer beside the home's, because it has no state or the relay was silent, and a home that is empty after a wipe or a signed list. The relay then gets the very bytes that a true founder sends.
 
 ## What no look-up can notice
+
+This section and the one before were wrong to give up. They took for granted that a commit may pass the mailboxes by, and judged each rule alone. [guardians-vouch.md](guardians-vouch.md) has today's rule.
 
 A removal over direct links is the plainest case. In one history all mailboxes are cut off for an hour, and nothing happens. In another, the owner and three guardians meet in that hour and remove a device.
 The mailboxes have received the same bytes in both, and the look-up can reach nobody else. Doubting a mailbox that knows it was down would not cover that, and would stop all sign-ins after a restart.

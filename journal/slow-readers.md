@@ -28,5 +28,5 @@ A link got 1 MiB of credit before its peer had confirmed a byte. So 224 phones t
 ## What is left
 
 - A small save once took 20 s beside such a crowd on 0.7.0. This benchmark does not repeat that, so its cause is not known.
-- Each new link gets one frame of up to 192 KiB. By arithmetic, about a thousand slow phones that come within 15 s still shut the gate, until they have read it.
-- Slow *senders* share the 64 MiB for arriving frames. That was not tried, and nor was a relay whose own network is full.
+- [Crowds of new links, and slow senders](bugs/slow-crowds-shut-a-relay.md), got their own rules later.
+- We did not try a relay whose own network is full.
