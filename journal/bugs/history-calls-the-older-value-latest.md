@@ -1,8 +1,8 @@
 # A successor's history calls the older value the latest
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/history-calls-the-older-value-latest.sh`.
+**Found by** the tester of refills (a model).
 
-**Promise.** P72, and cli.md as d84e8d70 left it: `--history` shows replaced values "and a successor's values in doubt, latest first ... That is how to undo what a thief wrote."
+**Promise.** P72, and cli.md: `--history` shows replaced values "and a successor's values in doubt, latest first ... That is how to undo what a thief wrote."
 
 **Trigger.** The successor has a copy of pin=old. In the former journal pin=new is then acknowledged, and a thief's pending delete hides it. `succeed`, `abandon --former`.
 
@@ -12,4 +12,11 @@
 
 **Repeats.** 2 of 2, deterministic. The control has "new" before the first `succeed`.
 
-**Cure to try.** Merge them by rank (the save that sets one aside descends from the older copy), or put them before all puts that a pass has ended.
+**The same mistake elsewhere.** A sleeper's late copy of a replaced value can have more ancestors than the copy that replaces it. It came first, though `get` did not show it.
+
+**Fix.** Both kinds come after the values that `get` shows, and are placed among the rest by their originals' dates. Neither comes after a put that it descends from.
+Merging by ancestors would not do: a value is set aside in a side stream, which descends from no copy.
+
+**Tests.** `a_value_that_is_set_aside_comes_before_the_copy_that_it_had_replaced` and `a_sleepers_late_copy_of_a_replaced_value_is_not_the_latest_in_the_history`.
+
+**Cost.** Each page of such a key's history reads all of it. Once the former journal is gone, only the clocks tell which of two devices' values came first, so a wrong clock can swap two earlier values.

@@ -1,8 +1,8 @@
 # The history puts an old parked orphan before the current value
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/history-puts-parked-orphan-first.sh`.
+**Found by** the tester of refills (a model).
 
-**Regression of d84e8d70.** 283a4fe1 passes. **Promise.** P72, "latest first".
+**A regression** of the fix that put parked orphans in the history. **Promise.** P72, "latest first".
 
 **Trigger.** Damage parks the phone's pending will=second. Later the tablet puts will=third, which is acknowledged.
 
@@ -12,4 +12,9 @@
 
 **Repeats.** 2 of 2, deterministic. The control has no damage.
 
-**Cure to try.** Put them after the key's current values. See also history-calls-the-older-value-latest.
+**Fix.** A parked orphan comes after the other devices' values that are not dated before it. It comes before its own phone's, since a later one of those would have ended it.
+Putting it after all current values, as `get` does, would call the value that it had replaced the latest.
+
+**Test.** `the_history_has_another_devices_later_values_before_an_orphan_behind_a_damaged_save`.
+
+**Cost.** Each page of such a key's history reads all of it. The two saves are concurrent, or damage hides their order, so the devices' clocks decide.

@@ -14,6 +14,7 @@ After `compact`, yeses and 30 days, `--keep` works, but `succeed` is again `full
 Found by the tester of people and their phones (a model).
 
 **Fix.** A device takes a copy back only while that leaves half of the quota free. At most half of what is used can be such values, so all can be kept. The other copies go on showing, as another device's do.
+That [gave a wrong answer](half-full-successor-answers-replaced-value.md), and an exact count has taken its place.
 
 **Test.** `a_device_takes_back_no_more_copies_than_it_has_room_to_keep`.
 

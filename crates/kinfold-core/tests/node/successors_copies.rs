@@ -4,6 +4,7 @@ mod accounts;
 mod histories;
 mod lists;
 mod marks;
+mod orders;
 mod placing;
 mod storms;
 

@@ -21,6 +21,7 @@ mod twins;
 use std::collections::{BTreeMap, VecDeque};
 
 pub(in crate::node) use self::audit::Audit;
+use self::judging::Source;
 pub(in crate::node) use self::marks::Copied;
 use self::marks::Reach;
 use self::origin::SaveId;
@@ -29,7 +30,7 @@ use self::planning::Plan;
 use self::replaced::Lists;
 use super::values::index::RESERVED;
 use super::values::wards;
-use super::values::writes::Keys;
+use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
 use crate::journal::{Cut, Journal};
 use crate::node::Home;
@@ -70,6 +71,10 @@ pub(in crate::node) struct Pass {
     pub sets_aside: bool,
     /// Whether it has left out a put that may yet show again.
     has_passed_over: bool,
+    /// The room that it would take to keep the successor's values in doubt.
+    doubted_bytes: u64,
+    /// The first key whose new value it has left out, for want of room to take back the old copy.
+    crowded: Option<Key>,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -118,7 +123,8 @@ impl Owner<'_> {
             reader_of(former, self.home, &mut OwnerState::new()).firmly_listed(former)?;
         let lists = self.read_lists(successor, inherited)?;
         let heeds_releases = former.has_settled_releases(&mut self.home.rows)?;
-        Ok(Pass { lists, heeds_releases, ..self.begin_review(successor, copied)? })
+        let doubted_bytes = self.doubted_bytes(successor)?;
+        Ok(Pass { lists, heeds_releases, doubted_bytes, ..self.begin_review(successor, copied)? })
     }
 
     /// Begins work that copies no value, and so needs no lists.
@@ -137,6 +143,8 @@ impl Owner<'_> {
             heeds_releases: false,
             sets_aside: false,
             has_passed_over: false,
+            doubted_bytes: 0,
+            crowded: None,
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -211,6 +219,7 @@ impl Copying<'_, '_> {
                 None => {
                     self.copy_removed_notes()?;
                     self.write_tallies()?;
+                    self.check_none_is_crowded()?;
                     self.write_lists()?;
                     return self.write_mark().map(|()| true);
                 }
@@ -280,45 +289,84 @@ impl Copying<'_, '_> {
         if plan.awaits_doubts {
             (plan.outdated, plan.unheard) = Default::default();
         }
-        let parents = self.take_back_copies(key, &mut plan)?;
+        let stale = self.copies_to_take_back(&plan)?;
+        let parents = if self.has_room_to_take_back(&plan, &stale)? {
+            self.take_back_copies(key, &mut plan, stale)?
+        } else if plan.verdict.current.is_empty() {
+            Vec::new()
+        } else {
+            // Beside the new value, the old copy would be the one that a read gives.
+            self.pass.crowded.get_or_insert_with(|| key.clone());
+            return Ok(());
+        };
         self.pass.count += plan.values.len().max((!plan.outdated.is_empty()).into()) as u64;
         let ends = [plan.outdated, plan.unheard].concat();
         self.write_copies(key, &plan.held, &plan.values, &ends, parents)
     }
 
-    /// Sets aside the values that this seat has copied, and that writes which are not firm have replaced
-    /// since. Plans to end those copies, and returns what that end must follow.
-    fn take_back_copies(&mut self, key: &Key, plan: &mut Plan) -> Result<Vec<Head>> {
-        let mut parents = Vec::new();
-        for copy in &plan.held {
+    /// This phone's copies of values that writes which are not firm have replaced since, each with its original.
+    fn copies_to_take_back(&mut self, plan: &Plan) -> Result<Vec<(Write, Source)>> {
+        let mut stale = Vec::new();
+        for copy in plan.held.iter().filter(|_| !plan.awaits_doubts) {
             let is_meant = |name: &SaveId| copy.originals().any(|it| it == *name);
             let current = plan.verdict.current.iter().flat_map(|it| &it.names);
+            let mut phone_of = |seat| self.owner.author(self.successor, seat).map(|it| it.0);
             if !self.pass.sets_aside
-                || plan.awaits_doubts
-                || !self.could_keep_all_with(copy.bytes.unwrap_or(0))
-                || copy.head(self.successor).log.seat != self.pass.own.seat
                 || current.chain(&plan.outdated).any(is_meant)
+                || phone_of(self.successor.seat_at(copy.place))? != phone_of(self.pass.own.seat)?
             {
                 continue;
             }
             let original = plan.verdict.history.iter().find(|it| is_meant(&SaveId::of(it.fact)));
             let original = Vec::from_iter(original.cloned());
             for version in self.read(|owner, former| owner.versions(former, original))? {
-                let saves = self.set_aside(key, &plan.verdict.source(version))?;
-                if saves.iter().all(|it| self.replaces_nothing(it)) {
-                    parents.extend(saves);
-                    plan.outdated.extend(copy.originals());
-                }
+                stale.push((copy.clone(), plan.verdict.source(version)));
+            }
+        }
+        Ok(stale)
+    }
+
+    /// Whether every value in doubt could still be kept. The successor holds the value of a `stale`
+    /// copy twice once that is taken back, and keeping it takes room for a third.
+    fn has_room_to_take_back(&mut self, plan: &Plan, stale: &[(Write, Source)]) -> Result<bool> {
+        let stale_bytes: u64 = stale.iter().map(|it| it.1.version.bytes).sum();
+        let kept_bytes = self.pass.doubted_bytes + stale_bytes;
+        let other_bytes = match plan.verdict.current.is_empty() {
+            // Deleted keys come first, and must leave room for the values.
+            true => self.pass.doubted_bytes,
+            false => plan.values.iter().map(|it| it.version.bytes).sum(),
+        };
+        let bytes = stale_bytes + kept_bytes + other_bytes;
+        Ok(stale.is_empty()
+            || if_readable(self.owner.check_value_fits(self.successor, bytes))?.is_some())
+    }
+
+    /// Sets aside the originals of the `stale` copies. Plans to end those copies, and returns what that
+    /// end must follow.
+    fn take_back_copies(
+        &mut self,
+        key: &Key,
+        plan: &mut Plan,
+        stale: Vec<(Write, Source)>,
+    ) -> Result<Vec<Head>> {
+        let mut parents = Vec::new();
+        for (copy, original) in stale {
+            let saves = self.set_aside(key, &original)?;
+            if saves.iter().all(|it| self.replaces_nothing(it)) {
+                parents.extend(saves);
+                plan.outdated.extend(copy.originals());
             }
         }
         Ok(parents)
     }
 
-    /// Whether a copy of so many `bytes` may be taken back. The successor then holds its value twice, and
-    /// keeping it takes room for a third.
-    fn could_keep_all_with(&self, bytes: u64) -> bool {
-        let limits = &self.owner.home.config.limits;
-        self.successor.used_bytes(limits) + bytes <= limits.journal_bytes_max / 2
+    fn check_none_is_crowded(&self) -> Result<()> {
+        let Some(Key { context, name }) = &self.pass.crowded else { return Ok(()) };
+        let context = if context.is_empty() { String::new() } else { format!(" in {context:?}") };
+        Err(Error::Refused(format!(
+            "a phone that has not joined has replaced {name:?}{context}, and there is no room to set \
+             the old value aside: let that phone join, make room, or delete that value here"
+        )))
     }
 
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {

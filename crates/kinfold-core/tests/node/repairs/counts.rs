@@ -224,3 +224,18 @@ fn the_history_has_the_orphans_behind_a_damaged_save() {
         assert_eq!(rest.unwrap(), versions[at + 1..]);
     }
 }
+
+#[test]
+fn the_history_has_another_devices_later_values_before_an_orphan_behind_a_damaged_save() {
+    let mut world = World::new(1);
+    world.put(OWNER, "will", b"1");
+    world.only(&ROSTER);
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "will", b"2"));
+    world.only(&ROSTER);
+    for (will, history) in [(b"3", &b"321"[..]), (b"4", b"4321")] {
+        world.run_for(60_000);
+        world.put(SECOND, "will", will);
+        world.run_for(60_000);
+        assert_eq!(world.get(OWNER, "will", Scope::History).unwrap().concat(), history);
+    }
+}

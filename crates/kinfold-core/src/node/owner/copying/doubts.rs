@@ -25,6 +25,8 @@ use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Sc
 
 pub(super) const VALUES: &str = "kinfold:doubted";
 pub(super) const NOTES: &str = "kinfold:doubts";
+/// About what keeping a value takes besides its bytes: its save, and the deletes of it and its note.
+const SAVE_OVERHEAD_BYTES: u64 = 1 << 10;
 
 /// The note of a value that is in doubt.
 #[derive(Serialize, Deserialize)]
@@ -52,6 +54,17 @@ impl Doubt {
 impl Owner<'_> {
     pub(in crate::node) fn count_doubted(&mut self, journal: &Journal) -> Result<u64> {
         Ok(self.doubted(journal, "", None, ORPHANS_COUNTED_MAX)?.len() as u64)
+    }
+
+    /// About how much room it would take to keep all the values in doubt.
+    pub(super) fn doubted_bytes(&mut self, journal: &Journal) -> Result<u64> {
+        let (mut bytes, mut after) = (0, None);
+        loop {
+            let page = self.doubted(journal, "", after.as_deref(), PAGE_KEYS)?;
+            let Some(last) = page.last() else { return Ok(bytes) };
+            after = Some(last.key.name.clone());
+            bytes += page.iter().map(|it| it.versions[0].bytes + SAVE_OVERHEAD_BYTES).sum::<u64>();
+        }
     }
 
     /// Up to `count` orphans that come `after` one. Those in doubt are the last.
@@ -83,7 +96,7 @@ impl Owner<'_> {
         Ok(orphans)
     }
 
-    /// The values of `key` that are or were in doubt, until a compaction drops them. The latest is first.
+    /// The values of `key` that are or were in doubt, until a compaction drops them.
     pub(in crate::node::owner) fn set_aside_of(
         &mut self,
         journal: &Journal,
@@ -93,7 +106,6 @@ impl Owner<'_> {
         if !key.context.starts_with(RESERVED) {
             self.visit_set_aside(journal, &prefix_of(key), |_, it| versions.push(it))?;
         }
-        versions.sort_by_key(|it| std::cmp::Reverse(it.saved_s));
         Ok(versions)
     }
 
@@ -266,6 +278,7 @@ impl Copying<'_, '_> {
         self.owner.check_value_fits(self.successor, value.version.bytes)?;
         let note = self.write_own_in((ENDING, Lane::Main), &note, &encode(doubt), Vec::new())?;
         self.copy(ENDING, &key, value, &[], vec![note])?;
+        self.pass.doubted_bytes += value.version.bytes + SAVE_OVERHEAD_BYTES;
         Ok(Vec::from_iter(self.pass.last_log.map(|it| self.pass.tips[&it])))
     }
 

@@ -2,9 +2,12 @@
 //!
 //! Within a branch a later write has more ancestors, so each branch is in order already, and a
 //! page merges them. It reads only the writes that it passes, however long the history is.
+//!
+//! Ancestors say nothing of the age of a parked orphan, of a value that a successor has set aside,
+//! or of a copy that was made late. A key with any of those is read whole, to place them by their dates.
 
 use super::writes::{Write, visit_older};
-use crate::journal::{Journal, Place};
+use crate::journal::{Ancestry, Journal, Place};
 use crate::node::Owner;
 use crate::{Error, FactId, Head, Key, Result, Scope, Version};
 
@@ -12,8 +15,7 @@ use crate::{Error, FactId, Head, Key, Result, Scope, Version};
 type Rank = (u64, FactId);
 
 impl Owner<'_> {
-    /// One page of the history of `key`, given its [`newest`](Self::newest) writes. Its parked orphans
-    /// come first, and the values that a successor has set aside last.
+    /// One page of the history of `key`, given its [`newest`](Self::newest) writes.
     pub(in crate::node) fn history(
         &mut self,
         journal: &Journal,
@@ -22,24 +24,71 @@ impl Owner<'_> {
         after: Option<&Head>,
         count: usize,
     ) -> Result<Vec<Version>> {
-        let mut page = self.parked_orphan_versions(journal, key, &[])?;
-        if !page.is_empty() {
-            let current = self.current(journal, key, newest.clone(), Scope::Latest)?.0;
-            page = self.parked_orphan_versions(journal, key, &current)?;
-        }
         let aside = self.set_aside_of(journal, key)?;
-        let past =
-            |all: &[Version]| all.iter().position(|it| Some(&it.save) == after).map(|at| at + 1);
-        if let Some(shown) = past(&aside) {
-            return Ok(aside.into_iter().skip(shown).take(count).collect());
+        if aside.is_empty()
+            && self.parked_orphans(journal, key, &[])?.is_empty()
+            && !self.begins_with_late_copy(journal, key, &newest)?
+        {
+            let puts = self.earlier_puts(journal, key, newest, after, count)?;
+            return self.versions(journal, puts);
         }
-        let shown = past(&page);
-        page.drain(..after.map_or(0, |_| shown.unwrap_or(page.len())));
-        let (after, left) = (after.filter(|_| shown.is_none()), count.saturating_sub(page.len()));
-        let puts = self.earlier_puts(journal, key, newest, after, left)?;
-        page.extend(self.versions(journal, puts)?.into_iter().chain(aside));
-        page.truncate(count);
-        Ok(page)
+        let mut all = self.whole_history(journal, key, newest, aside)?.into_iter();
+        if let Some(after) = after {
+            all.find(|it| it.save == *after).ok_or_else(unknown_save)?;
+        }
+        Ok(all.take(count).collect())
+    }
+
+    /// Whether the put with the most ancestors is a copy that does not show, and has rivals.
+    fn begins_with_late_copy(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: &[Write],
+    ) -> Result<bool> {
+        if newest.len() < 2 || newest.iter().all(|it| it.origin.is_none()) {
+            return Ok(false);
+        }
+        let first = self.earlier_puts(journal, key, newest.to_vec(), None, 1)?;
+        let (current, _) = self.current(journal, key, newest.to_vec(), Scope::Latest)?;
+        Ok(first.iter().any(|it| is_ended_copy(it, &current)))
+    }
+
+    /// All of the history of `key`, with the values that are set `aside`. None of those comes before
+    /// a value that shows, and nor does a copy that has ended.
+    fn whole_history(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        aside: Vec<Version>,
+    ) -> Result<Vec<Version>> {
+        let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
+        let mut puts = self.earlier_puts(journal, key, newest, None, usize::MAX)?;
+        let late = puts.iter().take_while(|it| is_ended_copy(it, &current)).count();
+        let mut hidden = self.versions(journal, puts.drain(..late).rev().collect())?;
+        hidden.extend(aside);
+        let mut all = self.versions(journal, puts)?;
+        for orphan in self.parked_orphan_versions(journal, key, &current)?.into_iter().rev() {
+            // A later save of its own phone would have ended it.
+            let is_later =
+                |it: &&Version| it.device != orphan.device && it.saved_s >= orphan.saved_s;
+            all.insert(all.iter().take_while(is_later).count(), orphan);
+        }
+        let shows = |it: &Version| current.iter().any(|write| write.fact == it.save.fact);
+        let shown = all.iter().rposition(shows).map_or(0, |last| last + 1);
+        for value in hidden {
+            let mut at = shown;
+            while let Some(next) = all.get(at)
+                && next.saved_s > value.saved_s
+                && journal.ancestry(&mut self.home.rows, &next.save, &[value.save])?
+                    != Ancestry::Yes
+            {
+                at += 1;
+            }
+            all.insert(at, value);
+        }
+        Ok(all)
     }
 
     fn earlier_puts(
@@ -123,12 +172,19 @@ impl Owner<'_> {
     }
 
     fn rank_of_save(&mut self, journal: &Journal, save: &Head) -> Result<Rank> {
-        let unknown = || Error::NotFound("this phone does not hold the save to go on from".into());
-        let place = journal.find(&mut self.home.rows, save)?.ok_or_else(unknown)?;
+        let place = journal.find(&mut self.home.rows, save)?.ok_or_else(unknown_save)?;
         Ok((self.ancestors(journal, place)?, save.fact))
     }
 
     pub(in crate::node) fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
         Ok(journal.count(&journal.closure(&mut self.home.rows, place)?.ancestors))
     }
+}
+
+fn is_ended_copy(write: &Write, current: &[Write]) -> bool {
+    write.copy_of().is_some() && current.iter().all(|it| it.place != write.place)
+}
+
+fn unknown_save() -> Error {
+    Error::NotFound("this phone does not hold the save to go on from".into())
 }
