@@ -46,9 +46,7 @@ impl Journal {
             return Ok(None);
         };
         let seating = Seating { journal: self.id, seat, change: None };
-        if self.item(rows, disowning(&seating).slot())?.is_none()
-            || self.report_stands(rows, seat)?
-        {
+        if self.item(rows, disowning(&seating).slot())?.is_none() {
             return Ok(None);
         }
         Ok(self

@@ -146,6 +146,96 @@ fn another_devices_addition_that_has_lost_an_epoch_does_not_outlive_the_removal(
     }
 }
 
+const TABLET: usize = SPARE[0];
+
+fn add_tablet(world: &mut World, device: usize) -> OperationId {
+    let phone = world.enlist(device, Role::Device, &[TABLET])[0];
+    world.propose(device, Operation::AddDevice(phone))
+}
+
+fn has_tablet(world: &mut World) -> bool {
+    world.status(2).members.iter().any(|member| member.phone == world.peers[TABLET].key)
+}
+
+/// The second device's addition of the tablet is out, and is about to lose to a rotation.
+fn with_a_losing_addition() -> World {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.propose(OWNER, Operation::Rotate);
+    world.wake(&[OWNER, 2, 3, 4]);
+    add_tablet(&mut world, SECOND);
+    world.wake(&[SECOND]);
+    world
+}
+
+#[test]
+fn an_addition_that_is_done_before_its_device_hears_of_the_removal_is_undone() {
+    for undoer in [OWNER, SECOND] {
+        let mut world = with_a_losing_addition();
+        // The owner's phone sees the addition only if it is to undo it.
+        if undoer == OWNER {
+            world.wake(&[OWNER]);
+        }
+        let removal = remove(&mut world, TABLET);
+        world.wake(&GUARDIANS.repeat(2));
+        for (phones, dead) in [(&ROSTER[..1], PHONES), (&ROSTER[1..], PHONES + 1)] {
+            world.only(&[]);
+            world.set_online(dead, false);
+            world.only(phones);
+            world.run_for(60_000);
+            world.only(&[]);
+            world.set_online(dead, true);
+        }
+        assert!(matches!(world.operation(OWNER, removal), OperationState::Refused(_)));
+        assert!(has_tablet(&mut world));
+        world.only(&[&[undoer][..], &GUARDIANS].concat());
+        assert!(!has_tablet(&mut world), "phone {undoer}");
+
+        // The other device wakes only once the tablet has turned up.
+        world.wake(&[TABLET]);
+        add_tablet(&mut world, undoer);
+        world.only(&[&[undoer][..], &GUARDIANS].concat());
+        world.only(&ROSTER);
+        assert!(has_tablet(&mut world), "phone {undoer}");
+    }
+}
+
+#[test]
+fn a_sleepers_unwanted_addition_costs_the_phone_no_seat_that_it_was_given_later() {
+    let mut world = with_a_losing_addition();
+    remove(&mut world, TABLET);
+    let others = [&[OWNER][..], &GUARDIANS].concat();
+    world.only(&others);
+    let addition = add_tablet(&mut world, OWNER);
+    world.run();
+    assert!(world.done(OWNER, addition));
+    world.only(&ROSTER);
+    assert!(has_tablet(&mut world));
+}
+
+#[test]
+fn an_addition_that_had_not_left_its_device_does_not_outlive_the_removal() {
+    for was_device in [false, true] {
+        let mut world = World::new(2);
+        if was_device {
+            add_tablet(&mut world, SECOND);
+            world.run();
+            world.only(&[SECOND]);
+            world.propose(SECOND, Operation::RemoveDevice(world.peers[TABLET].key));
+            world.run();
+            world.only(&GUARDIANS);
+            world.wake(&[TABLET]);
+        }
+        world.only(&[]);
+        let addition = add_tablet(&mut world, SECOND);
+        remove(&mut world, TABLET);
+        world.wake(&[OWNER]);
+        world.only(&ROSTER);
+        assert!(matches!(world.operation(SECOND, addition), OperationState::Refused(_)));
+        assert!(!has_tablet(&mut world));
+    }
+}
+
 #[test]
 fn a_phone_that_a_recovery_has_replaced_shows_its_settled_values_beside_an_orphan() {
     let mut world = World::new(1);

@@ -85,7 +85,13 @@ impl Owner<'_> {
         // One that is out already may still win, and its removal then follows it. So may another
         // addition, and a removal that came first would be refused.
         let poll = journal.poll(&mut self.home.rows)?;
-        if operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
+        let is_out = operation.proposed.is_some_and(|(number, _)| number >= journal.epoch.number);
+        if !is_out && may_sign.is_some() && self.adds_unwanted(journal, operation)? {
+            let why = "another device has asked for that phone's removal, of which this phone had \
+                       not heard";
+            return self.refuse_change(journal, operation, why.into());
+        }
+        if !is_out
             && self.is_undone_later(operation)
             && !matches!(&operation.intent, Intent::SeatDevice(own, _) if may_seat(&poll, own.phone()))
         {
@@ -104,10 +110,11 @@ impl Owner<'_> {
             self.home.due.insert(journal.id);
             return Ok(());
         }
-        if awaits_addition(journal, &poll, &operation.intent)
+        if let Intent::RemoveDevice(phone) = operation.intent
+            && awaits_addition(journal, &poll, &operation.intent)
             && self.may_propose_unasked(journal)?
         {
-            return Ok(());
+            return self.note_awaited_additions(journal, &poll, phone);
         }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
         // The rotation that withdraws a change must not be taken for it when it wins.
@@ -126,7 +133,7 @@ impl Owner<'_> {
         }
         // Others may have used the room since it was queued. One that is out already may still win.
         if matches!(intent, Intent::Rotate | Intent::SeatDevice(..) | Intent::RemoveDevice(_))
-            && operation.proposed.is_none_or(|(number, _)| number < journal.epoch.number)
+            && !is_out
             && !self.may_propose_unasked(journal)?
         {
             return self.refuse_change(journal, operation, NO_ROOM.into());

@@ -50,7 +50,8 @@ impl Owner<'_> {
     ) -> Result<()> {
         self.home.dates_since(journal)?;
         may_sign.map_or(Ok(()), |_| self.repeat_unwanted(journal))?;
-        self.remove_unwanted(journal)?;
+        self.note_own_additions(journal)?;
+        may_sign.map_or(Ok(()), |_| self.remove_unwanted(journal))?;
         self.put_urgent_first();
         while let Some(operation) = self.home.keeper.own().open.first().cloned() {
             // Any other operation ends the epoch by itself.

@@ -1,17 +1,23 @@
-//! Telling the other devices of a removal that found no such device.
+//! Making a removal that found no such device hold against another device's addition of that phone.
 //!
-//! One of them may be adding that phone. An addition that has lost its epoch is in no poll until its
-//! device wakes, so only that device can stop it.
+//! An addition that has lost its epoch, or has yet to leave its device, is in no poll. So the remover
+//! names the phone in a letter. The adder then refuses the addition, and whoever finds that it has won
+//! all the same removes the phone.
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::Journal;
-use crate::limits::OPERATIONS_MAX;
+use crate::journal::{Journal, Poll};
+use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
 use crate::node::Owner;
-use crate::node::home::record::Intent;
-use crate::rows::Table;
+use crate::node::home::record::{Intent, OpenOperation};
+use crate::proposal::{Change, Motion};
+use crate::roster::{Device, Epoch};
+use crate::rows::{RowKey, Table};
 use crate::statement::{Letter, Topic};
-use crate::{PeerKey, Result, Role, SeatKey};
+use crate::{OperationId, PeerKey, Result, Role, SeatKey};
+
+/// A device's own, and those of a full poll.
+const ADDITIONS_MAX: usize = OPERATIONS_MAX + DEVICES_MAX * DEVICE_PROPOSALS_MAX;
 
 /// The last phones that its author could not remove, each with the length of the chain at that time.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,6 +26,18 @@ struct Unwanted(Vec<(PeerKey, u64)>);
 impl Letter for Unwanted {
     const TOPIC: Topic = Topic(11);
     const AUTHORS: &[Role] = &[Role::Device];
+}
+
+/// An addition of this device's, or one that its removal has waited for.
+#[derive(Serialize, Deserialize)]
+struct Addition {
+    nonce: u64,
+    phone: PeerKey,
+    adder: PeerKey,
+    /// A removal that was refused with a longer chain than this was unknown when it was asked for.
+    heard_chain: u64,
+    /// The removal that this device has queued for it.
+    undoing: Option<OperationId>,
 }
 
 impl Owner<'_> {
@@ -48,25 +66,123 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Queues the removal of each phone that this one is adding, and that another has tried to remove since.
-    pub(super) fn remove_unwanted(&mut self, journal: &Journal) -> Result<()> {
-        let own = PeerKey(self.home.keeper.phone().public());
+    /// Notes which removals this device had heard of when it was asked for each of its additions.
+    pub(super) fn note_own_additions(&mut self, journal: &Journal) -> Result<()> {
+        let adder = PeerKey(self.home.keeper.phone().public());
         for operation in self.home.keeper.own().open.clone() {
             let Intent::SeatDevice(seat, _) = &operation.intent else { continue };
-            let is_it = |it: &(PeerKey, u64)| it.0 == seat.phone() && operation.chain < it.1;
-            for other in journal.epoch.devices.iter().filter(|it| it.seat.phone() != own) {
-                if seat.phone() != own
-                    && !self.is_undone_later(&operation)
-                    && self.unwanted_by(journal, other.seat.key)?.iter().any(is_it)
-                {
-                    self.queue(Intent::RemoveDevice(seat.phone()));
+            let (nonce, phone, heard_chain) =
+                (operation.nonce, seat.phone(), operation.first_epoch());
+            if phone != adder {
+                let mut addition = Addition { nonce, phone, adder, heard_chain, undoing: None };
+                addition.heard_chain += u64::from(self.is_unwanted(journal, &addition)?);
+                self.note_addition(journal, addition)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes the additions of `phone` in `poll`. A device of 0.8.0 proposes its own again, whatever a letter says.
+    pub(super) fn note_awaited_additions(
+        &mut self,
+        journal: &Journal,
+        poll: &Poll,
+        phone: PeerKey,
+    ) -> Result<()> {
+        for device in &journal.epoch.devices {
+            for (nonce, made) in poll.made_by(device.seat.key) {
+                if matches!(made.change(), Some(Change::SeatDevice(it, _)) if it.phone() == phone) {
+                    let (adder, heard_chain) = (device.seat.phone(), journal.root.chain);
+                    let addition = Addition { nonce, phone, adder, heard_chain, undoing: None };
+                    self.note_addition(journal, addition)?;
                 }
             }
         }
         Ok(())
     }
 
+    /// Whether `operation` adds a phone against a removal that its caller could not have known of.
+    pub(super) fn adds_unwanted(
+        &mut self,
+        journal: &Journal,
+        operation: &OpenOperation,
+    ) -> Result<bool> {
+        let addition = self.additions(journal)?.into_iter().find(|it| it.nonce == operation.nonce);
+        addition.map_or(Ok(false), |it| self.is_unwanted(journal, &it))
+    }
+
+    /// Queues the removal of each device that such an addition has seated, unless one is under way.
+    pub(super) fn remove_unwanted(&mut self, journal: &Journal) -> Result<()> {
+        let mut additions = self.additions(journal)?;
+        for index in 0..additions.len() {
+            let (addition, own) = (&additions[index], self.home.keeper.own());
+            let Some(device) = device_on(&journal.epoch, addition.phone) else { continue };
+            // After a crash, the row may name an operation that the vault lacks.
+            if addition.undoing.is_some_and(|id| id.0 <= own.operations)
+                || own.open.iter().any(|it| self.removed_by(it) == Some(addition.phone))
+                || !self.is_unwanted(journal, addition)?
+                || self.added_by(journal, device)? != Some(addition.nonce)
+            {
+                continue;
+            }
+            let removal = Change::RemoveDevice(device.seat.key);
+            let poll = journal.poll(&mut self.home.rows)?;
+            if poll.proposals.values().all(|it| it.change() != Some(&removal)) {
+                additions[index].undoing = Some(self.queue(Intent::RemoveDevice(addition.phone)));
+                self.home.rows.put(&additions_row(journal), &additions)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The nonce of the addition since which the phone of `device` has had a seat, under any key.
+    fn added_by(&mut self, journal: &Journal, device: &Device) -> Result<Option<u64>> {
+        let mut joined = device.joined;
+        while let Some(number) = joined.checked_sub(1) {
+            let before = journal.epoch_at(&mut self.home.rows, number)?;
+            if let Some(earlier) = device_on(&before, device.seat.phone()) {
+                joined = earlier.joined;
+                continue;
+            }
+            let motion = journal.winner(&mut self.home.rows, number)?.motion;
+            return Ok(if let Motion::Change { nonce, .. } = motion { Some(nonce) } else { None });
+        }
+        Ok(None)
+    }
+
+    fn is_unwanted(&mut self, journal: &Journal, addition: &Addition) -> Result<bool> {
+        let is_it = |it: &(PeerKey, u64)| it.0 == addition.phone && it.1 > addition.heard_chain;
+        for other in journal.epoch.devices.iter().filter(|it| it.seat.phone() != addition.adder) {
+            if self.unwanted_by(journal, other.seat.key)?.iter().any(is_it) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn note_addition(&mut self, journal: &Journal, addition: Addition) -> Result<()> {
+        let mut additions = self.additions(journal)?;
+        if additions.iter().any(|it| it.nonce == addition.nonce) {
+            return Ok(());
+        }
+        additions.insert(0, addition);
+        additions.truncate(ADDITIONS_MAX);
+        self.home.rows.put(&additions_row(journal), &additions)
+    }
+
+    fn additions(&mut self, journal: &Journal) -> Result<Vec<Addition>> {
+        Ok(self.home.rows.get(&additions_row(journal))?.unwrap_or_default())
+    }
+
     fn unwanted_by(&mut self, journal: &Journal, device: SeatKey) -> Result<Vec<(PeerKey, u64)>> {
         Ok(journal.letter::<Unwanted>(&mut self.home.rows, device, None)?.unwrap_or_default().0)
     }
+}
+
+fn additions_row(journal: &Journal) -> RowKey {
+    journal.key(Table::Unwanted).bytes(b"additions")
+}
+
+fn device_on(epoch: &Epoch, phone: PeerKey) -> Option<&Device> {
+    epoch.devices.iter().find(|it| it.seat.phone() == phone)
 }
