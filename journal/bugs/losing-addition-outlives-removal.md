@@ -15,4 +15,4 @@ That refuses the addition, or follows it if it is out again already. An addition
 
 **Cost.** One small statement for each such removal, and a further refused operation in the adder's list.
 
-**Left.** An adder of 0.8.0 ignores the letter. So does one whose addition is done before the letter comes, or is from the letter's own epoch and had not reached its author. The removal is reported as refused in each.
+This fix [left three ways open](finished-addition-outlives-removal.md), and [removed too much](later-addition-taken-for-unwanted.md). Those pages have the present rule.

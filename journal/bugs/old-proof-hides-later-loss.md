@@ -1,15 +1,13 @@
-# A report that 0.8.0 answered by a proof hides a later loss
+# A report that 0.8.0 answered by a proof hid a later loss
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/old-proof-hides-later-loss.sh`.
+**Found by** the tester of refills (a model). It broke P26 and P44.
 
-**Promise.** P26, P44. What 025aac52 leaves of answered-report-hides-later-loss. Upgrade only, minor.
+**How it showed.** Under 0.8.0, a guardian's backup from before its seat synced once, and the true phone then gave a proof. After the upgrade the guardian was really put back from that backup. Its owner saw no trouble, and `margin: whole`.
 
-**Trigger.** Under 0.8.0, a guardian's backup from before the seat syncs once. The true phone then proves, and all is well. Everybody else upgrades. The guardian is really put back from that backup, with the new app. Relays, owner and restored phone all run this release.
+**Cause.** Peers kept the seat from the phone while the first report seemed to stand. A phone of 0.8.0 never answers one, though its proofs outweigh it for the devices.
 
-**Expected.** `seat_lost`. **Came.** No trouble, and `margin: whole`.
+**Fix.** `found_again` names the seat whenever a new report would change anything.
 
-**Cause.** sync/seatings.rs `found_again` is silent while `report_stands`, and a report of version 0 with no `Alive` "stands" although proofs have outweighed it for devices (`has_disowned`, `has_failed`). `seatings_of` hides the seat too, so the phone never hears of it.
+**Test.** The case of this name, since it needs 0.8.0.
 
-**Repeats.** 2 of 2. The control passes, and so does `ALSO=g1` (the true phone wakes once upgraded).
-
-**Cure to try.** Drop the `report_stands` condition in `found_again`: `unreported_version` alone says whether a new report would change anything.
+**Cost.** A backup from before its seat may send a second report.

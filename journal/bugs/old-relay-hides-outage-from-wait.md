@@ -1,10 +1,15 @@
-# In a half-upgraded service, an outage still counts towards a recovery's wait (gap in a5070a21)
-**Promise.** P71, R12. **Trigger.** Three yeses to a thief. All relays are down for the whole wait. The guardians' first wake reaches a relay of 0.8.0, and the next a new one.
-**Came.** The thief wins within 1 s. With only new relays (the control) he does not.
-**Cause.** Only a new relay runs `note_attended`, so the old one shows an unbroken generation, and the yeses are released. It is near "a relay of 0.8.0 shows its downtime only until ..." in journal/a-wait-needs-proof.md.
-**Repeats.** 2 of 2; the control passes.
-**Cure to try.** As in e33a8980: a guardian that has vouched takes no look through a service's old relay as proof.
+# In a half-upgraded service, an outage counted towards a recovery's wait
 
-Found by the tester of failovers (a model).
+**Found by** the tester of failovers (a model). It broke P71.
 
-**Open.** No cure has been tried yet. The case is in known-issues/cases/theft/.
+**How it showed.** Three guardians said yes to a thief, and the service was down for the whole wait. Their next wake reached a relay of 0.8.0, and the thief won within a second.
+
+**Cause.** Only a newer relay [begins a generation after an outage](wait-ran-while-a-service-was-down.md).
+
+**Fix.** A guardian takes each answer of a service's relay of 0.8.0 for a break. That only delays a yes, which R12's models allow.
+
+**Not chosen.** Doing so only once the guardian has met a newer relay would leave the bug to those that have not.
+
+**Test.** The case of this name.
+
+**Cost.** Amid a rolling upgrade, each wake that reaches an old relay adds the time since the last one to the wait. If all of a service's relays run 0.8.0 and it is the only mailbox, upgraded guardians wait three times as long.

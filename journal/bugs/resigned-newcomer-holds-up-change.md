@@ -1,15 +1,16 @@
-# A change waits for a newcomer that has dropped its seat (open)
+# A change waited for a newcomer that had dropped its seat
 
-Case: known-issues/cases/stalls/resigned-newcomer-holds-up-change.sh. Found by the tester of clients (a model). Breaks P34.
+**Found by** the tester of clients (a model). It broke P34.
 
-**How it shows.** The owner queues a guardian change offline. Its newcomer runs `resign --drop`, and wakes first. The change is not refused, but waits for its time-out.
-So it does in either order if the newcomer runs that twice. Nothing is lost, and nobody is seated.
+**How it showed.** The owner queued a guardian change offline. Its newcomer ran `resign --drop` and woke first, or ran that twice. The change stayed `proposed` until its time-out.
 
-**Cause.** A dropping phone leaves once one peer shows no change that would seat it (`may_be_newcomer`), and never looks again. It cannot tell a change that is on its way from an acceptance that will never be used.
+**Cause.** The phone left once a peer showed no change that would seat it, and never looked again.
 
-**Cures.** Staying until a later commit has failed before: see [newcomer-drops-unheard](newcomer-drops-unheard.md).
-The phone could search for its seats after it has left, as one with a stale vault does, and so refuse the change with no key of the seat. That was not built.
-Today's search cannot simply be started: it marks the vault as stale for good (`was_stale`), and disowns the seats of journals that the phone has left as a friend, who tells nobody (P189).
-It needs its own count of days in the vault, and must disown only proposed seats.
+**Fix.** A phone that leaves with an unused acceptance as a guardian asks that journal's mailboxes for 60 days whether a change names it. No change can use the acceptance later.
+It refuses such a change with its phone's key, as one with a stale vault does (`net/search.rs`). It disowns no seat of a roster, so a friend still tells nobody.
 
-**Way out.** The owner cancels the change. Otherwise it is refused after 30 days, or 7 while another operation waits.
+**Not chosen.** Staying until a later commit [had failed before](newcomer-drops-unheard.md).
+
+**Tests.** `a_newcomer_that_has_left_before_the_change_came_still_has_it_refused` and `a_newcomer_that_has_left_asks_for_changes_only_while_its_acceptance_can_be_used`.
+
+**Cost.** For those 60 days the phone dials those mailboxes in each wake, and sends each peer a small question. No format changes.

@@ -12,4 +12,4 @@
 
 **Cost.** Amid a rolling upgrade, a removal or recovery waits until a quorum has reached new relays. After a whole service goes back to 0.8.0, it waits for up to a week.
 
-**Left.** A guardian that has also lost its data folder since it vouched does not know that. Taking it to have vouched would cost each recovery a week on a service that has not been upgraded.
+A guardian that had lost its data folder [needed a further fix](lost-folder-forgets-its-word.md).

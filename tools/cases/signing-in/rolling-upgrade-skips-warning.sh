@@ -10,6 +10,7 @@ G="g1 g2 g3 g4 g5"; service 1; serve; sleep 1
 k a init a "${RELAYS[@]}" --listen "127.0.0.1:$(port)" >/dev/null; phone b $G; found a $G; add_device a b; rounds 4 a b $G
 read -r J I < <(k a status | jq -r '.own | "\(.journal) \(.identity)"'); need "at first" "$(look)" "2 keys, current: true"
 if [ -n "${CONTROL:-}" ]; then reach "$K"; else reach "$KINFOLD_080"; fi
+rm -rf g1/data g2/data; wake g1 g2   # only their vaults remember that they have vouched
 k a devices remove b >/dev/null; wake a g4 g1 g2 g4 g1 g2 a
 # The last vote goes from phone to phone, while the service is out of their reach. Then all its relays are new.
 relay_stop 9; "$K" --home a serve >/dev/null 2>&1 & A=$!; sleep 1

@@ -28,7 +28,7 @@ impl Node {
         self.set_upkeep(online);
         if online {
             self.home.due.extend(self.home.journals());
-            if self.home.keeper.is_searching() {
+            if self.home.is_searching() {
                 self.home.arm(Timer::Search, 0);
             }
         } else if self.state.index_waits {

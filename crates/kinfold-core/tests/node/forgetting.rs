@@ -384,13 +384,45 @@ fn logs_that_only_the_second_of_two_bases_has_retired_pass_through_a_small_relay
     // The first device's base leaves those saves out, and the new key's adopts them.
     wake_in_rounds(&mut world, &[OWNER, 2, 3, 4, 5, 6]);
     wake_in_rounds(&mut world, &ROSTER);
-    assert_whole(&mut world, OWNER);
-    wipe_and_shrink_relay(&mut world);
-    let before = sent_bytes(&world);
+    assert_refills_once(&mut world);
+}
+
+#[test]
+fn so_do_those_that_only_one_devices_second_base_has_retired() {
+    for (device, saves_between) in itertools::iproduct!([SECOND, OWNER], [false, true]) {
+        let mut world = small_relay();
+        world.propose(device, Operation::ReplaceKey);
+        world.wake(&[device]);
+        world.only(&[]);
+        for n in 0..12 {
+            world.put(device, "note", &[n]);
+            world.put(device, &format!("photo-{n}"), &bytes(n, PHOTO_BYTES));
+        }
+        // The new key's first base lacks those saves, and its second adopts them from a backup.
+        let backup = world.peers[device].disk.snapshot();
+        world.peers[device].disk.wipe();
+        world.restart(device);
+        wake_in_rounds(&mut world, &ROSTER);
+        if saves_between {
+            world.put(device, "later", b"note");
+            wake_in_rounds(&mut world, &ROSTER);
+        }
+        dbg!(device, saves_between, world.status(2).facts);
+        world.peers[device].disk.restore_data(&backup);
+        world.restart(device);
+        wake_in_rounds(&mut world, &ROSTER);
+        assert_refills_once(&mut world);
+    }
+}
+
+fn assert_refills_once(world: &mut World) {
+    assert_whole(world, OWNER);
+    wipe_and_shrink_relay(world);
+    let before = sent_bytes(world);
     world.only(&ROSTER);
     world.run_for(600_000);
     assert!(world.call(OWNER, |node| Ok(node.is_caught_up())).unwrap());
-    let times = (sent_bytes(&world) - before) / (12 * PHOTO_BYTES as u64);
+    let times = (sent_bytes(world) - before) / (12 * PHOTO_BYTES as u64);
     assert!(times <= ROSTER.len() as u64, "they sent the journal {times} times");
 }
 

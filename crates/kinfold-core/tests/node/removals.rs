@@ -1,5 +1,7 @@
 //! The removal of a device waits for nothing that was queued before it.
 
+mod model;
+
 use kinfold_core::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use kinfold_core::*;
 

@@ -4,10 +4,11 @@
 //! noted: it may have slept through any number of guardian changes.
 
 use crate::journal::{Journal, Kept};
-use crate::limits::GRACE_S;
-use crate::node::Guardian;
+use crate::limits::{GRACE_S, REVOKING_DAYS};
 use crate::node::home::heard::Want;
 use crate::node::home::record::{Notice, Record};
+use crate::node::home::timers::Timer;
+use crate::node::{DAY_S, Guardian};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Seat;
 use crate::{Error, JournalId, Result, Role};
@@ -55,9 +56,17 @@ impl Guardian<'_> {
         if self.home.keeper.record(journal.id)?.has_left() || !self.wait_to_be_free(journal)? {
             return Ok(());
         }
+        let until_s = self.home.end_of_wait(u64::from(REVOKING_DAYS) * DAY_S);
         let record = self.home.keeper.record_mut(journal.id)?;
+        let has_accepted =
+            record.unseated.is_some() && record.invited.is_none_or(|it| it.0 == Role::Guardian);
         record.be_relieved();
         if record.role != Role::Device {
+            // A change that has yet to leave the owner's phone may name it.
+            if has_accepted {
+                record.refuse_changes_until(until_s);
+                self.home.arm(Timer::Search, 0);
+            }
             if journal.root.number != 0 {
                 self.keep_only_commits(journal)?;
             }

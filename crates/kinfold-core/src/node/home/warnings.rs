@@ -8,6 +8,7 @@ use crate::Result;
 use crate::journal::Journal;
 use crate::limits::WARNING_PATIENCE_S;
 use crate::proposal::Proposal;
+use crate::roster::Circle;
 use crate::rows::Table;
 use crate::statement::Body;
 use crate::token::Certainty;
@@ -22,8 +23,6 @@ struct Pledge {
     until_s: u64,
     /// The epoch of whose end it has begun to warn.
     warns: Option<u64>,
-    /// Otherwise it only fears that it has forgotten some.
-    has_vouched: bool,
 }
 
 impl Home {
@@ -41,24 +40,21 @@ impl Home {
         {
             return Ok(false);
         }
+        let has_vouched = record.guardian.has_vouched_for_mailbox();
         let (row, until_s) = (journal.key(Table::Pledge), self.end_of_wait(WARNING_PATIENCE_S));
         match self.rows.get::<Pledge>(&row)? {
             Some(pledge) if pledge.warns == Some(journal.epoch.number) => return Ok(false),
-            Some(pledge)
-                if pledge.has_vouched && until_s <= pledge.until_s.saturating_add(SLACK_S) =>
-            {
+            Some(it) if has_vouched && until_s <= it.until_s.saturating_add(SLACK_S) => {
                 return Ok(true);
             }
             _ => {}
         }
         // The vault then tells a folder without this row from the latest.
         self.keeper.note_statement(journal.id, journal.root.chain)?;
-        self.rows.put(&row, &Pledge { until_s, warns: None, has_vouched: true }).map(|()| true)
-    }
-
-    /// Whether it remembers having given its word, which no relay of 0.8.0 asks for.
-    pub fn has_vouched(&mut self, journal: &Journal) -> Result<bool> {
-        Ok(self.rows.get::<Pledge>(&journal.key(Table::Pledge))?.is_some_and(|it| it.has_vouched))
+        if !has_vouched {
+            self.keeper.guardian_mut(journal.id)?.vouch_for_mailbox();
+        }
+        self.rows.put(&row, &Pledge { until_s, warns: None }).map(|()| true)
     }
 
     fn is_sure_of_home(&self, journal: &Journal) -> bool {
@@ -75,15 +71,16 @@ impl Heard {
         proposal: &Proposal,
     ) -> Result<bool> {
         let epoch = journal.epoch.number;
-        let drops_key = journal.epoch.follow(proposal).is_ok_and(|next| next.removal > epoch);
+        let needs_warning = journal.epoch.follow(proposal).is_ok_and(|next| {
+            next.removal > epoch || has_new_quorum(&journal.epoch.circle, &next.circle)
+        });
         // One that is not sure of the home has never vouched.
-        if !drops_key || !home.is_sure_of_home(journal) {
+        if !needs_warning || !home.is_sure_of_home(journal) {
             return Ok(false);
         }
         let before = home.rows.get::<Pledge>(&journal.key(Table::Pledge))?;
         let until_s = before.as_ref().map_or(home.end_of_wait(WARNING_PATIENCE_S), |it| it.until_s);
-        let has_vouched = before.as_ref().is_some_and(|it| it.has_vouched);
-        let pledge = Pledge { until_s, warns: Some(epoch), has_vouched };
+        let pledge = Pledge { until_s, warns: Some(epoch) };
         if before.as_ref() != Some(&pledge) {
             home.rows.put(&journal.key(Table::Pledge), &pledge)?;
         }
@@ -93,4 +90,10 @@ impl Heard {
         self.want(home, Want::Warn(epoch));
         Ok(!self.wait_until(home, until_s))
     }
+}
+
+/// Whether some guardians who are no quorum of `old` are one of `new`. They could then drop a key though
+/// none of them has vouched.
+fn has_new_quorum(old: &Circle, new: &Circle) -> bool {
+    new.quorum() < old.quorum() || new.guardians.iter().any(|it| old.guardian(it.key).is_none())
 }

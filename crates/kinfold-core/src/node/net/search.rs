@@ -3,6 +3,8 @@
 //! A copy of a vault keeps the phone's key, but names no journal that the phone joined later. So
 //! the phone asks every relay, and each peer that it meets, which seats name that key. It disowns
 //! those that it cannot sign for. It stores nothing about them, because anyone can name its key.
+//!
+//! A newcomer that has resigned and left does the same for the open changes of that journal.
 
 use super::Net;
 use crate::node::Home;
@@ -16,17 +18,36 @@ use crate::{JournalId, LinkId};
 const SEARCH_AGAIN_MS: u64 = 1_000;
 const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
 
+impl Home {
+    pub(in crate::node) fn is_searching(&self) -> bool {
+        self.keeper.is_searching() || self.refused_journals().next().is_some()
+    }
+
+    fn refused_journals(&self) -> impl Iterator<Item = JournalId> {
+        let records = self.keeper.records().iter();
+        records.filter(|(_, it)| it.refuses_changes(self.steady_s())).map(|(id, _)| *id)
+    }
+}
+
 impl Net {
     /// Asks every peer, and dials each relay that has no link. The first answer may come too early:
     /// a relay may have been wiped, or an owner may have yet to use an acceptance.
     pub(in crate::node) fn search(&mut self, home: &mut Home) {
-        if !home.keeper.is_searching() || !self.online {
+        if !home.is_searching() || !self.online {
             return;
         }
         for link in self.links.keys().copied().collect::<Vec<_>>() {
             self.seek(home, link, JournalId::default());
         }
-        home.config.relays.clone().into_iter().for_each(|relay| self.dial_once(home, relay));
+        let mut relays =
+            Vec::from_iter(home.refused_journals().flat_map(|it| home.mailboxes_of(it)));
+        if !relays.is_empty() {
+            home.keeper.keep_clock();
+        }
+        if home.keeper.is_searching() {
+            relays.extend_from_slice(&home.config.relays);
+        }
+        relays.into_iter().for_each(|relay| self.dial_once(home, relay));
         let wait_ms = self.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
         self.search_wait_ms = wait_ms + wait_ms / 2;
         home.arm(Timer::Search, wait_ms);
@@ -34,7 +55,7 @@ impl Net {
 
     /// Asks a peer for this phone's seats in the journals from `from` on.
     pub(super) fn seek(&mut self, home: &mut Home, link: LinkId, from: JournalId) {
-        if home.keeper.is_searching() && self.has_room_on(link) {
+        if home.is_searching() && self.has_room_on(link) {
             self.send_confirmed(home, link, None, &Message::Seek(from));
         }
     }
@@ -46,7 +67,7 @@ impl Net {
         seatings: &[Seating],
         next: Option<JournalId>,
     ) {
-        if !home.keeper.is_searching() || !self.has_room_on(link) {
+        if !home.is_searching() || !self.has_room_on(link) {
             return;
         }
         for seating in seatings.iter().take(PAGE_JOURNALS * SEATINGS_MAX) {
@@ -54,7 +75,8 @@ impl Net {
         }
         match next {
             Some(next) => self.seek(home, link, next),
-            None => home.keeper.count_search(home.steady_s()),
+            None if home.keeper.is_searching() => home.keeper.count_search(home.steady_s()),
+            None => {}
         }
     }
 
@@ -67,7 +89,9 @@ impl Net {
         version: u64,
     ) {
         let record = home.keeper.records().get(&seating.journal);
-        if home.keeper.is_searching() && record.is_none_or(|it| !it.seats.contains(&seating.seat)) {
+        let is_sought = home.keeper.is_searching()
+            || seating.change.is_some() && home.refused_journals().any(|it| it == seating.journal);
+        if is_sought && record.is_none_or(|it| !it.seats.contains(&seating.seat)) {
             let statement = Statement { version, ..disowning(seating) };
             let statement = statement.sign(seating.journal, home.keeper.phone());
             self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));

@@ -85,6 +85,15 @@ impl Record {
         }
     }
 
+    /// It has let go after it had accepted a guardian's seat, which a change can use until `until_s`.
+    pub fn refuse_changes_until(&mut self, until_s: u64) {
+        self.0.guardian.0.free_at_s = Some(until_s);
+    }
+
+    pub fn refuses_changes(&self, now_s: u64) -> bool {
+        self.has_let_go() && self.guardian.free_at_s > Some(now_s)
+    }
+
     /// The identity is no longer this phone's own.
     pub fn abandon(&mut self) {
         self.0.founding = None;

@@ -62,7 +62,7 @@ impl Record {
     pub fn await_seat(&mut self, role: Role, seat: SeatKey) {
         let notice = self.guardian.notice.filter(|_| role == Role::Friend && !self.has_left());
         if std::mem::take(&mut self.0.retired.0) {
-            self.0.role = role;
+            (self.0.role, self.0.guardian.0.free_at_s) = (role, None);
             // Its saves count as unsafe until they are settled, dismissed or known to be lost.
             let DeviceFields { needs_base, written, orphaned, unsure, .. } =
                 std::mem::take(&mut self.0.device.0);

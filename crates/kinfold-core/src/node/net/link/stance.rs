@@ -25,7 +25,10 @@ impl Net {
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         let slot = Slot::new(0, Kind::Stance, seat, 0);
         let Some(stance) = journal.item(&mut home.rows, slot)? else { return Ok(()) };
+        let is_old = self.links.get(&link).is_some_and(|it| !it.takes_warnings);
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        // A service's relay of 0.8.0 answers the same after an outage.
+        let hides_outages = channel.is_service && is_old;
         let (peer, has_gap) = (channel.reader.peer, channel.gap.is_some());
         if has_gap && matches!(message, Message::Refilling(gaps) if gaps.worst.is_none()) {
             // Its next answer names the generation that has just begun.
@@ -56,7 +59,7 @@ impl Net {
         let mark = stamp.map_or(0, |it| u32::from_be_bytes(it.generation).into());
         let has_lost = !holds && (stamp.is_none() || matches!(message, Message::Denied { .. }));
         // Nobody closes the gap of a mailbox outside the home.
-        let has_break = has_lost || (has_gap && reach == Reach::Home);
+        let has_break = has_lost || hides_outages || (has_gap && reach == Reach::Home);
         let said = journal.statement(&mut home.rows, slot)?.map(|it| it.body);
         let Some(Body::Stance(said)) = said else { return Ok(()) };
         let named = said.requests.iter().map(|(request, _)| request.id());

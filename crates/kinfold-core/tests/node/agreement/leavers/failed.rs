@@ -114,6 +114,43 @@ fn a_newcomer_that_is_to_drop_its_copy_has_the_change_refused_first() {
 }
 
 #[test]
+fn a_newcomer_that_has_left_before_the_change_came_still_has_it_refused() {
+    for (newcomer, drops) in itertools::iproduct!([NEWCOMER, 6], [1, 2]) {
+        let mut world = with_a_note();
+        world.only(&[]);
+        let change = propose_holders(&mut world, &[2, 3, 4, 5, newcomer], &[newcomer], &[], 0);
+        (0..drops).for_each(|_| drop_copy(&mut world, newcomer));
+        world.wake(&[newcomer]);
+        world.restart(newcomer);
+        world.wake(&[OWNER, 2, 3, 4, 5, newcomer].repeat(6));
+        let state = world.operation(OWNER, change);
+        assert!(
+            matches!(&state, OperationState::Refused(why) if why.contains("resigned")),
+            "{state:?}"
+        );
+
+        let change = propose_holders(&mut world, &[2, 3, 4, 5, newcomer], &[newcomer], &[], 0);
+        agree(&mut world, &[2, 3, 4, 5, newcomer]);
+        assert!(world.done(OWNER, change));
+    }
+}
+
+#[test]
+fn a_newcomer_that_has_left_asks_for_changes_only_while_its_acceptance_can_be_used() {
+    let mut world = with_a_note();
+    world.enlist(OWNER, Role::Guardian, &[NEWCOMER]);
+    drop_copy(&mut world, NEWCOMER);
+    world.wake(&[NEWCOMER]);
+    for (days, asks) in [(59, true), (2, false)] {
+        world.only(&[]);
+        world.pass(days * DAY_S);
+        world.frames.clear();
+        world.wake(&[NEWCOMER]);
+        assert_eq!(!world.frames.is_empty(), asks);
+    }
+}
+
+#[test]
 fn a_founding_guardian_that_drops_its_seat_before_its_first_wake_says_so() {
     let mut world = World::unfounded(2, |_| {});
     world.journal = world.found(OWNER, &[], &GUARDIANS, 0);

@@ -1,7 +1,7 @@
 #!/bin/bash
 # An owner sees `seat_lost` for a guardian that is put back from before its seat, also if that backup was once tried under 0.8.0 (P26).
 export DAY K
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 NOW=$K; K=${2:-$KINFOLD_080}
 phone a $G; found g1 a g2 g3 g4 g5; cp -a g1 backup
 found a $G; put a note hello; rounds 3 a $G

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A recovery's wait stands still while a half-upgraded service is down, though a relay of 0.8.0 answers first.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../faults/json.bash"; source "$HERE/../../../tools/cases/operator/service.bash"
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/../operator/service.bash"
 service 1; serve; G=(g1 g2 g3 g4 g5); phone ann thief "${G[@]}"
 k ann create >/dev/null; for g in "${G[@]}"; do enlist ann $g; done; k ann found --recovery-wait 30s >/dev/null || exit 2; rounds 3 ann "${G[@]}"
 r=$(ask thief g1 ann); wake thief g1 g2 g3; yes_to "$r" g1 g2 g3; rounds 2 g1 g2 g3
