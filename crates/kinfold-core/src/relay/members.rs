@@ -94,18 +94,18 @@ fn spare_for(journal: &Journal, holds: &Cut, tips: &[(LogId, u64)]) -> Cut {
     spare
 }
 
-/// Whether the asker has facts of a device whose base may have yet to come. Two bases for one
+/// Whether the asker has facts of a log whose base may have yet to come. Two bases for one
 /// removal can retire different facts, and a member names no log that either has retired.
 pub(super) fn may_hold_another_base(detail: &Detail, journal: &Journal) -> bool {
     let Tips::Marked { marks, latest_base } = &detail.tips else { return false };
-    let follows_base = |seat| {
-        let mut own = journal.branches().filter(|(_, it)| it.tip.log.seat == seat);
+    let follows_base = |log| {
+        let mut own = journal.branches().filter(|(_, it)| it.tip.log == log);
         own.any(|(_, it)| it.lineage.based >= *latest_base)
     };
     let new =
         marks.iter().filter(|it| it.log.lane == Lane::Main && it.seq > journal.highest(it.log));
     (1..=*latest_base).contains(&journal.latest_base())
-        && new.map(|it| it.log.seat).any(|it| !journal.has_base_for(it) && !follows_base(it))
+        && new.map(|it| it.log).any(|it| !journal.has_base_for(it.seat) && !follows_base(it))
 }
 
 /// What a mailbox may forget for the asker, which seems to hold `held`.

@@ -40,7 +40,7 @@ impl Home {
         {
             return Ok(false);
         }
-        let has_vouched = record.guardian.has_vouched_for_mailbox();
+        let has_vouched = self.has_vouched(journal);
         let (row, until_s) = (journal.key(Table::Pledge), self.end_of_wait(WARNING_PATIENCE_S));
         match self.rows.get::<Pledge>(&row)? {
             Some(pledge) if pledge.warns == Some(journal.epoch.number) => return Ok(false),
@@ -55,6 +55,10 @@ impl Home {
             self.keeper.guardian_mut(journal.id)?.vouch_for_mailbox();
         }
         self.rows.put(&row, &Pledge { until_s, warns: None }).map(|()| true)
+    }
+
+    pub fn has_vouched(&self, journal: &Journal) -> bool {
+        self.keeper.record(journal.id).is_ok_and(|it| it.guardian.has_vouched_for_mailbox())
     }
 
     fn is_sure_of_home(&self, journal: &Journal) -> bool {

@@ -81,8 +81,7 @@ impl Net {
         if epoch != journal.epoch.number {
             self.topics.entry(id).or_default().warning = None;
         }
-        let has_vouched =
-            home.keeper.record(id).is_ok_and(|it| it.guardian.has_vouched_for_mailbox());
+        let has_vouched = home.has_vouched(journal);
         for link in self.links_home(home, id) {
             let is_lone =
                 self.channel(id, link).is_some_and(|it| it.has_shown_all() && !it.is_service);

@@ -140,9 +140,10 @@ fn check(steps: &[Step], key: &str, end: End) -> bool {
     if end == End::Calm {
         require(has_save, "the save of a device that stays is acknowledged");
         let is_orphan = shows_put(&mut world, phone) && world.status(phone).orphaned_saves == 1;
-        require(has_put || is_orphan || !told.had_read, "a put that was read can still be kept");
+        let is_owed = told.had_read && !is_replaced;
+        require(has_put || is_orphan || !is_owed, "a put that was read can still be kept");
     }
-    has_save && told.had_read && !has_put && !is_thiefs
+    has_save && told.had_read && !(has_put || is_thiefs || is_replaced)
 }
 
 /// Returns how many histories left such an orphan.
