@@ -14,5 +14,8 @@ That is the guess that a mailbox already made of a member with a later base. A m
 
 **Cost.** None for a save. On a relay that is over half full, a member that lacks a forgotten orphan gets it only once each device that it names has a fact above a base there.
 
-**Given up.** Making the guess for every member with any new fact: one whose upload waits would get no orphan meanwhile. So one device's second base for one removal, after a backup has brought its old saves back, is not covered.
+**Given up.** Making the guess for every member with any new fact: one whose upload waits would get no orphan meanwhile.
 Naming each base in a question would be exact, but takes a new message, and phones of 0.8.0 would still loop.
+
+**One device's second base** looped in the same way, as a fixer (a model) showed. A backup brought the device's old saves back after its first base and a later save. Such a base is in a new log, so the guess is now made for each log and not for each device.
+The test is `so_do_those_that_only_one_devices_second_base_has_retired`.
