@@ -75,11 +75,12 @@ impl Heard {
         proposal: &Proposal,
     ) -> Result<bool> {
         let epoch = journal.epoch.number;
-        let needs_warning = journal.epoch.follow(proposal).is_ok_and(|next| {
+        // A commit that lets others drop a key unwarned counts as dropping it.
+        let drops_key = journal.epoch.follow(proposal).is_ok_and(|next| {
             next.removal > epoch || has_new_quorum(&journal.epoch.circle, &next.circle)
         });
         // One that is not sure of the home has never vouched.
-        if !needs_warning || !home.is_sure_of_home(journal) {
+        if !drops_key || !home.is_sure_of_home(journal) {
             return Ok(false);
         }
         let before = home.rows.get::<Pledge>(&journal.key(Table::Pledge))?;
