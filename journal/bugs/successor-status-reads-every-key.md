@@ -1,6 +1,6 @@
 # A successor's status reads every key (open)
 
-Case: known-issues/cases/successors/successor-status-reads-every-key.sh. Found by the tester of connectors (a model). Breaks P46.
+Test: `known_issue_a_successors_status_reads_few_keys_while_it_keeps_the_former_identity`. Found by the tester of connectors (a model). Breaks P46.
 
 **How it shows.** While a successor keeps its former identity, each `status`, `delete` or `get` of a missing key takes 0.8 s at 40,000 keys, in place of 0.01 s. The answers are right.
 

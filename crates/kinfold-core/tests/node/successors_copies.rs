@@ -6,6 +6,7 @@ mod lists;
 mod marks;
 mod orders;
 mod placing;
+mod reads;
 mod storms;
 
 use kinfold_core::*;

@@ -143,3 +143,81 @@ fn a_compaction_gives_each_device_its_allotment_back() {
         assert!(space(&mut world, OWNER).used_bytes < QUOTA_BYTES / 10);
     }
 }
+
+/// Two films reach a relay, which then is down while the phone forgets them and saves two others.
+fn with_forgotten_films(is_snapshot: bool) -> World {
+    let mut world = small_world(2);
+    let save_films = |world: &mut World, keys: [&str; 2]| {
+        keys.into_iter()
+            .for_each(|key| _ = world.put(OWNER, key, &bytes(key.as_bytes()[0], 110_000)));
+        pass_days(world, 0, &[OWNER]);
+        world.only(&[]);
+    };
+    world.only(&[]);
+    let snapshot = world.peers[OWNER].disk.snapshot();
+    world.set_online(PHONES + 1, false);
+    save_films(&mut world, ["a", "b"]);
+    world.set_online(PHONES, false);
+    world.set_online(PHONES + 1, true);
+    match is_snapshot {
+        true => world.peers[OWNER].disk.restore_blocks(&snapshot),
+        false => world.peers[OWNER].disk.wipe(),
+    }
+    world.restart(OWNER);
+    pass_days(&mut world, 0, &ROSTER);
+    world.only(&[]);
+    save_films(&mut world, ["c", "d"]);
+    world.set_online(PHONES, true);
+    world.set_online(PHONES + 1, false);
+    pass_days(&mut world, 0, &GUARDIANS);
+    world.set_online(PHONES + 1, true);
+    pass_days(&mut world, 0, &ROSTER);
+    world
+}
+
+#[test]
+#[should_panic = "a film stays pending"]
+fn known_issue_both_forks_of_a_snapshot_fit_though_they_pass_its_allotment() {
+    let mut world = with_forgotten_films(true);
+    assert_eq!(world.settled(SECOND, "c").len(), 1);
+    assert_eq!(world.settled(SECOND, "d").len(), 1, "a film stays pending");
+}
+
+#[test]
+fn a_save_past_its_allotment_is_acknowledged_once_a_compaction_has_freed_a_deleted_value() {
+    for has_new_key in [false, true] {
+        let mut world = with_forgotten_films(false);
+        if has_new_key {
+            world.propose(OWNER, Operation::ReplaceKey);
+            pass_days(&mut world, 0, &ROSTER);
+        }
+        world.call(OWNER, |node| node.delete(&"a".into())).unwrap();
+        [0, 8, 91, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+        assert_eq!(world.settled(SECOND, "d").len(), 1, "{has_new_key}");
+        assert_all_acknowledged(&mut world, &[OWNER, SECOND]);
+    }
+}
+
+#[test]
+fn a_forks_save_past_its_allotment_is_an_orphan_once_its_device_is_added_again() {
+    let mut world = with_forgotten_films(true);
+    assert_eq!(world.status(OWNER).phase, Phase::SeatLost);
+    add_device(&mut world, SECOND, OWNER);
+    assert_all_acknowledged(&mut world, &[OWNER, SECOND]);
+    assert_eq!(world.call(OWNER, |node| node.orphans_of(&"d".into())).unwrap().len(), 1);
+    assert!(world.get(OWNER, "d", Scope::Latest).unwrap() == [bytes(b'd', 110_000)]);
+}
+
+#[test]
+#[should_panic = "some saves stay pending"]
+fn known_issue_all_that_eight_offline_devices_accept_is_acknowledged() {
+    let mut world = World::unfounded(0, |limits| limits.journal_bytes_max = QUOTA_BYTES);
+    let devices = [&[OWNER, SECOND], &SPARE[..6]].concat();
+    world.journal = world.found(OWNER, &devices[1..], &GUARDIANS, 0);
+    let phones = [&devices[..], &GUARDIANS].concat();
+    pass_days(&mut world, 0, &phones);
+    fill_unheard(&mut world, &devices, 20_000);
+    pass_days(&mut world, 0, &phones);
+    let pending: u64 = devices.iter().map(|it| world.status(*it).pending_facts).sum();
+    assert_eq!(pending, 0, "some saves stay pending");
+}

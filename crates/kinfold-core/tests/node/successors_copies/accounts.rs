@@ -455,3 +455,33 @@ fn a_film_stays_in_doubt_until_the_save_that_keeps_it_has_left_the_phone() {
     assert!(world.settled(OWNER, "film") == [bytes(1, 300_000)]);
     assert!(orphans(&mut world, OWNER).is_empty());
 }
+
+/// Three films, which fill over half of the quota, are in doubt. Returns how many cannot be kept.
+fn keep_films_in_doubt() -> (World, usize) {
+    let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 1_000_000);
+    let keys = ["a", "b", "c"];
+    keys.into_iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 190_000)));
+    succeed_after_deletes_of(&mut world, &keys, false);
+    let mut left = orphans(&mut world, OWNER);
+    left.retain(|it| world.call(OWNER, |node| node.keep_orphan(it)).is_err());
+    (world, left.len())
+}
+
+#[test]
+#[should_panic = "keeping takes the room again"]
+fn known_issue_values_in_doubt_can_all_be_kept_though_they_fill_half_the_quota() {
+    assert_eq!(keep_films_in_doubt().1, 0, "keeping takes the room again");
+}
+
+#[test]
+fn a_value_in_doubt_that_did_not_fit_can_be_read_and_is_kept_after_a_compaction() {
+    let (mut world, _) = keep_films_in_doubt();
+    wake(&mut world, &[OWNER]);
+    compact(&mut world, &[OWNER]);
+    for orphan in orphans(&mut world, OWNER) {
+        assert!(world.get(OWNER, &orphan.key.name, Scope::History).unwrap() == [bytes(1, 190_000)]);
+        world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
+    }
+    wake(&mut world, &[OWNER]);
+    assert!(["a", "b", "c"].iter().all(|key| world.settled(OWNER, key) == [bytes(1, 190_000)]));
+}
