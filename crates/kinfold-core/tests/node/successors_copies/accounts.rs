@@ -485,3 +485,38 @@ fn a_value_in_doubt_that_did_not_fit_can_be_read_and_is_kept_after_a_compaction(
     wake(&mut world, &[OWNER]);
     assert!(["a", "b", "c"].iter().all(|key| world.settled(OWNER, key) == [bytes(1, 190_000)]));
 }
+
+/// The founder wakes in a journal that is past what holders take, and then loses its data folder.
+fn assert_outlasts_an_overfilled_wake(world: &mut World, key: &str) {
+    let phones = [&NEXT[..], &[OWNER]].concat();
+    set_quota(world, &phones, 50_000);
+    wake(world, &[OWNER]);
+    world.peers[OWNER].disk.wipe();
+    set_quota(world, &phones, 1 << 26);
+    wake(world, &[OWNER]);
+    assert_eq!(world.settled(OWNER, key).len() + orphans(world, OWNER).len(), 1, "it is lost");
+}
+
+#[test]
+fn an_overfilled_successor_ends_no_copy_before_its_value_is_set_aside() {
+    let mut world = World::new(0);
+    world.put(OWNER, "film", &bytes(1, 300_000));
+    meet(&mut world, &ROSTER, &[]);
+    succeed(&mut world);
+    world.found(OWNER, &[], &NEXT, 0);
+    wake(&mut world, &[OWNER]);
+    delete(&mut world, SECOND, "film");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    succeed(&mut world);
+    assert_outlasts_an_overfilled_wake(&mut world, "film");
+}
+
+#[test]
+fn an_overfilled_successor_ends_no_doubt_before_its_value_is_kept() {
+    let mut world = World::new(0);
+    world.put(OWNER, "will", &bytes(1, 60_000));
+    succeed_after_deletes_of(&mut world, &["will"], false);
+    let will = orphans(&mut world, OWNER).remove(0);
+    world.call(OWNER, |node| node.keep_orphan(&will)).unwrap();
+    assert_outlasts_an_overfilled_wake(&mut world, "will");
+}

@@ -12,7 +12,7 @@ use super::judging::Source;
 use super::origin::{Original, SaveId};
 use super::placing::ENDING;
 use super::planning::Plan;
-use super::{Copying, PAGE_KEYS};
+use super::{Copying, PAGE_KEYS, latest};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
@@ -161,6 +161,25 @@ impl Owner<'_> {
             last = Some(self.end_doubt_behind(journal, &value.key.name, kept)?);
         }
         Ok(last)
+    }
+
+    /// Whether `delete` ends a value that a pending save has set aside or kept. It must not settle first.
+    pub(in crate::node::owner) fn awaits_moved_value(
+        &mut self,
+        journal: &Journal,
+        delete: &Mutation<'_>,
+    ) -> Result<bool> {
+        let mut moved = Vec::new();
+        if [VALUES, NOTES].contains(&delete.context) {
+            if let Some(Doubt { key, .. }) = self.doubt(journal, delete.name)? {
+                moved = latest(self, journal, &key)?;
+            }
+        } else if delete.is_of_pass() {
+            let prefix = prefix_of(&Key::new(delete.context, delete.name));
+            let aside = self.doubted(journal, &prefix, None, usize::MAX)?;
+            moved.extend(aside.into_iter().flat_map(|it| it.versions));
+        }
+        Ok(moved.iter().any(|it| it.state != SaveState::Acknowledged))
     }
 
     /// Deletes each value in doubt that the `former` journal shows to be replaced.

@@ -91,11 +91,13 @@ impl Owner<'_> {
         below: &mut Cut,
     ) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        let Some(Mutation { context, name, value: Value::Deleted, saved_s, dismissed, .. }) =
-            Mutation::decode(&plain)
-        else {
+        let Some(delete @ Mutation { value: Value::Deleted, .. }) = Mutation::decode(&plain) else {
             return Ok(());
         };
+        if self.awaits_moved_value(journal, &delete)? {
+            return Ok(());
+        }
+        let Mutation { context, name, saved_s, dismissed, .. } = delete;
         let (key, mut seen) =
             (Key::new(context, name), journal.closure(&mut self.home.rows, place)?.ancestors);
         let newest = self.newest(journal, &key)?;
