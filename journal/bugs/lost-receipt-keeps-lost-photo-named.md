@@ -1,15 +1,16 @@
-# One receipt of a guardian that has lost its folder keeps a lost photo named for good
+# One receipt of a guardian that had lost its folder kept a lost photo named for good
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/lost-receipt-keeps-lost-photo-named.sh`.
+**Found by** the tester of refills (a model). **Promise.** P17.
 
-**Promise.** P17, and 712202da's invariant ("fails no wake for good"). Three faults.
+**How it showed.** One guardian gave a receipt for a pending photo. Its objects were lost, and so were the data folders of the author and of that guardian. Every member's `sync` then exited with 5 (`missing`), still on day 41.
 
-**Trigger.** One guardian gives a receipt for a pending photo. Its objects are lost, and so are the data folders of the author and of that guardian.
+**Cause.** A mailbox set no value aside for which any guardian had given a receipt.
 
-**Expected.** The mailbox sets it aside. **Came.** Every member's `sync` exits with 5 (`missing`), still on day 41. g5 stays `catching_up`, and the owner sees `data_lost`. Notes are still acknowledged by the others. If g5 is dead, the syncs fail in the same way until it is replaced.
+**Fix.** It ignores the receipts of a guardian that says that it is behind, or that has lost its seat or dropped its copy. What a quorum has acknowledged is still never set aside. Setting aside drops nothing.
 
-**Cause.** relay/objects/unheld.rs `vouched` counts `root.covers`, although that guardian has asked without the facts and says `Behind`.
+**Test.** `the_receipt_of_a_guardian_that_has_lost_the_photo_too_fails_no_later_wake`.
 
-**Repeats.** 3 of 3. In the control g5 loses its folder without having seen the photo.
+**What stays.** The finder's script also wanted that guardian's own `sync` to succeed. It cannot: the guardian has vouched for a fact that it lacks, and cannot tell whether that was acknowledged (R14).
+The owner sees `data_lost`, and gives it a new seat. A guardian that is only silent may still bring the photo, so wakes fail until it wakes or is replaced.
 
-**Cure to try.** Setting aside drops nothing, so count no receipt of a guardian that is `Behind` and needs those heads.
+**Cost.** None.

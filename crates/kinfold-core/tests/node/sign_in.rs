@@ -829,3 +829,30 @@ fn a_service_is_not_current_while_another_mailbox_is_silent() {
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
     assert!(!look_up.finish(&inquiries, None).unwrap().key_set.from_current_mailbox);
 }
+
+#[test]
+fn guardians_that_stay_online_vouch_for_a_new_identity_in_whatever_order_its_mailboxes_answer() {
+    for seed in 0..12u64 {
+        let (mut world, mut rng) =
+            (World::unfounded(2, |_| {}), crypto::Rng::new(Hash::of("s", &seed).0));
+        world.weather.delay_ms = 1;
+        for phone in ROSTER {
+            world.peers[phone].config.direct = Direct::Never;
+            world.restart(phone);
+        }
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+        let mut second = world.enlist(OWNER, Role::Device, &[SECOND]).pop();
+        ROSTER.into_iter().for_each(|phone| world.set_online(phone, true));
+        for _ in 0..60 {
+            second.take_if(|key| {
+                world.call(OWNER, |node| node.propose(Operation::AddDevice(*key))).is_ok()
+            });
+            world.hold_frames(RELAYS[rng.below(2) as usize]);
+            world.run_for(rng.below(4 + seed));
+            world.release_frames();
+            world.run_for(rng.below(3));
+        }
+        world.run_for(60_000);
+        assert_eq!(summary(&look_up(&mut world, None)), (1, 2, true, 0), "seed {seed}");
+    }
+}

@@ -241,6 +241,7 @@ impl Net {
         self.stop_giving(id, link);
         self.blame_lacking(id, link, |_| Cause::Busy);
         let Some((channel, state)) = self.ends(id, link) else { return };
+        channel.owes_question |= channel.is_mailbox && asked.is_some();
         // A turn that has ended is no refusal, and a longer wait that a peer names is not doubled.
         if matches!(asked, Some(State::Fetching(question)) if question.has_stored) {
             channel.effort.refusals = 0;
@@ -290,7 +291,7 @@ impl Net {
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
-        channel.contest = None;
+        (channel.contest, channel.owes_question) = (None, false);
         (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
         let mut detail = None;
         if !(is_check || (is_new && !channel.is_live)) {

@@ -59,6 +59,8 @@ pub(in crate::node) struct Channel {
     pub has_pushed: bool,
     /// Its last question was asked before this wake began.
     pub is_outdated: bool,
+    /// The peer is a mailbox with something to say that no digest shows, so only a question ends what is due.
+    pub owes_question: bool,
     /// Its last answer brought nothing.
     pub was_vain: bool,
     pub effort: Effort,
@@ -177,6 +179,7 @@ impl Channel {
             owes_change: false,
             has_pushed: false,
             is_outdated: false,
+            owes_question: false,
             was_vain: false,
             effort: Effort::default(),
         }
@@ -207,9 +210,16 @@ impl Channel {
         self.ask_again();
     }
 
-    /// Notes that this phone holds `digest`. If the peer does too, nothing is left to do.
+    /// The peer wants a question. Only in its answer does a mailbox tell of its gaps, or ask for words and lost bodies.
+    pub fn on_missed(&mut self) {
+        self.owes_question = self.is_mailbox;
+        self.doubt();
+    }
+
+    /// Notes that this phone holds `digest`. If the peer does too, nothing is left to compare.
     pub fn note_own(&mut self, digest: Digest) {
-        if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !self.is_outdated {
+        let must_ask = self.is_outdated || self.owes_question;
+        if self.theirs == Some(digest) && matches!(self.state, State::Idle) && !must_ask {
             (self.due, self.trouble, self.rests_until_ms) = (None, None, 0);
             (self.effort, self.may_have_more) = (Effort::default(), false);
         }

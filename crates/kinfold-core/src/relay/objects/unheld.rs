@@ -118,7 +118,12 @@ fn row() -> RowKey {
 fn vouched(journal: &Journal, rows: &mut Rows) -> Result<Cut> {
     let mut vouched = forgetting::held_by_a_quorum(journal, rows)?;
     let is_live = |place: &Place| !journal.has_base_for(journal.seat_at(*place));
-    vouched.extend(journal.root.covers.iter().flat_map(Cut::places).filter(is_live));
+    for (seat, cover) in journal.epoch.circle.guardians.iter().zip(&journal.root.covers) {
+        // One that has lost its copy or its seat may never bring them.
+        if journal.needs_of(rows, seat.key)?.is_none() && !journal.has_failed(rows, seat.key)? {
+            vouched.extend(cover.places().filter(is_live));
+        }
+    }
     // The device that has signed a base holds all that the base adopts.
     vouched.extend(journal.whole_cut().places().filter(|tip| journal.is_retired(*tip)));
     Ok(vouched)

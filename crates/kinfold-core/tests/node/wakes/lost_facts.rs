@@ -162,6 +162,33 @@ fn a_pending_photo_that_is_lost_with_its_object_and_its_phone_fails_no_later_wak
 }
 
 #[test]
+fn the_receipt_of_a_guardian_that_has_lost_the_photo_too_fails_no_later_wake() {
+    for loses_seat in [false, true] {
+        let (mut world, bucket) = with_photos(1);
+        let backup = world.peers[6].disk.snapshot();
+        assert_eq!(sync(&mut world, 6), []);
+        let objects = std::mem::take(&mut bucket.state().objects);
+        [OWNER, 6].into_iter().for_each(|phone| wipe(&mut world, phone));
+        if loses_seat {
+            world.peers[6].disk.restore_everything(&backup);
+            world.restart(6);
+        }
+        let settle = |world: &mut World| {
+            (0..3).for_each(|_| _ = (wake_in_rounds(world, &ROSTER), rest(world)))
+        };
+        settle(&mut world);
+        assert_eq!([OWNER, 2].map(|phone| sync(&mut world, phone)), [[], []], "{loses_seat}");
+        let note = world.put(OWNER, "note", b"text");
+        settle(&mut world);
+        assert!(world.acked(OWNER, note));
+        bucket.state().objects.extend(objects);
+        settle(&mut world);
+        assert!(world.settled(OWNER, "photo-0") == [bytes(0, PHOTO_BYTES)]);
+        assert!(loses_seat || sync(&mut world, 6).is_empty());
+    }
+}
+
+#[test]
 fn a_photo_behind_one_that_was_lost_returns_with_it() {
     let (mut world, bucket) = with_photos(1);
     assert_eq!(sync(&mut world, SECOND), []);

@@ -96,7 +96,9 @@ impl Net {
             Message::Warned(epoch) => self.on_warned(home, journal.id, link, epoch),
             Message::Awaited | Message::Vouch(_) | Message::Warning(_) => {}
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
-            Message::Missed => self.channel(journal.id, link).into_iter().for_each(Channel::doubt),
+            Message::Missed => {
+                self.channel(journal.id, link).into_iter().for_each(Channel::on_missed)
+            }
             Message::DiskFull => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_disk_full = true)
             }
