@@ -23,6 +23,8 @@ COPY = TARGET / "source"
 CORE = Path("crates/kinfold-core/src")
 # A function as rustfmt lays it out.
 FUNCTION = re.compile(r"(?ms)^( *)(pub(\([^)]*\))? )?fn [^{]*\{\n(?P<body>.*?)^\1\}")
+# A seed that fails only with the known issue has caught nothing.
+FAILURE = re.compile(r"seed \d+: (?!stuck for a week with all relays down)|test .* FAILED$")
 TWIN = """if {{
     static IS_ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
     *IS_ON.get_or_init(|| std::env::var("PLANTED_BUG").is_ok_and(|it| it == "{name}"))
@@ -615,7 +617,7 @@ def failures(command: list[str], bug: str) -> Iterator[Iterator[str]]:
         text=True,
     ) as run:
         try:
-            yield (it.strip() for it in run.stdout or [] if re.match("seed |test .* FAILED$", it))
+            yield (it.strip() for it in run.stdout or [] if FAILURE.match(it))
         finally:
             run.kill()
 

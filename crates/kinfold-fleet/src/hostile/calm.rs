@@ -14,7 +14,7 @@ use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones, rot};
 use super::trial::{Harm, Stage, Trial};
 use super::weeks::Weeks;
-use super::{Kind, consent, edits, months, people, releases, truth};
+use super::{Kind, consent, edits, homeless, months, people, releases, truth};
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -78,20 +78,12 @@ pub(super) fn rest(trial: &mut Trial<'_>, rounds: usize) -> Result<()> {
 pub(super) struct Calm {
     /// No two phones are online together, so everything goes through a mailbox.
     pub(super) in_turn: bool,
-    /// All relays are down, so everything goes from phone to phone.
-    lacks_home: bool,
 }
 
 impl Calm {
     pub(super) fn round(&mut self, trial: &mut Trial<'_>) -> Result<()> {
         let phones = live(trial);
-        let warns = |phone: &HostId| trial.world.node(*phone).is_some_and(tap::has_open_warning);
-        let warners =
-            Vec::from_iter(phones.iter().copied().filter(|it| self.lacks_home && warns(it)));
         phones.iter().for_each(|phone| trial.world.set_online(*phone, false));
-        for phone in warners {
-            take_warning(trial, phone)?;
-        }
         for phone in trial.dice.sample(&phones, phones.len()) {
             trial.world.set_online(phone, true);
             if self.in_turn {
@@ -116,6 +108,10 @@ impl Calm {
             if round < last_round {
                 continue;
             }
+            last_round += ROUNDS_MAX;
+            if homeless::fail_and_wait(trial, &what)? {
+                continue;
+            }
             if !weeks.grant_one(trial) {
                 for phone in live(trial) {
                     let status = trial.status(phone);
@@ -123,23 +119,10 @@ impl Calm {
                 }
                 bail!("stuck: {what}");
             }
-            last_round += ROUNDS_MAX;
             super::life::pass_days(trial, 8)?;
         }
         Ok(())
     }
-}
-
-/// A guardian must warn the home before it helps to drop a key (R8). It alone meets the relays for that,
-/// and they are empty, so they carry nothing from one phone to another.
-fn take_warning(trial: &mut Trial<'_>, guardian: HostId) -> Result<()> {
-    trial.record("take_warning", guardian, format_args!(""));
-    trial.world.set_relays(RelayState::Wipe, None);
-    trial.world.set_online(guardian, true);
-    trial.run_for(WAKE_US, 0)?;
-    trial.world.set_online(guardian, false);
-    trial.world.set_relays(RelayState::Down, None);
-    Ok(())
 }
 
 fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
@@ -167,7 +150,7 @@ fn heal(trial: &mut Trial<'_>, sudden: bool) -> Result<Calm> {
     if trial.dice.percent(70) {
         scrub(trial);
     }
-    Ok(Calm { in_turn, lacks_home: state == RelayState::Down && trial.plan.relays > 0 })
+    Ok(Calm { in_turn })
 }
 
 /// Has each phone with rot find it, after which it is only behind.

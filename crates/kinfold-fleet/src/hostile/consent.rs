@@ -146,19 +146,11 @@ fn deal(trial: &mut Trial<'_>, calm: &mut Calm, lead: HostId) -> Result<()> {
 
 /// Each guardian says yes to the end of a wait, if it is asked. They never do so by themselves.
 pub(super) fn say_second_yeses(trial: &mut Trial<'_>) -> Result<()> {
-    say_yes_to_waits_before(trial, u64::MAX)
-}
-
-/// The same, but for no release of a wait that began with `epoch` or later.
-pub(super) fn say_yes_to_waits_before(trial: &mut Trial<'_>, epoch: u64) -> Result<()> {
     for guardian in calm::guardians(trial) {
         let say_yes = |node: &mut Node| {
             let mut asked = node.questions()?;
             asked.retain(|it| it.answer == Answer::Open);
-            asked.retain(|it| match &it.subject {
-                Subject::Release { waits, .. } => waits.iter().all(|it| *it < epoch),
-                subject => matches!(subject, Subject::End),
-            });
+            asked.retain(|it| matches!(it.subject, Subject::Release { .. } | Subject::End));
             asked.iter().try_for_each(|it| node.answer(it.journal, it.id, true))?;
             Ok(asked.len())
         };

@@ -11,6 +11,7 @@ mod consent;
 mod deletion;
 mod dice;
 mod edits;
+mod homeless;
 mod ledger;
 mod lies;
 mod life;
@@ -36,6 +37,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rayon::prelude::*;
 
 pub use self::command::Args;
+pub use self::homeless::STUCK_WITHOUT_HOME;
 use self::trial::Trial;
 
 /// What a seed draws its trial from.
@@ -133,7 +135,8 @@ pub fn run_seed(
         if kind == Kind::Buckets {
             buckets::save_amid_faults(&mut trial)?;
         }
-        calm::run(&mut trial, kind)
+        calm::run(&mut trial, kind)?;
+        trial.homeless.verdict()
     });
     let failure = match catch_unwind(trial) {
         Ok(result) => result.err().map(|error| format!("{error:#}")),

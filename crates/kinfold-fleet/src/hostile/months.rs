@@ -7,7 +7,7 @@ use kinfold_core::{Error, FactId, Node, Operation, Role, SaveState, Scope, tap};
 
 use super::calm::{self, Calm};
 use super::check::CONTEXT;
-use super::consent::say_yes_to_waits_before;
+use super::consent::say_second_yeses;
 use super::edits;
 use super::life::pass_days;
 use super::people::must;
@@ -68,8 +68,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     let mut replaced = read_history(trial, lead)?;
     // Without two devices that count, or while one is gone, the owner has to ask the guardians.
     let members = trial.status(lead).map(|status| status.members).unwrap_or_default();
-    let epochs = must(trial, lead, tap::seatings)?;
-    let has_two = count_established(&epochs) >= 2;
+    let has_two = count_established(&must(trial, lead, tap::seatings)?) >= 2;
     let says = must(trial, lead, Node::space)?.frees_unasked;
     ensure!(says == has_two, "{} is wrong in `frees_unasked`: {says}", trial.name(lead));
     let asks =
@@ -78,9 +77,6 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         trial.has_asked_to_compact = true;
         must(trial, lead, |node| node.propose(Operation::Compact))?;
     }
-    // A newcomer needs a yes for the waits from before its seat, if a leaver could not clear them.
-    let dealt = epochs.iter().rposition(|it| it.proposer.is_none());
-    let dealt = dealt.filter(|_| has_failed_leaver(trial)).unwrap_or(0) as u64;
     for _ in 0..DAYS.div_ceil(GAP_DAYS) {
         pass_days(trial, GAP_DAYS)?;
         phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, true));
@@ -88,7 +84,9 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for device in &devices {
             trial.world.call(*device, Node::contexts);
         }
-        say_yes_to_waits_before(trial, if asks { u64::MAX } else { dealt })?;
+        if asks {
+            say_second_yeses(trial)?;
+        }
     }
     metered.into_iter().for_each(|phone| trial.world.set_metered(phone, false));
     let left = read_history(trial, lead)?;
@@ -101,12 +99,6 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     );
     trial.record(if asks { "compacted_on_yeses" } else { "compacted" }, lead, format_args!(""));
     trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
-}
-
-fn has_failed_leaver(trial: &mut Trial<'_>) -> bool {
-    let (failed, seated) = (trial.failed_holders(), calm::guardians(trial));
-    let mut unseated = failed.iter().filter(|it| !seated.contains(it)).map(|it| trial.name(*it));
-    unseated.any(|name| trial.durable.rosters().any(|it| it.guardians.contains(&name)))
 }
 
 /// How many of today's devices were there at the founding, or at the last guardian change or recovery.

@@ -14,6 +14,7 @@ use super::check::{
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
 use super::edits::{self, Edits};
+use super::homeless::Homeless;
 use super::ledger::{Entry, Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
@@ -57,6 +58,7 @@ pub(super) struct Trial<'a> {
     /// A delete for which even a full journal has room.
     pub(super) must_fit: Option<Line>,
     pub(super) deletion: Option<Deletion>,
+    pub(super) homeless: Homeless,
     /// The moves to new phones so far.
     pub(super) changes: Vec<Change>,
     pub(super) one_signer: OneSigner,
@@ -137,6 +139,7 @@ impl<'a> Trial<'a> {
             told_full: BTreeMap::new(),
             has_asked_to_compact: false,
             must_fit: None,
+            homeless: Homeless::default(),
             deletion: None,
             changes: Vec::new(),
             one_signer: OneSigner::default(),

@@ -145,6 +145,31 @@ fn a_newcomer_approves_by_itself_only_on_the_word_of_the_guardian_who_left() {
     }
 }
 
+/// Three guardians are replaced during a compaction's wait, and both devices stay in use.
+fn is_freed_after_three_newcomers(is_leaver_lost: bool) -> bool {
+    let mut world = founded(&[SECOND]);
+    overwrite(&mut world, 10, &ROSTER);
+    let phones = Vec::from_iter((0..=SPARE[2]).filter(|it| *it != 6 || !is_leaver_lost));
+    world.only(&phones);
+    let mut holders = world.call(OWNER, Node::holders).unwrap();
+    holders.guardians.retain(|it| [2, 3].iter().any(|stays| *it == world.peers[*stays].key));
+    holders.guardians.extend(world.enlist(OWNER, Role::Guardian, &SPARE[..3]));
+    commit(&mut world, Operation::SetHolders(holders));
+    [0, 91, 19].into_iter().for_each(|days| pass_days(&mut world, days, &phones));
+    !has_photo(&mut world)
+}
+
+#[test]
+fn space_comes_back_unasked_after_most_guardians_are_replaced() {
+    assert!(is_freed_after_three_newcomers(false));
+}
+
+#[test]
+#[should_panic(expected = "the newcomers ask")]
+fn known_issue_space_comes_back_unasked_though_a_replaced_guardian_is_lost() {
+    assert!(is_freed_after_three_newcomers(true), "the newcomers ask");
+}
+
 #[test]
 fn leavers_that_wake_only_after_the_take_over_still_clear_the_wait() {
     // The frames after which their first wake is cut.
