@@ -1,0 +1,21 @@
+# The calm and `months` demand what they did in 0.8.0
+
+The [third readings](third-readings-for-0.9.0.md) found two exemptions. Both are gone, and what they hid is listed as known issues.
+
+| Check | Change | What it now finds |
+| --- | --- | --- |
+| The calm, with all relays down | No guardian meets a relay any more. A seed fails if something has not ended in the 24 rounds of 0.8.0. | [The wait for the home](../guardians-vouch.md#no-rule-ends-the-wait) |
+| `months` | Guardians say yes only if the owner has to ask, as in 0.8.0. | [Newcomers that ask](../bugs/lost-leaver-makes-newcomers-ask.md) |
+
+## Seeds that are expected to fail
+
+Nearly every seed whose relays stay down shows the wait, since each calm ends in a recovery. If the trial stopped there, nothing would check a recovery from phone to phone.
+So if a guardian has an open warning and no relay is up, the failure is noted and seven days pass, with the relays still down. Each guardian gets that once in a trial.
+The trial then goes on under all its checkers. It fails in any case, and `fleet hostile` exits with 1: with a later failure if there is one, and otherwise with `STUCK_WITHOUT_HOME`.
+
+`tests/hostile.rs` runs the same seeds as before, and expects that one failure of them. It goes by the message, since any change of the protocol changes which seeds draw such a calm.
+`known_issue_a_calm_ends_in_time_though_all_relays_stay_down` demands that they pass.
+
+**What could be taken for it:** another stall in the same rounds, with all relays down, which a week also ends.
+
+The failure of `months` has no such mark. No seed that CI runs shows it.
