@@ -19,3 +19,12 @@ The trial then goes on under all its checkers. It fails in any case, and `fleet 
 **What could be taken for it:** another stall in the same rounds, with all relays down, which a week also ends.
 
 The failure of `months` has no such mark. No seed that CI runs shows it.
+
+## Other checks that those readings called looser
+
+| Check | Now |
+| --- | --- |
+| The promise check's exit codes | A save may give 8 only after a fault or kill of its own phone. |
+| Its invitations | It invites again only across the upgrade from 0.8.0 or earlier. |
+| `known_issue_a_value_in_doubt_goes_once…` | It demands the history again. |
+| `known_issue_a_thiefs_delete_is_not_firm…` | It expects a message of its own, so a failed set-up does not satisfy it. |

@@ -5,7 +5,7 @@ and compared the finders' scripts with the copies here. It built nothing, and ra
 
 ## Exemptions
 
-Both change the simulator so that a run passes which had failed. The rules forbid that, though each follows a documented rule and was declared.
+Both change the simulator so that a run passes which had failed. The rules forbid that, though each follows a documented rule and was declared. [Both are gone now](strict-calm-and-months.md).
 
 | Check | What now gets through | How to make it strict |
 | --- | --- | --- |

@@ -12,4 +12,4 @@ The calm of 0.8.0 demanded that a recovery ends in minutes with no relay at all.
 an expected failure, with a known issue. The calm gives the least that the rule needs: a relay that says "warned". It is empty and meets one phone, so all facts and votes still go from phone to phone,
 and no days pass. A trial in which no guardian is about to accept a dropped key runs just as in 0.8.0.
 
-What it could hide: a stall on that one guardian which any answer from an empty relay cures.
+What it could hide: a stall on that one guardian which any answer from an empty relay cures. So that wake [has gone too](strict-calm-and-months.md).

@@ -244,8 +244,7 @@ class Checker:
             + self.events["crowd"]
             + self.events["moving"]
         ):
-            is_unknown_save = call["code"] == 8 and call["words"][0] in ("put", "delete", "import")
-            if call["code"] not in range(7) and not is_unknown_save:
+            if call["code"] not in range(7) and not self._is_disturbed_save(call):
                 yield f"{where(call)}: `{call['words'][0]}` gave {call['code']}: {call['error']}"
         for call in (call for call in self.calls["put"] if NO_LOGS in call["error"]):
             if (harms := self._harms_before(call)) < LOGS_SPENT_HARMS:
@@ -347,6 +346,14 @@ class Checker:
         return any(
             fault["node"] == call["node"] and fault["kind"] in HARMS and fault["end"] < call["end"]
             for fault in self.events["fault"]
+        )
+
+    def _is_disturbed_save(self, call: Entry) -> bool:
+        """Only a fault of its phone may leave a save's outcome unknown."""
+        is_unknown = call["code"] == 8 and call["words"][0] in ("put", "delete", "import")
+        faults = self.events["fault"] + self.events["killed"]
+        return is_unknown and any(
+            f["node"] == call["node"] and f["end"] <= call["end"] for f in faults
         )
 
     def _harms_before(self, call: Entry) -> int:

@@ -98,6 +98,7 @@ class Node:
             return
         if peak := _peak_bytes(process.pid):
             self.world.record.add("memory", node=self.name, peak_bytes=peak)
+        self.world.record.add("killed", node=self.name)
         process.kill()
         process.wait()
 

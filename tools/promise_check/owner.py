@@ -299,15 +299,15 @@ class Owner:
         return {request["code"] for request in requests if request["subject"] != "recovery"}
 
     def _invite(self, phone: Phone, role: str) -> Any:
-        """Returns its acceptance. Only an upgrade may void an invitation, which is then made again."""
+        """Returns its acceptance. Only the upgrade past 0.8.0 may void an invitation."""
         tokens: list[Any] = []
-        invitations: dict[str, str] = {}
+        invitations: dict[bool, str] = {}
 
         def has_accepted() -> bool:
-            program = self.world.binary
-            if program not in invitations:
-                invitations[program] = self.lead.insist("invite", role)["invitation"]
-            tokens[:] = [phone.call("accept", invitations[program])]
+            is_old = self.world.version < [0, 9]
+            if is_old not in invitations:
+                invitations[is_old] = self.lead.insist("invite", role)["invitation"]
+            tokens[:] = [phone.call("accept", invitations[is_old])]
             return tokens[0] is not None
 
         until(f"{phone.name} accepts a seat as a {role}", has_accepted)

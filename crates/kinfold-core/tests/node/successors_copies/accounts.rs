@@ -127,13 +127,14 @@ fn a_device_that_has_missed_a_removal_ends_no_copy_for_the_thief() {
 }
 
 #[test]
-#[should_panic(expected = "left: []")]
+#[should_panic(expected = "the thief's delete is firm")]
 fn known_issue_a_thiefs_delete_is_not_firm_though_a_sleepers_save_has_settled_it() {
     let mut world = robbed(SECOND, OWNER);
     world.put(OWNER, "other", b"on top");
     meet(&mut world, &GUARDIANS, &[OWNER]);
     succeed(&mut world);
     join(&mut world);
+    assert!(!world.settled(OWNER, "note").is_empty(), "the thief's delete is firm");
     assert_has_values(&mut world, OWNER);
 }
 
@@ -377,6 +378,7 @@ fn known_issue_a_value_in_doubt_goes_once_the_owner_has_replaced_another_devices
     wake(&mut world, &[OWNER, SECOND, OWNER, SECOND]);
     assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
     assert!(orphans(&mut world, OWNER).is_empty(), "a replaced value stays an orphan");
+    assert_eq!(world.get(OWNER, "pin", Scope::History).unwrap(), [b"new", b"old"]);
 }
 
 /// The founder copies once more, after it has heard of the second device's pending deletes.
