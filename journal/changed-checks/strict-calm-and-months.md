@@ -28,3 +28,4 @@ The failure of `months` has no such mark. No seed that CI runs shows it.
 | Its invitations | It invites again only across the upgrade from 0.8.0 or earlier. |
 | `known_issue_a_value_in_doubt_goes_once…` | It demands the history again. |
 | `known_issue_a_thiefs_delete_is_not_firm…` | It expects a message of its own, so a failed set-up does not satisfy it. |
+| The deleted tests of sleepers | `nor_does_a_large_one_or_a_wipe_or_a_recovery_afterwards` tries three of their histories again. |

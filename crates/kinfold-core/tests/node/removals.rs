@@ -263,8 +263,8 @@ enum Way {
 const WAYS: [Way; 3] = [Way::WipedRelays, Way::CutOffRelay, Way::Directly];
 
 /// The third device deletes `will` and overwrites `iban`, after its removal if it `is_stolen`. The sleeper
-/// then saves `key`. Returns what settles of those two.
-fn save_on_top(way: Way, is_stolen: bool, key: &str) -> [Vec<u8>; 2] {
+/// then saves `key`.
+fn with_a_save_on_top(way: Way, is_stolen: bool, key: &str, value: &[u8]) -> World {
     let (mut world, third) = (World::unfounded(2, |_| {}), SPARE[0]);
     world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
     ["will", "iban"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"first"));
@@ -287,18 +287,43 @@ fn save_on_top(way: Way, is_stolen: bool, key: &str) -> [Vec<u8>; 2] {
     world.only(&[]);
     world.restart(SECOND);
     assert_eq!(world.get(SECOND, "iban", Scope::Latest).unwrap(), [b"third"]);
-    let save = world.put(SECOND, key, b"second");
+    let save = world.put(SECOND, key, value);
     (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, true));
     world.only(&ROSTER);
     world.run_for(60_000);
     assert!(world.acked(SECOND, save));
-    ["will", "iban"].map(|key| world.settled(OWNER, key).concat())
+    world
+}
+
+fn will_and_iban(world: &mut World, phone: usize) -> [Vec<u8>; 2] {
+    ["will", "iban"].map(|key| world.settled(phone, key).concat())
+}
+
+fn save_on_top(way: Way, is_stolen: bool, key: &str) -> [Vec<u8>; 2] {
+    will_and_iban(&mut with_a_save_on_top(way, is_stolen, key, b"second"), OWNER)
 }
 
 #[test]
 fn a_sleepers_save_of_another_key_settles_nothing_of_a_thiefs() {
     for way in WAYS {
         assert_eq!(save_on_top(way, true, "other"), [b"first"; 2], "{way:?}");
+    }
+}
+
+#[test]
+fn nor_does_a_large_one_or_a_wipe_or_a_recovery_afterwards() {
+    for (way, size) in itertools::iproduct!(WAYS, [6, 200_000]) {
+        let mut world = with_a_save_on_top(way, true, "other", &bytes(1, size));
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.run_for(60_000);
+        assert_eq!(will_and_iban(&mut world, OWNER), [b"first"; 2], "{way:?}, {size}");
+        let recovery = world.recover(SPARE[1], &GUARDIANS);
+        world.only(&[&GUARDIANS[..], &[SPARE[1]]].concat());
+        world.run_for(60_000);
+        assert!(world.done(SPARE[1], recovery));
+        assert_eq!(will_and_iban(&mut world, SPARE[1]), [b"first"; 2], "{way:?}, {size}");
+        assert!(world.settled(SPARE[1], "other") == [bytes(1, size)]);
     }
 }
 
