@@ -25,7 +25,7 @@ impl Guardian<'_> {
         let mut has_silence = false;
         for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
             has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
-                && !self.home.is_reported_lost(journal, seat.key)?;
+                && !self.home.has_disowned(journal, seat.key)?;
         }
         let mut newcomers =
             circle.guardians.iter().filter(|it| journal.epoch.seat(it.key).is_none());

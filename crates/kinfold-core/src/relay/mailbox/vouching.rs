@@ -6,7 +6,7 @@ use super::{Caller, Mailbox, Replica};
 use crate::journal::Journal;
 use crate::relay::inbox::Prompt;
 use crate::relay::refill::listed_home;
-use crate::relay::refill::vouchers::{RENEW_S, Vouchers};
+use crate::relay::refill::vouchers::{Clocks, RENEW_S, Vouchers};
 use crate::rows::Rows;
 use crate::wire::{Message, Tag, Vouch};
 use crate::{PeerKey, Result, SeatKey};
@@ -20,13 +20,13 @@ impl Mailbox {
         caller: &mut Caller,
     ) -> Result<Tag> {
         let vouchers = Vouchers::load(rows, caller.relay.run(self.id, caller.now))?;
-        let (listed, wall_s) = (listed_home(rows)?, caller.now.wall_s);
+        let (listed, now) = (listed_home(rows)?, Clocks::read(caller.relay, caller.now));
         for listener in &mut self.listeners {
             let seat = guardians_seat(journal, listener.reader.peer);
-            if !seat.is_some_and(|seat| vouchers.need(seat, listed, wall_s)) {
+            if !seat.is_some_and(|seat| vouchers.need(seat, listed, now)) {
                 continue;
             }
-            let round = (vouchers.term(), wall_s / RENEW_S);
+            let round = (vouchers.term(), caller.now.wall_s / RENEW_S);
             let is_new = listener.canvassed.replace(round) != Some(round);
             if Arc::ptr_eq(&listener.inbox, caller.inbox) {
                 caller.session.send(self.id, &Message::Canvass(round.0));
@@ -42,7 +42,8 @@ impl Mailbox {
         (journal, rows): (&Journal, &mut Rows),
         caller: &mut Caller,
     ) -> Result<()> {
-        let verdict = self.vouchers(rows, caller)?.verdict(journal, caller.now.wall_s);
+        let now = Clocks::read(caller.relay, caller.now);
+        let verdict = self.vouchers(rows, caller)?.verdict(journal, listed_home(rows)?, now);
         caller.session.send(self.id, &Message::Vouched(verdict));
         Ok(())
     }
@@ -54,7 +55,8 @@ impl Mailbox {
         vouch: Vouch,
     ) -> Result<()> {
         let Some(seat) = guardians_seat(journal, caller.session.peer) else { return Ok(()) };
-        self.vouchers(rows, caller)?.note_vouch((journal, rows), (seat, vouch), caller.now.wall_s)
+        let now = Clocks::read(caller.relay, caller.now);
+        self.vouchers(rows, caller)?.note_vouch((journal, rows), (seat, vouch), now)
     }
 
     /// A mailbox that has yet to take the commit of `epoch` says nothing, and is warned again with the next question.

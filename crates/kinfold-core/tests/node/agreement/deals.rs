@@ -152,6 +152,29 @@ fn a_deal_waits_neither_for_a_lost_seat_nor_for_a_guardian_that_cannot_catch_up(
 }
 
 #[test]
+fn a_deal_waits_for_a_guardian_that_has_answered_its_copys_report() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let (original, copy) = (world.peers[6].disk.clone(), copy_of(&world, 6));
+    let copied = copy.to_disk();
+    copied.restore_everything(&copy);
+    for disk in [copied, original] {
+        world.peers[6].disk = disk;
+        world.restart(6);
+        world.wake(&ROSTER.repeat(3));
+        world.only(&[]);
+    }
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.only(&AWAKE);
+    assert!(!is_queued(&world, change));
+    world.approve_all(&AWAKE[1..]);
+    world.run();
+    assert!(!world.done(OWNER, change));
+    world.only(&ROSTER);
+    assert!(world.done(OWNER, change));
+}
+
+#[test]
 fn a_deal_does_not_wait_for_a_guardian_that_is_put_back_from_before_its_seat() {
     let mut world = World::unfounded(2, |_| {});
     let backup = copy_of(&world, 6);
