@@ -42,6 +42,7 @@ struct Told {
     had_read: bool,
     /// It had also heard the whole home since it got that, and knew of no removal.
     had_no_doubt: bool,
+    follows_put: bool,
 }
 
 fn reach(world: &mut World, relays: &[usize]) {
@@ -84,6 +85,11 @@ fn play(world: &mut World, steps: &[Step], key: &str) -> Told {
                 told.had_no_doubt = is_cleared && world.status(SECOND).epoch == Some(0);
                 told.save = Some(world.put(SECOND, key, b"sleeper"));
                 world.wake(&[SECOND]);
+                let place = told.save.map(|it| (it.log, it.seq));
+                let mut runs =
+                    world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+                let run = runs.find(|it| Some(it.place) == place).unwrap();
+                told.follows_put = told.put.is_some_and(|put| run.parents.contains(&put));
             }
         }
         for (phone, save) in iproduct!([OWNER, SECOND, TABLET], told.put.iter().chain(&told.save)) {
@@ -136,7 +142,7 @@ fn check(steps: &[Step], key: &str, end: End) -> bool {
 
     let is_thiefs = steps.iter().find(|it| matches!(it, TabletPuts | Removal)) == Some(&Removal);
     require(!(is_thiefs && has_put) || is_replaced, "only an edit settles a thief's put");
-    require(!(has_save && told.had_no_doubt) || has_put, "a save settles what it did not doubt");
+    require(told.follows_put || !told.had_no_doubt, "a save descends from what it did not doubt");
     if end == End::Calm {
         require(has_save, "the save of a device that stays is acknowledged");
         let is_orphan = shows_put(&mut world, phone) && world.status(phone).orphaned_saves == 1;
@@ -160,7 +166,7 @@ fn every_order_with_a_save_of_another_key() {
 
 #[test]
 fn every_order_with_an_edit() {
-    let steps = [TabletPuts, Removal, SleeperWakes, SleeperSaves];
+    let steps = [TabletPuts, Removal, Receipts, SleeperWakes, SleeperSaves];
     assert_eq!(check_every_order(&steps, &["final"], &[End::Calm]), 0);
 }
 
