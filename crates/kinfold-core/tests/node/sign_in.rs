@@ -1,5 +1,7 @@
 //! Which phones sign, and what a look-up makes of mailboxes that are old, bad or at odds.
 
+mod words;
+
 use data_encoding::BASE64URL_NOPAD;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::*;
