@@ -34,4 +34,6 @@ A guardian that loses its data folder, moves, or is upgraded amid a wait begins 
 - After two whole waits are lost, breaks count (`known_issue_a_wait_outlasts_three_wipes_that_each_hide_the_request_for_all_of_it`). To a guardian, a mailbox that was wiped just after each look is the same as one that was wiped just before the next.
   `a_mailbox_that_always_forgets_blocks_no_recovery` plays the very same history, and has demanded since 0.8.0 that the recovery wins. Without the bound, an only relay that restarts each night would block an honest one for good.
 - A relay that is cut off does not know, though [a service that was down now does](bugs/wait-ran-while-a-service-was-down.md). If no guardian dials meanwhile, everybody holds the same as after a quiet day (`known_issue_a_wait_stands_still_while_the_only_relay_is_cut_off_unnoticed`).
+  One attempt took 36 hours without a look for a break. That passed this test, and failed six others, such as `a_wait_ends_on_time_with_either_of_two_mailboxes_down`, in which the relay is just as unvisited and the wait must end.
+  A relay could dial its own address, but that can work while no phone reaches it.
 - A lone relay of 0.8.0 shows its downtime only until a phone has made it current. [A service's proves nothing](bugs/old-relay-hides-outage-from-wait.md).

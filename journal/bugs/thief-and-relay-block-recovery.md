@@ -1,4 +1,4 @@
-# A thief and a bad relay can block a recovery (K5, open)
+# A thief and a bad relay can block a recovery (K10, open)
 
 Known before 0.6.0's testers. Test: `known_issue_a_thief_and_a_bad_relay_cannot_block_a_recovery`.
 
@@ -57,3 +57,16 @@ The rule failed at this level, so it got no messages, and the simulator was not 
 
 `known_issue_a_thief_who_fills_a_mailbox_after_each_of_many_wipes_cannot_block_a_recovery` shows the form with too many sources, on real journals. While the closings wait for facts, a mailbox is wiped 44 times, and a thief
 with one seat and altered software fills it each time. It then does what the bad relay does, so it needs one of the two cures above. The form with a third theft still has no test.
+
+## A second attempt: an account for each relay
+
+This was meant for both forms, since a wiped mailbox keeps its account. It was tried on three real journals, with the test counting the branches that each relay brings.
+
+| Case | 64 branches for each relay | 640, which ten sources can need |
+| --- | --- | --- |
+| No bad relay. The thief gives each guardian 64 forks. | **blocked** | ends |
+| A bad relay fills its account at each guardian with other junk. | **blocked** | **blocked** |
+
+The guardians pass the junk on through the honest relay, which fills that account too. Both failing tests begin with a rotation, so the thief is still a device, and his junk looks like any pending save.
+
+**Signing every fact** would end the tails of the first attempt, but only if replicas refused longer runs. Devices of 0.8.0 make those, and must go on syncing. A thief can send just what they do. So that cure needs a release that shuts them out.

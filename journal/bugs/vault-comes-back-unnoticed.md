@@ -39,3 +39,6 @@ would have if 0.6.0 had stopped there. Only its change time differs, as after a 
 
 Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12), and the case inode-alone-misses-copy shows a copy that passes. No file
 can hold more evidence than that, since a copy has all its bytes, and change times were tried ([stale-vaults.md](../stale-vaults.md)). So a phone takes no new seat there.
+
+**The attempt for seats that it has already** (K9) let such a guardian vote only for a change that replaces it. With two other guardians lost, a recovery that ends today then never ended.
+Nor would it pass the case, whose phone is a device, or keep a copy from voting for a second such change. It was given up.
