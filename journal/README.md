@@ -179,6 +179,7 @@ Each `.patch` is a design that lost its trial, and an entry names it.
 - [A wait needs proof](a-wait-needs-proof.md)
 - [Accounting for a successor's values by hash](accounting-by-hash.md)
 - [Closings after a removal](closings-after-a-removal.md)
+- [A save does not descend from doubted facts](doubted-facts.md)
 - [Guardians vouch for the mailboxes that a look-up trusts](guardians-vouch.md)
 - [Room for each device](room-for-each-device.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
