@@ -1,5 +1,6 @@
 //! `up`, `fleet run` and `fleet machine` with `--cells`, as people run them.
 
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
@@ -69,7 +70,8 @@ fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site(
     let (dir, root) = (tempfile::tempdir().unwrap(), Path::new(ROOT));
     let mut fleet = Command::new(root.join("tools/local_fleet.sh"));
     fleet.env("KINFOLD", PROGRAM).arg(root.join("scenarios/machines/service.toml"));
-    output(fleet.arg(dir.path()).args(["8", "3", "18000", "1"]));
+    let (first_port, _claim) = claim_ports();
+    output(fleet.arg(dir.path()).args(["8", "3", &first_port.to_string(), "1"]));
     assert_eq!(processes_in(dir.path()), 0);
 
     let run = Run::load(&[dir.path().join("out")]).unwrap();
@@ -88,6 +90,16 @@ fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site(
         std::fs::read_to_string(log).unwrap().matches("@127.0.0.1").count()
     });
     assert_eq!(starts, [3, 2]);
+}
+
+/// The first of 199 free ports. The listener on the next keeps other runs of this test off them.
+fn claim_ports() -> (u16, TcpListener) {
+    let listen = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    let claim = |first: u16| {
+        let claim = listen(first + 199)?;
+        (first..first + 199).all(|port| listen(port).is_some()).then_some((first, claim))
+    };
+    (18_000..20_000).step_by(200).find_map(claim).expect("no block of ports is free")
 }
 
 fn kinfold(dir: &Path, line: &str) -> Command {

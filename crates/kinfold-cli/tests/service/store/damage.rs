@@ -64,7 +64,8 @@ fn rows_in_a_page_of_zeros_are_not_taken_for_absent() {
         until("a backup", || rig.operate(&["backup", &backup]).ok());
         fs::metadata(&backup).unwrap().len()
     };
-    let whole_bytes = backup_bytes();
+    rig.operate(&["backup", &backup]).unwrap();
+    let whole_bytes = fs::metadata(&backup).unwrap().len();
     let primary = ["a", "b", "c"][rig.primary(0).unwrap()];
     let without_standbys = connect_with(&rig, 0, 0, |options| {
         let copies = options.cells.values_mut().flatten().filter(|(site, _)| *site != primary);
