@@ -1,5 +1,5 @@
 # The copy of cell `one` in site `a`, on a machine with 64 GB of memory. docs/deploying.md explains the set-up.
-# For another copy, swap `one-a` with its name, and change `etcd-a`. For another cell, change `scope` too.
+# For another copy, swap `one-a` with its name, and change `etcd-a`. For another cell, change `scope` and `/service/one` too.
 scope: one
 # Relays tell a standby's site by the end of this name.
 name: one-a
@@ -60,10 +60,11 @@ postgresql:
     replication: { username: replicator, password: CHANGE-ME, sslmode: verify-ca, sslrootcert: /etc/patroni/ca.pem }
   # Without these two, a failover can lose confirmed writes.
   bin_name: { postgres: /etc/patroni/postgres.sh }
-  # It takes this copy's `connect_address`, and then the others'.
+  # It takes a login, this site's etcd with the `scope`, this copy's `connect_address`, and then the others'.
   pre_promote: >-
     /etc/patroni/may_promote.py
     'user=postgres passfile=/etc/patroni/superuser.pgpass sslmode=verify-ca sslrootcert=/etc/patroni/ca.pem'
+    'https://etcd-a.internal:2379/service/one /etc/patroni/ca.pem /etc/patroni/server.pem /etc/patroni/server.key'
     one-a.internal:5432 one-b.internal:5432 one-c.internal:5432
   basebackup: { checkpoint: fast }
   pg_hba: ["hostssl all,replication all all scram-sha-256"]

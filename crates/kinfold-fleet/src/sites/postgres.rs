@@ -62,6 +62,7 @@ pub fn recipe(
     let copies = (0..SITES).map(|it| layout.postgres(cell, (site + it) % SITES).outer).join(" ");
     let login =
         format!("user={ADMIN} passfile=superuser.pgpass sslmode=verify-full sslrootcert=ca.pem");
+    let keys = format!("https://{}/service/{}", layout.etcd_clients(site), cell_name(cell));
     let mut settings = json!({
         "scope": cell_name(cell),
         "name": Server::Copy { cell, site }.to_string(),
@@ -89,7 +90,7 @@ pub fn recipe(
                 "replication": user("replicator", &secrets.replication_password),
             },
             "bin_name": { "postgres": file("postgres.sh") },
-            "pre_promote": format!("python3 may_promote.py '{login}' {copies}"),
+            "pre_promote": format!("python3 may_promote.py '{login}' '{keys} ca.pem server.pem server.key' {copies}"),
             "basebackup": { "checkpoint": "fast" },
             "pg_hba": ["hostssl all,replication all all scram-sha-256"],
             "parameters": {

@@ -39,9 +39,7 @@ fn a_primary_that_returns_with_an_old_disk_neither_takes_over_nor_votes() {
 
     // One standby gets more than the snapshot has, but only the other gets the row.
     let (behind, store) = ((old + 1) % 3, connect(&rig, old));
-    let end = rig.sql(0, "select pg_current_wal_flush_lsn()").unwrap();
-    let level = format!("select count(*) from pg_stat_replication where flush_lsn >= '{end}'");
-    until("both standbys", || (rig.sql(0, &level).unwrap() == "2").then_some(()));
+    await_level(&rig);
     rig.set(&[copy(behind)], State::Down).unwrap();
     assert!(Mailbox::open(&store, journal(1)).unwrap().put(b"row", b"1").unwrap());
     rig.set(&all, State::Down).unwrap();
@@ -66,14 +64,68 @@ fn a_primary_that_returns_with_an_old_disk_neither_takes_over_nor_votes() {
 
 #[test]
 #[ignore = "needs ./test-service"]
+fn a_primarys_old_disk_and_a_copy_that_was_away_wait_for_the_third() {
+    let rig = start_cells(1);
+    let old = rig.primary(0).unwrap();
+    let away = (old + 1) % 3;
+    rig.set(&[copy(away)], State::Down).unwrap();
+    rig.sql(0, "checkpoint").unwrap();
+    copy_disk(&rig, old, &[old, (old + 2) % 3].map(copy));
+    assert_third_is_awaited(&rig, old, away);
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_standbys_old_disk_and_a_copy_that_was_away_wait_for_the_third() {
+    let rig = start_cells(1);
+    let old = take_snapshot(&rig, 1);
+    let away = (old + 1) % 3;
+    rig.set(&[copy(away)], State::Down).unwrap();
+    assert_third_is_awaited(&rig, old, away);
+}
+
+/// Confirms a row and stops all copies. The one that is `away` then returns, with the snapshot of `old`.
+fn assert_third_is_awaited(rig: &Rig, old: usize, away: usize) {
+    let (all, store) = ([0, 1, 2].map(copy), connect(rig, 0));
+    until("a swap", || {
+        Mailbox::open(&store, journal(1)).ok()?.put(b"row", b"1").ok().filter(|it| *it)
+    });
+    await_turns(rig, rig.primary(0).unwrap(), 2);
+    rig.set(&all, State::Down).unwrap();
+    drop(store);
+
+    put_back(rig, old);
+    let since = [old, away].map(|site| (site, log(rig, site).len()));
+    rig.set(&[old, away].map(copy), State::Up).unwrap();
+    until("the lock", || {
+        since.iter().any(|(site, it)| has_had_lock(rig, *site, *it)).then_some(())
+    });
+    until("both to answer", || {
+        let turns = |(site, it): &(usize, usize)| {
+            let log = log(rig, *site);
+            log[*it..].matches("no action").count() + log[*it..].matches("during promote").count()
+        };
+        since.iter().all(|it| turns(it) >= 4).then_some(())
+    });
+    rig.set(&all, State::Up).unwrap();
+    assert_row_is_kept(rig);
+}
+
+/// etcd knows nothing of what was confirmed since the last turn of the primary's Patroni.
+#[test]
+#[ignore = "needs ./test-service"]
 #[should_panic(expected = "the confirmed row is lost")]
 fn known_issue_a_standby_with_an_old_disk_does_not_vote_while_the_primary_is_away() {
     let rig = start_cells(1);
     let standby = take_snapshot(&rig, 1);
     let behind = copy((standby + 1) % 3);
+    let store = connect(&rig, 0);
+    kill_process(patroni(&rig, (standby + 2) % 3), Signal::STOP).unwrap();
+    await_level(&rig);
     rig.set(&[behind], State::Down).unwrap();
-    assert!(Mailbox::open(&connect(&rig, 0), journal(1)).unwrap().put(b"row", b"1").unwrap());
+    assert!(Mailbox::open(&store, journal(1)).unwrap().put(b"row", b"1").unwrap());
     rig.set(&[0, 1, 2].map(copy), State::Down).unwrap();
+    drop(store);
     put_back(&rig, standby);
     rig.set(&[copy(standby), behind], State::Up).unwrap();
     assert_row_is_kept(&rig);
@@ -81,20 +133,28 @@ fn known_issue_a_standby_with_an_old_disk_does_not_vote_while_the_primary_is_awa
 
 /// Copies the disk of the site that is so many `after` the primary's, and returns that site.
 fn take_snapshot(rig: &Rig, after: usize) -> usize {
-    let (all, snapshot) = ([0, 1, 2].map(copy), rig.dir.path().join("snapshot"));
     until("a snapshot that costs no failover", || {
         let primary = rig.primary(0).unwrap();
         let (site, since) = ((primary + after) % 3, log(rig, primary).len());
-        fs::remove_dir_all(&snapshot).ok();
-        rig.set(&all, State::Silent).unwrap();
-        output(
-            Command::new("cp").arg("-a").args([&rig.folder(copy(site)).join("data"), &snapshot]),
-        );
-        rig.set(&all, State::Up).unwrap();
+        copy_disk(rig, site, &[0, 1, 2].map(copy));
         until("its next turn", || (log(rig, primary).len() > since).then_some(()));
         rig.await_copies(0).unwrap();
         (!log(rig, primary)[since..].contains("Demoting")).then_some(site)
     })
+}
+
+fn copy_disk(rig: &Rig, site: usize, running: &[Server]) {
+    let snapshot = rig.dir.path().join("snapshot");
+    fs::remove_dir_all(&snapshot).ok();
+    rig.set(running, State::Silent).unwrap();
+    output(Command::new("cp").arg("-a").args([&rig.folder(copy(site)).join("data"), &snapshot]));
+    rig.set(running, State::Up).unwrap();
+}
+
+fn await_level(rig: &Rig) {
+    let end = rig.sql(0, "select pg_current_wal_flush_lsn()").unwrap();
+    let level = format!("select count(*) from pg_stat_replication where flush_lsn >= '{end}'");
+    until("both standbys", || (rig.sql(0, &level).unwrap() == "2").then_some(()));
 }
 
 fn put_back(rig: &Rig, site: usize) {
@@ -117,14 +177,16 @@ fn await_turns(rig: &Rig, site: usize, count: usize) {
     until("its Patroni's turns", || (turns() >= target).then_some(()));
 }
 
-/// Waits until the log of a copy, from the byte `since`, shows that it has taken the lock and had time to be promoted.
 fn await_lock(rig: &Rig, site: usize, since: usize) {
-    until("the lock", || {
-        let log = log(rig, site);
-        let (_, later) = log[since..].split_once("promoted self to leader")?;
+    until("the lock", || has_had_lock(rig, site, since).then_some(()));
+}
+
+/// Whether the log of a copy, from the byte `since`, shows that it has taken the lock and had time to be promoted.
+fn has_had_lock(rig: &Rig, site: usize, since: usize) -> bool {
+    log(rig, site)[since..].split_once("promoted self to leader").is_some_and(|(_, later)| {
         let turns = ["updated leader lock during promote", "the leader with the lock"];
-        turns.iter().any(|it| later.matches(it).count() > 1).then_some(())
-    });
+        turns.iter().any(|it| later.matches(it).count() > 1)
+    })
 }
 
 fn patroni(rig: &Rig, site: usize) -> Pid {
