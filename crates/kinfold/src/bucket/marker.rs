@@ -52,7 +52,7 @@ impl Client {
     pub fn take_over(&self, generations: &[u64]) -> Result<(), Trouble> {
         // Some servers make a bucket that is written to, so a mistyped one must show first.
         let list = |rest| self.shared.runtime.block_on(self.all_under(&self.path(rest)));
-        let earlier = [list("markers")?, list("writers")?].concat();
+        let earlier = [list("markers")?, list("writers")?, list("stamps")?].concat();
         self.add_marker(generations)?;
         self.shared.runtime.block_on(self.remove(earlier.into_iter().map(|it| it.location)))?;
         self.check()

@@ -4,12 +4,14 @@
 //! | --- | --- |
 //! | `markers/RANDOM` | the tags of the store that owns the bucket |
 //! | `writers/TAG/RANDOM` | a word; it says that a store writes objects with this tag |
+//! | `stamps/TAG/NAME.RUN.COUNT` | a word; it says how far the store had come that wrote the object `NAME` |
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
 mod folder;
 mod marker;
 mod options;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod trouble;
@@ -33,6 +35,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
+pub(crate) use self::stamps::{History, HistoryFile, Stamp};
 use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
 use self::writers::Tag;
@@ -58,6 +61,7 @@ pub(crate) struct Client {
     /// Ends the requests that are under way.
     stop: CancellationToken,
     is_of_service: bool,
+    history: Option<Arc<dyn History>>,
 }
 
 struct Shared {
@@ -77,6 +81,7 @@ struct Shared {
     refused_delete: Refusal,
     /// The tags that the bucket is known to have among its writers, and the marker that it had then.
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
+    stamps: Mutex<stamps::Left>,
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     counts: Counts,
 }
@@ -117,11 +122,17 @@ impl OpenBucket {
             refused_put: Refusal::default(),
             refused_delete: Refusal::default(),
             enrolled: Mutex::default(),
+            stamps: Mutex::default(),
             keeps_versions: Default::default(),
             counts: Counts::default(),
         });
         Ok(Self {
-            client: Client { shared, stop: CancellationToken::new(), is_of_service: false },
+            client: Client {
+                shared,
+                stop: CancellationToken::new(),
+                is_of_service: false,
+                history: None,
+            },
             runtime: Some(runtime),
         })
     }
@@ -145,7 +156,13 @@ impl Client {
     }
 
     /// A put succeeds in an unmounted folder too. So the object counts only if it is seen after the marker.
-    async fn store(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Trouble> {
+    async fn store(
+        &self,
+        id: JournalId,
+        name: ObjectName,
+        bytes: Vec<u8>,
+        stamp: Option<Stamp>,
+    ) -> Result<(), Trouble> {
         let Shared { counts, enrolled, marker, .. } = &*self.shared;
         let (path, length) = (self.object_path(id, name), bytes.len() as u64);
         self.find_marker().await?;
@@ -162,7 +179,12 @@ impl Client {
             self.enrol(tag).await?;
         }
         let store = self.objects().await?;
-        self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
+        let needless = match stamp {
+            Some(stamp) => self.leave(stamp, name).await?,
+            None => None,
+        };
+        let put = self.within(TRANSFER_WAIT, store.put(&path, bytes.into()));
+        tokio::join!(put, self.remove(needless.into_iter())).0?;
         self.find_marker().await?;
         if self.within(ANSWER_WAIT, store.head(&path)).await?.size != length {
             return Err(Trouble::Down("it has kept only a part of an object".into()));
@@ -178,8 +200,11 @@ impl Client {
         id: JournalId,
         generation: u64,
         names: &[ObjectName],
+        is_only_writer: bool,
     ) -> Result<(), Trouble> {
-        let (deletable, counts) = (self.deletable(generation, names).await?, &self.shared.counts);
+        let deletable =
+            if is_only_writer { self.deletable(generation, names).await? } else { Vec::new() };
+        let counts = &self.shared.counts;
         self.remove(deletable.iter().map(|name| self.object_path(id, *name))).await?;
         self.find_marker().await?;
         counts.deletes.fetch_add(deletable.len() as u64, Relaxed);
@@ -321,9 +346,9 @@ impl Bucket for Client {
     }
 
     fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
-        let client = self.clone();
+        let (client, stamp) = (self.clone(), self.history.as_ref().and_then(|it| it.stamp(id)));
         self.shared.runtime.spawn(async move {
-            deliver(client.shared.refused_put.note(client.store(id, name, bytes).await))
+            deliver(client.shared.refused_put.note(client.store(id, name, bytes, stamp).await))
         });
     }
 
@@ -350,7 +375,8 @@ impl Bucket for Client {
 
     fn delete(&self, id: JournalId, generation: u64, names: &[ObjectName]) -> Result<(), Miss> {
         let Shared { refused_delete, runtime, .. } = &*self.shared;
-        refused_delete.note(runtime.block_on(self.discard(id, generation, names)))
+        let is_only_writer = self.is_only_writer(writers::tag(generation))?;
+        refused_delete.note(runtime.block_on(self.discard(id, generation, names, is_only_writer)))
     }
 }
 

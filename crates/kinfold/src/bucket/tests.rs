@@ -32,6 +32,22 @@ impl Folder {
         bucket
     }
 
+    /// As the relay with this data folder opens it.
+    fn open_on(&self, data: &str) -> OpenBucket {
+        let (mut bucket, data) = (self.open(ORIGINAL), self.0.path().join(data));
+        fs::create_dir_all(&data).unwrap();
+        bucket.client.history = Some(Arc::new(HistoryFile::new(&data).unwrap()));
+        bucket
+    }
+
+    /// A copy of the disk's blocks keeps the original's generation.
+    fn copy_blocks(&self) -> OpenBucket {
+        let bucket = self.open_on("copy");
+        let [from, to] = ["original/stamps", "copy/stamps"].map(|it| self.0.path().join(it));
+        fs::copy(from, to).unwrap();
+        bucket
+    }
+
     fn write(&self, rest: &str, text: &str) {
         fs::create_dir_all(self.path(rest).parent().unwrap()).unwrap();
         fs::write(self.path(rest), text).unwrap();
@@ -102,14 +118,44 @@ fn an_owner_deletes_what_another_of_its_own_generations_has_written() {
     assert_eq!(left_by(client, renewed), [of_copy].into());
 }
 
-/// A copy of the disk's blocks keeps the original's generation.
+#[test]
+fn a_block_level_copy_and_its_original_spare_each_others_objects_until_one_is_given_the_bucket() {
+    let folder = Folder::new();
+    let original = &folder.open_on("original").client;
+    let earlier = put(original, ORIGINAL).unwrap();
+    let copy = &folder.copy_blocks().client;
+    let later = put(original, ORIGINAL).unwrap();
+    assert_eq!(left_by(copy, ORIGINAL), [earlier, later].into());
+    let of_copy = put(copy, ORIGINAL).unwrap();
+    assert!(left_by(original, ORIGINAL).contains(&of_copy));
+    original.take_over(&[ORIGINAL]).unwrap();
+    assert_eq!(left_by(original, ORIGINAL), [].into());
+}
+
+#[test]
+fn a_store_that_has_restarted_deletes_its_objects_and_keeps_few_stamps() {
+    let folder = Folder::new();
+    for _ in 0..2 {
+        let client = &folder.open_on("original").client;
+        (0..4).for_each(|_| _ = put(client, ORIGINAL).unwrap());
+    }
+    let path = folder.path(&format!("stamps/{}", hex::encode(writers::tag(ORIGINAL))));
+    let stamps =
+        || fs::read_dir(&path).unwrap().map(|it| fs::File::open(it.unwrap().path()).unwrap());
+    assert_eq!(stamps().count(), 4);
+    stamps().skip(1).for_each(|it| it.set_modified(std::time::UNIX_EPOCH).unwrap());
+    assert_eq!(left_by(&folder.open_on("original").client, ORIGINAL), [].into());
+    assert_eq!(stamps().count(), 1);
+}
+
+/// The copy sees the same disk and bucket as the original would after a crash.
 #[test]
 #[should_panic(expected = "has deleted the original's object")]
-fn known_issue_a_block_level_copy_spares_the_originals_objects() {
+fn known_issue_a_block_level_copy_spares_the_objects_of_an_original_that_has_written_none_since() {
     let folder = Folder::new();
-    let (original, copy) = (&folder.open(ORIGINAL).client, &folder.open(ORIGINAL).client);
-    let name = put(original, ORIGINAL).unwrap();
-    assert!(left_by(copy, ORIGINAL).contains(&name), "it has deleted the original's object");
+    let name = put(&folder.open_on("original").client, ORIGINAL).unwrap();
+    let left = left_by(&folder.copy_blocks().client, ORIGINAL);
+    assert!(left.contains(&name), "it has deleted the original's object");
 }
 
 #[test]

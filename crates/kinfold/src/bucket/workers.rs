@@ -8,7 +8,7 @@ use itertools::Itertools;
 use kinfold_core::{Bucket, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Client, Trouble, identify};
+use super::{Client, History, Trouble, identify};
 use crate::files::cannot;
 use crate::service::{Postgres, samples};
 use crate::{Error, Result};
@@ -72,9 +72,19 @@ impl Client {
     }
 
     /// Has the mailboxes use the bucket, until the guard is dropped.
-    pub fn work_for(&self, relay: impl Employer, is_of_service: bool) -> Result<DropGuard> {
+    pub fn work_for(
+        &self,
+        relay: impl Employer,
+        is_of_service: bool,
+        history: Arc<dyn History>,
+    ) -> Result<DropGuard> {
         let (client, relay) = (
-            Self { stop: CancellationToken::new(), is_of_service, ..self.clone() },
+            Self {
+                stop: CancellationToken::new(),
+                is_of_service,
+                history: Some(history),
+                ..self.clone()
+            },
             Arc::new(relay),
         );
         let guard = client.stop.clone().drop_guard();

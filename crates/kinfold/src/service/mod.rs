@@ -10,6 +10,7 @@ mod copies;
 mod damage;
 mod draft;
 mod heads;
+mod history;
 mod leaves;
 mod lists;
 mod marking;

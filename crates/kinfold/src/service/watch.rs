@@ -108,9 +108,7 @@ impl Watch<'_> {
     /// new generation before this relay serves it, as does one that was loaded from a dump.
     async fn sign_in(&self, session: &mut Session) -> Result<()> {
         let CellLine { writer, confirmed, copies, .. } = self.cell;
-        let sql = "select $2 > greatest(
-            (select commits from writers where id = $1), (select commits from former_writers where id = $1), 0
-        )";
+        let sql = "select $2 > last_commit_1($1)";
         let lacks_commit = session.value(sql, &[writer, &confirmed.load(SeqCst)]).await?;
         schema::renew_if_put_back(session, &copies.cell, lacks_commit).await?;
         session.script("select note_silence_1()").await?;

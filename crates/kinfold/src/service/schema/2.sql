@@ -4,6 +4,10 @@ drop table if exists imported, former_writers;
 -- The last commit of each relay whose row in `writers` has gone, in case it returns.
 create table former_writers (id bigint primary key, commits bigint not null);
 
+create or replace function last_commit_1(writer bigint) returns bigint language sql stable as $$
+    select greatest((select commits from writers where id = writer), (select commits from former_writers where id = writer), 0)
+$$;
+
 -- The journals whose ban was ever lifted. No import bans them.
 create table if not exists lifted (name bytea primary key);
 
