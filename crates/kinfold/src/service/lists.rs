@@ -49,13 +49,9 @@ impl List {
 
     fn page(self) -> &'static str {
         match self {
-            Self::Banned => {
-                "select name from banned where name > $1
-                    and (select $1 <> '' or is_whole_1('banned', '', decode(repeat('ff', 33), 'hex')))
-                order by name limit $2"
-            },
-            Self::Admitted => "select name from admitted where name > $1 order by name limit $2",
-            Self::Imported => "select name from imported where name > $1 order by name limit $2",
+            Self::Banned => "select names_1('banned', $1, $2)",
+            Self::Admitted => "select names_1('admitted', $1, $2)",
+            Self::Imported => "select names_1('imported', $1, $2)",
         }
     }
 
@@ -147,7 +143,8 @@ impl Postgres {
 
     /// Whether the relay with this `key` is in [`List::Imported`], or 0.8.0 may have imported it.
     pub(crate) fn has_imported(&self, key: PeerKey) -> Result<bool> {
-        let sql = "select exists(select from imported where name = $1) or (select has_unknown_past from cell)
+        let sql = "select coalesce((select name from imported where name = $1), absent_1('imported', $1)) is not null
+                or (select has_unknown_past from cell)
             from served where number = partition_of($1)";
         self.ask_primary(sql, JournalId(key.0))
     }

@@ -27,6 +27,7 @@ mod reads;
 mod room;
 mod schema;
 mod session;
+mod sizes;
 mod together;
 mod watch;
 

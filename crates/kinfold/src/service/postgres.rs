@@ -232,7 +232,7 @@ impl Cells for Postgres {
     fn records(&self, phones: &[PeerKey]) -> Vec<Result<(Vec<u8>, u64), DiskError>> {
         let names = Vec::from_iter(phones.iter().map(|phone| phone.0));
         let read = self.shared.by_cell(&names, async |cell, indexes| {
-            let sql = "select coalesce((select record from records where name = it), ''),
+            let sql = "select coalesce((select record from records where name = it), absent_1('records', it), ''),
                     (select generation from served where number = partition_of(it))
                 from unnest($1::bytea[]) it where (select true from served where number = partition_of(it))";
             let wanted = Vec::from_iter(indexes.iter().map(|index| &names[*index][..]));

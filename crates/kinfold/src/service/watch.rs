@@ -172,7 +172,9 @@ impl Watch<'_> {
             "select partitions_stamp, banned_stamp, admitted_stamp, held_bytes, mailboxes, relays,
                 (extract(epoch from clock_timestamp()) * 1000)::bigint,
                 (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders()),
-                imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint # resumption
+                imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint # resumption,
+                array(select cell from sizes order by cell), array(select held_bytes from sizes order by cell),
+                exists(select from lost_writers_1())
             from cell, sums";
         let row = session.row(sql, &[]).await?;
         let mut seen = Seen {
@@ -201,6 +203,11 @@ impl Watch<'_> {
         }
         let before = std::mem::replace(&mut *self.cell.seen.lock(), seen);
         self.store.held_bytes.fetch_add(seen.held_bytes - before.held_bytes, Relaxed);
-        Ok(())
+        if column(&row, 12)? {
+            // Its error has the cell counted again, and the relay goes on meanwhile.
+            session.script("select absent_1('writers', it) from lost_writers_1() it").await.ok();
+        }
+        let notes = column::<Vec<String>>(&row, 10)?.into_iter().zip(column::<Vec<i64>>(&row, 11)?);
+        self.exchange_sizes(session, &Vec::from_iter(notes)).await
     }
 }

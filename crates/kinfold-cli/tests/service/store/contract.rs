@@ -75,6 +75,30 @@ fn of_two_commits_that_race_in_two_cells_at_most_one_takes_the_last_room() {
     }
 }
 
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_relay_that_starts_without_a_cell_counts_what_that_held() {
+    let rig = start_cells(2);
+    let first = connect(&rig, 0);
+    until("a swap", || Mailbox::open(&first, journal(1000)).ok()?.put(b"photo", &[1; 20_000]).ok());
+    let noted = "select count(*) from kinfold.sizes where held_bytes >= 20000";
+    until("a note of its size", || (rig.sql(0, noted).unwrap() == "1").then_some(()));
+    drop(first);
+    rig.sql(1, "alter database kinfold connection limit 0").unwrap();
+
+    let options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    let key = PeerKey(kinfold::open_key_file(&options.key_file).unwrap().public());
+    let second = Postgres::connect(&options.service.unwrap(), key, 0).unwrap();
+    for (held_bytes_max, has_room) in [(10_000, false), (100_000, true)] {
+        let has_won = until("its one cell", || {
+            let mut mailbox =
+                Mailbox { held_bytes_max, ..Mailbox::open(&second, journal(1)).ok()? };
+            mailbox.put(b"note", b"1").ok()
+        });
+        assert_eq!(has_won, has_room);
+    }
+}
+
 /// To the second relay, that cell is like one that is down, which must stop no other.
 #[test]
 #[ignore = "needs ./test-service"]

@@ -5,7 +5,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use kinfold::service::{Followed, List, Postgres};
-use kinfold::{Cells, DiskError, PeerKey};
+use kinfold::{Cells, DiskError, PeerKey, RecordSwap};
 use kinfold_fleet::sites::Server;
 
 use super::{Mailbox, connect, connect_with, journal, start_cells};
@@ -91,6 +91,38 @@ fn rows_in_a_page_of_zeros_are_not_taken_for_absent() {
         zero(&evicted(&rig, &format!("kinfold.{table}")));
         assert_eq!(backup_bytes(), whole_bytes, "{table}");
     }
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn a_page_of_zeros_costs_no_record_no_listed_name_and_no_count() {
+    let rig = start_cells(1);
+    let store = connect(&rig, 0);
+    let harm = |table| {
+        rig.sql(0, &format!("alter table kinfold.{table} set (autovacuum_enabled = off)")).unwrap();
+        zero(&evicted(&rig, &format!("kinfold.{table}")));
+    };
+    let swap = [RecordSwap { phone: PHONE, from: Vec::new(), to: vec![1] }];
+    until("a record", || store.swap_records(&swap).remove(0).ok());
+    harm("records");
+    assert_eq!(until("the record", || store.records(&[PHONE]).remove(0).ok()).0, [1]);
+
+    for (table, list) in [("admitted", List::Admitted), ("imported", List::Imported)] {
+        until("a name", || store.set_listed(list, &[journal(2)], true).ok());
+        harm(table);
+        assert_eq!(until(table, || store.follow(list, &mut Followed::default())), [journal(2)]);
+    }
+    until("a lift", || store.set_listed(List::Banned, &[journal(2)], false).ok());
+    harm("lifted");
+    assert_eq!(until("an import", || store.import_bans(&[journal(2)]).ok()), [].into());
+
+    until("a swap", || Mailbox::open(&store, journal(1)).ok()?.put(b"row", b"1").ok());
+    let sums = || rig.sql(0, "select held_bytes, mailboxes from kinfold.sums").unwrap();
+    let before = sums();
+    drop(store);
+    harm("writers");
+    let _store = connect(&rig, 0);
+    until("the same sums", || (sums() == before).then_some(()));
 }
 
 #[test]

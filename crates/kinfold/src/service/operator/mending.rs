@@ -93,6 +93,10 @@ impl ServiceOperator {
 /// What a standby cannot read comes from the primary, so that needs nothing.
 async fn mend(copies: &Copies, index: usize, words: &str) -> Result<()> {
     let (mut session, Some(term)) = copies.all[index].reach(None).await? else { return Ok(()) };
+    if words.starts_with("table writers has lost a row") {
+        let primary = Primary::new(session, term, copies, index).await?;
+        return count_again(Held::new(primary, &copies.cell).await?).await;
+    }
     let names = [&TABLES.map(|table| table.name)[..], &["roll"]].concat();
     let Some(row) = session.rows(NAMED, &[&&names[..], &words]).await?.pop() else { return Ok(()) };
     let table: &str = column(&row, 0)?;
@@ -149,6 +153,28 @@ async fn mend(copies: &Copies, index: usize, words: &str) -> Result<()> {
     outcome
 }
 
+/// Corrects the cell's sums for the rows that `writers` has lost. One snapshot shows both sides, so commits go on.
+async fn count_again(mut held: Held) -> Result<()> {
+    // Once the page is used again, the index can lead to another's row.
+    held.change(
+        "set local lock_timeout = '500ms'; select pg_advisory_xact_lock(fence());
+        reindex table writers; insert into writers (id) values (0) on conflict do nothing",
+    )
+    .await?;
+    held.change(
+        "with struck as (delete from roll where list = 'writers' and name in (select lost_writers_1()))
+        update writers set held_bytes = writers.held_bytes + found.held_bytes - sums.held_bytes,
+            mailboxes = writers.mailboxes + found.mailboxes - sums.mailboxes
+        from sums, (
+            select coalesce(sum(held_bytes), 0) as held_bytes, count(*) as mailboxes from heads
+            where partition_of(name) in (select number from served)
+        ) found where id = 0",
+    )
+    .await?;
+    tracing::warn!(cell = held.name, "the cell's mailboxes were counted again");
+    Ok(())
+}
+
 /// The row that `absent_1` names in these words, if every copy has it on the roll and lacks it.
 async fn lost_by_all(copies: &Copies, table: &str, words: &str) -> Option<Vec<u8>> {
     let name = hex::decode(words.rsplit_once(": ")?.1).ok()?;
@@ -163,10 +189,10 @@ async fn lost_by_all(copies: &Copies, table: &str, words: &str) -> Option<Vec<u8
 /// Takes the rows that a table lacks off the roll, and counts them. Their mailboxes are then refilled.
 async fn strike_off_lost(table: &str, session: &mut Session) -> Result<u64> {
     // Such a row is only its name, so the roll has all of it.
-    if ["banned", "seats"].contains(&table) {
+    if ["banned", "admitted", "lifted", "imported", "seats"].contains(&table) {
         let (lost, lifted) = (is_lost(table), "select from lifted where lifted.name = roll.name");
         let sql = format!(
-            "insert into {table} select name from roll where {lost} and not exists({lifted})"
+            "insert into {table} select name from roll where {lost} and not (list = 'banned' and exists({lifted}))"
         );
         session.script(&sql).await?;
     }

@@ -12,7 +12,9 @@ create table roll with (autovacuum_vacuum_scale_factor = 0.05, autovacuum_vacuum
     union all (select 'slabs', name from slabs limit 500000)
     union all (select 'leaves', name from leaves limit 500000)
     union all (select 'seats', name from seats limit 500000)
-    union all (select 'banned', name from banned limit 500000);
+    union all (select 'banned', name from banned limit 500000)
+    union all (select 'admitted', name from admitted limit 250000)
+    union all (select 'records', name from records limit 250000);
 alter table roll add primary key (list, name);
 create index on roll (substr(name, 33)) where list = 'seats';
 
@@ -30,6 +32,24 @@ create trigger keep_roll after insert or delete on slabs for each row execute fu
 create trigger keep_roll after insert or delete on leaves for each row execute function keep_roll();
 create trigger keep_roll after insert or delete on seats for each row execute function keep_roll();
 create trigger keep_roll after insert or delete on banned for each row execute function keep_roll();
+create trigger keep_roll after insert or delete on admitted for each row execute function keep_roll();
+create trigger keep_roll after insert or delete on records for each row execute function keep_roll();
+
+create or replace function keep_writers_roll() returns trigger language plpgsql as $$
+begin
+    if tg_op = 'INSERT' then
+        insert into kinfold.roll values ('writers', int8send(new.id)) on conflict do nothing;
+    else
+        delete from kinfold.roll where list = 'writers' and name = int8send(old.id);
+    end if;
+    return null;
+end $$;
+create trigger keep_roll after insert or delete on writers for each row execute function keep_writers_roll();
+insert into roll select 'writers', int8send(id) from writers;
+
+create or replace function lost_writers_1() returns setof bytea language sql stable as $$
+    select name from roll where list = 'writers' except select int8send(id) from writers where ctid is not null
+$$;
 
 -- Call it for a row that the same statement has not found. It fails if that row should be there, and is null otherwise.
 create or replace function absent_1(its_list text, its_name bytea) returns bytea language plpgsql stable as $$
@@ -53,6 +73,16 @@ begin
         its_list
     ) using its_list, first_name, end_name;
     return true;
+end $$;
+
+-- A page of the names in a table. It fails if the table has lost one of those.
+create or replace function names_1(its_list text, after bytea, page bigint) returns setof bytea language plpgsql stable as $$
+begin
+    perform is_whole_1(its_list, after, coalesce(
+        (select name from roll where list = its_list and name > after order by name offset page limit 1),
+        decode(repeat('ff', 33), 'hex')
+    ));
+    return query execute format('select name from %I where name > $1 order by name limit $2', its_list) using after, page;
 end $$;
 
 -- The next two are as before, but for `absent_1`. They keep their names, so that relays of 0.8.0 call them too.

@@ -1,5 +1,5 @@
 -- A dump of 0.8.0 that is loaded over this schema leaves its tables and functions behind.
-drop table if exists imported, former_writers;
+drop table if exists imported, former_writers, sizes;
 
 -- The last commit of each relay whose row in `writers` has gone, in case it returns.
 create table former_writers (id bigint primary key, commits bigint not null);
@@ -14,6 +14,13 @@ create table if not exists lifted (name bytea primary key);
 -- The keys of the stopped relays whose every mailbox has been imported.
 create table imported (name bytea primary key);
 alter table cell add imported_stamp bigint not null default 1;
+
+insert into roll select 'lifted', name from lifted;
+create or replace trigger keep_roll after insert or delete on lifted for each row execute function keep_roll();
+create trigger keep_roll after insert or delete on imported for each row execute function keep_roll();
+
+-- About what each other cell held when a relay last reached both.
+create table sizes (cell text primary key, held_bytes bigint not null) with (vacuum_truncate = off);
 
 -- Whether it had mailboxes under 0.8.0, which noted neither lifts nor imports.
 alter table cell add has_unknown_past boolean not null default false;
@@ -63,7 +70,8 @@ begin
     perform set_listed_2(
         writer, commit_number, 'banned',
         array(
-            select id from unnest(ids) id where not exists(select from lifted where name = id)
+            select id from unnest(ids) id
+            where coalesce((select name from lifted where name = id), absent_1('lifted', id)) is null
                 and not ((select has_unknown_past from cell) and exists(select from heads where name = id))
         ),
         true
