@@ -19,6 +19,19 @@ No check at the promotion can prevent that. With no fork, the bytes are the same
 **Cost.** A failover waits for one more copy's Patroni, and up to 1 s for a silent one. It took 24 to 29 s in four runs on a machine with a load of about 100, against 19 to 27 s before.
 The first script added 5 s, because it waited at its exit for the question to the silent site. A lone copy is no longer promoted.
 
-**Left.** Take two histories in which the primary A is lost. In one, B was slow, and nothing that C lacks was confirmed. In the other, B had flushed a confirmed write, and was then put back.
-B and C hold the same in both, and the first must fail over. To wait for A whenever a voter has restarted would tell them apart, but no cell would then outlast two lost sites of which one returns.
+## The floor
+
+Two votes still [lost uploads](bugs/old-primary-and-absent-standby-outvote.md) if one voter had an old disk and the other had been away. Only etcd knew better.
+
+| Option | Verdict |
+| --- | --- |
+| Wait unless the candidate has etcd's `optime` | Argued. That is what the primary alone had flushed, so a primary that dies amid a large write would block the failover. |
+| Wait unless it has the second highest of the `slots` in the same key | Chosen. Two copies had that, so one of any two sound voters has it. It covers a standby's old disk too. |
+| … read from the last report only | Patroni's source rules it out: a primary that returns within its lease reports its old disk before `pre_promote` runs. So six revisions count, and each candidate notes the result in etcd, which outlasts a compaction. |
+
+A note lapses after six more reports, so a promotion by force leaves no floor behind. A position at a page's end is left out, since it may lie within a record.
+The floor can be too high in one case: Patroni makes a standby's slot anew, at the last checkpoint, while the other standby is behind that too. If the primary is lost for good just then, the operator must take `pre_promote` out.
+
+**Left.** Take two histories in which the primary A is lost, and that differ only after its last report. In one, B was slow, and nothing that C lacks was confirmed. In the other, B had flushed a confirmed write, and was then put back.
+B, C and etcd hold the same in both, and the first must fail over. To wait for A whenever a voter has restarted would tell them apart, but no cell would then outlast two lost sites of which one returns.
 The test is `known_issue_a_standby_with_an_old_disk_does_not_vote_while_the_primary_is_away`.

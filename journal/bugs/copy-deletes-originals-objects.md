@@ -14,6 +14,4 @@ The tester of services (a model) found a third way: running relays deleted the o
 
 **Cost.** After a real restore, a `renew` or a move of the folder, earlier objects are deleted only once the operator has run `--mark-bucket`. A warning and an alert ask for that. Saves pay nothing.
 
-**What stays.** A block-level copy that is started without `renew` has the original's generation. It reads exactly what the original would read after a crash, so it cannot know that it is a copy:
-`known_issue_a_block_level_copy_spares_the_originals_objects`. Heartbeats in the bucket could show it while both run, and were not tried.
-They would not cover an original that is stopped while the copy runs. The copy then sees the same disk and bucket as the original would at its restart.
+A block-level copy has the original's generation, and so [its own cure](block-copy-deletes-originals-objects.md).

@@ -14,4 +14,8 @@
 
 Found by the tester of failovers (a model).
 
-**Open.** That cure has not been tried, for lack of time. The case of this name is in known-issues/cases/services/.
+**Fix.** A candidate that lacks log which etcd has seen in two copies waits for the third. [Why not `optime`, and what is left](../who-becomes-primary.md#the-floor).
+
+**Tests.** `a_primarys_old_disk_and_a_copy_that_was_away_wait_for_the_third` and `a_standbys_old_disk_and_a_copy_that_was_away_wait_for_the_third`.
+
+**Cost.** About a dozen requests to the site's own etcd in each promotion, and one more argument in `pre_promote`.

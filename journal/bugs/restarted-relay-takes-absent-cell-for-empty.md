@@ -7,4 +7,9 @@
 
 Found by the tester of failovers (a model).
 
-**Open.** No cure was built. Counting such a cell as its share of the limit would also stop votes in any cell that holds more than its own share, so the last sizes must be kept. The case is in known-issues/cases/services/.
+**Fix.** Each cell notes the others' sizes in the table `sizes`, and a relay goes by that for a cell that it has never reached.
+Counting such a cell as its share of the limit would also stop votes in any cell that holds more than its own share.
+
+**Test.** `a_relay_that_starts_without_a_cell_counts_what_that_held`.
+
+**Cost.** One small write whenever a cell's size has changed by a 64th. The note can be a second or two old.

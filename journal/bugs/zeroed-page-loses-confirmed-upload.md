@@ -30,4 +30,4 @@ The migration stops commits while it fills the roll: 36 s for 2.5 million rows, 
 
 **Left.** If PostgreSQL uses the page again before anyone misses its rows, its log empties that page on the standbys too. The loss is then logged, and members refill the mailbox.
 The test is `known_issue_a_page_of_zeros_that_is_used_again_costs_the_standbys_no_row`. No cure was tried: to the server that page equals one that it has added and not yet used.
-Phones' records, and the lists of admitted, lifted and imported names, are not on the roll.
+The [other tables](zeroed-page-resets-count.md) came on the roll later.

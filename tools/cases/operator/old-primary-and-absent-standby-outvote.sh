@@ -1,6 +1,6 @@
 #!/bin/bash
 # After an outage, a primary with an old disk and a site that had been away do not rewind the third copy.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../faults/json.bash"; source "$HERE/../../../tools/cases/operator/service.bash"
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
 SITES=; service 1; serve
 G=(g1 g2 g3 g4 g5); phone ann tablet "${G[@]}"; found ann "${G[@]}"; add_device ann tablet; rounds 4 ann "${G[@]}" tablet
 k ann put note old >/dev/null; rounds 2 ann "${G[@]}" tablet; need "the tablet's note" "$(val tablet note)" old

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A service keeps to total_bytes_max, though a relay starts while one of two cells is out of reach.
-HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../faults/json.bash"; source "$HERE/../../../tools/cases/operator/service.bash"
+HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
 EXTRA=$'[limits]\ntotal_bytes_max = 50000000'; service 2; serve; G=(g1 g2 g3 g4 g5); phone ann bob "${G[@]}"; found ann "${G[@]}"; found bob "${G[@]}"
 place() { op move $((0x$(k $1 pass | jq -r .journal | cut -c1-3) / 4)) --to $2 >/dev/null 2>&1 || exit 2; }; place ann cell1; place bob cell0; sleep 2
 head -c 45000000 /dev/urandom >film; k ann put film --file film >/dev/null; need "Ann's upload" "$(syncs ann 30s)" 0
