@@ -1,7 +1,7 @@
 #!/bin/bash
 # A trial on a copy of a cell's files, with no `service renew`, deletes none of the original's objects. The original still does.
 HERE=$(realpath "$(dirname "$0")"); source "$HERE/../../../known-issues/faults/json.bash"; source "$HERE/service.bash"
-EXTRA=$'[bucket]\nfolder = "../bucket"'; service 1; serve; G=(g1 g2 g3 g4 g5); phone ann "${G[@]}"; found ann "${G[@]}"
+EXTRA=$'[bucket]\nfolder = "../bucket"' service 1; serve; G=(g1 g2 g3 g4 g5); phone ann "${G[@]}"; found ann "${G[@]}"
 objects() { find bucket -path '*/objects/*' -type f ! -name '*#*' | wc -l; }
 await() { for _ in $(seq 300); do "$@" && return; sleep 0.2; done; return 1; }
 has_some() { [ "$(objects)" -gt 0 ]; }; has_none() { ! has_some; }; has_decided() { has_none || grep -q 'keeps objects' r8/log; }
