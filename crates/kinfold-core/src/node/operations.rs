@@ -2,7 +2,7 @@
 
 use super::Node;
 use super::home::record::Intent;
-use super::owner::operations::{NO_ROOM, awaits_addition, check};
+use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
 use crate::journal::Waiting;
 use crate::limits::{DEVICES_MAX, OPERATIONS_MAX};
@@ -89,13 +89,10 @@ impl Node {
             };
             node.home.check_dates(journal, intent.seats())?;
             node.home.note_dates(journal, &intent)?;
-            // A device that it has yet to hear of may be the very one that was stolen.
+            // A device that it has yet to hear of, or that another is adding, may be the very one that was stolen.
             let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
                 if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
-            if queued == 0
-                && (node.heard(journal.id).has_fetched || !may_be_new)
-                && !awaits_addition(journal, &journal.poll(&mut node.home.rows)?, &intent)
-            {
+            if queued == 0 && !may_be_new {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             if let Intent::RemoveDevice(phone) = intent {

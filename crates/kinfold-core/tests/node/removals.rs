@@ -203,6 +203,17 @@ fn an_addition_that_is_done_before_its_device_hears_of_the_removal_is_undone() {
 }
 
 #[test]
+fn a_removal_on_a_phone_that_is_online_stops_an_addition_that_has_lost_an_epoch() {
+    let mut world = with_a_losing_addition();
+    world.only(&[&[OWNER][..], &GUARDIANS].concat());
+    let removal = remove(&mut world, TABLET);
+    assert!(matches!(world.operation(OWNER, removal), OperationState::Refused(_)));
+    world.run();
+    world.only(&ROSTER);
+    assert_eq!(world.status(2).epoch, Some(1));
+}
+
+#[test]
 fn a_sleepers_unwanted_addition_costs_the_phone_no_seat_that_it_was_given_later() {
     let mut world = with_a_losing_addition();
     remove(&mut world, TABLET);

@@ -150,7 +150,7 @@ fn may_seat(poll: &Poll, phone: PeerKey) -> bool {
 }
 
 /// Whether `intent` removes a phone that is no device, but may be one when this epoch has ended.
-pub(in crate::node) fn awaits_addition(journal: &Journal, poll: &Poll, intent: &Intent) -> bool {
+fn awaits_addition(journal: &Journal, poll: &Poll, intent: &Intent) -> bool {
     matches!(intent, Intent::RemoveDevice(phone) if may_seat(poll, *phone)
         && journal.epoch.devices.iter().all(|it| it.seat.phone() != *phone))
 }
