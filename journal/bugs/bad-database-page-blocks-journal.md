@@ -14,6 +14,7 @@ A relay then writes a damaged table of the primary anew from a standby. [Why so]
 **Cost.** Nothing without damage. With it, the cell takes no writes while one table is copied, and the server ends that after 30 s.
 
 **What stays.** A table of over 512 MiB, and the cell's own small tables, wait for the operator's switchover: `known_issue_a_large_table_that_is_damaged_on_the_primary_is_mended`.
+No cure was built: the [options for any size](../mending-a-cell.md) need access to Patroni, or a second table in every query. Nothing is lost meanwhile.
 A whole page of zeros is an empty page to PostgreSQL, and has [its own cure](zeroed-page-loses-confirmed-upload.md).
 
 **The other reads.** Each read of the cells and the bucket was checked for errors that pass for an absence. An object now counts as absent only if it is so both before and after the marker is read.

@@ -28,6 +28,18 @@ Moves and backups had the same mistake, and now refuse. The sweep follows the ro
 **Cost.** One small row and index entry for each such row. A swap that only adds to a head's tail pays nothing. The load was not measured again.
 The migration stops commits while it fills the roll: 36 s for 2.5 million rows, on a machine with a load of about 100. It takes at most 2 million heads, and 500,000 rows of each other table. Further rows of 0.8.0 are covered once they are rewritten or moved.
 
-**Left.** If PostgreSQL uses the page again before anyone misses its rows, its log empties that page on the standbys too. The loss is then logged, and members refill the mailbox.
-The test is `known_issue_a_page_of_zeros_that_is_used_again_costs_the_standbys_no_row`. No cure was tried: to the server that page equals one that it has added and not yet used.
+**Left.** If PostgreSQL uses the page again before anyone misses its rows, its log empties that page on the standbys too. A lost head is then logged, and members refill the mailbox.
+The test is `known_issue_a_page_of_zeros_that_is_used_again_costs_the_standbys_no_row`. To the server that page equals one that it has added and not yet used, so nothing keeps it from being used.
+
+**Tried.** The roll kept a whole copy of each head, slab and leaf, and a damaged table was written anew from that. Each case ran once.
+
+| Zeroed, and used again | Came |
+| --- | --- |
+| `heads`, as in that test | No row was lost. |
+| The leaves' large values | No row was lost. |
+| `leaves` | The mailbox was damaged. The old index led to the new row, so no row seemed absent. |
+| `leaves`, and the first mailbox was then forgotten | The second was damaged. The delete followed the old index to its rows, and took their copies too. |
+
+It was given up. Not tried: to have every read and delete compare the row's name again. Even then, the copies would double a cell's disk and log, cover no row of 0.8.0, and mend no table of over 512 MiB.
+
 The [other tables](zeroed-page-resets-count.md) came on the roll later.
