@@ -41,3 +41,6 @@ and the second still waits for up to 30 s.
 A wake must last as long as its path needs for one frame, which is up to about 200 KB. Test: `known_issue_wakes_that_are_each_shorter_than_a_frame_keep_a_chunk`.
 Smaller frames are no cure. A frame holds one stored run, whose only signature is on its last fact, so a relay cannot split it and a receiver cannot check a part. Signing each chunk would
 only lower the limit to 64 KiB, for new values. A cure stores unchecked bytes across wakes and resumes amid a run, which needs a new message, and a quota for bytes that nobody has signed.
+
+Signing each chunk was tried, with runs of 64 KiB. At 10 KB/s, wakes with time for 66 KB then kept a chunk, where they had needed 133 KB. Wakes with time for 50 KB still kept none.
+That doubles the signatures and rows of every large value and cures nothing, so it was dropped. Chunks cannot be smaller: a reader checks their count against the value's length, so 0.8.0 would refuse the value.

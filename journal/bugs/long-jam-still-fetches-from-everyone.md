@@ -1,13 +1,13 @@
-# After a longer jam a phone still fetches from everyone
+# After a longer jam a phone still got a film from everyone
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/long-jam-still-fetches-from-everyone.sh`.
+**Found by** the tester of refills (a model).
 
-Minor: only bytes and time. It is what 94ec3a63 leaves of K26.
+**How it showed.** The relays were down and four guardians listened. The phone's own path jammed for 11 s amid a film of 15.7 MB, but let small frames pass. The phone received 68 MB.
 
-**Trigger.** The relays are down and four guardians listen. The phone's own path, 3 MB/s shared by all links, jams for 11 s amid a film of 15.7 MB.
+**Cause.** A trace showed that it fetched from only one of them. The other three had seen that nothing moved, and each gave the film unasked. The rule that ends a repeating link looked only at answers.
 
-**Expected.** About one copy. **Came.** 55, 56 and 69 MB by the phone's own count. 283a4fe1 took 68 MB. With `JAM=7` it is 30 MB, and with no jam 15.8.
+**Fix.** That rule looks at all chunks that a link brings. Of a gift and a phone's answer that bring the same, the gift ends, since the phone would ask for the answer again.
 
-**Cause.** Not confirmed. `repeating_link` (node/net/pace.rs) apparently ends no link here: there are 8 connections, as with 283a4fe1. The proxy delays only reads of over 8,000 bytes, and serves the links in turn.
+**Test.** `phones_that_all_begin_to_give_in_a_jam_do_not_all_go_on`, which took 131 MB for a film of 20 before.
 
-**Repeats.** 3 of 3. The control passes.
+**Cost.** A phone whose gift is not needed loses its link once, and dials again.

@@ -1,15 +1,14 @@
-# A metered phone refills both mailboxes for a newcomer that needs nothing
+# A metered phone refilled both mailboxes for a newcomer that needed nothing
 
-**Found by** the tester of refills (a model). **Open.** Its case is `known-issues/cases/refills/metered-phone-refills-for-needless-newcomer.sh`.
+**Found by** the tester of refills (a model). It came with the fix that gives a newcomer its copy. **Promise.** P118.
 
-**Regression of 94ec3a63.** 283a4fe1 passes. **Promise.** P118.
+**How it showed.** A guardian change was proposed, its newcomer copied the journal, and all five declined. 35 days later the relays were wiped. A metered guardian then uploaded all large values to both.
 
-**Trigger.** A guardian change is proposed, and its newcomer copies the whole journal. All five decline. 35 days later the relays are wiped, and a guardian wakes on a metered link.
+**Cause.** Any stored proposal with a newcomer counted as waiting for a copy, until the next commit. A no to a change is not a statement, so nobody sees it.
 
-**Expected.** The settled film waits. **Came.** It uploads all large values, and to both relays. The owner's metered phone does the same, also while the change merely awaits its yeses.
+**Fix.** A change counts only while it lacks nothing but its guardians' word that they are ready: a quorum has approved it, no newcomer has failed, and it is not yet eligible.
+That alone stalled the change among phones that stay online, since a vote had nobody compare again. So after each step of an agreement, a metered phone compares again with the mailboxes that it has left unfilled.
 
-**Cause.** sync/chunks.rs `lacks_a_copy` is true for any stored proposal with a newcomer, even one that has confirmed its copy, and `poll().is_open()` stays true after the noes. So this lasts until the next commit.
+**Test.** `metered_phones_refill_a_mailbox_only_once_a_change_waits_for_its_newcomer`.
 
-**Repeats.** 4 of 4 in its variants. The control has no change.
-
-**Cure to try.** Count only a newcomer that has not yet given its word on that proposal.
+**Cost.** If all mailboxes are wiped and all members are metered, a newcomer's copy starts only after the yeses.

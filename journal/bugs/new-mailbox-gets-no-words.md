@@ -11,6 +11,6 @@ Meanwhile the first mailbox announced a digest that equalled the guardian's own,
 
 **Test.** `guardians_that_stay_online_vouch_for_a_new_identity_in_whatever_order_its_mailboxes_answer`. With 400 seeds, 17 failed before and none after.
 Delays of up to a second never showed it, since the guardians then ask anyway. It takes delays of a few milliseconds.
-The test on real sockets failed in 3 of 600 runs before, and in none of over 600 after.
+The test on real sockets failed in 3 of 600 runs before, and in none of 1,600 after.
 
 **Cost.** One more question to a mailbox that has asked for one.

@@ -6,11 +6,14 @@
 
 **Cause.** A write descends from what it replaces, and each later note from that write (R1).
 
-**Open.** Two cures were worked out against the code, and neither was built. Each trades this delay for something worse.
+**Open.** Each of two cures trades this delay for something worse.
 
 | Cure | Harm |
 | --- | --- |
 | The write dismisses the film, and does not descend from it. | In 0.8.0 a list counts only for a log that has ended (`follows_end_of_log`). Such a device would show the deleted film again, and object to its compaction. Its next write of that key would drop the entry. A phone of 0.8.0 can join or recover at any later time, so this needs a wire that shuts 0.8.0 out. |
 | The write goes into the bulk lane, or a log that later notes do not name. | A later delete is then acknowledged without it. An app that moves a value to that key and deletes the old one would lose both with its phone. |
+
+The first was built, in five lines: `place_write` lists a bulk write and leaves it out of the parents, and `dismisses` heeds such a list. The test then passed, and a second device showed one value.
+With today's rule for reading, which 0.8.0 has too, that device showed two settled values: the note, and the film that it had replaced. A wrong answer is worse than a delay, so it was dropped.
 
 **Test.** `known_issue_a_note_after_one_that_replaces_a_film_passes_that_film`.

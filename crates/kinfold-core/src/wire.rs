@@ -113,7 +113,7 @@ pub(crate) enum Message {
     Refilling(OpenGaps),
     /// To a mailbox that is refilling: the sender has nothing more to give.
     Filled(Witness),
-    /// From a relay, before `Full`: no limit is the cause.
+    /// To a phone, before `Full`: no limit is the cause.
     DiskFull,
     /// From a relay, before `Unadmitted`: relays that have left the list, and that would sign a pass
     /// if they held the journal before passes.

@@ -64,7 +64,7 @@ pub enum Cause {
     Banned,
     /// The peer has no room for the journal. With no peer, this phone has none.
     Full,
-    /// The relay's disk is full, whatever its limits allow.
+    /// The peer's disk is full, whatever its limits allow. With no peer, this phone's is.
     DiskFull,
     /// The peer does not hold the journal, or does not know this phone's seat in it.
     Denied,

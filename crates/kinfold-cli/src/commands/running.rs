@@ -147,7 +147,9 @@ impl Sync {
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
         let is_refusal = |cause| matches!(cause, Cause::NoPass | Cause::Banned);
+        let mut own = wake.shortfalls.iter().filter(|it| it.peer.is_none());
         let kind = match full {
+            _ if own.any(|it| it.cause == Cause::DiskFull) => Kind::Failed,
             _ if wake.shortfalls.iter().all(|it| is_refusal(it.cause)) => Kind::Refused,
             true => Kind::Full,
             false => Kind::Busy,

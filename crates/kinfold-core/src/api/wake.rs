@@ -54,7 +54,7 @@ pub enum Cause {
     Banned,
     /// The peer has no room for the journal. With no peer, this phone has none.
     Full,
-    /// The relay's disk is full, whatever its limits allow.
+    /// The peer's disk is full, whatever its limits allow. With no peer, this phone's is.
     DiskFull,
     /// The peer does not hold the journal, or does not know this phone's seat in it.
     Denied,
@@ -87,6 +87,7 @@ impl fmt::Display for Shortfall {
         let Some(Contact { key, address }) = &self.peer else {
             return f.write_str(match self.cause {
                 Cause::Full => "this phone has no room for some facts",
+                Cause::DiskFull => "this phone's disk is too full for some facts",
                 Cause::Missing => "this phone once held facts that no peer has offered",
                 Cause::LateCancel => LATE_CANCEL,
                 Cause::OutOfTime => "time ran out with work left",

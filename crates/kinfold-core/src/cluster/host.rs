@@ -59,6 +59,7 @@ pub struct Host {
     pub failures: Vec<DiskError>,
     pub(super) is_relay: bool,
     pub(super) audit: Audit,
+    openings: u32,
     /// Until when a phone tries each of these relays last.
     pub(super) shuns_us: BTreeMap<HostId, u64>,
     /// When it next flushes.
@@ -116,7 +117,8 @@ impl Host {
                 None => RelayNode::open(store, config.limits, now)?,
             };
             if let Some(budget) = self.push_budget {
-                relay.wake_phones(budget, Turns::of(self.key, &config.relays));
+                self.openings += 1;
+                relay.wake_phones(budget, Turns::of(self.key, &config.relays), self.openings);
             }
             if let Some(bucket) = &self.bucket {
                 relay

@@ -7,7 +7,6 @@ use super::{members, objects};
 use crate::journal::{Annex, Cut, Journal, Member, Place, STEP_BYTES, Work};
 use crate::limits::HEADS_MAX;
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::Slot;
 use crate::sync::Positions;
 use crate::{Head, Result};
 
@@ -230,9 +229,7 @@ pub(super) fn held_by_a_quorum(journal: &Journal, rows: &mut Rows) -> Result<Cut
     let mut holds = Vec::new();
     for seat in guardians {
         // Without its seat, a phone can neither give a receipt nor help a recovery.
-        if !journal.is_revoked(seat.key)
-            && journal.item(rows, Slot::of_lost_seat(seat.key))?.is_none()
-        {
+        if !journal.is_revoked(seat.key) && !journal.report_stands(rows, seat.key)? {
             holds.extend(members::holds_of(journal, seat.phone()));
         }
     }

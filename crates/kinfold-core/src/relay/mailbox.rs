@@ -208,6 +208,21 @@ impl Mailbox {
         }
     }
 
+    /// Has the pushes planned that a relay's crash has lost.
+    pub fn note_unplanned(
+        &mut self,
+        replica: (&Journal, &mut Rows),
+        relay: &Mailboxes,
+        now: Time,
+    ) -> Result<()> {
+        if let Some(waking) = relay.waking.get()
+            && let Some(needs) = waking.note_unplanned(replica, (relay, now))?
+        {
+            self.effects.posts.push(needs);
+        }
+        Ok(())
+    }
+
     /// Has every listener ask again.
     pub fn have_all_compare(&self) {
         self.listeners.iter().for_each(|it| it.inbox.prompt(self.id, Prompt::Compare));
@@ -245,6 +260,7 @@ impl Mailbox {
         if access == Access::Full && relay.waking.get().is_some() {
             caller.inbox.note_member();
             Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
+            self.note_unplanned((journal, rows), relay, now)?;
         }
         self.check_missed((journal, rows), caller, &[])?;
         if access == Access::Full
@@ -522,8 +538,8 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
         }
         if let Some((waking, settled)) = waking {
-            let (peer, now_ms) = (caller.session.peer, now.monotonic_ms);
-            let needs = waking.note_news((journal, rows), &settled, peer, now_ms)?;
+            let needs =
+                waking.note_news((journal, rows), &settled, caller.session.peer, (relay, now))?;
             self.effects.is_urgent |= needs.is_some();
             self.effects.posts.extend(needs);
         }

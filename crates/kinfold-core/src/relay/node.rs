@@ -77,9 +77,10 @@ impl RelayNode {
         Self { mailboxes, visits, ready, parted, timers, rounds, now, waking: None, old_key: None }
     }
 
-    /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link.
-    pub fn wake_phones(&mut self, budget: PushBudget, turns: Turns) {
-        let seed = Hash::of("kinfold 1 planner", &(self.now.wall_s, self.now.boot)).0;
+    /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link, with another
+    /// `seed` at each start.
+    pub fn wake_phones(&mut self, budget: PushBudget, turns: Turns, seed: u32) {
+        let seed = Hash::of("kinfold 1 planner", &(self.now.wall_s, self.now.boot, seed)).0;
         let ways = PushWays { wakes_by_key: true, ..PushWays::default() };
         let waking = Waking::new(budget, ways, u32::from_le_bytes(seed.as_chunks().0[0]));
         self.mailboxes.wake_phones(waking.clone());

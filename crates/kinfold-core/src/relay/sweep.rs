@@ -231,6 +231,7 @@ impl Mailboxes {
                 mailbox.ask_listeners(journal);
             }
             mailbox.call_refused(self);
+            mailbox.note_unplanned((journal, rows), self, now)?;
             self.time_swept(journal, rows, now)?;
             self.objects.sweep(journal, rows, now)?;
             // Guardians that have yet to wake may find a cancel nowhere else.

@@ -6,7 +6,7 @@
 //! (R10), which a device needs for its base too (R11). So a metered phone also gives what a recovery
 //! has to restore, and what a guardian has lost once the others cannot do without it (R14), or a newcomer needs.
 
-use super::{Positions, first_pending, proposed_phones};
+use super::{Positions, first_pending, newcomer_phones};
 use crate::journal::{Cut, Gone, Journal, Place};
 use crate::rows::{Rows, Table};
 use crate::statement::{Kind, Section, Statement};
@@ -83,9 +83,21 @@ pub(crate) fn owes_lost_bodies(journal: &Journal, rows: &mut Rows, sender: Sende
     Ok(owes_copy(journal, rows, sender)? || is_held_up(journal, rows, sender)?)
 }
 
-/// Whether a guardian has lost its copy, or a guardian change has a newcomer, who must copy the journal first.
+/// Whether a guardian has lost its copy, or a guardian change waits for a newcomer's.
 pub(crate) fn lacks_a_copy(journal: &Journal, rows: &mut Rows) -> Result<bool> {
-    Ok(!proposed_phones(journal, rows)?.is_empty() || journal.has_guardian_behind(rows)?)
+    Ok(awaits_newcomer(journal, rows)? || journal.has_guardian_behind(rows)?)
+}
+
+/// Whether a change with newcomers has its approvals, and lacks only the word that its guardians are ready.
+fn awaits_newcomer(journal: &Journal, rows: &mut Rows) -> Result<bool> {
+    let poll = journal.poll(rows)?;
+    Ok(poll.proposals.iter().any(|(id, proposal)| {
+        let mut failed = poll.failed.iter().filter(|(of, _)| of == id);
+        !newcomer_phones(&journal.epoch, proposal).is_empty()
+            && failed.all(|(_, seat)| journal.epoch.seat(*seat).is_some())
+            && poll.support(*id).is_enough(journal.epoch.quorum())
+            && !poll.eligible(journal).contains(id)
+    }))
 }
 
 /// Whether an agreement or an overdue small save may wait for a guardian that lacks chunks.

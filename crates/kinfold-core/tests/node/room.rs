@@ -175,6 +175,20 @@ fn a_nearly_full_disk_turns_large_values_away_and_takes_notes() {
 }
 
 #[test]
+fn a_wake_blames_a_full_disk_and_no_limit() {
+    for relays in [1, 0] {
+        let mut world = World::new(relays);
+        set_free(&mut world, 2, 3 << 20);
+        world.only(&[OWNER]);
+        world.put(OWNER, "film", &bytes(1, 3 << 20));
+        world.run();
+        assert_eq!(crate::wakes::sync(&mut world, 2), [(Cause::DiskFull, None)]);
+        world.only(&[2]);
+        assert!(crate::wakes::sync(&mut world, OWNER).iter().all(|it| it.0 != Cause::Full));
+    }
+}
+
+#[test]
 fn a_wards_notes_leave_a_guardians_disk_room_for_its_own_calls() {
     let (mut world, guardian) = (World::new(1), GUARDIANS[0]);
     [guardian, SECOND].into_iter().for_each(|phone| set_free(&mut world, phone, 1 << 20));

@@ -335,8 +335,7 @@ fn a_phone_that_may_read_only_the_commits_holds_up_no_wake() {
 }
 
 #[test]
-#[should_panic(expected = "no push after the crash")]
-fn known_issue_a_relay_that_crashes_just_after_storing_a_request_still_pushes_the_owner() {
+fn a_relay_that_crashes_just_after_storing_a_request_still_pushes_the_owner() {
     // The first fault comes too late to strike.
     for after in [u32::MAX].into_iter().chain(0..20) {
         let mut world = World::new(1);
@@ -355,5 +354,45 @@ fn known_issue_a_relay_that_crashes_just_after_storing_a_request_still_pushes_th
         world.run_for(3_600_000);
         let fault = if after == u32::MAX { "at all" } else { "after the crash" };
         assert!(world.apps.pushed.contains(&OWNER), "no push {fault}");
+    }
+}
+
+fn send_pushes(world: &mut World) {
+    world.only(&[]);
+    for relay in RELAY..world.peers.len() {
+        world.peers[relay].push_budget = Some(PushBudget::default());
+        world.restart(relay);
+    }
+}
+
+#[test]
+fn a_service_pushes_the_owner_whenever_the_relay_that_took_a_request_dies() {
+    for steps in 0..40 {
+        let (mut world, _) = crate::service::founded(1);
+        send_pushes(&mut world);
+        world.recover(SPARE[0], &[2]);
+        world.set_online(2, true);
+        world.step(1_000, steps);
+        world.restart(RELAY + 2);
+        world.run_for(120_000);
+        world.wake(&[3]);
+        world.run_for(2 * 3_600_000);
+        assert!(world.apps.pushed.contains(&OWNER), "after {steps} steps");
+    }
+}
+
+#[test]
+fn a_restart_pushes_nobody_who_has_seen_the_request() {
+    for mut world in [World::new(1), crate::service::founded(1).0] {
+        send_pushes(&mut world);
+        world.recover(SPARE[0], &[2]);
+        world.wake(&[2, OWNER]);
+        world.run_for(2 * 3_600_000);
+        world.pass(9 * 3600);
+        send_pushes(&mut world);
+        world.apps.pushed.clear();
+        world.wake(&[3]);
+        world.run_for(2 * 3_600_000);
+        assert!(!world.apps.pushed.contains(&OWNER));
     }
 }

@@ -146,3 +146,22 @@ fn after_a_jam_on_its_path_a_phone_goes_on_fetching_from_only_one_of_those_that_
         world.frames.iter().filter(|it| it.1 == 6).map(|it| it.2.len()).sum();
     assert!(fetched_bytes < film_bytes * 3 / 2, "{fetched_bytes}");
 }
+
+#[test]
+fn phones_that_all_begin_to_give_in_a_jam_do_not_all_go_on() {
+    let (mut world, film_bytes) =
+        (World::with_limits(0, |it| it.link_window_bytes = 1 << 20), 20_000_000);
+    world.only(&ROSTER[..6]);
+    world.put(OWNER, "film", &bytes(2, film_bytes));
+    world.run_for(20_000);
+    world.frames.clear();
+    let free_us = world.now_us() + 2_000_000;
+    world.weather.downlinks.insert(6, (3_000_000, free_us));
+    world.weather.passing_bytes = 8_000;
+    world.set_online(6, true);
+    world.run_for(300_000);
+    assert!(world.status(6).bytes > film_bytes as u64);
+    let fetched_bytes: usize =
+        world.frames.iter().filter(|it| it.1 == 6).map(|it| it.2.len()).sum();
+    assert!(fetched_bytes < film_bytes * 3 / 2, "{fetched_bytes}");
+}

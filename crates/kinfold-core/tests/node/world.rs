@@ -40,6 +40,8 @@ pub struct Delays {
     pub delay_ms: u64,
     /// Receivers whose links share one queue: its bytes per second, and when it is next free in us.
     pub downlinks: BTreeMap<usize, (u64, u64)>,
+    /// A frame of fewer bytes waits only for those of its own link.
+    pub passing_bytes: usize,
     /// The longest that a frame waited in such a queue.
     pub queued_ms_max: u64,
 }
@@ -55,7 +57,9 @@ pub struct Openings {
 impl Weather for Delays {
     fn delay_us(&mut self, to: HostId, bytes: usize, now_us: u64) -> u64 {
         let mut delay_ms = self.delay_ms;
-        if let Some((rate, free_us)) = self.downlinks.get_mut(&to) {
+        if let Some((rate, free_us)) = self.downlinks.get_mut(&to)
+            && bytes >= self.passing_bytes
+        {
             *free_us = (*free_us).max(now_us) + bytes as u64 * 1_000_000 / *rate;
             let queued_ms = (*free_us - now_us) / MILLISECOND_US;
             self.queued_ms_max = self.queued_ms_max.max(queued_ms);

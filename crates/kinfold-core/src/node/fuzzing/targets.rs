@@ -209,7 +209,7 @@ fn talk_to_relay(
     let play = |disk: &MemoryDisk, terms: Option<PassTerms>| {
         let mut relay = RelayNode::open(disk.store(), limits.clone(), scene.now)?;
         terms.into_iter().for_each(|terms| relay.mailboxes().require_passes(terms));
-        relay.wake_phones(PushBudget::default(), Turns::among(operator, &[operator]));
+        relay.wake_phones(PushBudget::default(), Turns::among(operator, &[operator]), 0);
         replay(scene, &mut relay, frames, |_, _| {})?;
         let counters = relay.counters();
         relay.close()?;

@@ -26,6 +26,9 @@ impl Net {
             true => self.nudge(home, id),
             false => _ = home.due.insert(id),
         }
+        if news.iter().any(News::is_step) {
+            self.review_unfilled(id);
+        }
         if let Some(topic) = self.topics.get_mut(&id) {
             topic.evidence.parted = None;
             if news.iter().any(News::may_change_access) {

@@ -319,7 +319,6 @@ impl Net {
                 early: Default::default(),
                 wanted: Vec::new(),
                 has_stored: false,
-                repeats_chunks: false,
                 has_missed: false,
                 is_full: false,
             }));
@@ -367,6 +366,7 @@ impl Net {
         let (channel, state) = self.ends(id, link).filter(|(it, _)| it.is_asking())?;
         let is_vain = channel.question().is_some_and(|question| !question.has_stored);
         let gives_way = std::mem::replace(&mut channel.was_vain, is_vain) && is_vain;
+        channel.brought = None;
         state.asked -= 1;
         state.session.parked.retain(|(of, _)| *of != id);
         let had_turn = channel.has_turn();

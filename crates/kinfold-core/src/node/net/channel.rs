@@ -63,7 +63,16 @@ pub(in crate::node) struct Channel {
     pub owes_question: bool,
     /// Its last answer brought nothing.
     pub was_vain: bool,
+    /// The last chunks that it has sent, in its present answer or unasked.
+    pub brought: Option<Brought>,
     pub effort: Effort,
+}
+
+#[derive(Clone, Copy)]
+pub(in crate::node) struct Brought {
+    pub at_ms: u64,
+    /// Otherwise they were held already.
+    pub is_new: bool,
 }
 
 pub(in crate::node) enum State {
@@ -105,8 +114,6 @@ pub(in crate::node) struct Question {
     /// The lost bodies that the mailbox has asked for amid its answer.
     pub wanted: Vec<crate::wire::Stretch>,
     pub has_stored: bool,
-    /// The last chunks of its answer were held already.
-    pub repeats_chunks: bool,
     pub has_missed: bool,
     pub is_full: bool,
 }
@@ -181,6 +188,7 @@ impl Channel {
             is_outdated: false,
             owes_question: false,
             was_vain: false,
+            brought: None,
             effort: Effort::default(),
         }
     }

@@ -25,6 +25,8 @@ pub(in crate::node) struct TopicEvidence {
     withdrawn: BTreeMap<(PeerKey, LogId), Head>,
     /// This phone has turned something away for want of room.
     pub is_full: bool,
+    /// What it lacked was room on its disk, and not under a limit.
+    pub is_disk_full: bool,
     /// It is behind, but had only an unused acceptance or a revoked seat when a peer last spoke.
     awaits_seat: bool,
     /// A peer that was level when its link ended. It counts until the journal changes.
@@ -222,7 +224,7 @@ impl Net {
             return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
         }
         let Some(topic) = self.topics.get(&id) else { return Findings::default() };
-        let TopicEvidence { is_full, parted, .. } = &topic.evidence;
+        let TopicEvidence { is_full, is_disk_full, parted, .. } = &topic.evidence;
         let mut peers = Vec::from_iter(*parted);
         let lacks = topic.evidence.lacks(self.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
@@ -263,7 +265,8 @@ impl Net {
             }
             lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
         }
-        lacks.extend(is_full.then_some((None, Cause::Full)));
+        let no_room = if *is_disk_full { Cause::DiskFull } else { Cause::Full };
+        lacks.extend(is_full.then_some((None, no_room)));
         let has_work = home.due.contains(&id) || self.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
         let is_behind = home.keeper.record(id).is_ok_and(|record| record.is_behind())

@@ -118,23 +118,26 @@ impl Net {
     }
 
     /// A link that brings only the chunks that another has just brought. When the phone's own path jams, the
-    /// turn passes from peer to peer, and all their answers go on. Two mailboxes settle that by their pace.
+    /// turn passes from peer to peer, and all their answers go on. Phones that see nothing move also give unasked.
+    /// Two mailboxes settle that by their pace. A gift ends even if it leads a phone's answer, which would be asked for again.
     fn repeating_link(&self, id: JournalId, now_ms: u64) -> Option<LinkId> {
-        let answers = || {
-            self.channels_of(id).filter_map(|it| match &it.state {
-                State::Fetching(question) => Some((it, question, self.links.get(&it.link)?)),
-                _ => None,
+        let bringing = |is_new| {
+            self.channels_of(id).filter(move |it| {
+                it.brought.is_some_and(|it| it.is_new == is_new && now_ms < it.at_ms + MEASURE_MS)
             })
         };
-        let (leader, ..) = answers().find(|(_, question, state)| {
-            question.has_stored && !question.repeats_chunks && now_ms < state.useful_ms + MEASURE_MS
-        })?;
-        let (channel, ..) = answers().find(|(it, question, state)| {
-            question.repeats_chunks
-                && !(it.is_mailbox && leader.is_mailbox)
-                && state.journals.iter().all(|id| !state.session.is_sending(*id))
-        })?;
-        Some(channel.link)
+        let pairs = bringing(false).flat_map(|it| bringing(true).map(move |leader| (it, leader)));
+        let mut needless = pairs.filter_map(|(it, leader)| {
+            if it.is_fetching() && !leader.is_fetching() {
+                (!it.is_mailbox).then_some(leader.link)
+            } else {
+                (!(it.is_mailbox && leader.is_mailbox)).then_some(it.link)
+            }
+        });
+        needless.find(|link| {
+            let state = self.links.get(link);
+            state.is_some_and(|it| it.journals.iter().all(|id| !it.session.is_sending(*id)))
+        })
     }
 
     fn give_way(&mut self, home: &mut Home, id: JournalId, link: LinkId) {

@@ -1,7 +1,7 @@
 //! Answering other phones, and taking what any peer sends.
 
 use super::Net;
-use super::channel::Channel;
+use super::channel::{Brought, Channel};
 use super::chunks::unmet_floor_bytes;
 use crate::journal::Journal;
 use crate::node::Home;
@@ -83,6 +83,7 @@ impl Net {
         let is_from_relay = self.is_own_relay(home, peer)
             || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
         let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
+        let is_phone = !self.is_relay_of(home, id, peer);
         let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(home, journal, lane));
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
@@ -114,19 +115,26 @@ impl Net {
         if taken.is_short_of_room {
             home.counters.full_sent += 1;
             home.upkeep.await_room.extend(floors.into_iter().flatten().map(|floor| (id, floor)));
+            let lane = if has_chunks { Lane::Bulk } else { Lane::Main };
+            let is_disk_full = floors[lane as usize].is_some();
+            if is_disk_full && is_phone {
+                state.session.send(id, &Message::DiskFull);
+            }
             state.session.send(id, &Message::Full { is_final: taken.is_full });
-            self.topics.entry(id).or_default().evidence.is_full |= taken.lacks_needed_room;
+            let evidence = &mut self.topics.entry(id).or_default().evidence;
+            evidence.is_full |= taken.lacks_needed_room;
+            evidence.is_disk_full |= is_disk_full;
         }
 
         if let Some(channel) = self.channel(id, link) {
             channel.is_unfit |= taken.is_forged;
             // A mailbox that is the first to bring facts should push them from now on.
             channel.is_live |= taken.has_stored_facts;
+            if has_chunks {
+                channel.brought = Some(Brought { at_ms: now_ms, is_new: taken.has_stored_facts });
+            }
             if let Some(question) = channel.question() {
                 question.has_stored |= taken.has_stored;
-                if has_chunks {
-                    question.repeats_chunks = !taken.has_stored_facts;
-                }
                 question.has_missed |= taken.has_missed;
                 for &(slot, version) in &taken.early {
                     let latest = question.early.entry(slot).or_default();

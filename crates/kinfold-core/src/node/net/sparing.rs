@@ -4,7 +4,7 @@ use super::Net;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::rows::{RowKey, Table};
-use crate::{Cause, LinkId, PeerKey, Result};
+use crate::{Cause, JournalId, LinkId, PeerKey, Result};
 
 /// It waits for another mailbox's dial in this many wakes in a row. Each may end before the dial fails.
 const HOPEFUL_WAKES: u64 = 2;
@@ -45,12 +45,16 @@ impl Net {
 
     /// Compares again with the mailboxes from which it kept chunks back while it hoped for `failed`.
     pub(super) fn stop_sparing(&mut self, failed: PeerKey) {
-        for id in self.wanting(failed).into_iter().filter(|_| self.metered) {
-            let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
-            for channel in channels.filter(|it| it.effort.lacks_settled) {
-                channel.effort.gave = None;
-                channel.doubt();
-            }
+        self.wanting(failed).into_iter().for_each(|id| self.review_unfilled(id));
+    }
+
+    /// Compares again with the mailboxes that it has left unfilled, since somebody may now wait for them.
+    pub(super) fn review_unfilled(&mut self, id: JournalId) {
+        let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
+        for channel in channels.filter(|it| self.metered && it.effort.lacks_settled) {
+            channel.effort.gave = None;
+            channel.doubt();
+            self.stirred.insert(id);
         }
     }
 

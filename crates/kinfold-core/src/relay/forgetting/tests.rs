@@ -4,6 +4,7 @@ use super::*;
 use crate::fact::Run;
 use crate::journal::Admission;
 use crate::journal::tests::{People, Replica};
+use crate::statement::{Body, Statement};
 
 fn give(Replica { journal, rows, .. }: &mut Replica, run: &Run) -> Result<bool> {
     journal.offer_run(rows, run.clone(), run.ids(journal.id), Admission::UNLIMITED)?;
@@ -87,5 +88,24 @@ fn a_second_start_names_a_fork_below_what_the_first_has_yet_to_get_back() -> Res
         let_go_and_start_again(&mut mailbox, *head)?;
     }
     assert_eq!(still_forgotten(&mailbox.journal, &mut mailbox.rows)?, forks.map(|(_, head)| head));
+    Ok(())
+}
+
+#[test]
+fn a_guardian_counts_as_a_holder_again_once_it_has_answered_a_report() -> Result<()> {
+    let people = People::new(1);
+    let mut mailbox = people.replica();
+    give(&mut mailbox, &people.run(0, None, &[], &[1]).0)?;
+    let Replica { journal, rows, .. } = &mut mailbox;
+    let (guardians, all) = (journal.epoch.circle.guardians.clone(), journal.whole_cut());
+    for seat in &guardians[..3] {
+        members::note_member(journal, seat.phone(), Some(all.clone()), 0);
+    }
+    let seat = guardians[0].key;
+    journal.keep_statement(rows, &Statement::new(seat, 0, 0, Body::SeatLost))?;
+    assert!(!held_by_a_quorum(journal, rows)?.covers(&all));
+    let answer = journal.answer_to_report(rows, seat)?.unwrap();
+    journal.keep_statement(rows, &Statement::new(seat, 0, 1, answer))?;
+    assert!(held_by_a_quorum(journal, rows)?.covers(&all));
     Ok(())
 }

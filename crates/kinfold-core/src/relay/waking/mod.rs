@@ -16,6 +16,7 @@ mod round;
 #[cfg(test)]
 mod tests;
 mod timing;
+mod unplanned;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, Weak};
@@ -26,6 +27,7 @@ pub use self::budget::{PushBudget, Turns};
 use self::plan::Plan;
 pub use self::question::MailboxRank;
 use self::record::{Change, Sent};
+use self::unplanned::Marked;
 use super::{Inbox, Mailboxes, lock};
 use crate::limits::PUSH_NOTES_MAX;
 use crate::sync::Session;
@@ -39,9 +41,11 @@ pub const PUSH_REQUEST_MS: u64 = 10_000;
 
 /// The notes that wait to be planned, and when to look at each phone again.
 pub struct Waking {
+    id: u32,
     takes_tokens: bool,
     rank: Option<Ranking>,
     notes: Mutex<Vec<Note>>,
+    marked: Mutex<Vec<Marked>>,
     plan: Mutex<Plan>,
     /// A count from the plan, which is locked while the store is waited for.
     phones: AtomicUsize,
@@ -156,11 +160,12 @@ impl PushReason {
 }
 
 impl Waking {
-    /// `seed` should differ among the relays of a service, or they repeat each other's reads.
+    /// `seed` should differ for each start, and among the relays of a service.
     pub fn new(budget: PushBudget, mut ways: PushWays, seed: u32) -> Arc<Self> {
         let (takes_tokens, rank) = (ways.by_token.is_some(), ways.rank.take());
         let plan = Mutex::new(Plan::new(budget, ways, seed));
-        Arc::new(Self { takes_tokens, rank, notes: Mutex::default(), plan, phones: 0.into() })
+        let (notes, marked) = Default::default();
+        Arc::new(Self { id: seed, takes_tokens, rank, notes, marked, plan, phones: 0.into() })
     }
 
     /// Takes what became of a push. One that is never reported counts as sent at the last moment.
@@ -172,7 +177,8 @@ impl Waking {
     /// The monotonic time at which to plan again.
     pub fn next_ms(&self) -> Option<u64> {
         let noted_ms = lock(&self.notes).first().map(|note| note.at_ms);
-        noted_ms.or_else(|| lock(&self.plan).next_ms())
+        let marked_ms = lock(&self.marked).iter().map(|it| it.due_ms).min();
+        noted_ms.or_else(|| lock(&self.plan).next_ms().into_iter().chain(marked_ms).min())
     }
 
     /// How many phones it has a push planned for.
@@ -193,7 +199,11 @@ impl Mailboxes {
     /// Call it several times a second, or else at [`Waking::next_ms`], on a thread that may wait for the store.
     pub fn plan_pushes(&self, turns: Turns, now: Time) -> Result<Vec<PhonePush>> {
         let turns = if self.depot.is_shared() { turns.or_all() } else { turns };
-        self.with_plan(now, |plan| plan.take(&*self.depot, turns, now.monotonic_ms))
+        let Some(waking) = self.waking.get() else { return Ok(Vec::new()) };
+        let marked = waking.take_marked(now.monotonic_ms);
+        let pushes =
+            self.with_plan(now, |plan| plan.take(&*self.depot, turns, now.monotonic_ms))?;
+        self.unmark(waking, marked, now).map(|()| pushes)
     }
 
     /// Stores all notes and plans no push. Call it before the relay stops.

@@ -9,12 +9,13 @@ use super::{Event, Note, Turns, Waking};
 use crate::consent::Signed;
 use crate::journal::{Cut, Journal, News};
 use crate::proposal::Motion;
+use crate::relay::Mailboxes;
 use crate::relay::checkout::Post;
 use crate::roster::Seat;
 use crate::rows::{RowKey, Rows, Table};
-use crate::statement::{Body, Kind, Letter};
+use crate::statement::{Body, Kind, Letter, Section};
 use crate::sync::newcomer_phones;
-use crate::{PeerKey, Result, Role};
+use crate::{PeerKey, Result, Role, Time};
 
 type Needs = Vec<(PeerKey, Need, Urge)>;
 
@@ -50,7 +51,7 @@ impl Waking {
         (journal, rows): (&Journal, &mut Rows),
         settled: &Cut,
         source: PeerKey,
-        now_ms: u64,
+        at: (&Mailboxes, Time),
     ) -> Result<Option<Post>> {
         let mut needs = Vec::new();
         let moves_saves = |news: &News| match news {
@@ -61,12 +62,51 @@ impl Waking {
             receipts(journal, &mut needs);
             acknowledgements(journal, settled, &mut needs);
         }
-        let rank = || self.rank.as_ref().map_or(MailboxRank::Only, |rank| rank(journal.id));
         for news in &journal.news {
             agreement(journal, news, &mut needs);
-            questions((journal, rows), (news, source), rank, &mut needs)?;
+            questions((journal, rows), (news, source), || self.rank_in(journal), &mut needs)?;
         }
         needs.retain(|(phone, _, urge)| *phone != source || *urge == Urge::NoMore);
+        self.note_needs((journal, rows), needs, at)
+    }
+
+    /// Notes the open questions again, if a relay has died between storing one and planning its pushes.
+    pub(in crate::relay) fn note_unplanned(
+        self: &Arc<Self>,
+        (journal, rows): (&Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<Option<Post>> {
+        if !self.take_stale_mark(rows, (relay, now))? {
+            return Ok(None);
+        }
+        let (open, mut all) = (Section::of(journal.epoch.number), Vec::new());
+        for slot in journal.root.recent.iter().map(|item| item.slot) {
+            if matches!(slot.kind, Kind::Proposal | Kind::Stance | Kind::Objections)
+                && [Section::STANDING, open].contains(&slot.section)
+                && let Some(statement) = journal.statement(rows, slot)?
+                && let Some((_, author)) =
+                    journal.epoch.seats().find(|(_, it)| it.key == statement.author)
+            {
+                let (news, author, mut needs) =
+                    (News::Statement(statement), author.phone(), Vec::new());
+                agreement(journal, &news, &mut needs);
+                questions((journal, rows), (&news, author), || self.rank_in(journal), &mut needs)?;
+                all.extend(needs.into_iter().filter(|(phone, ..)| *phone != author));
+            }
+        }
+        self.note_needs((journal, rows), all, (relay, now))
+    }
+
+    fn rank_in(&self, journal: &Journal) -> MailboxRank {
+        self.rank.as_ref().map_or(MailboxRank::Only, |rank| rank(journal.id))
+    }
+
+    fn note_needs(
+        self: &Arc<Self>,
+        (journal, rows): (&Journal, &mut Rows),
+        needs: Needs,
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<Option<Post>> {
         if needs.is_empty() {
             return Ok(None);
         }
@@ -77,10 +117,9 @@ impl Waking {
                 Urge::Now | Urge::Spare => Change::Wanted { need, is_spare, turns },
                 Urge::NoMore => Change::Unwanted(need),
             };
-            Note { phone, at_ms: now_ms, event: Event::Change(change) }
+            Note { phone, at_ms: now.monotonic_ms, event: Event::Change(change) }
         };
-        let (waking, notes) = (self.clone(), Vec::from_iter(needs.into_iter().map(note)));
-        Ok(Some(Box::new(move || _ = waking.note(notes))))
+        self.post((journal, rows), (relay, now), needs.into_iter().map(note).collect()).map(Some)
     }
 }
 

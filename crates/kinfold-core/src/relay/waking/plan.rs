@@ -98,6 +98,10 @@ impl Plan {
         [due_ms, self.looks.next(), Some(self.round.next_ms)].into_iter().flatten().min()
     }
 
+    pub fn holds_question_for(&self, phone: PeerKey) -> bool {
+        self.held.get(&phone).is_some_and(|notes| notes.iter().any(Note::is_question))
+    }
+
     pub fn hold(&mut self, note: Note) {
         if self.held.len() >= HELD_PHONES_MAX && !self.held.contains_key(&note.phone) {
             return note.let_go();
@@ -304,6 +308,10 @@ impl Plan {
 }
 
 impl Note {
+    pub(super) fn is_question(&self) -> bool {
+        matches!(self.need(), Some(Need::Question(_)))
+    }
+
     /// When it should be stored.
     fn look_ms(&self, pace: &Pace) -> u64 {
         match &self.event {

@@ -397,6 +397,29 @@ fn metered_phones_refill_a_mailbox_for_a_newcomer_only_if_it_has_no_other_way() 
 }
 
 #[test]
+fn metered_phones_refill_a_mailbox_only_once_a_change_waits_for_its_newcomer() {
+    let all = [&ROSTER[..], &[NEW]].concat();
+    for (has_copied, stays_online) in [(true, false), (false, false), (false, true)] {
+        let mut world = with_a_replaced_photo(1);
+        let change = crate::agreement::change_guardians(&mut world, &[2, 3, 4, 5], &[NEW]);
+        wake_in_rounds(&mut world, if has_copied { &all } else { &ROSTER });
+        wipe(&mut world, RELAY);
+        world.frames.clear();
+        world.approve_all(&[2, 3]);
+        wake_in_rounds(&mut world, &ROSTER);
+        assert!(uploaded_bytes(&world) < PHOTO_BYTES / 4, "two yeses are no quorum");
+        stays_online.then(|| world.only(&all));
+        world.approve_all(&[4]);
+        if stays_online {
+            world.run_for(60_000)
+        } else {
+            wake_in_rounds(&mut world, &all)
+        }
+        assert!(world.done(OWNER, change), "{has_copied} {stays_online}");
+    }
+}
+
+#[test]
 fn metered_phones_refill_a_lost_object_for_a_sleeper_that_a_note_waits_for() {
     let (mut world, bucket) = with_photos(1);
     wake_in_rounds(&mut world, &[OWNER, 2, 3, 4]);

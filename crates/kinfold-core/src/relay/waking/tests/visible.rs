@@ -107,3 +107,22 @@ fn tries_of_unknown_fate_do_not_hold_their_own_question_back() {
         assert!(times.len() == 1 && times[0] <= outage_s + outage_s.min(HOUR_S), "{times:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "it was sent again")]
+fn known_issue_a_provider_that_delivers_and_answers_502_gets_a_question_once() {
+    let relay = Service { fate: PushFate::Unknown, ..service(1) };
+    relay.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Only));
+    assert_eq!(relay.times(0..10, PushReason::Question).len(), 1);
+    assert_eq!(relay.times(10..WINDOW_S, PushReason::Question), [0; 0], "it was sent again");
+}
+
+#[test]
+#[should_panic(expected = "no mailbox has shown it")]
+fn known_issue_a_question_is_shown_at_once_though_the_first_mailbox_is_wiped_or_down() {
+    let second = service(1);
+    second.note(0, 0, 0, registers(Serial(1).marked(true).0));
+    second.note(0, 0, 0, asked(1, 1, 1, MailboxRank::Later));
+    let times = second.times(0..DAY_S, PushReason::Question);
+    assert!(times[0] < HOUR_S, "no mailbox has shown it");
+}
