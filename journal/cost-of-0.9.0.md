@@ -15,7 +15,7 @@ Each file in [bugs/](bugs/) gives its fix's cost in availability.
 
 The same comparison with the later fixes, on another machine with 32 cores. Again no run broke a promise.
 
-| | 9aba19a7 (0.8.0) | 99c538a5 |
+| | 9aba19a7 (0.8.0) | An earlier build of 0.9.0 |
 | --- | --- | --- |
 | Acknowledged facts per CPU second | 165, 155, 155 | 153, 145, 146 |
 | Saves on time, % | 99.58, 99.61, 99.47 | 99.67, 99.36, 99.30 |

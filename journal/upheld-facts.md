@@ -1,6 +1,6 @@
 # A removed device's facts must be upheld (undone)
 
-This was built in 434ea743, with its tests and its model, and [undone](#why-it-was-undone). R5 and R11 are as before.
+This was built for 0.9.0, with its tests and its model, and [undone](#why-it-was-undone). R5 and R11 are as before.
 
 **The attempt:** ancestry and settling stay as they are. A device counts a departed seat's settled fact only if a quorum vouched for it in time, the closings in a base name it, or its own phone built on it with a new key. This changes R5 and R11.
 

@@ -9,7 +9,7 @@
 **Cause.** relay/objects/unheld.rs, `give_up`: one more read that finds no object deletes the rows for good, within seconds. Both mailboxes do so. By reading, the objects are then unnamed, and get deleted.
 An object that is away for 15 s from a lone relay's bucket does the same. An unmounted bucket does not, since its marker is missing.
 
-**Repeats.** 2 of 2 on batch3, and 2 of 2 with the lone relay. base passes, so it is new with 5209d8ac. CONTROL=1 passes. For tools/cases/buckets/.
+**Repeats.** 2 of 2 on an earlier build of 0.9.0, and 2 of 2 with the lone relay. The build before it passes, so it is new with an earlier fix for 0.9.0. CONTROL=1 passes.
 
 **Cure to try.** Stop naming the facts, but keep their rows aside, and take them back if the object reads again.
 

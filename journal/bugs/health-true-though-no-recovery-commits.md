@@ -1,6 +1,6 @@
 # After a recovery past a full guardian, `health` was true, but the next recovery did not commit
 
-**Found by** the tester of the fixes of agreement (a model). It broke P43, and came with 434ea743.
+**Found by** the tester of the fixes of agreement (a model). It broke P43, and came with [upheld facts](../upheld-facts.md).
 
 **How it showed.** Three guardians were left, and one had no room for a pending film. A recovery ended, and `health` said recoverable. That phone was lost too, and the second recovery stayed `proposed`.
 

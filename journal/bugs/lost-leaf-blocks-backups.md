@@ -1,4 +1,4 @@
-# One lost leaf stops all backups, and no relay notices (3abca46f)
+# One lost leaf stops all backups, and no relay notices
 
 **Promise.** docs/service.md: "If every copy has lost a row, the relay logs that, and members refill its mailbox."
 

@@ -6,7 +6,7 @@
 
 **Cause.** The mailbox went on naming heads whose bodies nobody had.
 
-**Tried, and undone.** In 5209d8ac the mailbox dropped such rows if no guardian vouched for them, their author lacked them, and one more read found no object.
+**Tried, and undone.** In an earlier fix for 0.9.0 the mailbox dropped such rows if no guardian vouched for them, their author lacked them, and one more read found no object.
 That [lost a confirmed save](bucket-move-gives-up-confirmed-save.md) whose object came back, which is worse than the stall.
 To excuse the heads on the phones would leave the digests different, so that no gap of that mailbox could close.
 

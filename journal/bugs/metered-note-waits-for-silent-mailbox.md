@@ -1,4 +1,4 @@
-# A metered note never leaves if wakes are shorter than a dial (REGRESSION, 818fba70)
+# A metered note never leaves if wakes are shorter than a dial (regression)
 **Promise.** P11, P118, P167 (saves go through a wiped mailbox meanwhile).
 **Trigger.** One mailbox is wiped, the other is silent (SIGSTOP), a 300 KB photo was once deleted, and all phones have metered wakes of 4 s.
 **Expected.** Acknowledged in the first wake, as on base. **Came.** Pending after 6 wakes, with no progress. Wakes of 8 s pass.

@@ -8,7 +8,7 @@
 
 **Cause.** node/net/chunks.rs, `as_sender`: `has_other_way` looks only at channels that exist, so a mailbox that is still being dialled counts as out of reach.
 
-**Repeats.** Each run on batch3. base passes, so it is new with 5209d8ac. CONTROL=1 passes. For tools/cases/relays/.
+**Repeats.** Each run on an earlier build of 0.9.0. The build before it passes, so it is new with an earlier fix for 0.9.0. CONTROL=1 passes.
 
 **Cure to try.** Count each mailbox of the home as another way until its dial has failed.
 A delay of 0.1 s is enough (LATE=0.1).

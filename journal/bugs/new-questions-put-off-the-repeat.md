@@ -8,7 +8,7 @@
 
 **Cause.** relay/waking/record.rs, `want_shown`: `is_replaced` drops anybody's waiting repeat (`it.is_repeat()`), and the new question is `FirstElsewhere` again.
 
-**Repeats.** Each run on batch3. base shows 5 pushes, so it is new with 4efc15be. CONTROL=1 passes. Put it in tools/cases/relays/, with known-issues/faults on PYTHONPATH.
+**Repeats.** Each run on an earlier build of 0.9.0. The build before it shows 5 pushes, so it is new with an earlier fix for 0.9.0. CONTROL=1 passes.
 
 **Cure to try.** Keep the journal's oldest waiting repeat, and drop later ones.
 

@@ -8,7 +8,7 @@
 
 **Cause.** relay/waking/needs.rs, `questions`: any `Stance` that names a request, also a no, wants it shown with its own author as `asker`. So the four held-back ones go out on the decliner's share.
 
-**Repeats.** Each run. base too: the fix in 4efc15be is incomplete. CONTROL=1 passes. For tools/cases/relays/, with known-issues/faults on PYTHONPATH.
+**Repeats.** Each run. The build before it too: an earlier fix for 0.9.0 was incomplete. CONTROL=1 passes.
 
 **Cure to try.** A no asks nothing, or a waiting question keeps its first asker unless another approves it.
 

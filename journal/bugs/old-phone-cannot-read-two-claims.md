@@ -1,4 +1,4 @@
-# A phone of 0.8.0 calls a successor's invitation malformed (REGRESSION, 7487a92a; minor)
+# A phone of 0.8.0 calls a successor's invitation malformed (regression; minor)
 **Promise.** P204, and upgrading.md. formats.md:17 admits it, but upgrading.md does not, and the message misleads.
 **Trigger.** The founder has a `replace-key` open in the former identity, and invites a device that runs 0.8.0.
 **Expected.** It accepts, as on base, or is told to upgrade. **Came.** Exit 2, "this invitation is malformed".

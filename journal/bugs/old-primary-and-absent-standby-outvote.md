@@ -1,4 +1,4 @@
-# A primary's old disk still wins, if the other voter has been away (gap in a7c73199)
+# A primary's old disk still wins, if the other voter has been away (gap in an earlier fix for 0.9.0)
 
 **Promise.** promotion.md's invariant; P94, P10. Its "What it cannot see" names only a standby's old disk, and disks from before the last failover. This is neither.
 

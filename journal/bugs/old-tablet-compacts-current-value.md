@@ -1,6 +1,6 @@
 # A device of 0.8.0 compacted a value that the others showed as current
 
-Found by the tester of agreement (a model). A regression of 434ea743, in no release.
+Found by the tester of agreement (a model). A regression of [upheld facts](../upheld-facts.md), in no release.
 
 **How it showed.** A tablet of 0.8.0 counted a thief's late write, and compacted the value that it had replaced. The new devices still showed that value, and could no longer read it.
 

@@ -1,6 +1,6 @@
 # A save that 0.8.0 had shown as acknowledged became an orphan
 
-Found by the tester of agreement (a model). A regression of 434ea743, in no release.
+Found by the tester of agreement (a model). A regression of [upheld facts](../upheld-facts.md), in no release.
 
 **How it showed.** A tablet of 0.8.0 saved on top of a removed phone's edit, and showed that as acknowledged. After its upgrade, or a recovery, the earlier value was back.
 

@@ -1,6 +1,6 @@
 # With the home down, one closing stopped all acknowledgements for a week
 
-**Found by** the tester of the fixes of agreement (a model). It broke P11, and came with f891f792 and a069e255.
+**Found by** the tester of the fixes of agreement (a model). It broke P11, and came with [the guardians' warnings](../guardians-vouch.md).
 
 **How it showed.** The home was down, all phones used a spare, and Ann ran `replace-key`. One guardian had slept for a week, so its words had lapsed, and it closed at once. Ann's next note stayed pending for a week.
 

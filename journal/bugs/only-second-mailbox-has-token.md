@@ -8,7 +8,7 @@
 
 **Cause.** relay/waking/plan.rs counts a `FirstElsewhere` question as delivered, though the first has no token. By reading, a wipe of the first, or a first with no `[urgent_mail]`, does the same.
 
-**Repeats.** Each run on batch3. base passes, so it is new with 4efc15be. CONTROL=1 passes. Put it in tools/cases/relays/, with known-issues/faults on PYTHONPATH.
+**Repeats.** Each run on an earlier build of 0.9.0. The build before it passes, so it is new with an earlier fix for 0.9.0. CONTROL=1 passes.
 
 **Cure to try.** The phone says with its registration whether its other relays hold this serial. The second shows at once if not.
 

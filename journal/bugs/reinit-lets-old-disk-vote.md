@@ -1,4 +1,4 @@
-# A refilled copy votes, so the documented `reinit` loses confirmed uploads (a7c73199)
+# A refilled copy votes, so the documented `reinit` loses confirmed uploads
 
 **Promise.** promotion.md's invariant; P94, P10. It is that page's own example, plus one step of docs/deploying.md:127.
 

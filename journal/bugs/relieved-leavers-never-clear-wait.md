@@ -7,7 +7,7 @@ The default goes from 6 of 9 to 3 of 5. `WAY=seven` goes from 5 of 7 to 3 of 5, 
 
 **Expected.** Deleted after 30 days, as in 0.8.0. **Came.** Still active on day 41, with a second question. An owner who has removed the app is never deleted. Compactions' waits use the same bars.
 
-**Cause.** Once all have taken over, `leavers_free` (journal/statements.rs:328) takes the leavers' access (sync/access.rs:109). A leaver then hears of the commit and retires in one step, so the statement of `clear_waits_as_leaver` (guardian/waits.rs:96) reaches nobody. `Bar::Unheard`, and since 2e8d8682 `Bar::Changed` on every stayer, never lifts.
+**Cause.** Once all have taken over, `leavers_free` (journal/statements.rs:328) takes the leavers' access (sync/access.rs:109). A leaver then hears of the commit and retires in one step, so the statement of `clear_waits_as_leaver` (guardian/waits.rs:96) reaches nobody. `Bar::Unheard`, and `Bar::Changed` on every stayer, never lifts.
 
 **Repeats.** Each run of all three ways. The control wakes the leavers just after the commit.
 

@@ -1,6 +1,6 @@
 # `restore` lifts each ban that is newer than the backup, and erases it from the copy too
 
-**Promise.** P130: a ban lasts until `--lift`. P250 says only that `restore` "puts back the bans", so this is a gap in 82d2a670 and no regression.
+**Promise.** P130: a ban lasts until `--lift`. P250 says only that `restore` "puts back the bans", so this is a gap in an earlier fix for 0.9.0 and no regression.
 
 **Trigger.** Backup, ban, the cell is wiped, `restore`.
 

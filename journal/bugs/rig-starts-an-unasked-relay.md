@@ -1,6 +1,6 @@
 # A test of a failover failed now and then, because its rig started a relay
 
-**Found by** CI, on 3e01be79, beside a loaded `./test`.
+**Found by** CI, on an earlier build of 0.9.0, beside a loaded `./test`.
 
 **How it showed.** In `a_replaced_primary_passes_no_barrier_and_only_a_cell_that_went_back_is_renewed`, the swap on the current head lost.
 

@@ -1,6 +1,6 @@
 # A second base made a mailbox start its refill again for ever
 
-**Found by** `fleet hostile --kind months --service`, seed 77000115, on 9aba19a7 and 3e01be79.
+**Found by** `fleet hostile --kind months --service`, seed 77000115, on 9aba19a7 and an earlier build of 0.9.0.
 
 **How it showed.** All members held the same facts, and sent a small service the journal over and over: 931 frames in 20 s, and 6,868 on the later commit. The mailbox never became current. Nothing was lost.
 

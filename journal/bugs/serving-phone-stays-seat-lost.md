@@ -1,6 +1,6 @@
 # serving-phone-stays-seat-lost
 
-**Promise.** P44, and b2f16915 ("let any sound vault answer its copy's report").
+**Promise.** P44, and an earlier fix for 0.9.0 ("let any sound vault answer its copy's report").
 
 **Trigger.** A device runs `serve`. A backup of its home syncs, and is then thrown away.
 

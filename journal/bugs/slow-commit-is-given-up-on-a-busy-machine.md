@@ -1,6 +1,6 @@
 # A slow commit is given up on a busy machine
 
-**Found by** CI, on 99c538a5, while `./test-service` ran beside `./test` and other builds.
+**Found by** CI, on an earlier build of 0.9.0, while `./test-service` ran beside `./test` and other builds.
 
 **How it showed.** `a_cell_with_one_site_confirms_nothing_and_holds_up_no_other` heard "no answer in 2 s" for a commit of 3 s in a whole cell.
 Nothing was confirmed wrongly. Two earlier runs, at loads of 110 and 260 on 32 cores, failed 5 and 14 of the service's tests on time-outs and failovers.

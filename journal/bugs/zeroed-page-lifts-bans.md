@@ -4,7 +4,7 @@
 
 **Came.** The first journal syncs again, and its ban is erased from the relay's file too. The log says "members refill them", which no member does for a ban.
 
-**Cause.** This is 3abca46f's "Left", but for bans it is the usual order: running relays read the table only after a write to it, and that write empties the page on the standbys. `strike_off_lost` (operator/mending.rs) then gives up rows that the relay still has in memory and in `.banned.service`.
+**Cause.** An earlier fix for 0.9.0 left this, but for bans it is the usual order: running relays read the table only after a write to it, and that write empties the page on the standbys. `strike_off_lost` (operator/mending.rs) then gives up rows that the relay still has in memory and in `.banned.service`.
 
 **Repeats.** 2 of 2; the control passes. **Cure to try.** A ban is only its name, so put it back from the roll: `insert into banned select name from roll where list = 'banned' on conflict do nothing`. The same holds for `seats`.
 

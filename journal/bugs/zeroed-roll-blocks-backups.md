@@ -1,4 +1,4 @@
-# A page of zeros in `roll` stops all backups, also after a switchover (regression of 3abca46f)
+# A page of zeros in `roll` stops all backups, also after a switchover (regression of an earlier fix for 0.9.0)
 
 **Promise.** P10; docs/service.md: `backup` works, and a switchover cures what relays do not mend.
 

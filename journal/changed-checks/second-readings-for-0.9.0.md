@@ -1,6 +1,6 @@
 # A second reading of the checks that changed after dc095701
 
-A reader who wrote none of the changes (a model) read them up to b2f16915. Nothing was built or run, so each verdict is from the text alone.
+A reader who wrote none of the changes (a model) read them on an earlier build of 0.9.0. Nothing was built or run, so each verdict is from the text alone.
 
 ## Looser
 

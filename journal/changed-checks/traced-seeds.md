@@ -8,7 +8,7 @@ Each was traced on the commit where it fails. Where a checker changed, that chan
 | --- | --- | --- | --- |
 | `months --service` 77000115 | 9aba19a7 | A mailbox started its refill again and again. | [A bug, now fixed](../bugs/second-base-restarts-refill.md) |
 | `months --service` 77000214 | 9aba19a7 | A device had been put back from a snapshot in the third second, so the calm waited for none of its later operations. One of those then removed the device that the check had picked. That one rightly answered `busy` as it waited for a new seat. | The calm was too loose. It now demands that such operations end. |
-| `months` 5125 | 5209d8ac | A compaction began its wait on day 58. On day 130 three newcomers were seated, just after a leaver was lost. So all three needed a yes, as [R17 demands](../bugs/newcomer-reviews-before-it-hears.md). The device proposed the release on day 148, and still showed its code at the end. | [A known issue](../bugs/lost-leaver-makes-newcomers-ask.md). At first the check let people say yes, which was [an exemption](strict-calm-and-months.md). |
+| `months` 5125 | An earlier build of 0.9.0 | A compaction began its wait on day 58. On day 130 three newcomers were seated, just after a leaver was lost. So all three needed a yes, as [R17 demands](../bugs/newcomer-reviews-before-it-hears.md). The device proposed the release on day 148, and still showed its code at the end. | [A known issue](../bugs/lost-leaver-makes-newcomers-ask.md). At first the check let people say yes, which was [an exemption](strict-calm-and-months.md). |
 | `months` 21138988 | 9aba19a7 | A guardian with a slow path dialled again amid a download. A turn passes on after 3 s without a new fact, so it asked six phones in 16 s. Nothing calls off an earlier answer, so seven copies then shared the path. | The known issue of fetching from everyone. It costs time only. |
 
 ## The checks
