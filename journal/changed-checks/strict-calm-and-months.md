@@ -29,3 +29,10 @@ The failure of `months` has no such mark. No seed that CI runs shows it.
 | `known_issue_a_value_in_doubt_goes_once…` | It demands the history again. |
 | `known_issue_a_thiefs_delete_is_not_firm…` | It expects a message of its own, so a failed set-up does not satisfy it. |
 | The deleted tests of sleepers | `nor_does_a_large_one_or_a_wipe_or_a_recovery_afterwards` tries three of their histories again. |
+
+## The checks on real programs
+
+| Check | Change | Why it is as strict |
+| --- | --- | --- |
+| The record check's calm with no relay | After a stall, a week passes with the relays down, and the run goes on. | The run fails at the same moment as before. Seeds 71011 and 71014 stall so, and the week ends both, so that is the wait for the home. |
+| The promise check's founding | If `found` fails, `status` tells whether it took effect. It was repeated in vain after a kill. | The founding must end in the same time. |

@@ -40,7 +40,13 @@ class Owner:
         on_draft()
         for guardian in self.pool[:2] + self.random.sample(self.pool[2:], 3):
             self._admit(guardian)
-        identity = self.lead.insist("found")["identity"]
+
+        def own() -> Any:
+            return self.lead.insist("status")["own"]
+
+        # A `found` that was killed may have taken effect, and cannot be repeated then.
+        until(f"{self.name} founds", lambda: self.lead.call("found") or own()["identity"])
+        identity = own()["identity"]
         self.world.record.add("founded", owner=self.name, identity=identity, threshold=THRESHOLD)
         self.add_device()
 

@@ -17,6 +17,9 @@ It checks that all that anyone saw acknowledged is on each device in a calm, on 
 replicas agree, and never go back; that each prior state has one commit; that troubles are told, and have a cause; the claims of
 `sync`, `wait`, `health`, `full` and `conflict`; a ceiling on memory; and that nothing stalls, crashes or panics.
 
+A "stall with no relay" fails the run, which then lets a week pass and goes on. If that week ends it, it is the known wait for
+the home (docs/known-issues.md). Otherwise there is also a "stall that outlasts a week".
+
 It does not check power loss, scale, liars, privacy, objections, the bindings or upgrades. A run with `--allow` is not a pass.
 """
 

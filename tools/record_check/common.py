@@ -51,6 +51,8 @@ CONTEXTS = ["", "", "", "c"]
 QUOTA = 2 << 20
 # A calm lets a week pass after this many rounds, if a guardian change waits for one who cannot answer.
 WEEK_ROUNDS = 6
+# How many times one calm with no relay goes on after it has stalled.
+STALLS_MAX = 3
 PHONE_MIB_MAX, RELAY_MIB_MAX = 96, 256
 
 

@@ -25,6 +25,7 @@ from .common import (
     CONTEXTS,
     FEATURES,
     QUOTA,
+    STALLS_MAX,
     WEEK_ROUNDS,
     Entry,
     Stop,
@@ -636,7 +637,7 @@ class World:
         for relay in self.relays:
             relay.start()
 
-    def pass_days(self, days: int) -> None:
+    def pass_days(self, days: int, has_relays: bool = True) -> None:
         with_serve = []
         for node in [*self.alive(), *self.relays]:
             node.lock.acquire()
@@ -645,7 +646,7 @@ class World:
             node.stop(signal.SIGTERM)
         self.day += days
         self.note("days", days=days)
-        for relay in self.relays:
+        for relay in self.relays if has_relays else ():
             relay.start()
         for p in with_serve:
             p.serve(p.metered)
@@ -1132,6 +1133,7 @@ class World:
         for relay in self.relays if direct else ():
             self.note("fault", kind="relay_stop", n=relay.name)
             relay.stop()
+        stalls: list[dict[str, list[str]]] = []
         while clean < 2:
             for p in self.alive():
                 if direct:
@@ -1144,9 +1146,18 @@ class World:
             if found and rounds > 45 and self.now() > start + (130 if passive else 45):
                 self.note(
                     "stall",
-                    what=f"after {rounds} calm rounds{' with no relay' * bool(direct)}: {found}",
+                    rule="stall with no relay" if direct else "stall",
+                    what=f"after {rounds} calm rounds: {found}",
                 )
-                raise Stop
+                if not direct:
+                    raise Stop
+                # The run has failed. If that was the known wait for the home, the rest can still be checked.
+                if found in stalls or len(stalls) == STALLS_MAX:
+                    self.note("stall", rule="stall that outlasts a week", what=str(found))
+                    raise Stop
+                stalls.append(found)
+                self.pass_days(7, has_relays=False)
+                start = self.now()
             if rounds % WEEK_ROUNDS == 0 and (
                 waiting := list(filter(self.awaits_sleeper, self.owners))
             ):
