@@ -20,4 +20,4 @@ A whole page of zeros is an empty page to PostgreSQL, and has [its own cure](zer
 **The other reads.** Each read of the cells and the bucket was checked for errors that pass for an absence. An object now counts as absent only if it is so both before and after the marker is read.
 The reads of heads, leaves, seats and phones' records all pass their errors on.
 One is not fixed yet: a relay whose first read of a cell's lists fails serves it as if they were empty, until a later read works. It should open no mailbox meanwhile.
-The test is `known_issue_a_relay_that_has_never_read_a_cells_bans_does_not_take_them_for_none`.
+That was [fixed later](unread-bans-count-as-none.md). The test is `a_relay_that_has_never_read_a_cells_bans_does_not_take_them_for_none`.

@@ -1,6 +1,6 @@
 # gateway-errors-use-up-visible-pushes
 
-- **Promise:** P277, P280. It is in LEADS.md.
+- **Promise:** P277, P280.
 - **Trigger and result:** Two 502s of a provider, phone_gap_s apart, use up both of a journal's visible pushes, so a recovery's question is not pushed when the provider is back (by the code for 8 hours).
 - **Cause:** `crates/kinfold-core/src/relay/waking/timing.rs:106`. Each try with the fate `Unknown` (502, 504, a timeout) counts toward the two for a journal, though both are the same question and have one collapse key.
 - **Repeats:** Each time. The control passes.

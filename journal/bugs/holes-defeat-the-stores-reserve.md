@@ -1,6 +1,6 @@
 # On a full disk, a guardian could no longer drop a journal
 
-**Case:** `tools/cases/disks/holes-defeat-the-stores-reserve.sh`. **Found by** the tester of this round's fixes for phones (a model). No release had it.
+**Case:** `tools/cases/disks/holes-defeat-the-stores-reserve.sh`. **Found by** the tester of 0.9.0's fixes for phones (a model). No release had it.
 
 **How it showed.** Other apps filled a guardian's disk. `resign --drop`, and the erasure of a deleted identity, then failed as full.
 

@@ -13,3 +13,6 @@ A known issue of 0.8.0.
 **Cost.** None for a save.
 
 **Left.** The cancel can still lose (`known_issue_a_cancel_after_its_devices_own_consent_holds_though_it_is_lost`). A vault that 0.8.0 has converted does not say which waits began under 0.7.0.
+
+Take two histories in which the device's consent has reached the guardians. In one, the app is then removed, and the deletion must end. In the other, the owner cancels, and no message of hers gets through.
+The guardians and the mailboxes hold the same in both. No cure was built.

@@ -29,8 +29,8 @@
 
 **Cost.** A disk that has really lost both copies now needs a person, who replaces or removes the file.
 
-**What stays.** One sector that fails for over two minutes and then comes back has been given up. If it held a part of a large pending value, that value is reported as lost:
-`known_issue_a_sector_that_comes_back_after_it_was_given_up_costs_nothing`. Two cures were weighed, and neither was built.
+**What stayed,** until [a later fix](unreadable-page-was-given-up.md). One sector that fails for over two minutes and then comes back has been given up. If it held a part of a large pending value, that value is reported as lost:
+`a_sector_that_comes_back_after_it_was_given_up_costs_nothing`. Two cures were weighed, and neither was built.
 
 - Waiting for good would stop the phone, as a guardian too, for one sector that is really bad.
 - Keeping the page aside and reading it again later needs the core to take in old rows. Those may since have been compacted, erased or unsaid.

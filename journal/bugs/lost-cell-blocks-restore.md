@@ -1,5 +1,5 @@
 # After one cell is lost for good, `restore` refuses the cell that is left
-**Promise.** P250, and service.md: "The service needs the same key, but may have other cells". It was a lead in the list of leads.
+**Promise.** P250, and service.md: "The service needs the same key, but may have other cells".
 **Trigger.** One of two cells is lost. The operator takes it out of the settings, and restores the backup.
 **Expected.** The remaining cell serves all partitions. It does in the control, which wipes the sound cell first.
 **Came.** Exit 2, "`service.cells` has no cell named cell1, but the service has". `init` says the same, and `balance` and `move` say to run one of those two. 512 partitions stay unserved. The ways out, which no message names, are a new cell of the same name or wiping the sound one.

@@ -14,3 +14,4 @@ and `a_closing_stands_only_if_it_names_each_vouched_fact_of_its_epoch` checks th
 
 **Cost.** A sound backup of 0.6.0 or 0.5.0 fetches its last commit again, if it got a save of that epoch only after closing it. If it had the last copy of that commit, a recovery that needs it does not end.
 Nothing tells it from the crashed folder, and a stall is better than a lost save. Opening such a folder reads its runs once.
+The stall's test is `known_issue_a_sound_folder_of_an_earlier_release_keeps_its_commit_after_a_late_fact`.

@@ -19,3 +19,5 @@ Found by the tester of failovers (a model).
 **Tests.** `a_primarys_old_disk_and_a_copy_that_was_away_wait_for_the_third` and `a_standbys_old_disk_and_a_copy_that_was_away_wait_for_the_third`.
 
 **Cost.** About a dozen requests to the site's own etcd in each promotion, and one more argument in `pre_promote`.
+
+**Left.** Uploads since etcd's last report can still be lost, and [two histories look the same](../who-becomes-primary.md#the-floor). The test is `known_issue_a_standby_with_an_old_disk_does_not_vote_while_the_primary_is_away`.

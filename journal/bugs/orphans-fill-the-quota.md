@@ -27,7 +27,7 @@ until they have its head. Settling discarded orphans, so that they are compacted
 
 ## An orphan that did not fit failed every `sync`
 
-Found by the load checker of the round's last check (seed 9106), and traced from its record. One guardian of a full journal held two small orphans for which the
+Found by the load checker (seed 9106), and traced from its record. One guardian of a full journal held two small orphans for which the
 others had no room. Its `sync` exited with 6 for good, and so did that of a guardian which fetched from it.
 
 **Cause.** Any fact that did not fit was a shortfall, and only devices kept orphans back.

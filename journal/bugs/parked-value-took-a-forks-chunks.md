@@ -14,4 +14,4 @@ so the rest was parked. Peers then brought the earlier fork. The value showed as
 **Cost.** Listing or reading a parked value reads its runs once more. Of two uploads that took turns, a lost run of one now costs the other too, since nothing else ties its chunks together.
 Neither was acknowledged, or a peer would have that run.
 
-**Left open.** `status` counts no lost fact here, probably because it too goes by positions: `known_issue_a_lost_save_is_counted_though_a_fork_has_its_positions`.
+**Left open,** until [a later fix](position-taken-for-hash.md). `status` counts no lost fact here, probably because it too goes by positions: `a_lost_save_is_counted_though_a_fork_has_its_positions`.

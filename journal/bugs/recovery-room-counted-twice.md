@@ -1,6 +1,6 @@
 # A device used a recovery's room twice
 
-Found by the load checker of the round's last check (seed 881403), and traced from its record.
+Found by the load checker (seed 881403), and traced from its record.
 
 **How it showed.** After a recovery, a device had used its room beyond the quota of 2 MiB, and answered `full`. It got an old data folder back, caught up, and
 accepted 450 KB more. No holder had room for those, so 25 saves stayed pending.

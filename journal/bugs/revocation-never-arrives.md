@@ -17,7 +17,7 @@ replaced, each upload carries 100 bytes more.
 
 **Later.** [Errands](../errands.md) replaced `Rationed`, and delivery in each wake now lasts 60 days.
 
-**Open.** A seat that reaches the ward's mailboxes over 60 days after the removal counts until the next daily delivery. That takes a genesis that stays offline, or yeses that come, over 30 days after
+**Open,** until [a later fix](late-seat-is-revoked-a-day-late.md). A seat that reaches the ward's mailboxes over 60 days after the removal counts until the next daily delivery. That takes a genesis that stays offline, or yeses that come, over 30 days after
 the acceptance was used. Only the removed phone's owner knows of the removal, and cannot read the ward's journal. Left to try: having replicas keep the revocation of a seat that is only proposed.
 
 **Missed at first.** A device looked only at removals since it had joined (later-device-never-revokes, found by the tester of seats, a model). It now

@@ -43,6 +43,6 @@ A phone that sleeps through every list that has a token's relays keeps them as t
 
 **A save through a spare** (spare-save-passes-for-restart). Two mailboxes that were both down close each other's downtime, though phones may have used a spare meanwhile. Asking the spare first would cure that.
 But a mailbox cannot tell that outage from two restarts on the same day, so after each rolling upgrade every phone would dial the one spare and upload its journals there. A question that gives nothing would still bring
-all phones to one relay, whose `busy` would then fail every `sync`. This was worked out, and not built. The test is `known_issue_mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare`.
+all phones to one relay, whose `busy` would then fail every `sync`. This was worked out, and not built. It was [cured later](restart-hides-save-through-spare.md). The test is `mailboxes_that_were_both_down_are_no_evidence_of_what_went_through_a_spare`.
 
 **An app's new relays** (new-app-forgets-wards-relays) is [cured](../a-wards-mailboxes.md).

@@ -17,4 +17,4 @@ of a phone whose clock was once put back. The lock is made right after the folde
 
 **Cost.** A home that was put back from such a snapshot under an earlier release, and used since, loses its seats at the upgrade.
 
-**What stays.** A snapshot without its lock still passes, as does any where the system tells no birth times.
+**What stays.** A snapshot without its lock still passes, as does any where the system tells no birth times. The test is `known_issue_a_link_to_a_replaced_vault_that_comes_back_without_its_lock_is_a_copy`.

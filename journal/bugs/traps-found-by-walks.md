@@ -14,5 +14,5 @@ A tester (a model) had suspected the first and the last of these, and the search
 **Cost.** None.
 
 **Left as it is.** A phone that has accepted a guardian's seat can become a device of the same identity only after its 30 days' notice, since it may have been seated.
-A draft whose vault was copied back fails each `sync` until it is abandoned (`known_issue_a_draft_whose_vault_was_copied_back_can_sync`). The phone cannot know whether
+A draft whose vault was copied back fails each `sync` until it is abandoned ([fixed later](copied-draft-failed-each-sync.md)). The phone cannot know whether
 it founded the identity after the copy was made, so it must ask. And a relay's `Denied` does not tell a draft from an identity whose mailbox was lost.

@@ -34,7 +34,7 @@ Opening a hard-linked snapshot also cost the live phone its seats, and this page
 
 **Left.** A link to a file that 0.6.0 had already replaced passes if it comes back before the upgrade, or without its lock, and that
 file was not written twice after the link was made. Nothing on the disk then differs from a sound home
-(`known_issue_a_link_to_a_replaced_vault_that_comes_back_before_the_upgrade_is_a_copy`). So no fix is possible: the file has the inode, the birth, the bytes, the name and the one link that it
+(the first case was [fixed later](snapshot-upgraded-first.md)). No fix seemed possible: the file has the inode, the birth, the bytes, the name and the one link that it
 would have if 0.6.0 had stopped there. Only its change time differs, as after a `chmod`, which must cost no seat. A newer data folder or a peer still gives it away.
 
 Where a platform tells neither a birth time nor a generation, the inode is all that there is (L12), and the case inode-alone-misses-copy shows a copy that passes. No file
