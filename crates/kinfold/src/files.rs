@@ -15,6 +15,8 @@ use crate::{Error, Result};
 
 /// The longest file that is read. A list of 1,024 relays takes a quarter of it.
 const FILE_BYTES_MAX: u64 = 1 << 20;
+/// As in Linux.
+const LINKS_MAX: usize = 40;
 
 /// The secret key of a relay or an operator, as 64 hex digits in a file. A missing file is made,
 /// readable by its owner only.
@@ -42,14 +44,19 @@ pub(crate) fn entropy() -> Result<[u8; 32]> {
 
 /// Reads a file of settings. An error is one line, which quotes the line at fault unless that may hold a secret.
 pub fn read_toml<T: DeserializeOwned>(path: &Path) -> Result<T> {
-    let text = read_text(path)?;
-    toml::from_str(&text).map_err(|error| {
+    parse_toml(path, &read_text(path)?)
+}
+
+/// The same for `text` that has been read from `path`.
+pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T> {
+    toml::from_str(text).map_err(|error| {
         let span = error.span().filter(|span| span.end > 0);
         let index = span.and_then(|it| text.get(..it.start)).map(|it| it.matches('\n').count());
         let line = text.lines().nth(index.unwrap_or(0)).unwrap_or_default().trim();
         let mut why = error.message().trim().replace('\n', " ");
         let mut place = index.map_or(String::new(), |index| format!(", line {}", index + 1));
-        if !may_hold_secret(line) {
+        // What is no TOML at all may be a key or a password that was named by mistake.
+        if text.parse::<toml::Table>().is_ok() && !may_hold_secret(line) {
             place.extend(index.map(|_| format!(" `{line:.60}`")));
         } else if let Some((first, last)) = why.find("string \"").zip(why.rfind('"')) {
             why.replace_range(first..=last, "string");
@@ -70,8 +77,20 @@ pub(crate) fn cannot(action: impl Display) -> impl FnOnce(io::Error) -> Error {
 
 /// Replaces a public file atomically and durably.
 pub(crate) fn replace(path: &Path, text: &str) -> Result<()> {
-    write(path, text, 0o644, |file| file.persist(path))
+    follow_links(path)
+        .and_then(|path| write(&path, text, 0o644, |file| file.persist(&path)))
         .map_err(cannot(format!("write {}", path.display())))
+}
+
+/// The name to replace so that a link at `path` stays one. The file need not exist.
+pub fn follow_links(path: &Path) -> io::Result<PathBuf> {
+    let mut path = path.to_owned();
+    for _ in 0..LINKS_MAX {
+        let Ok(target) = path.read_link() else { return Ok(path) };
+        path.pop();
+        path.push(target);
+    }
+    Err(io::Error::other("too many levels of symbolic links"))
 }
 
 /// Where `path` leads, with links and `..` followed. It need not exist.
@@ -90,14 +109,20 @@ pub(crate) fn resolve(path: &Path) -> PathBuf {
 }
 
 pub(crate) fn read_text(path: &Path) -> Result<String> {
-    let mut text = String::new();
-    File::open(path)
-        .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_string(&mut text))
-        .map_err(cannot(format!("read {}", path.display())))?;
-    if text.len() as u64 > FILE_BYTES_MAX {
-        return Err(Error::Invalid(format!("{} is over {FILE_BYTES_MAX} bytes", path.display())));
+    let (mut bytes, name) = (Vec::new(), path.display());
+    let read = File::open(path).and_then(|it| it.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes));
+    read.map_err(|error| {
+        let why = format!("cannot read {name}: {error}");
+        match error.kind() {
+            io::ErrorKind::NotFound => Error::NotFound(why),
+            io::ErrorKind::IsADirectory | io::ErrorKind::NotADirectory => Error::Invalid(why),
+            _ => Error::Io(why),
+        }
+    })?;
+    if bytes.len() as u64 > FILE_BYTES_MAX {
+        return Err(Error::Invalid(format!("{name} is over {FILE_BYTES_MAX} bytes")));
     }
-    Ok(text)
+    String::from_utf8(bytes).map_err(|_| Error::Invalid(format!("{name} must be saved as UTF-8")))
 }
 
 fn write(
@@ -131,6 +156,41 @@ mod tests {
         let path = folder.path().join("list");
         write(&path, "", 0o666, |file| file.persist(&path)).unwrap();
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o666);
+    }
+
+    #[test]
+    fn a_file_is_replaced_where_its_link_leads() {
+        let folder = tempfile::tempdir().unwrap();
+        let link = folder.path().join("link");
+        std::os::unix::fs::symlink("shared", &link).unwrap();
+        for text in ["first", "second"] {
+            replace(&link, text).unwrap();
+            assert_eq!(fs::read_to_string(folder.path().join("shared")).unwrap(), text);
+        }
+        std::os::unix::fs::symlink("loop", folder.path().join("loop")).unwrap();
+        assert!(replace(&folder.path().join("loop"), "").is_err());
+    }
+
+    #[test]
+    fn a_key_or_password_that_is_taken_for_settings_is_not_quoted() {
+        let file = NamedTempFile::new().unwrap();
+        for text in [&"c0ffee".repeat(10), "c0ffee==", "c0ffee=c0ffee", "[c0ffee"] {
+            fs::write(&file, text).unwrap();
+            let error = read_toml::<toml::Table>(file.path()).unwrap_err().to_string();
+            assert!(error.contains("line 1") && !error.contains("c0ffee"), "{error}");
+        }
+    }
+
+    #[test]
+    fn settings_that_are_missing_or_no_text_are_not_a_failure_of_the_disk() {
+        let folder = tempfile::tempdir().unwrap();
+        let (path, read) = (folder.path().join("relay.toml"), read_toml::<toml::Table>);
+        assert!(matches!(read(&path), Err(Error::NotFound(_))));
+        assert!(matches!(read(folder.path()), Err(Error::Invalid(_))));
+        for bytes in [&b"\xff\xfea\0=\x001\0"[..], b"name = 'Zo\xeb'"] {
+            fs::write(&path, bytes).unwrap();
+            assert!(matches!(read(&path), Err(Error::Invalid(why)) if why.contains("as UTF-8")));
+        }
     }
 
     #[test]

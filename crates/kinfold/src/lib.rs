@@ -43,7 +43,7 @@ pub mod vault;
 #[cfg(feature = "relay")]
 pub use bucket::BucketOptions;
 pub use driver::SyncReport;
-pub use files::{open_key_file, read_toml};
+pub use files::{follow_links, open_key_file, read_toml};
 pub use folder::folder_in_home;
 pub use hook::Hook;
 pub use kinfold_core::*;

@@ -10,7 +10,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::running::Daemon;
 use crate::arguments::Globals;
-use crate::failure::{About, Result};
+use crate::failure::{About, Kind, Result};
 use crate::output::Report;
 
 #[derive(clap::Args)]
@@ -94,7 +94,7 @@ pub enum List {
         /// The operator's key file
         #[arg(long, value_name = "FILE")]
         key_file: PathBuf,
-        /// A relay, as `kinfold relay` prints it. Repeat it for each
+        /// A relay's key, and the address at which phones reach it. Repeat it for each
         #[arg(long = "relay", value_name = "KEY@HOST:PORT", required = true)]
         relays: Vec<Contact>,
         /// Phones follow the highest [default: one more than the file's]
@@ -122,12 +122,16 @@ impl List {
                 key_file.metadata().at(&key_file)?;
                 let secret = open_key_file(&key_file)?;
                 let operator = PeerKey(secret.public());
-                let version = match version {
-                    Some(version) => version,
-                    None if !path.try_exists().at(&path)? => 1,
-                    None => RelayList::load(&path, operator)?.version.saturating_add(1),
-                };
+                let is_empty = path.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
+                let is_new = !path.try_exists().at(&path)? || (is_empty && version.is_some());
+                let last = (!is_new).then(|| RelayList::load(&path, operator)).transpose()?;
+                let last_version = last.as_ref().map_or(0, |it| it.version);
+                let version = version.unwrap_or(last_version.saturating_add(1));
                 let list = RelayList::sign(version, relays, &secret)?;
+                if version <= last_version && last.as_ref() != Some(&list) {
+                    let why = format!("it has version {last_version}, so give a higher one");
+                    return Err(Kind::Invalid.because(why)).at(&path);
+                }
                 list.save(&path)?;
                 (list, operator)
             }

@@ -56,16 +56,17 @@ impl Keys {
     pub fn run(self, globals: &Globals) -> Result<()> {
         let mut options = LookUpOptions { spares: self.spares, ..LookUpOptions::new(self.relays) };
         (options.proxy, options.at_most) = (self.proxy, globals.timeout.unwrap_or(options.at_most));
+        let file = self.state.map(|it| kinfold::follow_links(&it).at(&it)).transpose()?;
         // Or a slow run would put an older state over a newer one.
-        let _turn = self.state.as_deref().map(|it| take_turn(it, options.at_most)).transpose()?;
-        let earlier = self.state.as_deref().map(read_state).transpose()?.flatten();
+        let _turn = file.as_deref().map(|it| take_turn(it, options.at_most)).transpose()?;
+        let earlier = file.as_deref().map(read_state).transpose()?.flatten();
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let look_up = kinfold::look_up(self.journal, self.identity, earlier.as_ref(), &options);
         let found = runtime.block_on(look_up);
         // It does not wait for a name server that has yet to answer.
         runtime.shutdown_background();
         let LookedUp { key_set, state, doubts } = found?;
-        if let Some(path) = &self.state {
+        if let Some(path) = &file {
             write_state(path, &state).at(path)?;
         }
         globals.output.show(Report::new(&key_set).line(key_set.to_json()))?;
@@ -81,7 +82,7 @@ impl Keys {
 /// Waits until no other run uses the state at `path`, which is replaced and so cannot hold the lock.
 fn take_turn(path: &Path, at_most: Duration) -> Result<File> {
     let (lock_path, start) = (path.with_added_extension("lock"), Instant::now());
-    let lock = File::create(&lock_path).at(&lock_path)?;
+    let lock = File::options().create(true).append(true).open(&lock_path).at(&lock_path)?;
     loop {
         match lock.try_lock() {
             Ok(()) => return Ok(lock),

@@ -233,6 +233,26 @@ fn a_relay_list_counts_up_and_only_its_operator_can_sign_it() {
 }
 
 #[test]
+fn a_relay_list_replaces_only_an_earlier_version_of_itself() {
+    let world = World::empty();
+    let [key, settings, list] = ["key", "relay.toml", "list.toml"].map(|name| world.home(name));
+    let relay = text(&world.ok("relay", &["relay", "--contact"])["contact"]);
+    world.ok("-", &["relay-list", "key", str(&key)]);
+    fs::write(&settings, "data = 'mail'").unwrap();
+    let sign = |file, version| {
+        let rest = ["--key-file", str(&key), "--relay", &relay, "--version", version];
+        world.run("-", &[&["relay-list", "sign", file], &rest[..]].concat()).map_err(|it| it.kind)
+    };
+    sign(str(&list), "5").unwrap();
+    for file in [&settings, &list, &key] {
+        let before = fs::read(file).unwrap();
+        assert_eq!(sign(str(file), "3"), Err(Kind::Invalid));
+        assert_eq!(fs::read(file).unwrap(), before);
+    }
+    assert_eq!(["5", "9"].map(|it| sign(str(&list), it).unwrap()["version"].take()), [5, 9]);
+}
+
+#[test]
 fn up_and_down_keep_a_cluster_and_its_data() {
     /// Stops the cluster even if the test fails.
     struct Running<'a>(&'a World, &'a str);

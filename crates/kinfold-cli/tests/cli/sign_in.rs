@@ -32,6 +32,11 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     assert_eq!(set["keys"][0]["kid"], part(0)["kid"]);
     assert!(set["from_current_mailbox"] == true && !world.home("server").exists());
 
+    let link = world.home("link");
+    std::os::unix::fs::symlink(&state, &link).unwrap();
+    world.ok("server", &[&keys[..6], &[str(&link)]].concat());
+    assert!(link.is_symlink());
+
     let other_run = std::fs::File::create(world.home("state.lock")).unwrap();
     other_run.lock().unwrap();
     let why = world.fails(Kind::Busy, "server", &[&keys[..], &["--timeout", "1s"]].concat());

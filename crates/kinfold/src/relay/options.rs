@@ -79,7 +79,9 @@ impl RelayOptions {
 
     /// Reads a TOML file. Relative paths in it start from the file's folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let options = files::read_toml::<Self>(path)?.within(path.parent().unwrap_or(path));
+        let text = files::read_text(path)?;
+        files::parse_toml::<OnlyLimits>(path, &text)?;
+        let options = files::parse_toml::<Self>(path, &text)?.within(path.parent().unwrap_or(path));
         options.check().map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
         Ok(options)
     }
@@ -174,6 +176,13 @@ impl Default for RelayOptions {
     }
 }
 
+/// Finds the line of a fault in `[limits]`, which [`relay_limits`] cannot tell.
+#[derive(Deserialize)]
+struct OnlyLimits {
+    #[serde(rename = "limits")]
+    _limits: Option<Limits>,
+}
+
 /// Limits that a file leaves out are a relay's, where serde would fill in a phone's.
 fn relay_limits<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Limits, D::Error> {
     use serde::de::Error;
@@ -221,6 +230,7 @@ mod tests {
         for (text, culprit) in [
             ("lisen = '127.0.0.1:1'", "lisen"),
             ("[limits]\nlink_max = 1", "link_max"),
+            ("[limits]\nlinks_max = 9\ntotal_bytes_max = '500 GB'", "line 3"),
             ("relay_list = 'relays.toml'", "operator"),
             ("key_file = 'data/key'", "key_file"),
             ("data = './data'\nkey_file = 'data/key'", "key_file"),

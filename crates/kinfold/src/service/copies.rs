@@ -165,7 +165,8 @@ impl Copy {
 
     fn password(&self) -> Result<Option<Zeroizing<String>>> {
         let text = match &self.password_file {
-            Some(path) => Some(files::read_text(path)?),
+            // It may be amid its replacement, so no fault is a lasting one.
+            Some(path) => Some(files::read_text(path).map_err(|it| Error::Io(it.to_string()))?),
             None => std::env::var(PASSWORD_VARIABLE).ok(),
         };
         let trim = |text: Zeroizing<String>| text.trim_start_matches('\u{feff}').trim().to_owned();
