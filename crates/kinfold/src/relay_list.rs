@@ -35,6 +35,12 @@ impl RelayList {
             ));
         }
         check_relays(&relays)?;
+        // Not in `check_relays`, since a phone whose settings have one must still open.
+        if let Some(address) = relays.iter().find_map(Contact::address_of_nowhere) {
+            return Err(Error::Invalid(format!(
+                "phones cannot dial `{address}`: give the host and port at which they reach the relay"
+            )));
+        }
         Ok(Self { version, signature: operator.sign(&digest(version, &relays)), relays })
     }
 
@@ -106,6 +112,16 @@ mod tests {
             std::fs::write(&path, text.replace(from, to)).unwrap();
             assert!(RelayList::load(&path, operator).is_err());
         }
+    }
+
+    #[test]
+    fn an_address_that_leads_nowhere_is_not_signed_though_stored_settings_may_have_it() {
+        let sign = |at| RelayList::sign(1, vec![relay(1, at)], &SigningSecret::from_bytes([1; 32]));
+        for address in ["0.0.0.0:443", "[::]:443", ":::443", "a:1+b:0", "tcp://a:1", " a:1"] {
+            assert!(sign(address).is_err(), "{address}");
+            assert!(check_relays(&[relay(1, address)]).is_ok(), "{address}");
+        }
+        assert!(sign("10.0.0.0:443+[::1]:443+a.example:443").is_ok());
     }
 
     #[test]

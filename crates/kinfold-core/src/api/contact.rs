@@ -1,7 +1,7 @@
 //! A contact's text form, `KEY@host:port`, which settings files and apps use.
 
 use std::fmt;
-use std::net::Ipv6Addr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::str::FromStr;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -47,6 +47,17 @@ impl Contact {
         };
         self.address.as_ref().is_some_and(|all| all.len() <= ADDRESSES_BYTES_MAX)
             && self.addresses().all(is_sound)
+    }
+
+    /// Its first address that names no host and port for another machine, as one to listen on may not.
+    pub fn address_of_nowhere(&self) -> Option<&str> {
+        self.addresses().find(|address| {
+            let (host, port) = address.rsplit_once(':').unwrap_or_default();
+            let ip = host.trim_matches(['[', ']']).parse::<IpAddr>();
+            !names_a_host(address)
+                || port.parse() == Ok(0u16)
+                || ip.is_ok_and(|it| it.to_canonical().is_unspecified())
+        })
     }
 }
 
