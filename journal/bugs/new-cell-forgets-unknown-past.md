@@ -14,6 +14,6 @@
 
 Found by the tester of the operator's tools (a model).
 
-**Fix.** `init` gives the flag to all cells if any has it. A backup still lacks it. A restored service takes no import for current anyway, but an import there can bring back a ban that 0.8.0 lifted.
+**Fix.** `init` gives the flag to all cells if any has it. [A restore sets it too](restore-forgets-unknown-past.md).
 
 **Test.** The case, in tools/cases/operator/.

@@ -89,6 +89,11 @@ impl RelayOptions {
         read_whole(&self.kept_bans_path())
     }
 
+    /// Whether that copy has ever had a ban.
+    pub(crate) fn has_kept_bans(&self) -> bool {
+        self.kept_bans_path().exists()
+    }
+
     /// Has that copy say that of the journals for which `covers` holds, just these are `banned`.
     pub(crate) fn keep_bans(
         &self,

@@ -149,6 +149,8 @@ fn a_backup_comes_back_whole_under_a_new_generation() {
     assert!(open(1).all().unwrap().is_empty());
     assert!(generations().iter().all(|it| !first.contains(it) && !second.contains(it)));
     until("the sums", || (store.mailbox_count() == Ok(2)).then_some(()));
+    let banned = until("an import", || store.import_bans(&[0, 1, 1023].map(journal)).ok());
+    assert_eq!(banned, [journal(1)].into(), "the backup may lack the others' lifts");
 
     // With no rows in the later tables, one of 0.8.0 differs only in its version.
     let mut first = bytes.clone();
@@ -175,6 +177,38 @@ fn rows_that_a_killed_move_left_get_a_new_generation_if_their_next_cell_was_wipe
     rig.operate(&["init"]).unwrap();
     rig.operate(&["move", "9", "--to", "cell1"]).unwrap();
     assert!(![before, String::new()].contains(&of_partition(1)));
+}
+
+#[test]
+#[ignore = "needs ./test-service"]
+fn an_import_brings_back_no_ban_whose_lift_went_with_a_wiped_cell() {
+    let rig = start_cells(1);
+    let options = kinfold::RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
+    for is_banned in [true, false] {
+        until("the ban", || options.set_banned(journal(1), is_banned).ok());
+    }
+    until("a wipe", || rig.sql(0, "drop schema kinfold cascade").ok());
+    rig.operate(&["init"]).unwrap();
+    let store = connect(&rig, 0);
+    until("the partition", || Mailbox::open(&store, journal(1)).ok()).fill(1);
+    assert_eq!(until("an import", || store.import_bans(&[journal(1)]).ok()), [].into());
+}
+
+/// Guardians' words for a look-up hold for one run.
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "look-ups doubt its keys")]
+fn known_issue_a_partition_that_moves_keeps_its_guardians_words() {
+    let rig = start_cells(2);
+    let store = connect(&rig, 0);
+    let run_in = |cell| {
+        let open = || Mailbox::open(&store, journal(9)).ok();
+        until("the partition", || open().filter(|it| it.opened.cell == cell));
+        store.run(journal(9))
+    };
+    let before = run_in(0);
+    rig.operate(&["move", "9", "--to", "cell1"]).unwrap();
+    assert_eq!(run_in(1), before, "look-ups doubt its keys");
 }
 
 pub fn refusal(rig: &Rig, words: &[&str]) -> String {

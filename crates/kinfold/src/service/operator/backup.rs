@@ -13,7 +13,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::ServiceOperator;
 use super::held::{TABLES, Table, survey};
-use super::lists::{ban, bans};
+use super::lists::{ban, bans, doubt_past};
 use super::unnamed::Unnamed;
 use crate::files::cannot;
 use crate::service::partitions::PARTITIONS;
@@ -71,6 +71,7 @@ impl ServiceOperator {
         let (mut cells, mut file) = (self.hold_cells().await?, open_backup(path, key)?);
         self.finish_moves(&mut cells).await?;
         let banned = bans(&mut cells).await?;
+        doubt_past(&mut cells).await?;
         for (number, rows) in survey(&mut cells).await?.into_iter().enumerate() {
             let (index, moves) = rows.first().map_or((0, 0), |(index, part)| (*index, part.moves));
             let cell = &mut cells[index];

@@ -4,6 +4,7 @@ use itertools::Itertools;
 use kinfold_core::PeerKey;
 
 use super::held::{ANNOUNCE, Held, State, survey};
+use super::lists::doubt_past;
 use super::members::{note_emptied, require_whole};
 use super::{ServiceOperator, hold};
 use crate::service::partitions::RANDOM_BITS;
@@ -55,6 +56,9 @@ impl ServiceOperator {
         let reopened = self.reopen_stranded(&mut cells, moves).await?;
         let owners = self.finish_moves(&mut cells).await?;
         let orphans = Vec::from_iter(owners.iter().positions(Option::is_none));
+        if reopened + orphans.len() > 0 && self.options.has_kept_bans() {
+            doubt_past(&mut cells).await?;
+        }
         let takers = (0..cells.len()).min_set_by_key(|&cell| {
             let was_wiped = are_blank[cell] && members.all.contains(names[cell]);
             (members.emptied.contains(names[cell]), !was_wiped, owners.contains(&Some(cell)))

@@ -37,6 +37,14 @@ impl ServiceOperator {
     }
 }
 
+/// Call it before partitions lose rows, among which may be lifts and imports. Any partition may come to any cell.
+pub async fn doubt_past(cells: &mut [Held]) -> Result<()> {
+    for cell in cells {
+        cell.change("update cell set has_unknown_past = true").await?;
+    }
+    Ok(())
+}
+
 /// The bans that stand.
 pub async fn bans(cells: &mut [Held]) -> Result<BTreeSet<JournalId>> {
     let sql = "select name from banned where partition_of(name) in (select number from served)";
