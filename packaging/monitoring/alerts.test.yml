@@ -31,6 +31,17 @@ tests:
         exp_alerts:
           - exp_labels: { instance: a, severity: ticket }
             exp_annotations: { summary: "The disk of a has failed." }
+  - name: a short stall passes, and a disk that stays full or hung does not
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_healthy{instance="a"}', values: 1x4 0x2 1x9 0x4 1 0x20 }
+    alert_rule_test:
+      - { alertname: KinfoldRelayUnhealthy, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldRelayUnhealthy
+        eval_time: 29m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Relay a answers, but cannot take saves." }
   - name: the store fills
     interval: 1m
     input_series:

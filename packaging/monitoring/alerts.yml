@@ -18,6 +18,11 @@ groups:
         for: 1m
         labels: { severity: ticket }
         annotations: { summary: "The disk of {{ $labels.instance }} has failed." }
+      - alert: KinfoldRelayUnhealthy
+        expr: avg_over_time(kinfold_healthy[5m]) < 0.5
+        for: 6m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} answers, but cannot take saves." }
       - alert: KinfoldStoreFilling
         expr: max(kinfold_held_bytes / kinfold_held_max_bytes) > 0.45
         for: 30m

@@ -18,7 +18,7 @@ fn add_settings(world: &World, lines: &str) {
     fs::write(&config, format!("{lines}\n{}", fs::read_to_string(&config).unwrap())).unwrap();
 }
 
-/// Runs the relay until its input is dropped, and returns what `/health` says. A limit on the size of
+/// Runs the relay until its input is dropped, and returns what `/health` and `/metrics` say. A limit on the size of
 /// files stands in for a full disk, which only root could arrange.
 fn start_with(world: &World, blocks: &str) -> (Child, String) {
     let script = format!("trap '' XFSZ; ulimit -f {blocks}; exec \"$0\" \"$@\"");
@@ -28,9 +28,12 @@ fn start_with(world: &World, blocks: &str) -> (Child, String) {
     let mut relay = command.stderr(Stdio::null()).spawn().unwrap();
     let ready = BufReader::new(relay.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap();
     let address = text(&serde_json::from_str::<Value>(&ready).unwrap()["metrics"]);
-    let (mut stream, mut health) = (TcpStream::connect(address).unwrap(), String::new());
-    stream.write_all(b"GET /health HTTP/1.1\r\nHost: relay\r\n\r\n").unwrap();
-    stream.read_to_string(&mut health).unwrap();
+    let mut health = String::new();
+    for path in ["health", "metrics"] {
+        let mut stream = TcpStream::connect(&address).unwrap();
+        write!(stream, "GET /{path} HTTP/1.1\r\nHost: relay\r\n\r\n").unwrap();
+        stream.read_to_string(&mut health).unwrap();
+    }
     (relay, health)
 }
 
@@ -42,7 +45,8 @@ fn a_relay_with_a_full_disk_says_so_to_its_operator_and_its_phones() {
     add_settings(&world, "metrics = '127.0.0.1:0'");
 
     let (mut relay, health) = start_with(&world, "800");
-    assert!(health.starts_with("HTTP/1.1 503") && health.contains("full"), "{health}");
+    assert!(health.starts_with("HTTP/1.1 503") && health.contains("full\n"), "{health}");
+    assert!(health.contains("\nkinfold_healthy 0\n"), "{health}");
     world.ok(OWNER, &["put", "note", "hello"]);
     let why = world.fails(Kind::Busy, OWNER, &["sync"]);
     assert!(why.contains("the disk of") && why.contains("is full"), "{why}");
@@ -50,6 +54,7 @@ fn a_relay_with_a_full_disk_says_so_to_its_operator_and_its_phones() {
 
     let (mut relay, health) = start_with(&world, "unlimited");
     assert!(health.starts_with("HTTP/1.1 200"), "{health}");
+    assert!(health.contains("\nkinfold_healthy 1\n"), "{health}");
     world.ok(OWNER, &["wait"]);
     assert!(relay.wait().unwrap().success());
 }
