@@ -3,14 +3,17 @@
 //! A connection reads only a little ahead of its node, and large frames take turns in the same two
 //! buffers. So a phone that fetches gigabytes holds no more than one that fetches two frames.
 
+use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use kinfold_core::PeerKey;
 use kinfold_core::limits::{FRAME_BYTES_FULL, RUN_BYTES_FULL};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use super::bounds::SMALL_BYTES;
+use super::bounds::{SLOW_PEERS_MAX, SMALL_BYTES};
 use super::host::Host;
 use super::liveness::Side;
 
@@ -18,6 +21,12 @@ use super::liveness::Side;
 const SPARE_BYTES: usize = 2 * FRAME_BYTES_FULL + RUN_BYTES_FULL;
 /// A sender counts as slow for so many large frames. One that has waited in its socket comes at once on any path.
 const SLOW_FRAMES: u8 = 16;
+/// It is still slow if it dials again within this time. Later it may have another path.
+const SLOW_REDIAL: Duration = Duration::from_secs(60);
+
+/// The senders that were slow as their connections ended: for how many more frames, and when that was.
+#[derive(Clone, Default)]
+pub struct SlowPeers(Arc<Mutex<BTreeMap<PeerKey, (u8, Instant)>>>);
 
 /// A host's buffers, while they are not lent. Frames of many sizes would leave holes in the heap.
 #[derive(Clone)]
@@ -34,6 +43,8 @@ pub struct Bodies {
     arriving_slowly: Arc<Semaphore>,
     /// For how many more large frames its peer counts as slow.
     slow_frames: u8,
+    peer: PeerKey,
+    slow_peers: SlowPeers,
 }
 
 /// What follows a record's header. It counts against its connection until it is dropped.
@@ -50,13 +61,41 @@ impl Default for Spares {
     }
 }
 
+impl SlowPeers {
+    fn keep(&self, peer: PeerKey, frames: u8) {
+        let mut all = self.0.lock();
+        if all.len() >= SLOW_PEERS_MAX {
+            // Keys are random, so its neighbour is any other.
+            let other = all.range(peer..).chain(all.iter()).next().map(|(key, _)| *key);
+            other.map(|key| all.remove(&key));
+        }
+        all.insert(peer, (frames, Instant::now()));
+    }
+
+    fn take(&self, peer: PeerKey) -> u8 {
+        let kept = self.0.lock().remove(&peer);
+        kept.filter(|(_, when)| when.elapsed() < SLOW_REDIAL).map_or(0, |(frames, _)| frames)
+    }
+}
+
 impl Bodies {
-    pub fn new(host: &Host, side: Side) -> Self {
+    pub fn new(host: &Host, side: Side, peer: PeerKey) -> Self {
         let ahead_bytes_max = host.bounds.ahead_bytes_max;
         let ahead = Arc::new(Semaphore::new(ahead_bytes_max));
         let arriving = (side == Side::Accepted).then(|| host.arriving.clone());
         let (spares, arriving_slowly) = (host.spares.clone(), host.arriving_slowly.clone());
-        Self { spares, ahead, ahead_bytes_max, arriving, arriving_slowly, slow_frames: 0 }
+        let slow_peers = host.slow_peers.clone();
+        let slow_frames = if arriving.is_some() { slow_peers.take(peer) } else { 0 };
+        Self {
+            spares,
+            ahead,
+            ahead_bytes_max,
+            arriving,
+            arriving_slowly,
+            slow_frames,
+            peer,
+            slow_peers,
+        }
     }
 
     /// Its next frames must leave a part of the shared room to senders who soon give it back.
@@ -83,6 +122,14 @@ impl Bodies {
                 Body { bytes: spare, lender: Some(self.spares.clone()), shares }
             }
             None => Body { bytes: Vec::with_capacity(bytes), lender: None, shares },
+        }
+    }
+}
+
+impl Drop for Bodies {
+    fn drop(&mut self) {
+        if self.arriving.is_some() && self.slow_frames > 0 {
+            self.slow_peers.keep(self.peer, self.slow_frames);
         }
     }
 }

@@ -48,6 +48,8 @@ pub const SMALL_BYTES: usize = 16 << 10;
 /// While others wait for the room that a larger frame holds, it must arrive at this rate after a
 /// start of [`SILENCE`], or its sender is dropped.
 pub const FRAME_BYTES_PER_S_MIN: usize = 8 << 10;
+/// Slow senders that are remembered between their connections. A further one takes another's place.
+pub const SLOW_PEERS_MAX: usize = 16_384;
 /// What a waiting frame or link costs beyond its bytes.
 pub const ITEM_BYTES: usize = 256;
 

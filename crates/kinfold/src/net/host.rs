@@ -10,7 +10,7 @@ use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-use super::body::Spares;
+use super::body::{SlowPeers, Spares};
 use super::bounds::{Bounds, PROBE_OF_SERVICE};
 use super::directory::Directory;
 use super::liveness::Side;
@@ -45,6 +45,7 @@ pub struct Host {
     pub arriving: Arc<Semaphore>,
     /// A slow sender needs these too.
     pub arriving_slowly: Arc<Semaphore>,
+    pub slow_peers: SlowPeers,
     /// Bytes that wait to be written, on all connections.
     pub outbound_bytes: AtomicUsize,
     pub spares: Spares,
@@ -73,6 +74,7 @@ impl Host {
             connections: Arc::new(Semaphore::new(bounds.connections_max)),
             arriving: Arc::new(Semaphore::new(bounds.arriving_bytes_max)),
             arriving_slowly: Arc::new(Semaphore::new(bounds.slow_bytes_max())),
+            slow_peers: SlowPeers::default(),
             outbound_bytes: AtomicUsize::new(0),
             spares: Spares::default(),
             takes_dial: OnceLock::new(),

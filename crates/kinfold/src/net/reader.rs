@@ -84,7 +84,7 @@ impl Reader {
             side,
             socket,
             heard,
-            bodies: Bodies::new(host, side),
+            bodies: Bodies::new(host, side, peer),
             unfinished: None,
             list_version: None,
         }

@@ -467,6 +467,20 @@ async fn slow_senders_leave_room_for_a_prompt_one() {
     }
 }
 
+#[tokio::test]
+async fn a_slow_sender_is_still_slow_when_it_dials_again() {
+    let (ann, mut bob) = (Peer::new(1), Peer::new(2));
+    let (photo, all) = (record(Kind::Frame, &[7; 32 << 10]), Bounds::PHONE.slow_bytes_max());
+    for slow_bytes in [0, 32 << 10] {
+        let mut socket = ann.connect(&bob.contact()).await.unwrap();
+        socket.write_all(&photo[..10]).await.and(socket.flush().await).unwrap();
+        while !matches!(bob.next().await, Arrival::Arriving(..)) {}
+        assert_eq!(all - bob.network.host.arriving_slowly.available_permits(), slow_bytes);
+        drop(socket);
+        while !matches!(bob.next().await, Arrival::Down(_)) {}
+    }
+}
+
 async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> std::io::Result<Socket> {
     Ok(dial::connect(own, peer, rank, (None, &Default::default())).await?.0)
 }
