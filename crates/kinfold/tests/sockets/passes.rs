@@ -250,6 +250,41 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
 }
 
 #[tokio::test]
+async fn members_refill_a_relay_that_is_wiped_just_after_its_key_for_passes_was_replaced() {
+    let [first, second] = [3, 4].map(|byte| SigningSecret::from_bytes([byte; 32]));
+    let with_key = |options: &mut RelayOptions, key: &SigningSecret| {
+        require_passes(options);
+        options.pass_key = Some(PeerKey(key.public()));
+    };
+    let mut cluster = Cluster::start_with(1, |options| with_key(options, &first)).await;
+    let (ann, guardians) = (cluster.phone("ann").await, cluster.guardians().await);
+    let journal = found(&ann, &guardians).await;
+    ann.set_pass(&Pass::issue(journal, &first)).await.unwrap();
+    acknowledge(&ann, &guardians).await;
+
+    let mut options = cluster.relay_options(0);
+    with_key(&mut options, &second);
+    cluster.relays[0].close().await.unwrap();
+    std::fs::remove_dir_all(&options.data).unwrap();
+    cluster.relays[0] = Relay::start(options).await.unwrap();
+    refill(&ann, &guardians).await;
+
+    let stranger = cluster.phone("stranger").await;
+    let journal = found(&stranger, &guardians).await;
+    stranger.set_pass(&Pass::issue(journal, &first)).await.unwrap();
+    assert_eq!(causes(&stranger).await, [Cause::NoPass]);
+}
+
+/// A service's key lies in /etc/kinfold, where the unit lets a relay write nothing.
+#[test]
+fn the_packaged_relay_keeps_its_lists_in_its_own_folder_wherever_its_key_is() {
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging/relay.toml");
+    let options = RelayOptions::load(path.as_ref()).unwrap();
+    assert_eq!(options.admitted_file, Some("/var/lib/kinfold/relay.key.admitted".into()));
+    assert_eq!(options.banned_file, Some("/var/lib/kinfold/relay.key.banned".into()));
+}
+
+#[tokio::test]
 async fn phones_carry_on_under_a_relays_old_key_and_follow_a_list_with_no_upload() {
     carry_on_under_an_old_key(true).await;
 }
