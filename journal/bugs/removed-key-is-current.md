@@ -14,3 +14,5 @@ The defence against that, a list of mailboxes in the server's state, also shut a
 **Left.** Take two histories. In one, nothing happens for an hour. In the other, a snapshot is taken of the only mailbox that a removal then reaches, and is resumed with its memory and its clocks.
 The mailboxes hold the same in both, and the server can ask nobody else. A relay that lies can do the same on purpose. Only guardians who sign the server's own nonce would tell them apart, and they are asleep.
 The first member with a later stamp ends it. The test is `known_issue_a_look_up_doubts_a_relay_that_is_resumed_with_its_memory_and_its_clocks`.
+
+The fix costs [a wait that no rule ends](../guardians-vouch.md#no-rule-ends-the-wait): `known_issue_a_recovery_ends_at_once_while_the_whole_home_is_down` and `known_issue_a_calm_ends_in_time_though_all_relays_stay_down`.

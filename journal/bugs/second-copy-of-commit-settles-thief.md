@@ -16,3 +16,5 @@ The guessed cure covered only the closing, but a guardian gives receipts while i
 **Tests.** `a_guardian_that_sees_a_closing_for_a_removal_vouches_for_no_more_of_that_device`, and the case in tools/cases/agreement/.
 
 **Cost.** An honest device's save that reaches no guardian before the first closing for its removal is an orphan. Before, it had until the last.
+
+What remains has [two histories that look the same](../closings-after-a-removal.md#what-remains). Its test is `known_issue_a_guardian_that_has_receipted_a_thiefs_write_makes_no_commit_with_it`.

@@ -17,3 +17,5 @@ Cases offline-yes-outlasts-lost-request, second-request-hides-that-wait-was-unse
 **Fix.** [Only time with proof counts.](../a-wait-needs-proof.md) That page has the cost, and what is left.
 
 **Tests.** `tests/node/consent/waiting_period.rs`.
+
+**Left.** `known_issue_a_wait_outlasts_three_wipes_that_each_hide_the_request_for_all_of_it` and `known_issue_a_wait_stands_still_while_the_only_relay_is_cut_off_unnoticed` each have [two histories that look the same](../a-wait-needs-proof.md#what-it-does-not-do).
