@@ -12,4 +12,8 @@ Counting such a cell as its share of the limit would also stop votes in any cell
 
 **Test.** `a_relay_that_starts_without_a_cell_counts_what_that_held`.
 
-**Cost.** One small write whenever a cell's size has changed by a 64th. The note can be a second or two old.
+**Cost.** One small write whenever a cell's size has changed by a 64th.
+
+**Open in part.** Relays make the note once a second, and the case stops its only relay right after the upload. So its three runs held 52, 62 and 72 MB, and the last is over the bound of 62.5.
+Not tried: to make the note before each commit near the limit. That would not cover a cell that is filled while the others are out of reach:
+`known_issue_a_relay_that_starts_without_a_cell_counts_what_no_other_cell_has_noted`.

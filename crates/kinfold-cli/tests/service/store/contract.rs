@@ -84,6 +84,23 @@ fn a_relay_that_starts_without_a_cell_counts_what_that_held() {
     let noted = "select count(*) from kinfold.sizes where held_bytes >= 20000";
     until("a note of its size", || (rig.sql(0, noted).unwrap() == "1").then_some(()));
     drop(first);
+    assert_absent_cell_counts(&rig);
+}
+
+/// A relay that stops within a second of its commit leaves no note either.
+#[test]
+#[ignore = "needs ./test-service"]
+#[should_panic(expected = "the absent cell's size")]
+fn known_issue_a_relay_that_starts_without_a_cell_counts_what_no_other_cell_has_noted() {
+    let rig = start_cells(2);
+    let first = super::connect_with(&rig, 0, 0, |it| _ = it.cells.remove("cell0"));
+    until("a swap", || Mailbox::open(&first, journal(1000)).ok()?.put(b"photo", &[1; 20_000]).ok());
+    drop(first);
+    assert_absent_cell_counts(&rig);
+}
+
+/// The second cell holds 20 KB.
+fn assert_absent_cell_counts(rig: &Rig) {
     rig.sql(1, "alter database kinfold connection limit 0").unwrap();
 
     let options = RelayOptions::load(&rig.relay_settings(0).unwrap()).unwrap();
@@ -95,7 +112,7 @@ fn a_relay_that_starts_without_a_cell_counts_what_that_held() {
                 Mailbox { held_bytes_max, ..Mailbox::open(&second, journal(1)).ok()? };
             mailbox.put(b"note", b"1").ok()
         });
-        assert_eq!(has_won, has_room);
+        assert_eq!(has_won, has_room, "it has the absent cell's size wrong");
     }
 }
 
