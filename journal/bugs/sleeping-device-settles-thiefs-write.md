@@ -30,3 +30,4 @@ The tablet cannot tell that put from a thief's. [The design note](../doubted-fac
 
 **Left.** The sleeper may edit a key that the thief has written. That settles his log up to that write (`known_issue_a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_earlier_writes`).
 It holds the same as if nobody had been removed, and must then replace that value, which 0.8.0 understands only by descent. The bug also stays on a sleeper that runs 0.8.0, has no relays, or still has a former identity.
+What that does to a successor is in `known_issue_a_thiefs_delete_is_not_firm_though_a_sleepers_save_has_settled_it`.
