@@ -11,3 +11,6 @@
 **Test.** `phones_that_all_begin_to_give_in_a_jam_do_not_all_go_on`, which took 131 MB for a film of 20 before.
 
 **Cost.** A phone whose gift is not needed loses its link once, and dials again.
+
+**Open.** The real phone now receives 30 MB in most runs, and 17 in some. Ending a gift that leads an answer did not change that. In the first trace one link alone carried two copies, so that peer apparently
+both gives the film and answers with it. No cure was tried. The case is `known-issues/cases/stalls/jammed-phone-gets-film-twice.sh`.

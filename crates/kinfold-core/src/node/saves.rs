@@ -146,7 +146,8 @@ impl Node {
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
         self.with_unsealed(self.home.own()?, |node, journal| {
-            node.owner().check_value_fits(journal, bytes)
+            node.owner().check_value_fits(journal, bytes)?;
+            node.owner().check_fits_beside_awaited(journal, bytes)
         })
     }
 

@@ -235,3 +235,22 @@ fn a_large_save_that_waits_is_not_reported_lost_however_many_logs_wait_too() {
     let Status { lost_facts, large_values_wait, .. } = world.status(SECOND);
     assert_eq!((lost_facts, large_values_wait), (0, true));
 }
+
+#[test]
+fn a_device_keeps_room_for_its_own_large_saves_that_wait_for_an_unmetered_link() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 4 << 20);
+    world.only(&[]);
+    world.put(OWNER, "film", &bytes(1, 3_000_000));
+    world.wake(&[OWNER, 2, 3, 4]);
+    world.peers[OWNER].metered = true;
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    world.wake(&[OWNER]);
+    let second = world.call(OWNER, |node| node.put(&"second".into(), &bytes(2, 2_500_000)));
+    assert_eq!(second, Err(Error::Busy(Busy::CatchingUp)));
+    let photo = world.put(OWNER, "photo", &bytes(3, 500_000));
+    world.peers[OWNER].metered = false;
+    world.restart(OWNER);
+    world.only(&ROSTER);
+    assert!(world.acked(OWNER, photo));
+}

@@ -45,6 +45,8 @@ impl Owner<'_> {
             }
             match self.stray_key(journal)? {
                 Some(_) => self.reader(journal).key_check = KeyCheck::Stray,
+                // A read must not fail for the mark, so the next opening checks again.
+                None if self.home.is_disk_full() => self.reader(journal).key_check = KeyCheck::Done,
                 None => self.end_key_check(journal)?,
             }
         }

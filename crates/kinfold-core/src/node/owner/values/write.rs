@@ -259,6 +259,27 @@ impl Owner<'_> {
             + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
     }
 
+    /// Fails if `bytes` may not fit beside this device's own large values that wait for an unmetered link.
+    pub(in crate::node) fn check_fits_beside_awaited(
+        &self,
+        journal: &Journal,
+        bytes: u64,
+    ) -> Result<()> {
+        let device = &self.home.keeper.record(journal.id)?.device;
+        if !device.awaits_large {
+            return Ok(());
+        }
+        let tips = device.saves().filter(|tip| tip.log.lane == Lane::Bulk);
+        let facts: u64 = tips.map(|tip| tip.seq.saturating_sub(journal.highest(tip.log))).sum();
+        let chunks = facts + bytes.div_ceil(CHUNK_BYTES as u64);
+        let bytes_max =
+            self.used_bytes(journal) + chunks * (CHUNK_BYTES as u64 + CHUNK_OVERHEAD_BYTES);
+        if bytes > CHUNK_BYTES as u64 && bytes_max > self.home.config.limits.journal_bytes_max {
+            return Err(Error::Busy(Busy::CatchingUp));
+        }
+        Ok(())
+    }
+
     /// These have left the quota, but holders still count them in this seat's allotment.
     fn own_stranded_bytes(&self, journal: &Journal) -> u64 {
         journal.stranded_bytes(|seat| self.home.device(journal).is_some_and(|it| it.number == seat))
