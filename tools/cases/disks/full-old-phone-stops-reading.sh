@@ -9,7 +9,7 @@ G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G; k ann put pin 1234 >/dev/null; r
 [ -z "${PENDING:-}" ] || k ann put note pending >/dev/null
 cat /dev/zero >ann/fill 2>/dev/null
 [ "$(val ann pin)" = 1234 ] && k ann export before >/dev/null || exit 2
-K=$NEW
+export K=$NEW
 want "an acknowledged value" "$(val ann pin)" 1234
 k ann list >/dev/null; want "list exits with" $? 0
 k ann export after >/dev/null; want "export exits with" $? 0
