@@ -10,4 +10,6 @@
 
 **Test.** The case of this name.
 
-**Cost.** One row. The word is missing between that commit and the phone's next wake, and for good if it also loses its data folder.
+**Cost.** One row. The word is missing between that commit and the phone's next wake, and for good if it also loses its data folder then.
+
+**A folder that was lost earlier** had the same effect, as the tester of the fixes of seats (a model) showed. The phone now takes the row back from its own letter. The case is `removers-new-key-forgets-unwanted`.

@@ -14,3 +14,6 @@ It refuses such a change with its phone's key, as one with a stale vault does (`
 **Tests.** `a_newcomer_that_has_left_before_the_change_came_still_has_it_refused` and `a_newcomer_that_has_left_asks_for_changes_only_while_its_acceptance_can_be_used`.
 
 **Cost.** For those 60 days the phone dials those mailboxes in each wake, and sends each peer a small question. No format changes.
+
+**Left.** The tester of the fixes of seats (a model) showed that a new acceptance ends the search. A change that names the dropped seat then still waits (`returning-newcomer-holds-up-change`).
+The phone could go on refusing the seats whose keys it lacks. That was not built for lack of time: the search keeps its end in a field that a leaver needs too.

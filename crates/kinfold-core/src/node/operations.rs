@@ -99,7 +99,8 @@ impl Node {
                 node.home.emit(Event::Leaving(phone));
             }
             node.home.due.insert(journal.id);
-            Ok(node.owner().queue(intent))
+            let id = node.owner().queue(intent);
+            node.owner().mark_if_unopposed(journal).map(|()| id)
         })
     }
 

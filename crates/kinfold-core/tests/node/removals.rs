@@ -214,6 +214,27 @@ fn a_removal_on_a_phone_that_is_online_stops_an_addition_that_has_lost_an_epoch(
 }
 
 #[test]
+fn an_older_data_folder_does_not_change_whether_an_adder_had_heard_of_the_removal() {
+    for has_heard in [true, false] {
+        let mut world = World::new(2);
+        world.only(&[]);
+        let backup = world.peers[SECOND].disk.snapshot();
+        remove(&mut world, TABLET);
+        world.wake(if has_heard { &[OWNER, SECOND] } else { &[OWNER] });
+        add_tablet(&mut world, SECOND);
+        world.run();
+        world.only(&GUARDIANS);
+        match has_heard {
+            true => world.peers[SECOND].disk.restore_data(&backup),
+            false => world.peers[SECOND].disk.wipe(),
+        }
+        world.restart(SECOND);
+        world.only(&ROSTER);
+        assert_eq!(has_tablet(&mut world), has_heard);
+    }
+}
+
+#[test]
 fn a_sleepers_unwanted_addition_costs_the_phone_no_seat_that_it_was_given_later() {
     let mut world = with_a_losing_addition();
     remove(&mut world, TABLET);

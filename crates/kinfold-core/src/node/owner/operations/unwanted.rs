@@ -19,6 +19,10 @@ use crate::{OperationId, PeerKey, Result, Role, SeatKey};
 /// A device's own, and those of a full poll.
 const ADDITIONS_MAX: usize = OPERATIONS_MAX + DEVICES_MAX * DEVICE_PROPOSALS_MAX;
 
+/// These bits are set in an addition's nonce if no letter stood against it when it was asked for. The vault's
+/// layout has no field for that, and a row could be lost or put back.
+const UNOPPOSED: u64 = 0xff_ffff;
+
 /// The last phones that its author could not remove, each with the length of the chain at that time.
 #[derive(Default, Serialize, Deserialize)]
 struct Unwanted(Vec<(PeerKey, u64)>);
@@ -55,31 +59,47 @@ impl Owner<'_> {
         self.home.say(journal, author, 0, Unwanted(phones).body()).map(drop)
     }
 
-    /// A letter goes with its seat, so a new key says it again.
+    /// A letter goes with its seat, so a new key says it again. A row that was lost comes back from the letter.
     pub(super) fn repeat_unwanted(&mut self, journal: &mut Journal) -> Result<()> {
-        if let Some(phones) = self.home.rows.get(&journal.key(Table::Unwanted))?
-            && let Some(device) = self.home.device(journal)
-            && self.unwanted_by(journal, device.seat.key)?.is_empty()
+        let Some(device) = self.home.device(journal) else { return Ok(()) };
+        let (row, said) =
+            (journal.key(Table::Unwanted), self.unwanted_by(journal, device.seat.key)?);
+        match self.home.rows.get::<Unwanted>(&row)?.unwrap_or_default().0 {
+            kept if kept == said => Ok(()),
+            kept if said.is_empty() => {
+                self.home.say(journal, device.seat.key, 0, Unwanted(kept).body()).map(drop)
+            }
+            _ => self.home.rows.put(&row, &said),
+        }
+    }
+
+    /// Marks the operation that has just been queued, if it is an addition and [`UNOPPOSED`].
+    pub(in crate::node) fn mark_if_unopposed(&mut self, journal: &Journal) -> Result<()> {
+        let Some(last) = self.home.keeper.own().open.last() else { return Ok(()) };
+        let heard_chain = last.first_epoch();
+        if let Some(addition) = self.own_addition(last)
+            && !self.is_unwanted(journal, &Addition { heard_chain, ..addition })?
+            && let Some(last) = self.home.keeper.own_mut().open.last_mut()
         {
-            self.home.say(journal, device.seat.key, 0, Unwanted(phones).body())?;
+            last.nonce |= UNOPPOSED;
         }
         Ok(())
     }
 
-    /// Notes which removals this device had heard of when it was asked for each of its additions.
+    /// Notes this device's open additions, since a letter may come only when they are done.
     pub(super) fn note_own_additions(&mut self, journal: &Journal) -> Result<()> {
+        let open = self.home.keeper.own().open.iter();
+        let additions = Vec::from_iter(open.filter_map(|it| self.own_addition(it)));
+        additions.into_iter().try_for_each(|it| self.note_addition(journal, it))
+    }
+
+    fn own_addition(&self, operation: &OpenOperation) -> Option<Addition> {
+        let Intent::SeatDevice(seat, _) = &operation.intent else { return None };
+        let (nonce, phone) = (operation.nonce, seat.phone());
         let adder = PeerKey(self.home.keeper.phone().public());
-        for operation in self.home.keeper.own().open.clone() {
-            let Intent::SeatDevice(seat, _) = &operation.intent else { continue };
-            let (nonce, phone, heard_chain) =
-                (operation.nonce, seat.phone(), operation.first_epoch());
-            if phone != adder {
-                let mut addition = Addition { nonce, phone, adder, heard_chain, undoing: None };
-                addition.heard_chain += u64::from(self.is_unwanted(journal, &addition)?);
-                self.note_addition(journal, addition)?;
-            }
-        }
-        Ok(())
+        let heard_chain =
+            if nonce & UNOPPOSED == UNOPPOSED { operation.first_epoch() } else { operation.chain };
+        (phone != adder).then_some(Addition { nonce, phone, adder, heard_chain, undoing: None })
     }
 
     /// Notes the additions of `phone` in `poll`. A device of 0.8.0 proposes its own again, whatever a letter says.

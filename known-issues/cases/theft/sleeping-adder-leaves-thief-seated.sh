@@ -1,0 +1,15 @@
+#!/bin/bash
+# A stolen phone whose removal was taken loses its seat, though its adder missed that and sleeps (P33).
+source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+two_devices; phone tablet; T=$(k tablet status | jq -r .phone)
+devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | length"; }
+add_device b tablet
+k a devices remove "$T" >/dev/null || die remove
+relay_down 1; wake a; relay_up 1
+[ $CONTROL = 1 ] || relay_down 0   # the trigger: b reaches only the relay that lacks the letter
+wake b
+[ $CONTROL = 1 ] || relay_up 0
+rounds 8 a $G tablet; put a secret later; rounds 3 a $G tablet
+want "the devices" "$(devices)" 2
+want "the thief reads a later save" "$([ "$(val tablet secret)" = later ] && echo yes || echo no)" no
+exit $BAD
