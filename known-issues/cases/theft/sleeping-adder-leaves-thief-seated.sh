@@ -6,9 +6,9 @@ devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | le
 add_device b tablet
 k a devices remove "$T" >/dev/null || die remove
 relay_down 1; wake a; relay_up 1
-[ $CONTROL = 1 ] || relay_down 0   # the trigger: b reaches only the relay that lacks the letter
+relay_down $CONTROL   # the trigger: b reaches only the relay that lacks the letter
 wake b
-[ $CONTROL = 1 ] || relay_up 0
+relay_up $CONTROL
 rounds 8 a $G tablet; put a secret later; rounds 3 a $G tablet
 want "the devices" "$(devices)" 2
 want "the thief reads a later save" "$([ "$(val tablet secret)" = later ] && echo yes || echo no)" no
