@@ -32,6 +32,7 @@ use super::values::index::RESERVED;
 use super::values::wards;
 use super::values::writes::{Keys, Write};
 use super::{Owner, OwnerState};
+use crate::chain::Beginning;
 use crate::journal::{Cut, Journal};
 use crate::node::Home;
 use crate::node::home::heard::Heard;
@@ -45,6 +46,8 @@ pub(in crate::node) const CLAIMS: &str = "kinfold:succeeds";
 const PAGE_KEYS: usize = 4096;
 /// A step takes no further key once it has written this much. The store holds it in memory.
 const STEP_BYTES: u64 = 4 << 20;
+/// A value that fits this many times in the free room crowds out no value in doubt.
+const SMALL_VALUE_FITS: u64 = 1000;
 
 /// One pass over the former journal, in steps that are each committed.
 pub(in crate::node) struct Pass {
@@ -73,8 +76,10 @@ pub(in crate::node) struct Pass {
     has_passed_over: bool,
     /// The room that it would take to keep the successor's values in doubt.
     doubted_bytes: u64,
-    /// The first key whose new value it has left out, for want of room to take back the old copy.
-    crowded: Option<Key>,
+    /// How it will fail, if it has left out a new value for want of room to take back the old copy.
+    crowded: Option<Error>,
+    /// The keys that wait for [`Stage::TakingBack`]. The last goes first, so new values get room before deleted ones.
+    deferred: Vec<Entry>,
     stages: &'static [Stage],
     /// The keys of the first of those that are listed and not yet copied, and the last that was listed.
     page: VecDeque<Entry>,
@@ -89,9 +94,12 @@ enum Stage {
     Values,
     Doubts,
     Wards,
+    /// Taking a copy back takes room, so it comes last.
+    TakingBack,
 }
 
-const STAGES: [Stage; 4] = [Stage::Deletes, Stage::Values, Stage::Doubts, Stage::Wards];
+const STAGES: [Stage; 5] =
+    [Stage::Deletes, Stage::Values, Stage::Doubts, Stage::Wards, Stage::TakingBack];
 
 /// One step of a pass.
 struct Copying<'a, 'b> {
@@ -145,6 +153,7 @@ impl Owner<'_> {
             has_passed_over: false,
             doubted_bytes: 0,
             crowded: None,
+            deferred: Vec::new(),
             stages: &STAGES,
             page: VecDeque::new(),
             listed: None,
@@ -207,19 +216,19 @@ impl Copying<'_, '_> {
         while self.successor.root.bytes < full_bytes {
             match self.next_key()? {
                 Some((Stage::Wards, key, current)) => self.copy_note(&key, &current[0])?,
-                Some((_, key, current)) => {
+                Some((stage, key, current)) => {
                     let plan = self.plan(&key, current)?;
                     self.pass.has_passed_over |= plan.verdict.has_hidden
                         || !(self.pass.sets_aside || plan.withheld.is_empty());
                     match key.context == doubts::VALUES {
                         true => self.copy_doubt(&key, &plan)?,
-                        false => self.copy_key(&key, plan)?,
+                        false => self.copy_key(stage, &key, plan)?,
                     }
                 }
                 None => {
                     self.copy_removed_notes()?;
                     self.write_tallies()?;
-                    self.check_none_is_crowded()?;
+                    self.pass.crowded.take().map_or(Ok(()), Err)?;
                     self.write_lists()?;
                     return self.write_mark().map(|()| true);
                 }
@@ -238,7 +247,7 @@ impl Copying<'_, '_> {
                         && self.read(|owner, former| latest(owner, former, &key))?.is_empty()
                 }
                 Stage::Values => !is_reserved,
-                Stage::Doubts | Stage::Wards => true,
+                Stage::Doubts | Stage::Wards | Stage::TakingBack => true,
             } {
                 return Ok(Some((stage, key, versions)));
             }
@@ -250,6 +259,9 @@ impl Copying<'_, '_> {
         while self.pass.page.is_empty()
             && let [stage, later @ ..] = self.pass.stages
         {
+            if *stage == Stage::TakingBack {
+                return Ok(self.pass.deferred.pop());
+            }
             let listed = self.pass.listed.take();
             let after = listed.as_ref();
             let page = self.read(|owner, former| match stage {
@@ -261,6 +273,7 @@ impl Copying<'_, '_> {
                     let after = after.map(|key| key.name.as_str());
                     owner.entries(former, context, "", after, PAGE_KEYS, Scope::Latest)
                 }
+                Stage::TakingBack => Ok(Vec::new()),
             })?;
             match page.last() {
                 Some(last) => self.pass.listed = Some(last.key.clone()),
@@ -271,7 +284,13 @@ impl Copying<'_, '_> {
         Ok(self.pass.page.pop_front())
     }
 
-    fn copy_key(&mut self, key: &Key, mut plan: Plan) -> Result<()> {
+    fn copy_key(&mut self, stage: Stage, key: &Key, mut plan: Plan) -> Result<()> {
+        let stale = self.copies_to_take_back(&plan)?;
+        if !stale.is_empty() && stage != Stage::TakingBack {
+            let versions = plan.verdict.current.into_iter().map(|it| it.version).collect();
+            self.pass.deferred.push(Entry { key: key.clone(), versions, more: false });
+            return Ok(());
+        }
         let sets_aside = self.pass.sets_aside || !plan.outdated.is_empty();
         let withheld = if sets_aside { std::mem::take(&mut plan.withheld) } else { Vec::new() };
         for source in plan.doubted.iter().chain(&withheld) {
@@ -289,31 +308,37 @@ impl Copying<'_, '_> {
         if plan.awaits_doubts {
             (plan.outdated, plan.unheard) = Default::default();
         }
-        let stale = self.copies_to_take_back(&plan)?;
-        let parents = if self.has_room_to_take_back(&plan, &stale)? {
-            self.take_back_copies(key, &mut plan, stale)?
-        } else if plan.verdict.current.is_empty() {
-            Vec::new()
-        } else {
+        let parents = match self.check_room_to_take_back(&plan, &stale) {
+            Ok(()) => self.take_back_copies(key, &mut plan, stale)?,
+            Err(Error::Full { .. } | Error::Refused(_)) if plan.values.is_empty() => Vec::new(),
             // Beside the new value, the old copy would be the one that a read gives.
-            self.pass.crowded.get_or_insert_with(|| key.clone());
-            return Ok(());
+            Err(full @ Error::Full { .. }) => {
+                // A pass that nobody has asked for would be tried again after a refusal.
+                let error = if self.pass.sets_aside { no_room_for(key) } else { full };
+                self.pass.crowded.get_or_insert(error);
+                return Ok(());
+            }
+            Err(error) => return Err(error),
         };
         self.pass.count += plan.values.len().max((!plan.outdated.is_empty()).into()) as u64;
         let ends = [plan.outdated, plan.unheard].concat();
         self.write_copies(key, &plan.held, &plan.values, &ends, parents)
     }
 
-    /// This phone's copies of values that writes which are not firm have replaced since, each with its original.
+    /// The copies of values that writes which are not firm have replaced since, each with its original.
+    /// Unless such a put is to be copied now, those are only this phone's, and only if the owner has asked.
     fn copies_to_take_back(&mut self, plan: &Plan) -> Result<Vec<(Write, Source)>> {
-        let mut stale = Vec::new();
-        for copy in plan.held.iter().filter(|_| !plan.awaits_doubts) {
+        let is_new = |put: &Write| plan.values.iter().any(|it| it.version.save.fact == put.fact);
+        let (brings_edit, mut stale) = (plan.verdict.infirm.iter().any(is_new), Vec::new());
+        let is_asked = self.pass.sets_aside && !plan.awaits_doubts;
+        for copy in &plan.held {
             let is_meant = |name: &SaveId| copy.originals().any(|it| it == *name);
             let current = plan.verdict.current.iter().flat_map(|it| &it.names);
-            let mut phone_of = |seat| self.owner.author(self.successor, seat).map(|it| it.0);
-            if !self.pass.sets_aside
-                || current.chain(&plan.outdated).any(is_meant)
-                || phone_of(self.successor.seat_at(copy.place))? != phone_of(self.pass.own.seat)?
+            if current.chain(&plan.outdated).any(is_meant)
+                || !match self.is_own(copy)? {
+                    true => brings_edit || is_asked,
+                    false => brings_edit && !self.may_have_missed_removal()?,
+                }
             {
                 continue;
             }
@@ -326,19 +351,30 @@ impl Copying<'_, '_> {
         Ok(stale)
     }
 
-    /// Whether every value in doubt could still be kept. The successor holds the value of a `stale`
-    /// copy twice once that is taken back, and keeping it takes room for a third.
-    fn has_room_to_take_back(&mut self, plan: &Plan, stale: &[(Write, Source)]) -> Result<bool> {
-        let stale_bytes: u64 = stale.iter().map(|it| it.1.version.bytes).sum();
-        let kept_bytes = self.pass.doubted_bytes + stale_bytes;
-        let other_bytes = match plan.verdict.current.is_empty() {
-            // Deleted keys come first, and must leave room for the values.
-            true => self.pass.doubted_bytes,
-            false => plan.values.iter().map(|it| it.version.bytes).sum(),
+    /// Whether the successor's founder knew of a former commit that this phone lacks.
+    fn may_have_missed_removal(&mut self) -> Result<bool> {
+        let claimed = match self.successor.beginning(&mut self.owner.home.rows, 0)? {
+            Beginning::Genesis(genesis) => genesis.former,
+            Beginning::Commit(_) => None,
         };
-        let bytes = stale_bytes + kept_bytes + other_bytes;
-        Ok(stale.is_empty()
-            || if_readable(self.owner.check_value_fits(self.successor, bytes))?.is_some())
+        Ok(claimed.is_none_or(|it| it.epoch > self.former.epoch.number))
+    }
+
+    fn is_own(&mut self, copy: &Write) -> Result<bool> {
+        let mut phone_of = |seat| self.owner.author(self.successor, seat).map(|it| it.0);
+        Ok(phone_of(self.successor.seat_at(copy.place))? == phone_of(self.pass.own.seat)?)
+    }
+
+    /// Fails unless every value in doubt could still be kept, or the `stale` copies are too small to matter.
+    /// The successor holds the value of one twice once it is taken back, and keeping it takes room for a third.
+    fn check_room_to_take_back(&mut self, plan: &Plan, stale: &[(Write, Source)]) -> Result<()> {
+        if stale.is_empty() {
+            return Ok(());
+        }
+        let stale_bytes: u64 = stale.iter().map(|it| it.1.version.bytes).sum();
+        let new_bytes: u64 = plan.values.iter().map(|it| it.version.bytes).sum();
+        let spare_bytes = self.pass.doubted_bytes.min(stale_bytes * SMALL_VALUE_FITS);
+        self.owner.check_value_fits(self.successor, 2 * stale_bytes + new_bytes + spare_bytes)
     }
 
     /// Sets aside the originals of the `stale` copies. Plans to end those copies, and returns what that
@@ -351,7 +387,15 @@ impl Copying<'_, '_> {
     ) -> Result<Vec<Head>> {
         let mut parents = Vec::new();
         for (copy, original) in stale {
-            let saves = self.set_aside(key, &original)?;
+            let doubted = self.owner.doubted_of(self.successor, key)?;
+            let mut saves = self.set_aside(key, &original)?;
+            // The end cannot overtake a save that is settled, in whatever log.
+            for value in doubted {
+                let place = self.successor.find(&mut self.owner.home.rows, &value.save)?;
+                if place.is_some_and(|it| self.successor.root.settled.has(it)) {
+                    saves.retain(|it| *it != value.save);
+                }
+            }
             if saves.iter().all(|it| self.replaces_nothing(it)) {
                 parents.extend(saves);
                 plan.outdated.extend(copy.originals());
@@ -360,18 +404,18 @@ impl Copying<'_, '_> {
         Ok(parents)
     }
 
-    fn check_none_is_crowded(&self) -> Result<()> {
-        let Some(Key { context, name }) = &self.pass.crowded else { return Ok(()) };
-        let context = if context.is_empty() { String::new() } else { format!(" in {context:?}") };
-        Err(Error::Refused(format!(
-            "a phone that has not joined has replaced {name:?}{context}, and there is no room to set \
-             the old value aside: let that phone join, make room, or delete that value here"
-        )))
-    }
-
     fn read<T>(&mut self, read: impl FnOnce(&mut Owner<'_>, &mut Journal) -> T) -> T {
         read(&mut reader_of(self.former, self.owner.home, &mut self.pass.reading), self.former)
     }
+}
+
+fn no_room_for(Key { context, name }: &Key) -> Error {
+    let context = if context.is_empty() { String::new() } else { format!(" in {context:?}") };
+    Error::Refused(format!(
+        "a phone that has not joined has replaced {name:?}{context}, and there is no room to set \
+         the old value aside: let that phone join, make room, or export all of that key's \
+         values and then delete it here"
+    ))
 }
 
 /// The phone as a device that only reads the `former` journal, and so needs nothing from its peers.

@@ -239,3 +239,16 @@ fn the_history_has_another_devices_later_values_before_an_orphan_behind_a_damage
         assert_eq!(world.get(OWNER, "will", Scope::History).unwrap().concat(), history);
     }
 }
+
+#[test]
+fn the_history_has_an_orphan_before_the_value_that_it_replaced_whatever_the_clocks_say() {
+    let mut world = World::new(1);
+    world.peers[SECOND].clock_s = 600;
+    world.put(SECOND, "will", b"1");
+    world.only(&ROSTER);
+    world.put(OWNER, "note", b"follows the will");
+    world.only(&ROSTER);
+    park_behind_a_lost_save(&mut world, |it| _ = it.put(OWNER, "will", b"2"));
+    world.only(&ROSTER);
+    assert_eq!(world.get(OWNER, "will", Scope::History).unwrap().concat(), b"21");
+}

@@ -522,3 +522,20 @@ fn an_overfilled_successor_ends_no_doubt_before_its_value_is_kept() {
     world.call(OWNER, |node| node.keep_orphan(&will)).unwrap();
     assert_outlasts_an_overfilled_wake(&mut world, "will");
 }
+
+#[test]
+fn an_overfilled_successor_discards_a_value_in_doubt_though_its_key_has_a_pending_save() {
+    let mut world = World::new(0);
+    world.put(OWNER, "film", &bytes(1, 300_000));
+    succeed_after_deletes_of(&mut world, &["film"], false);
+    world.put(OWNER, "film", &bytes(2, 60_000));
+    let film = orphans(&mut world, OWNER).remove(0);
+    world.call(OWNER, |node| node.discard_orphan(&film)).unwrap();
+    let phones = [&NEXT[..], &[OWNER]].concat();
+    set_quota(&mut world, &phones, 50_000);
+    wake(&mut world, &[OWNER]);
+    world.peers[OWNER].disk.wipe();
+    set_quota(&mut world, &phones, 1 << 26);
+    wake(&mut world, &[OWNER]);
+    assert!(orphans(&mut world, OWNER).is_empty());
+}

@@ -38,7 +38,8 @@ impl Store for Counting {
     }
 }
 
-/// What the first `status` after an opening reads, in a successor with so many acknowledged copies.
+/// What the first `status` after an opening reads, with a `get` of a missing key and a `delete`, in a
+/// successor with so many acknowledged copies.
 fn bytes_read_by_status(keys: usize, keeps_former: bool) -> usize {
     let mut world = World::new(0);
     world.only(&[]);
@@ -57,6 +58,8 @@ fn bytes_read_by_status(keys: usize, keeps_former: bool) -> usize {
         Node::open_phone(store, disk.vault(), Config::default(), [1; 32], now, false).unwrap();
     read.store(0, Relaxed);
     assert_eq!(node.status(world.journal).unwrap().pending_facts, 0);
+    assert_eq!(node.get(&"missing".into(), Scope::Latest).unwrap(), []);
+    node.delete(&"2".into()).unwrap();
     read.load(Relaxed)
 }
 

@@ -96,17 +96,25 @@ impl Owner<'_> {
         Ok(orphans)
     }
 
-    /// The values of `key` that are or were in doubt, until a compaction drops them.
+    /// The values of `key` that are or were in doubt, until a compaction drops them, each with the
+    /// name of its original. The one that was set aside last is first.
     pub(in crate::node::owner) fn set_aside_of(
         &mut self,
         journal: &Journal,
         key: &Key,
-    ) -> Result<Vec<Version>> {
-        let mut versions = Vec::new();
+    ) -> Result<Vec<(SaveId, Version)>> {
+        let (mut found, mut ranked) = (Vec::new(), Vec::new());
         if !key.context.starts_with(RESERVED) {
-            self.visit_set_aside(journal, &prefix_of(key), |_, it| versions.push(it))?;
+            self.visit_set_aside(journal, &prefix_of(key), |doubt, it| found.push((doubt, it)))?;
         }
-        Ok(versions)
+        for (doubt, value) in found {
+            // A large value's chunks count as its ancestors, so the notes give the order.
+            let note = self.note_of(journal, &doubt.name())?;
+            let rank = note.map(|it| self.rank_of_save(journal, &it.save)).transpose()?;
+            ranked.push((rank, (SaveId::of(doubt.original.fact), value)));
+        }
+        ranked.sort_by_key(|it| std::cmp::Reverse(it.0));
+        Ok(ranked.into_iter().map(|it| it.1).collect())
     }
 
     /// The first `count` keys that have any, from `first` on.
@@ -117,7 +125,7 @@ impl Owner<'_> {
         count: usize,
     ) -> Result<BTreeSet<Key>> {
         let mut keys = BTreeSet::new();
-        self.visit_set_aside(journal, "", |key, _| {
+        self.visit_set_aside(journal, "", |Doubt { key, .. }, _| {
             if key >= *first && keys.insert(key) && keys.len() > count {
                 keys.pop_last();
             }
@@ -129,7 +137,7 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
         prefix: &str,
-        mut visit: impl FnMut(Key, Version),
+        mut visit: impl FnMut(Doubt, Version),
     ) -> Result<()> {
         let mut keys = Keys::at(journal, VALUES, prefix);
         while let Some(aside) = keys.key(&mut self.home.rows)?
@@ -138,10 +146,10 @@ impl Owner<'_> {
         {
             let newest = keys.newest(&mut self.home.rows)?;
             if let Some(value) = self.history(journal, &aside, newest, None, 1)?.pop()
-                && let Some(Doubt { key, device, device_name, .. }) =
-                    self.doubt(journal, &aside.name)?
+                && let Some(doubt) = self.doubt(journal, &aside.name)?
             {
-                visit(key, Version { state: SaveState::Orphaned, device, device_name, ..value });
+                let (device, device_name) = (doubt.device, doubt.device_name.clone());
+                visit(doubt, Version { state: SaveState::Orphaned, device, device_name, ..value });
             }
             keys.skip();
         }
@@ -171,7 +179,9 @@ impl Owner<'_> {
     ) -> Result<bool> {
         let mut moved = Vec::new();
         if [VALUES, NOTES].contains(&delete.context) {
-            if let Some(Doubt { key, .. }) = self.doubt(journal, delete.name)? {
+            if let Some(Doubt { key, .. }) = self.doubt(journal, delete.name)?
+                && self.may_be_keeping(journal, &key)?
+            {
                 moved = latest(self, journal, &key)?;
             }
         } else if delete.is_of_pass() {
@@ -180,6 +190,15 @@ impl Owner<'_> {
             moved.extend(aside.into_iter().flat_map(|it| it.versions));
         }
         Ok(moved.iter().any(|it| it.state != SaveState::Acknowledged))
+    }
+
+    /// Whether an unsettled put of `key` has the length of one of its values that were set aside.
+    fn may_be_keeping(&mut self, journal: &Journal, key: &Key) -> Result<bool> {
+        let (newest, mut lengths) = (self.newest(journal, key)?, BTreeSet::new());
+        self.visit_history(journal, key, newest, |write| {
+            lengths.extend(write.bytes.filter(|_| !journal.root.settled.has(write.place)));
+        })?;
+        Ok(self.set_aside_of(journal, key)?.iter().any(|it| lengths.contains(&it.1.bytes)))
     }
 
     /// Deletes each value in doubt that the `former` journal shows to be replaced.
@@ -209,12 +228,15 @@ impl Owner<'_> {
         self.entries(journal, VALUES, prefix, after, count, Scope::Latest)
     }
 
-    fn doubt(&mut self, journal: &Journal, name: &str) -> Result<Option<Doubt>> {
+    fn note_of(&mut self, journal: &Journal, name: &str) -> Result<Option<Version>> {
         // A delete that is not firm may have hidden it.
         let key = Key::new(NOTES, name);
         let newest = self.newest(journal, &key)?;
-        let notes = self.reduce(journal, &key, newest, Scope::History, 1)?;
-        let note = notes.first().map(|it| self.value(journal, it)).transpose()?;
+        Ok(self.reduce(journal, &key, newest, Scope::History, 1)?.pop())
+    }
+
+    fn doubt(&mut self, journal: &Journal, name: &str) -> Result<Option<Doubt>> {
+        let note = self.note_of(journal, name)?.map(|it| self.value(journal, &it)).transpose()?;
         Ok(note.and_then(|it| decode(&it)))
     }
 

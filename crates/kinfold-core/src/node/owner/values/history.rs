@@ -4,12 +4,14 @@
 //! page merges them. It reads only the writes that it passes, however long the history is.
 //!
 //! Ancestors say nothing of the age of a parked orphan, of a value that a successor has set aside,
-//! or of a copy that was made late. A key with any of those is read whole, to place them by their dates.
+//! or of a copy that was made late. A key with any of those is read whole. No clock has a say in the order.
 
+use super::parked::ParkedWrite;
 use super::writes::{Write, visit_older};
-use crate::journal::{Ancestry, Journal, Place};
+use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::{Error, FactId, Head, Key, Result, Scope, Version};
+use crate::node::owner::copying::origin::SaveId;
+use crate::{Error, FactId, Head, Key, Result, SaveState, Scope, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
 type Rank = (u64, FactId);
@@ -54,41 +56,55 @@ impl Owner<'_> {
         Ok(first.iter().any(|it| is_ended_copy(it, &current)))
     }
 
-    /// All of the history of `key`, with the values that are set `aside`. None of those comes before
-    /// a value that shows, and nor does a copy that has ended.
+    /// All of the history of `key`. It begins with no copy that has ended while another value shows,
+    /// and ends with the values that are set `aside`, unless it has their copies.
     fn whole_history(
         &mut self,
         journal: &Journal,
         key: &Key,
         newest: Vec<Write>,
-        aside: Vec<Version>,
+        mut aside: Vec<(SaveId, Version)>,
     ) -> Result<Vec<Version>> {
         let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
         let mut puts = self.earlier_puts(journal, key, newest, None, usize::MAX)?;
+        aside.retain(|(of, _)| puts.iter().flat_map(Write::originals).all(|it| it != *of));
         let late = puts.iter().take_while(|it| is_ended_copy(it, &current)).count();
-        let mut hidden = self.versions(journal, puts.drain(..late).rev().collect())?;
-        hidden.extend(aside);
-        let mut all = self.versions(journal, puts)?;
-        for orphan in self.parked_orphan_versions(journal, key, &current)?.into_iter().rev() {
+        if let Some(last) = puts.iter().rposition(|it| shows(it, &current)) {
+            puts[..=last].rotate_left(late);
+        }
+        let mut all = self.versions(journal, puts.clone())?;
+        for orphan in self.parked_orphans(journal, key, &current)?.into_iter().rev() {
+            let Some(value) = self.parked_version(journal, &orphan, SaveState::Orphaned)? else {
+                continue;
+            };
+            let replaced = self.first_replaced(journal, orphan, &puts)?;
             // A later save of its own phone would have ended it.
-            let is_later =
-                |it: &&Version| it.device != orphan.device && it.saved_s >= orphan.saved_s;
-            all.insert(all.iter().take_while(is_later).count(), orphan);
+            let may_be_later =
+                |it: &&Version| it.device != value.device && Some(it.save) != replaced;
+            all.insert(all.iter().take_while(may_be_later).count(), value);
         }
-        let shows = |it: &Version| current.iter().any(|write| write.fact == it.save.fact);
-        let shown = all.iter().rposition(shows).map_or(0, |last| last + 1);
-        for value in hidden {
-            let mut at = shown;
-            while let Some(next) = all.get(at)
-                && next.saved_s > value.saved_s
-                && journal.ancestry(&mut self.home.rows, &next.save, &[value.save])?
-                    != Ancestry::Yes
-            {
-                at += 1;
-            }
-            all.insert(at, value);
-        }
+        all.extend(aside.into_iter().map(|it| it.1));
         Ok(all)
+    }
+
+    /// The first of `puts` that `orphan` is known to replace, or the sound part of its log follows.
+    fn first_replaced(
+        &mut self,
+        journal: &Journal,
+        orphan: ParkedWrite,
+        puts: &[Write],
+    ) -> Result<Option<Head>> {
+        let is_below = |tip: &Head| tip.log == orphan.save.log && tip.seq < orphan.save.seq;
+        let sound = Vec::from_iter(journal.branches().map(|it| it.1.tip).filter(is_below));
+        let (seen, orphan) = (journal.find_held(&mut self.home.rows, &sound)?.ancestors, [orphan]);
+        for put in puts {
+            if seen.has(put.place)
+                || self.any_replaces(journal, &orphan, (put.head(journal), put.stretch(journal)))?
+            {
+                return Ok(Some(put.head(journal)));
+            }
+        }
+        Ok(None)
     }
 
     fn earlier_puts(
@@ -171,7 +187,11 @@ impl Owner<'_> {
         Ok(Place { seq: low, ..top })
     }
 
-    fn rank_of_save(&mut self, journal: &Journal, save: &Head) -> Result<Rank> {
+    pub(in crate::node::owner) fn rank_of_save(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+    ) -> Result<Rank> {
         let place = journal.find(&mut self.home.rows, save)?.ok_or_else(unknown_save)?;
         Ok((self.ancestors(journal, place)?, save.fact))
     }
@@ -182,7 +202,11 @@ impl Owner<'_> {
 }
 
 fn is_ended_copy(write: &Write, current: &[Write]) -> bool {
-    write.copy_of().is_some() && current.iter().all(|it| it.place != write.place)
+    write.copy_of().is_some() && !shows(write, current)
+}
+
+fn shows(write: &Write, current: &[Write]) -> bool {
+    current.iter().any(|it| it.place == write.place)
 }
 
 fn unknown_save() -> Error {
