@@ -1,6 +1,6 @@
 # A successor's history calls the older value the latest
 
-**Found by** the tester of refills (a model).
+**Found by** the tester of refills (a model). **Open.** 0.8.0 has it too. Its case is `known-issues/cases/successors/history-calls-the-older-value-latest.sh`.
 
 **Promise.** P72, and cli.md: `--history` shows replaced values "and a successor's values in doubt, latest first ... That is how to undo what a thief wrote."
 
@@ -14,9 +14,11 @@
 
 **The same mistake elsewhere.** A sleeper's late copy of a replaced value can have more ancestors than the copy that replaces it. It came first, though `get` did not show it.
 
-**Fix.** Both kinds come after the values that `get` shows, and are placed among the rest by their originals' dates. Neither comes after a put that it descends from.
-Merging by ancestors would not do: a value is set aside in a side stream, which descends from no copy.
+**Tried, and undone.** Both kinds were placed by their originals' dates. That gave wrong answers with [a wrong clock](set-aside-value-outranks-its-descendant.md) and with [saves of one second](same-second-scrambles-history.md), which 0.8.0 does not give.
+Merging by ancestors would not do: a value is set aside in a side stream, which descends from no copy. Once the former journal is gone, nothing but the clocks tells which of two devices' values came first.
 
-**Tests.** `a_value_that_is_set_aside_comes_before_the_copy_that_it_had_replaced` and `a_sleepers_late_copy_of_a_replaced_value_is_not_the_latest_in_the_history`.
+**What is fixed.** The history begins with no ended copy while another value shows.
 
-**Cost.** Each page of such a key's history reads all of it. Once the former journal is gone, only the clocks tell which of two devices' values came first, so a wrong clock can swap two earlier values.
+**Tests.** `known_issue_a_value_that_is_set_aside_comes_before_the_copy_that_it_had_replaced` and `a_sleepers_late_copy_of_a_replaced_value_is_not_the_latest_in_the_history`.
+
+**Cost.** Each page of such a key's history reads all of it.

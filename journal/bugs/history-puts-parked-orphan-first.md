@@ -12,9 +12,9 @@
 
 **Repeats.** 2 of 2, deterministic. The control has no damage.
 
-**Fix.** A parked orphan comes after the other devices' values that are not dated before it. It comes before its own phone's, since a later one of those would have ended it.
+**Fix.** A parked orphan comes after the other devices' values that it is not known to follow. It comes before its own phone's, since a later one of those would have ended it.
 Putting it after all current values, as `get` does, would call the value that it had replaced the latest.
 
 **Test.** `the_history_has_another_devices_later_values_before_an_orphan_behind_a_damaged_save`.
 
-**Cost.** Each page of such a key's history reads all of it. The two saves are concurrent, or damage hides their order, so the devices' clocks decide.
+**Cost.** Each page of such a key's history reads all of it. A first cure went by the devices' clocks, and [was wrong with a fast one](parked-orphan-behind-value-it-replaced.md).
