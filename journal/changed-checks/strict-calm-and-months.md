@@ -10,13 +10,13 @@ The [third readings](third-readings-for-0.9.0.md) found two exemptions. Both are
 ## Seeds that are expected to fail
 
 Nearly every seed whose relays stay down shows the wait, since each calm ends in a recovery. If the trial stopped there, nothing would check a recovery from phone to phone.
-So if a guardian has an open warning and no relay is up, the failure is noted and seven days pass, with the relays still down. Each guardian gets that once in a trial.
+So if no relay is up, and a guardian has an open warning and holds a proposal that needs one, the failure is noted and seven days pass, with the relays still down. Each guardian gets that once in a trial.
 The trial then goes on under all its checkers. It fails in any case, and `fleet hostile` exits with 1: with a later failure if there is one, and otherwise with `STUCK_WITHOUT_HOME`.
 
 `tests/hostile.rs` runs the same seeds as before, and expects that one failure of them. It goes by the message, since any change of the protocol changes which seeds draw such a calm.
 `known_issue_a_calm_ends_in_time_though_all_relays_stay_down` demands that they pass.
 
-**What could be taken for it:** another stall in the same rounds, with all relays down, which a week also ends.
+**What could be taken for it:** another stall in the same rounds, beside such a proposal and with all relays down, which a week also ends.
 
 The failure of `months` has no such mark. No seed that CI runs shows it.
 
@@ -36,3 +36,13 @@ The failure of `months` has no such mark. No seed that CI runs shows it.
 | --- | --- | --- |
 | The record check's calm with no relay | After a stall, a week passes with the relays down, and the run goes on. | The run fails at the same moment as before. Seeds 71011 and 71014 stall so, and the week ends both, so that is the wait for the home. |
 | The promise check's founding | If `found` fails, `status` tells whether it took effect. It was repeated in vain after a kill. | The founding must end in the same time. |
+
+## The second reading
+
+The tester of successors (a model) read all but the last section. It found `months` as strict as in 0.8.0, and the four other checks stricter than before. Nobody else has read the changes below.
+
+| It found | Since then |
+| --- | --- |
+| In CI the calm is looser than in 0.8.0: any number of seeds could fail so, and an unrelated stall with them. | The guardian's disk must hold a proposal whose roster calls for a warning. At most three seeds and a tenth of a range may fail so. A single seed still may, so CI stays looser there for as long as the wait stays. |
+| Any earlier fault of a phone excused exit code 8. | Only a fault during the call or the second before it does, or earlier rot or a torn file. |
+| [A successor's reads](successors-status-counts-reads.md) are looser: they leave out `delete` and `get`. | Nothing |

@@ -349,11 +349,14 @@ class Checker:
         )
 
     def _is_disturbed_save(self, call: Entry) -> bool:
-        """Only a fault of its phone may leave a save's outcome unknown."""
-        is_unknown = call["code"] == 8 and call["words"][0] in ("put", "delete", "import")
-        faults = self.events["fault"] + self.events["killed"]
-        return is_unknown and any(
-            f["node"] == call["node"] and f["end"] <= call["end"] for f in faults
+        """Only a fault amid a save, or earlier damage to its disk, may leave its outcome unknown."""
+        if call["code"] != 8 or call["words"][0] not in ("put", "delete", "import"):
+            return False
+        return any(
+            fault["node"] == call["node"]
+            and fault["end"] <= call["end"]
+            and (fault["end"] >= call["start"] - 1 or fault.get("kind") in ("flip", "tear"))
+            for fault in self.events["fault"] + self.events["killed"]
         )
 
     def _harms_before(self, call: Entry) -> int:

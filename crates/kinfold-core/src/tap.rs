@@ -187,6 +187,17 @@ pub fn has_open_warning(node: &Node) -> bool {
     node.has_open_warning()
 }
 
+/// Whether an open proposal drops a device's key, seats a guardian or lowers the threshold (R8).
+/// It compares the rosters, so that a checker need not believe the guardian's own rule.
+pub fn has_cause_to_warn(node: &mut Node, journal: JournalId) -> Result<bool> {
+    let (now, next) = node.proposed_epochs(journal)?;
+    Ok(next.iter().any(|next| {
+        now.devices.iter().any(|it| next.devices.iter().all(|kept| kept.seat.key != it.seat.key))
+            || next.circle.guardians.iter().any(|it| now.circle.guardian(it.key).is_none())
+            || next.quorum() < now.quorum()
+    }))
+}
+
 /// What the facts of `journal` weigh, with all orphans.
 pub fn fact_bytes(node: &mut Node, journal: JournalId) -> Result<u64> {
     node.fact_bytes(journal)

@@ -10,6 +10,7 @@ use kinfold_core::tap;
 use super::life::pass_days;
 use super::storm::phones;
 use super::trial::Trial;
+use super::truth;
 use crate::script::RelayState;
 use crate::sim::HostId;
 
@@ -36,6 +37,8 @@ pub(super) fn fail_and_wait(trial: &mut Trial<'_>, what: &str) -> Result<bool> {
     let mut waiting = phones(trial);
     waiting.retain(|it| trial.world.node(*it).is_some_and(tap::has_open_warning));
     waiting.retain(|it| !trial.homeless.waited.contains(it));
+    let has_cause = |node: &mut _| tap::has_cause_to_warn(node, trial.journal);
+    waiting.retain(|it| truth::read(trial.world.disk(*it), has_cause) == Some(true));
     if waiting.is_empty() || trial.plan.relay_hosts().any(|it| trial.world.peers[it].online) {
         return Ok(false);
     }
