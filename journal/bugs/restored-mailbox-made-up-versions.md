@@ -38,4 +38,4 @@ A cell cannot tell that from an outage of all relays. So after one, as after a f
 **Left.** Uploads that reach a resumed service before its clock shows it: `known_issue_a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its_clocks`.
 Notes were not tried there. Relays of 0.8.0 keep none, so each answer of theirs would pass for a loss. A note there would cost a swap for each answer, and its relays may drop notes.
 
-A lone relay also goes unnoticed if it is resumed with clocks that show nothing, and restarts before the phone asks.
+A lone relay also goes unnoticed if it is resumed with clocks that show nothing, and restarts before the phone asks: `known_issue_a_phone_notices_a_resumed_relay_that_has_restarted_since`.

@@ -334,6 +334,12 @@ fn a_phone_that_may_read_only_the_commits_holds_up_no_wake() {
     }
 }
 
+/// The relay will crash `after` so many syncs of its disk.
+fn crash_relay(world: &mut World, after: u32) {
+    let (point, error) = (memory::Point::Sync, DiskError::Failed("crash".into()));
+    world.peers[RELAY].disk.set_fault(Some(memory::Fault { point, after, error, lands: false }));
+}
+
 #[test]
 fn a_relay_that_crashes_just_after_storing_a_request_still_pushes_the_owner() {
     // The first fault comes too late to strike.
@@ -343,13 +349,7 @@ fn a_relay_that_crashes_just_after_storing_a_request_still_pushes_the_owner() {
         world.peers[RELAY].push_budget = Some(PushBudget::default());
         world.restart(RELAY);
         world.recover(SPARE[0], &[2]);
-        let (point, error) = (memory::Point::Sync, DiskError::Failed("crash".into()));
-        world.peers[RELAY].disk.set_fault(Some(memory::Fault {
-            point,
-            after,
-            error,
-            lands: false,
-        }));
+        crash_relay(&mut world, after);
         world.only(&[2]);
         world.run_for(3_600_000);
         let fault = if after == u32::MAX { "at all" } else { "after the crash" };
@@ -362,6 +362,23 @@ fn send_pushes(world: &mut World) {
     for relay in RELAY..world.peers.len() {
         world.peers[relay].push_budget = Some(PushBudget::default());
         world.restart(relay);
+    }
+}
+
+#[test]
+#[should_panic(expected = "no push after the crash")]
+fn known_issue_a_relay_that_crashes_just_after_storing_a_save_still_pushes_the_guardians() {
+    // The first fault comes too late to strike.
+    for after in [u32::MAX].into_iter().chain(0..20) {
+        let mut world = World::new(1);
+        send_pushes(&mut world);
+        world.put(OWNER, "note", b"text");
+        crash_relay(&mut world, after);
+        world.only(&[OWNER]);
+        world.run_for(3_600_000);
+        assert!(node(&mut world, OWNER).is_caught_up());
+        let fault = if after == u32::MAX { "at all" } else { "after the crash" };
+        assert!(GUARDIANS.iter().any(|it| world.apps.pushed.contains(it)), "no push {fault}");
     }
 }
 

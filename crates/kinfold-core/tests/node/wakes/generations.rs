@@ -60,8 +60,8 @@ fn so_it_does_if_another_has_raised_the_version_again() {
     assert_eq!(sync(&mut world, SECOND), LOST);
 }
 
-#[test]
-fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
+/// The relay has forgotten a version that the second device has seen, and the owner has raised it again.
+fn with_a_resumed_relay() -> World {
     let mut world = World::new(1);
     let opened = world.time(RELAY);
     world.reopen_as_at(RELAY, opened);
@@ -78,7 +78,21 @@ fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
         world.put(OWNER, "note", &[byte]);
         assert_eq!(sync(&mut world, OWNER), []);
     }
-    assert_eq!(sync(&mut world, SECOND), LOST);
+    world
+}
+
+#[test]
+fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
+    assert_eq!(sync(&mut with_a_resumed_relay(), SECOND), LOST);
+}
+
+#[test]
+#[should_panic(expected = "goes unnoticed")]
+fn known_issue_a_phone_notices_a_resumed_relay_that_has_restarted_since() {
+    let mut world = with_a_resumed_relay();
+    world.pass(1);
+    world.restart(RELAY);
+    assert_ne!(sync(&mut world, SECOND), [], "it goes unnoticed");
 }
 
 #[test]

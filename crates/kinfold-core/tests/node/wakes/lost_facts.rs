@@ -178,6 +178,9 @@ fn the_receipt_of_a_guardian_that_has_lost_the_photo_too_fails_no_later_wake() {
         };
         settle(&mut world);
         assert_eq!([OWNER, 2].map(|phone| sync(&mut world, phone)), [[], []], "{loses_seat}");
+        if !loses_seat {
+            assert_eq!(sync(&mut world, 6), [(Cause::Missing, None)]);
+        }
         let note = world.put(OWNER, "note", b"text");
         settle(&mut world);
         assert!(world.acked(OWNER, note));
