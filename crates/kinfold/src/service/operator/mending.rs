@@ -154,6 +154,7 @@ async fn mend(copies: &Copies, index: usize, words: &str) -> Result<()> {
 }
 
 /// Corrects the cell's sums for the rows that `writers` has lost. One snapshot shows both sides, so commits go on.
+/// Those writers are noted as former ones with -1 commits, since nobody knows how many they made.
 async fn count_again(mut held: Held) -> Result<()> {
     // Once the page is used again, the index can lead to another's row.
     held.change(
@@ -162,7 +163,9 @@ async fn count_again(mut held: Held) -> Result<()> {
     )
     .await?;
     held.change(
-        "with struck as (delete from roll where list = 'writers' and name in (select lost_writers_1()))
+        "with struck as (delete from roll where list = 'writers' and name in (select lost_writers_1()) returning name),
+            kept as (insert into former_writers select ('x' || encode(name, 'hex'))::bit(64)::bigint, -1 from struck
+                on conflict do nothing)
         update writers set held_bytes = writers.held_bytes + found.held_bytes - sums.held_bytes,
             mailboxes = writers.mailboxes + found.mailboxes - sums.mailboxes
         from sums, (
