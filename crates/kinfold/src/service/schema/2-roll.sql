@@ -47,8 +47,9 @@ end $$;
 create trigger keep_roll after insert or delete on writers for each row execute function keep_writers_roll();
 insert into roll select 'writers', int8send(id) from writers;
 
+-- No row has that `ctid`, but the index alone cannot tell.
 create or replace function lost_writers_1() returns setof bytea language sql stable as $$
-    select name from roll where list = 'writers' except select int8send(id) from writers where ctid is not null
+    select name from roll where list = 'writers' except select int8send(id) from writers where ctid <> '(0,0)'
 $$;
 
 -- Call it for a row that the same statement has not found. It fails if that row should be there, and is null otherwise.
