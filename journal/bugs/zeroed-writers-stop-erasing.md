@@ -6,4 +6,6 @@
 
 **Fix.** The recount notes the lost writers, and their stamps count as the service's own.
 
+The case still failed, for a second bug that the same tester found: the search for lost writers could read only the index, since PostgreSQL 18 drops `where ctid is not null`. It now reads the table.
+
 **Cost.** A copy from just then does not notice the later stamps of those runs.
