@@ -25,7 +25,7 @@ FIXED = sorted(ROOT.glob("tools/cases/*/*-*"))
 OPEN = sorted(ROOT.glob("known-issues/cases/*/*-*"))
 FAILED = "FAILED"
 OPEN_VERDICTS = {0: "passed this time", 1: "failed as expected", None: "ran out of time"}
-RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0"]
+RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
 
 
 def run(options: argparse.Namespace, case: Path) -> str:
