@@ -19,6 +19,7 @@ mod error;
 mod fact;
 mod ids;
 mod journal;
+pub mod layout;
 pub mod limits;
 mod looks;
 pub mod memory;

@@ -169,6 +169,12 @@ pub const PUSH_QUESTIONS_MAX: usize = 8;
 pub const PUSH_ASKER_QUESTIONS_MAX: usize = 4;
 /// The most of those for one journal.
 pub const PUSH_JOURNAL_QUESTIONS_MAX: usize = 2;
+/// A service divides its mailboxes into this many partitions, by the first ten bits of their ids.
+pub const PARTITIONS: usize = 1024;
+/// The most relays in a service's layout, which then takes about 300 KiB. One with more is refused.
+pub const LAYOUT_RELAYS_MAX: usize = 1024;
+/// The longest name of a relay or a site in a layout. A longer one is refused.
+pub const LAYOUT_NAME_BYTES_MAX: usize = 30;
 /// The most operations that wait on one device. A further one is answered `busy`.
 pub const OPERATIONS_MAX: usize = 16;
 /// The operations that need no yes which each generation may have once its chain is half full.
