@@ -119,9 +119,9 @@ class Script:
         for step in self.steps.values():
             if step["do"] in ("site", "relays"):
                 what = step["do"], step.get("index")
-                if step["state"] in ("down", "cut"):
+                if step["state"] in ("down", "cut", "silent"):
                     away.setdefault(what, step["at"])
-                else:
+                elif step["state"] != "snapshot":
                     over = [w for w in away if w == what or (w[0], None) == what]
                     spans += [[away.pop(w), step["at"]] for w in over]
         return joined(spans + [[start, self.end] for start in away.values()])

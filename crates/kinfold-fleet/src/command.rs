@@ -72,6 +72,7 @@ fn dispatch(command: Command) -> anyhow::Result<()> {
         Command::Run { script, options } => {
             history::check_apart(&options.history, &script)?;
             let script = Script::load(&script)?;
+            options.relaying.check(&script)?;
             let lag = run::run(&script, &options)?;
             eprintln!("{script}; hosts lagged by at most {lag:.3} script seconds");
             Ok(())

@@ -108,3 +108,35 @@ fn phones_that_do_not_listen_wait_for_a_site() {
         assert!(acked.as_ref().is_some_and(|entry| entry.t >= 110.0), "{mode}: {acked:?}");
     }
 }
+
+/// The only relay is silent from 10 s to 60 s. A later save is then gone from it, with its disk,
+/// and so waits until its device is back at 500 s.
+#[test]
+fn a_site_is_frozen_emptied_and_put_back() {
+    for loss in ["empty", "put_back"] {
+        let phones = ["b", "c", "d", "e", "f"]
+            .map(|name| format!(r#"{{"phone": "{name}", "online": [[0, 200], [350, 700]]}}"#));
+        let steps = r#"
+            {"phone": "a", "online": [[0, 300], [500, 700]]}
+            {"identity": "ann", "devices": ["a"], "guardians": ["b", "c", "d", "e", "f"]}
+            {"at": 10, "do": "site", "index": 0, "state": "silent"}
+            {"at": 20, "do": "put", "identity": "ann", "phone": "a", "key": "k", "bytes": 9}
+            {"at": 60, "do": "site", "index": 0, "state": "up"}
+            {"at": 210, "do": "site", "index": 0, "state": "snapshot"}
+            {"at": 220, "do": "put", "identity": "ann", "phone": "a", "key": "l", "bytes": 9}
+            {"at": 320, "do": "site", "index": 0, "state": "LOSS"}
+            {"at": 700, "do": "end"}"#;
+        let scratch = tempfile::tempdir().unwrap();
+        let script = phones.join("\n") + &steps.replace("LOSS", loss);
+        std::fs::write(scratch.path().join("script"), script).unwrap();
+        for mode in ["sim", "run --speed 50 --dir fleet"] {
+            let words = format!("fleet {mode} script --history out --relays 1 --no-direct");
+            succeed(Command::new(PROGRAM).current_dir(&scratch).args(words.split(' ')));
+            let history = history::read(&scratch.path().join("out")).unwrap().map(Result::unwrap);
+            let mut held = history.filter(|it| matches!(it.event, Event::Held { .. })).peekable();
+            assert!(held.peek().is_some_and(|it| it.t >= 60.0), "{mode}: {:?}", held.peek());
+            let second = held.find(|it| it.t >= 350.0);
+            assert!(second.as_ref().is_some_and(|it| it.t >= 500.0), "{mode} {loss}: {second:?}");
+        }
+    }
+}

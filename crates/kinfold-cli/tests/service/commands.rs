@@ -47,7 +47,8 @@ fn up_starts_three_sites_and_down_ends_them() {
 #[ignore = "needs ./test-service"]
 fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
     let (dir, script) = (tempfile::tempdir().unwrap(), Path::new(ROOT).join("scripts/sites.jsonl"));
-    let mut run = kinfold(dir.path(), "fleet run --cells 1 --relays 3 --dir fleet --history out");
+    let mut run =
+        kinfold(dir.path(), "fleet run --cells 1 --postgres --relays 3 --dir fleet --history out");
     output(run.arg(&script));
     assert_eq!(processes_in(dir.path()), 0);
     let path = dir.path().join("out");

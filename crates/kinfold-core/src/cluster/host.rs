@@ -29,6 +29,8 @@ pub struct Host {
     pub relay: Option<Box<RelayNode>>,
     /// The store that a relay uses in place of its disk, and its site.
     pub service: Option<(Service, usize)>,
+    /// The site of a relay that has a disk of its own.
+    pub site: Option<usize>,
     /// The relay of a service that a phone tries first. Without one it picks at random.
     pub prefers: Option<HostId>,
     /// With one, a relay asks for pushes.
@@ -91,6 +93,11 @@ impl Host {
     /// The counts of its node, while that is open.
     pub fn counters(&self) -> Option<Counters> {
         self.open_end().map(Endpoint::counters)
+    }
+
+    /// The site of a relay, if it is in one.
+    pub fn site(&self) -> Option<usize> {
+        self.site.or(self.service.as_ref().map(|(_, site)| *site))
     }
 
     pub(super) fn timer_ms(&self) -> Option<u64> {

@@ -19,7 +19,8 @@ pub use self::bucket::{BucketState, MemoryBucket};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
-pub use self::service::{Backup, FAILOVER_MS, SITES, Service, Site, Trips};
+pub use self::service::{Backup, FAILOVER_MS, Service, Trips};
+pub use self::sites::{SITES, SiteHealth};
 pub use self::surroundings::{Apps, Calm, Weather};
 use crate::{
     Boot, Contact, DiskError, Endpoint, Error, FactId, JournalId, LinkId, Node, Output, PeerKey,
@@ -50,6 +51,7 @@ pub struct Cluster<W, A> {
     start: Time,
     network: Network,
     keys: BTreeMap<PeerKey, HostId>,
+    cut_sites: [bool; SITES],
 }
 
 /// How much of a runtime's own timing a cluster plays.
@@ -68,7 +70,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub fn new(mode: Mode, start: Time, weather: W, apps: A) -> Self {
         let silence_us = (mode == Mode::Lifelike).then_some(SILENCE_US);
         let (peers, network, keys) = (Vec::new(), Network::new(silence_us), BTreeMap::new());
-        Self { peers, weather, apps, mode, start, network, keys }
+        Self { peers, weather, apps, mode, start, network, keys, cut_sites: [false; SITES] }
     }
 
     /// Adds a host, whose node is not yet open, with the speed and round trip of its connection.
@@ -425,15 +427,17 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             Some(to) => Vec::from_iter(Some(to).filter(answers)),
             None => self.in_dial_order(from, (0..self.peers.len()).filter(answers)),
         };
-        let arrivals =
-            match hosts.into_iter().find(|to| *to != from && self.weather.connects(from, *to)) {
-                Some(to) => {
-                    let (link, [from_us, to_us]) = self.network.connect([from, to]);
-                    let called = Arrival::LinkUp(link, self.peers[from].key);
-                    vec![(from, from_us, outcome(Some(link))), (to, to_us, called)]
-                }
-                None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, outcome(None))],
-            };
+        let connects = |to: &HostId| {
+            *to != from && self.network.joins(from, *to) && self.weather.connects(from, *to)
+        };
+        let arrivals = match hosts.into_iter().find(connects) {
+            Some(to) => {
+                let (link, [from_us, to_us]) = self.network.connect([from, to]);
+                let called = Arrival::LinkUp(link, self.peers[from].key);
+                vec![(from, from_us, outcome(Some(link))), (to, to_us, called)]
+            }
+            None => vec![(from, self.now_us() + DIAL_TIMEOUT_US, outcome(None))],
+        };
         for (id, at_us, arrival) in arrivals {
             match self.mode {
                 Mode::Lifelike => self.network.tell(id, at_us, arrival),

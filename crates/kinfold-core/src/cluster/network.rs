@@ -1,7 +1,10 @@
 //! Connections as a node's runtime would see them: ordered streams with a handshake, a round trip
 //! and a speed, which end with or without notice.
+//!
+//! While packets between two hosts are lost, their links **stall**, as TCP's do. The frames come
+//! late if the loss ends in time, and otherwise both ends give the link up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::agenda::{Agenda, MILLISECOND_US};
 use super::{HostId, Weather};
@@ -35,6 +38,10 @@ pub(super) struct Network {
     ports: Vec<Port>,
     links: BTreeMap<LinkId, Link>,
     links_made: u64,
+    /// The hosts to and from which all packets are lost.
+    silent: BTreeSet<HostId>,
+    /// The packets that the first sends to the second are lost.
+    parted: BTreeSet<(HostId, HostId)>,
     /// How long a host takes to notice that its peer has vanished, if it ever does.
     silence_us: Option<u64>,
 }
@@ -51,6 +58,7 @@ struct Port {
     down_free_us: u64,
 }
 
+#[derive(Default)]
 struct Link {
     ends: [HostId; 2],
     /// When both ends have it.
@@ -61,6 +69,10 @@ struct Link {
     reaches_us: [u64; 2],
     /// Nothing more gets through.
     severed: bool,
+    /// Since when packets are lost, either way.
+    stalled_us: Option<u64>,
+    /// What each end has yet to get because of that.
+    late: [VecDeque<Option<Vec<u8>>>; 2],
 }
 
 struct Due {
@@ -73,6 +85,10 @@ enum What {
     Arrival(Arrival),
     /// A frame, or with `None` the end of the stream, reaches the host's side of the network.
     Reach(LinkId, Option<Vec<u8>>),
+    /// The next late one does.
+    Resend(LinkId),
+    /// The host gives a link up, if that has stalled ever since this time.
+    GiveUp(LinkId, u64),
 }
 
 /// The address of `host`.
@@ -131,6 +147,26 @@ impl Network {
         self.links.get(&id).is_some_and(|link| !link.severed)
     }
 
+    /// Has all packets to and from `host` lost, or ends that.
+    pub(super) fn set_silent(&mut self, host: HostId, is_silent: bool) {
+        self.silent.remove(&host);
+        self.silent.extend(is_silent.then_some(host));
+        self.review_stalls(host);
+    }
+
+    /// Has the packets that `from` sends to `to` lost, or ends that.
+    pub(super) fn set_parted(&mut self, from: HostId, to: HostId, is_parted: bool) {
+        self.parted.remove(&(from, to));
+        self.parted.extend(is_parted.then_some((from, to)));
+        self.review_stalls(from);
+        self.review_stalls(to);
+    }
+
+    /// Whether packets pass both ways.
+    pub(super) fn joins(&self, a: HostId, b: HostId) -> bool {
+        !self.loses(a, b) && !self.loses(b, a)
+    }
+
     /// Breaks a link and loses what is in flight.
     pub(super) fn sever(&mut self, id: LinkId, reset: bool) {
         let Some(link) = self.links.get_mut(&id) else { return };
@@ -149,7 +185,7 @@ impl Network {
     pub(super) fn connect(&mut self, ends @ [from, to]: [HostId; 2]) -> (LinkId, [u64; 2]) {
         let (id, one_way_us) = (self.spare_link(), self.one_way_us(from, to));
         let made_us = self.now_us() + 5 * one_way_us;
-        let link = Link { ends, made_us, open: [true; 2], reaches_us: [0; 2], severed: false };
+        let link = Link { ends, made_us, open: [true; 2], ..Link::default() };
         self.links.insert(id, link);
         self.ports[from].links.insert(id);
         self.ports[to].links.insert(id);
@@ -192,7 +228,9 @@ impl Network {
         while let Some(Due { host, life, what }) = self.agenda.next_before(until_us) {
             let arrival = match what {
                 _ if life != self.ports[host].life => None,
-                What::Reach(id, frame) => self.receive(host, id, frame),
+                What::Reach(id, frame) => self.pass(host, id, Some(frame)),
+                What::Resend(id) => self.pass(host, id, None),
+                What::GiveUp(id, since_us) => self.give_up(id, since_us),
                 What::Arrival(arrival) => Some(arrival),
             };
             match arrival {
@@ -231,6 +269,42 @@ impl Network {
         *reaches_us = (*reaches_us).max(port.up_free_us + one_way_us);
         let at_us = *reaches_us;
         self.schedule(to, at_us, What::Reach(id, frame));
+    }
+
+    fn loses(&self, from: HostId, to: HostId) -> bool {
+        [from, to].iter().any(|it| self.silent.contains(it)) || self.parted.contains(&(from, to))
+    }
+
+    fn review_stalls(&mut self, host: HostId) {
+        let now_us = self.now_us();
+        let ends = self.links.iter().filter(|(_, link)| link.ends.contains(&host));
+        for (id, ends) in Vec::from_iter(ends.map(|(id, link)| (*id, link.ends))) {
+            let stalls = !self.joins(ends[0], ends[1]);
+            let Some(link) = self.links.get_mut(&id) else { continue };
+            let begins = stalls && link.stalled_us.is_none();
+            link.stalled_us = stalls.then(|| link.stalled_us.unwrap_or(now_us));
+            for (end, late) in ends.into_iter().zip(link.late.each_ref().map(VecDeque::len)) {
+                (0..late).for_each(|_| self.schedule(end, now_us, What::Resend(id)));
+                if let Some(silence_us) = self.silence_us.filter(|_| begins) {
+                    self.schedule(end, now_us + silence_us, What::GiveUp(id, now_us));
+                }
+            }
+        }
+    }
+
+    fn give_up(&mut self, id: LinkId, since_us: u64) -> Option<Arrival> {
+        self.links.get_mut(&id).filter(|link| link.stalled_us == Some(since_us))?.severed = true;
+        Some(Arrival::LinkDown(id))
+    }
+
+    /// Puts what is `new` in line, and lets the first in line through unless its packets are lost.
+    fn pass(&mut self, host: HostId, id: LinkId, new: Option<Option<Vec<u8>>>) -> Option<Arrival> {
+        let is_lost = self.loses(self.peer(host, id)?, host);
+        let link = self.links.get_mut(&id)?;
+        let late = &mut link.late[link.side(host)];
+        late.extend(new);
+        let frame = (!is_lost).then(|| late.pop_front())??;
+        self.receive(host, id, frame)
     }
 
     /// Frames from several streams then share the receiver's port.
@@ -316,5 +390,30 @@ mod tests {
         assert!(matches!(network.next_before(u64::MAX), Some((1, Arrival::LinkUp(..)))));
         assert!(matches!(network.next_before(u64::MAX), Some((1, Arrival::LinkDown(_)))));
         assert_eq!(network.now_us(), 120_000 + SILENCE_US);
+    }
+
+    #[test]
+    fn lost_packets_delay_frames_in_order_or_end_the_link() {
+        let (mut network, id) = dialled();
+        assert!(matches!(network.next_before(u64::MAX), Some((1, Arrival::LinkUp(..)))));
+        network.set_parted(0, 1, true);
+        for (from, byte) in [(0, 1), (0, 2), (1, 3)] {
+            network.send(from, id, vec![byte], &mut Calm);
+        }
+        let next = |network: &mut Network| match network.next_before(SILENCE_US) {
+            Some((to, Arrival::Frame(_, frame))) => Some((to, frame[0])),
+            _ => None,
+        };
+        assert_eq!([next(&mut network), next(&mut network)], [Some((0, 3)), None]);
+        network.set_parted(0, 1, false);
+        assert_eq!([next(&mut network), next(&mut network)], [Some((1, 1)), Some((1, 2))]);
+
+        let since_us = network.now_us();
+        network.set_silent(1, true);
+        for end in [0, 1] {
+            let learnt = network.next_before(u64::MAX);
+            assert!(matches!(learnt, Some((to, Arrival::LinkDown(_))) if to == end));
+        }
+        assert_eq!(network.now_us(), since_us + SILENCE_US);
     }
 }

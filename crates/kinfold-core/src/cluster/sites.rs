@@ -1,33 +1,90 @@
-//! What a cluster does for the relays of a [`Service`].
+//! The three sites of a cluster's relays, and their faults.
 
-use super::{
-    Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, SECOND_US, Service, Site, Weather,
-};
+use super::{Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, SECOND_US, Weather};
 use crate::{Error, Hash, Output};
 
+/// How many sites there are.
+pub const SITES: usize = 3;
 /// How long a phone tries a relay last after that has ended its link.
 const SHUN_US: u64 = 600 * SECOND_US;
 
+/// What can be the matter with a site.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum SiteHealth {
+    /// Nothing.
+    #[default]
+    Up,
+    /// Its servers are dead, and keep their disks.
+    Down,
+    /// It runs, and only phones reach it.
+    Cut,
+    /// Its servers are frozen, and their packets vanish.
+    Silent,
+}
+
 impl<W: Weather, A: Apps> Cluster<W, A> {
-    /// Has a site fail or come back, with its relays.
-    pub fn set_site(&mut self, service: &Service, index: usize, site: Site) {
+    /// Has a site fail, with its relays. Faults add up, and [`SiteHealth::Up`] ends them all.
+    pub fn set_site(&mut self, index: usize, site: SiteHealth) {
         let monotonic_ms = self.start.monotonic_ms + self.now_us() / MILLISECOND_US;
-        service.set_time(crate::Time { monotonic_ms, ..self.time(0) });
-        service.set_site(index, site);
+        if let Some((service, _)) = self.peers.iter().find_map(|it| it.service.as_ref()) {
+            service.set_time(crate::Time { monotonic_ms, ..self.time(0) });
+            service.set_site(index, site);
+        }
+        if matches!(site, SiteHealth::Cut | SiteHealth::Up) {
+            self.cut_sites[index] = site == SiteHealth::Cut;
+            self.part_sites();
+        }
         for id in 0..self.peers.len() {
-            let Some((_, own)) = self.peers[id].service else { continue };
-            if own == index && site == Site::Down {
-                self.kill(id);
-                self.peers[id].online = false;
-            } else if own == index && site == Site::Up && !self.peers[id].online {
-                self.peers[id].online = true;
-                self.restart(id);
+            if self.peers[id].site() == Some(index) {
+                self.set_relay(id, site);
             }
-            let now = self.time(id);
-            if let Some(relay) = &mut self.peers[id].relay {
+            let (now, host) = (self.time(id), &mut self.peers[id]);
+            if let Some(relay) = host.relay.as_mut().filter(|_| host.service.is_some()) {
                 relay.set_time(now);
                 relay.note_store_change();
                 self.stir(id);
+            }
+        }
+    }
+
+    /// The relays of a site.
+    pub fn relays_in(&self, site: usize) -> Vec<HostId> {
+        (0..self.peers.len()).filter(|id| self.peers[*id].site() == Some(site)).collect()
+    }
+
+    /// Has the packets that one host sends to another lost, or ends that. Between relays, the
+    /// next cut or return of a site ends it too.
+    pub fn set_parted(&mut self, from: HostId, to: HostId, is_parted: bool) {
+        self.network.set_parted(from, to, is_parted);
+    }
+
+    fn set_relay(&mut self, id: HostId, site: SiteHealth) {
+        match site {
+            SiteHealth::Up => {
+                self.network.set_silent(id, false);
+                self.resume(id);
+                if !std::mem::replace(&mut self.peers[id].online, true) {
+                    self.restart(id);
+                }
+            }
+            SiteHealth::Down => {
+                self.kill(id);
+                self.peers[id].online = false;
+            }
+            SiteHealth::Cut => {}
+            SiteHealth::Silent => {
+                self.network.set_silent(id, true);
+                self.pause(id);
+            }
+        }
+    }
+
+    fn part_sites(&mut self) {
+        let sites = (0..self.peers.len()).filter_map(|id| Some((id, self.peers[id].site?)));
+        let sites = Vec::from_iter(sites);
+        for &(from, here) in &sites {
+            for &(to, there) in sites.iter().filter(|(_, there)| *there != here) {
+                self.network.set_parted(from, to, self.cut_sites[here] || self.cut_sites[there]);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! Six relays with one key, on one store in three sites. The cluster checks every frame that they send
 //! against what the store has committed.
 
-use kinfold_core::cluster::{FAILOVER_MS, Host, SITES, Service, Site, Trips};
+use kinfold_core::cluster::{FAILOVER_MS, Host, SITES, Service, SiteHealth, Trips};
 use kinfold_core::limits::Limits;
 use kinfold_core::*;
 
@@ -184,12 +184,12 @@ fn a_backlog_that_is_refused_costs_no_leaf() {
 
 #[test]
 fn saves_resume_within_30_s_of_a_site_s_loss_in_the_same_wake() {
-    for site in [Site::Down, Site::Cut] {
+    for site in [SiteHealth::Down, SiteHealth::Cut] {
         let (mut world, service) = founded(1);
         world.only(&[OWNER]);
         let photo = world.put(OWNER, "photo", &bytes(1, 300_000));
         world.run();
-        world.set_site(&service, service.primary(0), site);
+        world.set_site(service.primary(0), site);
         world.frames.clear();
         let save = world.put(OWNER, "note", b"hello");
         ROSTER.into_iter().for_each(|phone| sync(&mut world, phone));
@@ -227,10 +227,10 @@ fn notes_that_a_failover_held_up_do_not_wait_for_the_answer_about_a_photo() {
 
 #[test]
 fn a_site_that_is_cut_off_sends_even_idle_phones_to_another() {
-    let (mut world, service) = founded(1);
+    let (mut world, _) = founded(1);
     let links = |world: &World| [1, 4].map(|relay| world.counters(PHONES + relay).links);
     assert_eq!(links(&world), [1, 1]);
-    world.set_site(&service, 1, Site::Cut);
+    world.set_site(1, SiteHealth::Cut);
     let save = world.put(OWNER, "note", b"hello");
     world.run_for(5_000);
     assert_eq!(links(&world), [0, 0]);
@@ -241,13 +241,13 @@ fn a_site_that_is_cut_off_sends_even_idle_phones_to_another() {
 fn with_two_sites_lost_nobody_catches_up_until_one_is_back() {
     for lost in [&[1, 2][..], &[0, 1, 2]] {
         let (mut world, service) = founded(1);
-        lost.iter().for_each(|site| world.set_site(&service, *site, Site::Down));
+        lost.iter().for_each(|site| world.set_site(*site, SiteHealth::Down));
         let save = world.put(OWNER, "note", b"hello");
         ROSTER.into_iter().for_each(|phone| sync(&mut world, phone));
         world.run_for(60_000);
         assert!(ROSTER.iter().all(|phone| !is_caught_up(&mut world, *phone)));
         assert!(!stored(&world, &service).contains(&save.fact));
-        [0, 1].into_iter().for_each(|site| world.set_site(&service, site, Site::Up));
+        [0, 1].into_iter().for_each(|site| world.set_site(site, SiteHealth::Up));
         world.run_for(60_000);
         assert!(world.acked(OWNER, save), "{lost:?}");
     }

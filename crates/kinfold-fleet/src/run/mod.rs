@@ -12,6 +12,7 @@ mod hosts;
 mod pushes;
 pub(crate) mod relays;
 mod servers;
+pub(crate) mod snapshot;
 pub mod usage;
 
 use std::path::{Path, PathBuf};
@@ -71,7 +72,7 @@ pub struct Options {
 pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     raise_file_limit()?;
     let loses_a_site = script.steps.iter().any(|step| matches!(step.action, Action::Site { .. }));
-    if options.relaying.cells.is_some() && loses_a_site && options.speed > 1.0 {
+    if options.relaying.postgres && loses_a_site && options.speed > 1.0 {
         let script_s = FAILOVER_S * options.speed;
         eprintln!("failovers do not speed up, so each will last about {script_s} script seconds");
     }
@@ -79,7 +80,7 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     let mut history = Writer::create(&options.history)?;
     let service = script.has_pushes().then(PushService::start).transpose()?;
     let mail = service.as_ref().map(|service| service.settings(options.speed));
-    let mut servers = servers::start(&folder, options.relaying, mail)?;
+    let mut servers = servers::start(&folder, options.relaying, script, mail)?;
     let mailboxes = options.relaying.mailboxes.into();
     let config = Config { relays: servers.contacts()?, mailboxes, ..Config::default() };
     let mut hosts = Hosts::start(script, &folder, &config, options)?;

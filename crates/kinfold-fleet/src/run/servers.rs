@@ -6,8 +6,9 @@ use kinfold::{Contact, UrgentMail};
 use super::folder::Folder;
 use super::relays::Relays;
 use crate::history::Event;
-use crate::relaying::{Relaying, SITES};
-use crate::script::{RelayState, SiteState};
+use crate::relaying::{Keeping, Relaying, SITES};
+use crate::script::{RelayState, Script, SiteState};
+use crate::sites::network::Network;
 use crate::sites::{Plan, Server, Service, State};
 
 pub trait Servers {
@@ -26,14 +27,19 @@ pub trait Servers {
 pub fn start(
     folder: &Folder,
     relaying: Relaying,
+    script: &Script,
     mail: Option<UrgentMail>,
 ) -> anyhow::Result<Box<dyn Servers>> {
-    let relays = relaying.relays.into();
+    let relays = relaying.count();
     ensure!(relays > 0 || relaying.is_direct(), "phones that do not listen need a relay");
-    let Some(cells) = relaying.cells else {
-        return Ok(Box::new(Relays::start(folder, relays, mail)?));
+    let mut plan = match relaying.keeping() {
+        Keeping::Separate => {
+            let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
+            return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
+        }
+        Keeping::Cells(_) => anyhow::bail!("cells of twins cannot be run yet; add `--postgres`"),
+        Keeping::Postgres(cells) => Plan::new(cells.into(), relays),
     };
-    let mut plan = Plan::new(cells.into(), relays);
     if let Some(mail) = mail {
         plan.relay_settings.insert("urgent_mail".into(), toml::Value::try_from(mail)?);
     }
@@ -43,7 +49,7 @@ pub fn start(
 
 struct Sites {
     service: Service,
-    /// How each site's living servers are: up, or cut off.
+    /// How each site's living servers are: up, cut off or frozen.
     running: [State; SITES],
 }
 
@@ -77,10 +83,14 @@ impl Servers for Sites {
         let Self { service, running } = self;
         running[site] = match state {
             SiteState::Down => return service.set_site(site, State::Down),
+            SiteState::Snapshot => return Ok(()),
+            SiteState::Cut if running[site] == State::Silent => State::Silent,
             SiteState::Cut => State::Cut,
-            SiteState::Up => State::Up,
+            SiteState::Silent => State::Silent,
+            SiteState::Up | SiteState::PutBack => State::Up,
+            SiteState::Empty => service.empty_site(site).map(|()| State::Up)?,
         };
-        let will_run = |server| state == SiteState::Up || service.state(server) != State::Down;
+        let will_run = |server| running[site] == State::Up || service.state(server) != State::Down;
         service.set(&service.servers(|it| it.site() == Some(site) && will_run(it)), running[site])
     }
 

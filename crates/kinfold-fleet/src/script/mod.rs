@@ -93,6 +93,8 @@ pub enum Action {
     Relays { state: RelayState, index: Option<usize> },
     /// Site `index` changes state.
     Site { index: usize, state: SiteState },
+    /// The service grows or shrinks to this many cells.
+    Cells { count: u16 },
     /// The push service changes. Before the first such step, it loses every push.
     Pushes(Pushes),
     /// The script ends.
@@ -195,8 +197,16 @@ pub enum SiteState {
     Down,
     /// It is parted from the other sites, while phones still reach it.
     Cut,
-    /// Both of those end.
+    /// Its servers are frozen, and their packets vanish.
+    Silent,
+    /// All three of those end.
     Up,
+    /// It starts again with empty disks.
+    Empty,
+    /// Its disks are copied as they are.
+    Snapshot,
+    /// It starts again on the newest copy, which is put back in place, so that no file shows it.
+    PutBack,
 }
 
 /// Why there is no script.
@@ -233,6 +243,13 @@ impl Script {
     /// Whether its relays ask for pushes.
     pub fn has_pushes(&self) -> bool {
         self.steps.iter().any(|step| matches!(step.action, Action::Pushes(_)))
+    }
+
+    /// Whether any site is ever in this state.
+    pub fn has_site(&self, state: SiteState) -> bool {
+        self.steps
+            .iter()
+            .any(|it| matches!(it.action, Action::Site { state: of, .. } if of == state))
     }
 
     /// The step on `line`, if that line is one.
@@ -283,7 +300,8 @@ impl Action {
     pub fn phone(&self) -> Option<&str> {
         match self {
             Self::Call { phone, .. } | Self::Fault { phone, .. } => Some(phone),
-            Self::Relays { .. } | Self::Site { .. } | Self::Pushes(_) | Self::End => None,
+            Self::Relays { .. } | Self::Site { .. } | Self::Cells { .. } => None,
+            Self::Pushes(_) | Self::End => None,
         }
     }
 }

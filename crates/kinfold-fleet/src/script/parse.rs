@@ -7,9 +7,10 @@ use kinfold_core::limits::{DEVICES_MAX, HOLDERS_MAX};
 
 use super::fields::{Checked, Fields, Names, repeated};
 use super::{
-    Action, Call, Fault, Identity, Line, PhoneSpec, Pushes, Script, ScriptError, Step, Window,
+    Action, Call, Fault, Identity, Line, PhoneSpec, Pushes, Script, ScriptError, SiteState, Step,
+    Window,
 };
-use crate::relaying::SITES;
+use crate::relaying::{CELLS_MAX, SITES};
 
 /// The latest time of a step, about 300 years, so that nanoseconds fit in 64 bits.
 const AT_MAX_S: f64 = 1e10;
@@ -157,14 +158,28 @@ impl Parser {
                 let (state, index) = (fields.required("state")?, fields.optional("index")?);
                 return Ok(Action::Relays { state, index });
             }
-            "site" => {
-                let (index, state) = (fields.required("index")?, fields.required("state")?);
-                let site = (index < SITES).then_some(Action::Site { index, state });
-                return site.ok_or_else(|| "`index` must be 0, 1 or 2".into());
+            "site" => return self.site(fields.required("index")?, fields.required("state")?),
+            "cells" => {
+                let count = fields.required("count")?;
+                let fits = (1..=CELLS_MAX).contains(&i64::from(count));
+                let cells = fits.then_some(Action::Cells { count });
+                return cells.ok_or_else(|| format!("`count` must be from 1 to {CELLS_MAX}"));
             }
             _ => return self.call(&verb, fields),
         };
         Ok(Action::Fault { phone: fields.name("phone", &self.phones)?, fault })
+    }
+
+    fn site(&self, index: usize, state: SiteState) -> Checked<Action> {
+        let copying = Action::Site { index, state: SiteState::Snapshot };
+        let is_copied = || self.script.steps.iter().any(|step| step.action == copying);
+        if index >= SITES {
+            Err("`index` must be 0, 1 or 2".into())
+        } else if state == SiteState::PutBack && !is_copied() {
+            Err(format!("`put_back` needs an earlier `snapshot` of site {index}"))
+        } else {
+            Ok(Action::Site { index, state })
+        }
     }
 
     fn call(&self, verb: &str, fields: &mut Fields) -> Checked<Action> {
@@ -300,6 +315,9 @@ mod tests {
             (r#""delete""#, r#""site", "state": "cut""#, "line 14: `index` is missing"),
             (r#""delete""#, r#""site", "index": 3, "state": "up""#, "line 14: `index` must be"),
             (r#""delete""#, r#""site", "index": 0, "state": "wipe""#, "line 14: `state`"),
+            (r#""delete""#, r#""site", "index": 1, "state": "put_back""#, "line 14: `put_back`"),
+            (r#""delete""#, r#""cells""#, "line 14: `count` is missing"),
+            (r#""delete""#, r#""cells", "count": 0"#, "line 14: `count` must be from 1"),
             (r#"{"at": 2100, "do": "end"}"#, "", "line 17: the last line must be"),
             (r#"{"at": 2100, "do": "end"}"#, r#"{"phone": "x"}"#, "line 18: declarations"),
             (r#"2060, "do": "read""#, r#"2060, "do": "end""#, "line 17: nothing may follow"),

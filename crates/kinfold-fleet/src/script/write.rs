@@ -73,6 +73,7 @@ fn action_fields(action: &Action) -> (&'static str, Fields) {
         Action::Site { index, state } => {
             (vec![("index", json!(index))], ("site", vec![("state", json!(state))]))
         }
+        Action::Cells { count } => (vec![], ("cells", vec![("count", json!(count))])),
         Action::Pushes(pushes) => {
             let fields = [
                 ("percent", pushes.percent.into()),

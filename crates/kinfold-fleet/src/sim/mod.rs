@@ -17,7 +17,7 @@ pub(crate) use self::actors::Report;
 use self::trace::Trace;
 pub(crate) use self::world::{Settings, World};
 use crate::history::{Event, Writer};
-use crate::relaying::Relaying;
+use crate::relaying::{Keeping, Relaying};
 use crate::script::{Action, Pushes, Script, Window};
 
 /// Later times count as this one, about 146,000 years, so that sums of times cannot overflow.
@@ -54,6 +54,7 @@ impl Args {
     pub fn run(self) -> anyhow::Result<()> {
         crate::history::check_apart(&self.history, &self.script)?;
         let script = Script::load(&self.script)?;
+        self.options.relaying.check(&script)?;
         let mut history = Writer::create(&self.history)?;
         run(&script, self.options, &mut history)?;
         Ok(history.flush()?)
@@ -66,12 +67,17 @@ pub fn run(
     options: Options,
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
-    let Relaying { relays, mailboxes, cells, .. } = options.relaying;
+    let (mailboxes, keeping) = (options.relaying.mailboxes, options.relaying.keeping());
+    let service = match keeping {
+        Keeping::Separate => None,
+        Keeping::Cells(_) => bail!("cells of twins cannot be simulated yet; add `--postgres`"),
+        Keeping::Postgres(cells) => Some(Service::new(cells)),
+    };
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
     let settings = Settings {
         seed: options.seed,
-        relays: relays.into(),
-        service: cells.map(Service::new),
+        relays: options.relaying.count(),
+        service,
         phone,
         direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 
 use anyhow::bail;
 use kinfold_core::cluster::{
-    Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, Site, Weather, address,
+    Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, SiteHealth, Weather, address,
 };
 use kinfold_core::crypto::Rng;
 use kinfold_core::limits::Limits;
@@ -86,6 +86,7 @@ impl<W: Weather> World<W> {
             let mut host = Host::relay(*key, relay_limits.clone(), relays.clone());
             (host.config.name, host.push_budget) = (format!("relay {index}"), *push_budget);
             host.service = settings.service.clone().map(|service| (service, site_of(index)));
+            host.site = settings.service.is_none().then(|| site_of(index));
             host.disk = settings.service.as_ref().and_then(Service::mirror).unwrap_or_default();
             cluster.add_behind(host, RELAY_MBIT, 0.0);
         }
@@ -164,7 +165,7 @@ impl<W: Weather> World<W> {
             Action::Fault { phone, fault } => self.befall(self.apps.phones[phone], *fault),
             Action::Relays { state, index } => self.set_relays(*state, *index),
             Action::Site { index, state } => self.set_site(*index, *state),
-            Action::Pushes(_) | Action::End => {}
+            Action::Cells { .. } | Action::Pushes(_) | Action::End => {}
         }
     }
 
@@ -301,23 +302,24 @@ impl<W: Weather> World<W> {
         }
     }
 
-    /// Separate relays never talk to each other, so a cut changes nothing for them.
+    /// Does a `site` line. Separate relays never talk to each other, so a cut changes nothing for them.
     pub(crate) fn set_site(&mut self, site: usize, state: SiteState) {
-        if let Some(service) = &self.settings.service {
-            let state = match state {
-                SiteState::Down => Site::Down,
-                SiteState::Cut => Site::Cut,
-                SiteState::Up => Site::Up,
-            };
-            return self.cluster.set_site(service, site, state);
-        }
-        for relay in (0..self.settings.relays).filter(|relay| site_of(*relay) == site) {
-            match state {
-                SiteState::Down => self.set_relays(RelayState::Down, Some(relay)),
-                SiteState::Up => self.set_relays(RelayState::Up, Some(relay)),
-                SiteState::Cut => {}
+        let relays = self.relays_in(site);
+        let change: fn(&MemoryDisk, Option<&Snapshot>) = match state {
+            SiteState::Down => return self.cluster.set_site(site, SiteHealth::Down),
+            SiteState::Cut => return self.cluster.set_site(site, SiteHealth::Cut),
+            SiteState::Silent => return self.cluster.set_site(site, SiteHealth::Silent),
+            SiteState::Up => return self.cluster.set_site(site, SiteHealth::Up),
+            SiteState::Snapshot => {
+                let copy = |id: HostId| (id, self.cluster.peers[id].disk.snapshot());
+                return self.backups.extend(relays.into_iter().map(copy));
             }
-        }
+            SiteState::Empty => |disk, _| disk.wipe(),
+            SiteState::PutBack => |disk, copy| copy.iter().for_each(|it| disk.restore_blocks(it)),
+        };
+        self.cluster.set_site(site, SiteHealth::Down);
+        relays.iter().for_each(|id| change(self.disk(*id), self.backups.get(id)));
+        self.cluster.set_site(site, SiteHealth::Up);
     }
 
     /// The relays of an audited service have its store for their disk. They start again with it.

@@ -3,10 +3,14 @@
 use std::fs;
 use std::io::{self, Read, Write};
 use std::net::SocketAddrV4;
+use std::time::Duration;
 
 use rustix::param::{clock_ticks_per_second, page_size};
-use rustix::process::Pid;
+use rustix::process::{Pid, Signal, kill_process};
 use socket2::{Socket, Type};
+
+/// About how long [`freeze`] waits at most.
+const FREEZE_MS_MAX: u32 = 2000;
 
 /// The children of a process. One that has ended has none.
 pub fn children(parent: Pid) -> Vec<Pid> {
@@ -21,6 +25,20 @@ pub fn descend(ancestor: Pid, visit: &mut impl FnMut(Pid)) {
     for child in children(ancestor) {
         visit(child);
         descend(child, visit);
+    }
+}
+
+/// Stops a process, and returns once none of its threads runs.
+pub fn freeze(id: Pid) {
+    let runs = |thread: fs::DirEntry| {
+        let stat = fs::read_to_string(thread.path().join("stat")).unwrap_or_default();
+        stat.rsplit(") ").next().is_some_and(|state| state.starts_with(['R', 'S', 'D']))
+    };
+    let threads = || fs::read_dir(format!("/proc/{id}/task")).into_iter().flatten().flatten();
+    // A parent in `vfork` waits for its child, and may so never stop.
+    let mut polls = 0..FREEZE_MS_MAX;
+    while kill_process(id, Signal::STOP).is_ok() && threads().any(runs) && polls.next().is_some() {
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 

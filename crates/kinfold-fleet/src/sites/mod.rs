@@ -14,12 +14,12 @@
 
 pub(crate) mod command;
 mod etcd;
-mod family;
+pub(crate) mod family;
 mod folder;
 mod launch;
 mod layout;
 pub(crate) mod lone;
-mod network;
+pub(crate) mod network;
 mod postgres;
 mod programs;
 mod recipe;

@@ -13,12 +13,10 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 pub(super) use self::audit::Audit;
 use self::history::History;
 use self::rows::Content;
-use super::HostId;
+use super::{HostId, SITES, SiteHealth};
 use crate::memory::MemoryDisk;
 use crate::{CELL_WAIT_MS, Cell, HeadVersion, JournalId, PeerKey, Store};
 
-/// How many sites there are.
-pub const SITES: usize = 3;
 /// How long a cell takes no writes after it has lost its primary.
 pub const FAILOVER_MS: u64 = 22_000;
 const PARTITIONS: usize = 1024;
@@ -26,18 +24,6 @@ const PARTITIONS: usize = 1024;
 /// The store of one service. Clones share it.
 #[derive(Clone)]
 pub struct Service(Arc<Mutex<State>>);
-
-/// What can be the matter with a site.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Site {
-    /// Nothing.
-    #[default]
-    Up,
-    /// Its servers are dead, and keep their disks.
-    Down,
-    /// It runs, and only phones reach it.
-    Cut,
-}
 
 /// What a store holds at one time.
 #[derive(Clone, Default)]
@@ -66,7 +52,7 @@ struct State {
     restored_ms: u64,
     hides_generations: bool,
     /// Each with the time at which that began.
-    sites: [(Site, u64); SITES],
+    sites: [(SiteHealth, u64); SITES],
     cells: Vec<CellState>,
     /// Each one's cell and generation.
     partitions: Vec<(Cell, u64)>,
@@ -241,7 +227,7 @@ impl Service {
         state.review();
     }
 
-    pub(super) fn set_site(&self, index: usize, site: Site) {
+    pub(super) fn set_site(&self, index: usize, site: SiteHealth) {
         let state = &mut *self.state();
         if state.sites[index].0 == site {
             return;
@@ -249,8 +235,10 @@ impl Service {
         state.sites[index] = (site, state.now_ms);
         let number = state.number();
         for cell in &mut state.cells {
-            cell.former.take_if(|former| former.site == index && site != Site::Cut);
-            if (cell.primary, site) == (index, Site::Down) {
+            cell.former.take_if(|former| {
+                former.site == index && matches!(site, SiteHealth::Up | SiteHealth::Down)
+            });
+            if (cell.primary, site) == (index, SiteHealth::Down) {
                 cell.term = number;
             }
         }
@@ -293,7 +281,7 @@ impl State {
     }
 
     fn is_up(&self, site: usize) -> bool {
-        self.sites[site].0 == Site::Up
+        self.sites[site].0 == SiteHealth::Up
     }
 
     fn has_quorum(&self) -> bool {
@@ -336,7 +324,7 @@ impl State {
 
     fn promote(&mut self, cell: Cell, next: usize) {
         let CellState { primary: site, term, .. } = *self.cell(cell);
-        let runs = self.sites[site].0 != Site::Down;
+        let runs = self.sites[site].0 != SiteHealth::Down;
         let former = runs.then(|| Former { site, term, heads: self.kept.heads.clone() });
         let (term, cell) = (self.number(), self.cell(cell));
         (cell.primary, cell.term, cell.failover_ms, cell.former) = (next, term, None, former);

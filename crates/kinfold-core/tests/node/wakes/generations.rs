@@ -1,6 +1,6 @@
 //! A mailbox that has gone back is lost, on a folder and in a service, and a service has no downtime.
 
-use kinfold_core::cluster::{Backup, SITES, Site};
+use kinfold_core::cluster::{Backup, SITES, SiteHealth};
 
 use super::refills::*;
 use super::*;
@@ -247,9 +247,9 @@ fn relays_of_a_service_that_were_down_or_paused_have_missed_nothing() {
 
 #[test]
 fn a_site_that_is_cut_off_sends_its_phones_to_one_that_has_the_save() {
-    let (mut world, service) = founded(1);
+    let (mut world, _) = founded(1);
     world.only(&[]);
-    world.set_site(&service, SECOND % SITES, Site::Cut);
+    world.set_site(SECOND % SITES, SiteHealth::Cut);
     world.only(&[OWNER, 2, 3, 5]);
     let save = world.put(OWNER, "note", b"new");
     world.run_for(5_000);
