@@ -62,10 +62,10 @@ pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Bin, Blocking, Bucket, CELL_WAIT_MS, Cell, Cells, Committed, Delivery, Depot, DialRank, Draft,
-    Edit, HeadVersion, Imported, Keep, MailboxRank, Mailboxes, Miss, ObjectName, Opened,
-    PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, PushBudget, PushFate, PushReason,
+    Edit, HeadVersion, Imported, Keep, MailboxRank, Mailboxes, Membership, Miss, ObjectName,
+    Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, RecordSwap, RelayNode, Stint, Stopped, StoreDepot, Swap, SwapOutcome, Swapped,
-    TEND_MS, Term, Turns, Visit, Waking,
+    TEND_MS, Term, Turns, TwinEnd, TwinLane, TwinLink, TwinOutput, Visit, Waking,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

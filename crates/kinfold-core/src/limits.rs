@@ -193,6 +193,20 @@ pub const COMPACTION_SPANS_MAX: usize = 32_768;
 pub const UNASKED_WAIT_S: u64 = 90 * 24 * 3600;
 /// How long leavers keep data, and compacted bodies stay after yeses, a removal or a recovery: 30 days.
 pub const GRACE_S: u64 = 30 * 24 * 3600;
+/// One frame between twins. A longer one ends the link.
+pub const TWIN_FRAME_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
+/// No further message joins a frame for a twin beyond this size.
+pub const TWIN_FRAME_BYTES_FULL: usize = 256 << 10;
+/// What may wait for one link to a twin. With more, the link ends, and the twin catches up later.
+pub const TWIN_QUEUE_BYTES_MAX: usize = 64 << 20;
+/// The new goods of one mailbox in one round. Twins pull the rest.
+pub const TWIN_OFFER_BYTES_MAX: usize = 128 << 10;
+/// The pages that may be on their way to a twin on the bulk lane. Further ones wait.
+pub const TWIN_BULK_WINDOW_BYTES: usize = 4 << 20;
+/// The mailboxes that a relay pulls from one twin at a time. A further one's phones hear `busy`.
+pub const TWIN_PULLS_MAX: usize = 4096;
+/// The shelves whose sums a pull names. The twin sends all of any later one.
+pub const TWIN_SHELVES_MAX: usize = 1 << 16;
 
 /// The bounds that a node sets for itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -190,7 +190,7 @@ impl Checkout {
     pub fn send(&self, now_ms: u64) -> Option<Swap> {
         let mut state = lock(&self.state);
         let step = state.next.take()?;
-        lock(&step.stake.state).is_sent = true;
+        step.stake.note_sent();
         // The cell's answer is later than any news so far.
         (state.sent, state.heard) = (Some(step), 0);
         let edit = state.draft.as_mut().and_then(|draft| draft.take());
@@ -267,6 +267,14 @@ impl Stake {
         !state.is_sent && state.outcome.is_none()
     }
 
+    pub fn note_sent(&self) {
+        lock(&self.state).is_sent = true;
+    }
+
+    pub fn has_posts(&self) -> bool {
+        !lock(&self.state).posts.is_empty()
+    }
+
     /// Wakes a link once there is an outcome.
     pub fn tell(&self, link: &Arc<Inbox>) {
         let mut state = lock(&self.state);
@@ -280,7 +288,7 @@ impl Stake {
         state.pass_on();
     }
 
-    fn settle(&self, outcome: Outcome) {
+    pub fn settle(&self, outcome: Outcome) {
         let mut state = lock(&self.state);
         state.outcome = Some(outcome);
         state.pass_on();

@@ -46,6 +46,8 @@ struct Queue {
     joined: Vec<Joined>,
     /// Somebody waits for the next commit. If nobody does, it runs when the relay is next tended.
     is_urged: bool,
+    /// In a cell: the next commit has a round to offer or a twin to reply to, even if nothing has changed.
+    has_round: bool,
     /// The runtime has been told to commit, and has yet to finish.
     is_taken: bool,
     /// Held by the thread that commits.
@@ -111,11 +113,12 @@ impl Queue {
     }
 
     fn is_needed(&self) -> bool {
-        !self.joined.is_empty() || self.failed_ms.is_some()
+        !self.joined.is_empty() || self.has_round || self.failed_ms.is_some()
     }
 
     fn is_due(&self, now: Time) -> bool {
-        self.is_urged && self.failed_ms.is_none_or(|at_ms| at_ms + PROBE_MS <= now.monotonic_ms)
+        (self.is_urged || self.has_round)
+            && self.failed_ms.is_none_or(|at_ms| at_ms + PROBE_MS <= now.monotonic_ms)
     }
 }
 
@@ -136,7 +139,7 @@ impl Mailboxes {
     pub fn commit_pause_ms(&self, cell: Cell, now: Time) -> u64 {
         let ahead_ms = self.commits.with(cell, |it| it.paced_ms.saturating_sub(now.monotonic_ms));
         let pause_ms = ahead_ms.saturating_sub(BURST_COMMITS * PACE_MS).min(PACE_MS_MAX);
-        if self.depot.is_shared() { pause_ms } else { 0 }
+        if self.is_alone() { 0 } else { pause_ms }
     }
 
     /// Commits a cell that was due, and waits for that. Returns whether to call it again.
@@ -195,6 +198,11 @@ impl Mailboxes {
             })
     }
 
+    /// Says that the next commit is a round that somebody waits for.
+    pub(super) fn urge_round(&self) {
+        self.commits.with(0, |queue| queue.has_round = true);
+    }
+
     pub(super) fn is_down(&self, cell: Cell) -> bool {
         self.commits.with(cell, |queue| queue.failed_ms.is_some())
     }
@@ -237,10 +245,14 @@ impl Mailboxes {
                 if let Some(at_ms) = queue.followed_ms.take() {
                     queue.commit_ms = now.monotonic_ms.saturating_sub(at_ms);
                 }
-                (std::mem::take(&mut queue.joined), queue.commit_ms.clamp(PACE_MS, COMMIT_MS_MAX))
+                queue.has_round = false;
+                queue.commit_ms.clamp(PACE_MS, COMMIT_MS_MAX)
             })
         });
-        let Some((mut joined, commit_ms)) = taken else { return Ok(None) };
+        let Some(commit_ms) = taken else { return Ok(None) };
+        // First, so that the sync covers all that the digests stand for.
+        self.offer_round(now)?;
+        let mut joined = self.commits.with(cell, |queue| std::mem::take(&mut queue.joined));
         let rests = |(checkout, _): &mut Joined| checkout.rests(commit_ms, now.monotonic_ms);
         let resting = Vec::from_iter(joined.extract_if(.., rests));
         self.commits.with(cell, |queue| {
@@ -275,6 +287,11 @@ impl Mailboxes {
 
     /// Returns whether the cell has answered.
     pub(super) fn run_round(&self, round: &mut Round) -> Result<bool> {
+        if self.twins.is_some() && round.swaps.is_empty() {
+            round.answer =
+                Some(Committed { term: Default::default(), swapped: Vec::new(), relays: 1 });
+            return Ok(true);
+        }
         let committed = self.depot.commit(round.cell, std::mem::take(&mut round.swaps));
         round.answer = unless_passing(self.commits.watch(committed.map_err(Error::from)))?;
         lock(&self.counters).store_commits += 1;
@@ -283,8 +300,11 @@ impl Mailboxes {
 
     pub(super) fn end_round(&self, Round { cell, joined, began_at, answer, .. }: Round, now: Time) {
         let failed_ms = answer.is_none().then_some(now.monotonic_ms);
+        if answer.is_some() {
+            self.note_round_synced();
+        }
         let before = self.commits.with(cell, |queue| {
-            queue.pace(answer.as_ref());
+            queue.pace(answer.as_ref().filter(|_| self.depot.is_shared()));
             queue.followed_ms = queue.began_ms.take().filter(|_| queue.is_urged);
             std::mem::replace(&mut queue.failed_ms, failed_ms)
         });

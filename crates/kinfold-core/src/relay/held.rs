@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use super::checkout::{Outcome, Stake, Tick};
+use super::mailbox::Clearance;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes};
 use crate::sync::{Aside, Session, UNREACHED_MS};
 use crate::wire::Message;
@@ -24,6 +25,8 @@ pub(super) struct Part {
     pub said: Aside,
     /// Without one, it waits only for the parts before it.
     pub stake: Option<Arc<Stake>>,
+    /// What it says leaves only while this lasts.
+    pub clearance: Option<Clearance>,
     /// When the link's last frame had come.
     pub came_at: Tick,
     pub cause: Cause,
@@ -83,9 +86,14 @@ impl Part {
         self.said.is_empty() && self.news.is_empty() && !self.cause.has_question
     }
 
+    /// Ask it after the stake's outcome, since its round may withdraw the clearance.
+    fn is_barred(&self) -> bool {
+        !self.said.is_empty() && self.clearance.as_ref().is_some_and(Clearance::is_withdrawn)
+    }
+
     fn holds(&self) -> bool {
         let holds = |it: &Arc<Stake>| it.outcome().is_some_and(|it| it.holds_for(self.came_at));
-        self.stake.as_ref().is_none_or(holds)
+        self.stake.as_ref().is_none_or(holds) && !self.is_barred()
     }
 }
 
@@ -139,6 +147,10 @@ impl Held {
                     let is_late = has_deadline && first.cause.since_ms + CELL_WAIT_MS <= now_ms;
                     let is_refused = is_late || outcome == Some(Outcome::Unknown);
                     failed.extend((is_refused || outcome.is_some()).then_some((*id, is_refused)));
+                    return true;
+                }
+                if first.is_barred() {
+                    failed.push((*id, true));
                     return true;
                 }
                 if let Some(Part { said, news, .. }) = parts.pop_front() {

@@ -2,12 +2,14 @@
 
 mod keeping;
 mod telling;
+mod twinning;
 mod vouching;
 
 use std::sync::Arc;
 
 use self::keeping::Effects;
 use self::telling::Outline;
+pub(super) use self::twinning::{Clearance, Fate};
 use super::checkout::{Checkout, Stake};
 use super::import::Record;
 use super::inbox::Prompt;
@@ -55,6 +57,7 @@ pub(super) struct Mailbox {
     has_told_gaps: bool,
     effects: Effects,
     refill: Refill,
+    twinning: twinning::Twinning,
 }
 
 pub(super) struct Replica {
@@ -70,6 +73,7 @@ pub(super) struct Replica {
 struct Listener {
     inbox: Arc<Inbox>,
     reader: Reader,
+    clearance: Clearance,
     is_live: bool,
     /// Whether it has been asked to compare, and has yet to.
     is_asked: bool,
@@ -95,6 +99,21 @@ pub(super) struct Caller<'a> {
     pub counters: &'a mut Counters,
     /// Whether the phone may go on to give a backlog.
     pub takes_backlog: bool,
+}
+
+/// A journal as it was before it took some goods.
+struct Before {
+    chain: u64,
+    had_ended: bool,
+    /// The phones that its guardian changes would have seated.
+    proposed: Vec<PeerKey>,
+}
+
+impl Before {
+    fn of(journal: &Journal, rows: &mut Rows) -> Result<Self> {
+        let (chain, had_ended) = (journal.root.chain, journal.epoch.has_ended());
+        Ok(Self { chain, had_ended, proposed: proposed_phones(journal, rows)? })
+    }
 }
 
 impl Caller<'_> {
@@ -129,6 +148,7 @@ impl Mailbox {
     pub fn handle(&mut self, caller: &mut Caller, messages: Vec<Message>) -> Result<()> {
         self.with(caller.relay, caller.now, |mailbox, replica| {
             mailbox.effects.needs_check = true;
+            mailbox.effects.shows = true;
             // Saves that come ahead of a question could make up the version that it brings.
             if let [_, .., Message::Ask(ask)] = &messages[..]
                 && replica.journal.root.chain > 0
@@ -168,7 +188,9 @@ impl Mailbox {
     /// Writes the next page of the backlog of `caller`, unless it has since lost its access.
     pub fn send_page(&mut self, caller: &mut Caller, blocking: Blocking) -> Result<bool> {
         self.with(caller.relay, caller.now, |mailbox, Replica { journal, rows, .. }| {
-            if mailbox.is_unchecked || mailbox.stake().is_some() {
+            mailbox.effects.shows = true;
+            let lacks_cover = caller.relay.twins.is_some() && mailbox.lacks_cover();
+            if lacks_cover || mailbox.is_unchecked || mailbox.stake().is_some() {
                 caller.session.set_aside();
             }
             let access = mailbox.listener(journal, rows, caller)?.reader.access;
@@ -467,8 +489,8 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Missed);
             return Ok(());
         }
-        let (chain, had_ended) = (journal.root.chain, journal.epoch.has_ended());
-        let proposed = proposed_phones(journal, rows)?;
+        let before = Before::of(journal, rows)?;
+        let chain = before.chain;
         let was_awaited = Refill::is_awaited(journal, rows)?;
         let goods = Vec::from_iter(goods);
         if access == Access::Full && self.refill.take((journal, rows), caller, &goods)? {
@@ -543,17 +565,10 @@ impl Mailbox {
             self.effects.is_urgent |= needs.is_some();
             self.effects.posts.extend(needs);
         }
-        Arrivals::note(journal, rows, now.wall_s)?;
         self.effects.posts.extend(relay.time_news((journal, rows), now)?);
-        self.announce(journal, rows, caller, (journal.root.chain > chain).then_some(proposed))?;
+        self.follow_news((journal, rows), before, (relay, Some(caller)), now)?;
         if journal.root.chain > chain && chain > 0 {
             self.canvass((journal, rows), caller)?;
-        }
-        journal.compact(rows)?;
-        if journal.epoch.has_ended() && !had_ended {
-            forgetting::drop_tail(journal, rows)?;
-            journal.commit_step(rows)?;
-            relay.depot.purge()?;
         }
         if !was_awaited && Refill::is_awaited(journal, rows)? {
             self.have_all_compare();
@@ -564,21 +579,41 @@ impl Mailbox {
         Ok(())
     }
 
+    /// Does all that follows from goods that have come from `caller`, or else from a twin.
+    fn follow_news(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        before: Before,
+        (relay, caller): (&Mailboxes, Option<&mut Caller>),
+        now: Time,
+    ) -> Result<()> {
+        Arrivals::note(journal, rows, now.wall_s)?;
+        let proposed = (journal.root.chain > before.chain).then_some(before.proposed);
+        self.announce((journal, rows), (relay, caller), proposed, now)?;
+        journal.compact(rows)?;
+        if journal.epoch.has_ended() && !before.had_ended {
+            forgetting::drop_tail(journal, rows)?;
+            journal.commit_step(rows)?;
+            relay.depot.purge()?;
+        }
+        Ok(())
+    }
+
     /// Passes on what the journal has newly stored, to all but `caller`. If that ended an epoch,
     /// `proposed` are the phones that its guardian changes would have seated.
     fn announce(
         &mut self,
-        journal: &mut Journal,
-        rows: &mut Rows,
-        caller: &mut Caller,
+        (journal, rows): (&mut Journal, &mut Rows),
+        (relay, mut caller): (&Mailboxes, Option<&mut Caller>),
         mut proposed: Option<Vec<PeerKey>>,
+        now: Time,
     ) -> Result<()> {
         let news = std::mem::take(&mut journal.news);
         if news.is_empty() {
             return Ok(());
         }
         for news in &news {
-            caller.counters.count(news);
+            caller.iter_mut().for_each(|caller| caller.counters.count(news));
             let named = named_phones(journal, rows, news)?;
             proposed.iter_mut().for_each(|proposed| proposed.extend(&named));
             self.seat(rows, named, true)?;
@@ -591,16 +626,28 @@ impl Mailbox {
             }
         }
         let may_change_access = news.iter().any(News::may_change_access);
-        if self.listeners.len() == 1 && !may_change_access {
+        let (caller, is_in_cell) = (caller.as_deref(), relay.twins.is_some());
+        let is_offered = is_in_cell && caller.is_some();
+        let has_other_listeners = self.listeners.len() > usize::from(caller.is_some());
+        if !has_other_listeners && !may_change_access && !is_offered {
             return Ok(());
         }
         // A closing may have made a commit, which its sender does not have.
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
-        for Listener { inbox, reader, must_ask, .. } in &mut self.listeners {
+        for Listener { inbox, reader, clearance, must_ask, .. } in &mut self.listeners {
+            let access = reader.access;
             let has_risen = may_change_access && reader.review(journal, rows)?;
-            *must_ask |= has_risen || (has_committed && Arc::ptr_eq(inbox, caller.inbox));
+            let is_caller = caller.is_some_and(|caller| Arc::ptr_eq(inbox, caller.inbox));
+            *must_ask |= has_risen || (has_committed && is_caller);
+            if is_in_cell && reader.access < access {
+                clearance.withdraw();
+            }
         }
-        self.pass_on(journal, Push::new(journal, rows, news)?, Some(caller), caller.now);
+        let push = Push::new(journal, rows, news)?;
+        if is_offered {
+            self.twinning.offer(&push);
+        }
+        self.pass_on(journal, push, caller, now);
         Ok(())
     }
 
@@ -621,6 +668,7 @@ impl Mailbox {
             self.listeners.push(Listener {
                 inbox: caller.inbox.clone(),
                 reader,
+                clearance: Clearance::default(),
                 is_live: false,
                 is_asked: false,
                 asked_at: (0, 0),

@@ -33,6 +33,7 @@ mod seats;
 mod sweep;
 #[cfg(test)]
 mod tests;
+mod twins;
 mod uncommitted;
 mod visit;
 mod waking;
@@ -53,9 +54,10 @@ pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
 use self::mailbox::Mailbox;
-pub use self::node::RelayNode;
+pub use self::node::{RelayNode, TwinOutput};
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName};
 pub use self::passes::PassTerms;
+pub use self::twins::{Membership, TwinEnd, TwinLane, TwinLink};
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
@@ -83,6 +85,8 @@ pub struct Mailboxes {
     passes: passes::Passes,
     sweep: Mutex<sweep::Sweep>,
     commits: commits::Commits,
+    /// Unless it is no relay of a cell.
+    twins: Option<twins::Twins>,
     uncommitted: uncommitted::Uncommitted,
     hearsay: Mutex<news::Hearsay>,
     noted: Mutex<notes::Noted>,
@@ -119,6 +123,18 @@ impl Mailboxes {
         Self::on(Box::new(alone::Alone::new(depot)), limits, cache_bytes, places)
     }
 
+    /// The same for one relay of a cell. Give it a [`TwinLink`] for each connection to a twin.
+    pub fn in_cell(
+        depot: Box<dyn Depot>,
+        limits: Limits,
+        cache_bytes: usize,
+        places: usize,
+        membership: Membership,
+    ) -> Arc<Self> {
+        let alone = Self::of(Box::new(alone::Alone::new(depot)), limits, cache_bytes, places);
+        Arc::new(Self { twins: Some(twins::Twins::new(membership)), ..alone })
+    }
+
     /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
     /// `places` links are being worked for.
     pub fn on(
@@ -127,8 +143,12 @@ impl Mailboxes {
         cache_bytes: usize,
         places: usize,
     ) -> Arc<Self> {
+        Arc::new(Self::of(depot, limits, cache_bytes, places))
+    }
+
+    fn of(depot: Box<dyn Cells>, limits: Limits, cache_bytes: usize, places: usize) -> Self {
         let gate = Arc::new(Gate::new(&limits));
-        Arc::new(Self {
+        Self {
             line: line::Line::new(gate.clone(), places, depot.is_shared()),
             gate,
             cache: cache::Cache::new(limits.cached_journals_max, cache_bytes),
@@ -138,6 +158,7 @@ impl Mailboxes {
             passes: Default::default(),
             sweep: Default::default(),
             commits: Default::default(),
+            twins: None,
             uncommitted: Default::default(),
             hearsay: Default::default(),
             noted: Default::default(),
@@ -150,7 +171,7 @@ impl Mailboxes {
             waking: OnceLock::new(),
             timekeeper: OnceLock::new(),
             is_leaving: false.into(),
-        })
+        }
     }
 
     /// From now on each link sends its phone to another relay of the service, once it has answered what it has read.
@@ -172,7 +193,8 @@ impl Mailboxes {
         for id in deserted {
             self.locked(id, Mailbox::drop_ended_links);
         }
-        if self.depot.is_cut_off() {
+        self.tend_twins(now);
+        if self.is_cut_off(now) {
             lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
         }
         self.hear(&[]);
@@ -238,6 +260,16 @@ impl Mailboxes {
 
     pub(crate) fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {
         self.depot.open(&[id]).pop().unwrap_or(Err(DiskError::Replaced))
+    }
+
+    /// Whether no other relay serves these mailboxes.
+    fn is_alone(&self) -> bool {
+        self.twins.is_none() && !self.depot.is_shared()
+    }
+
+    /// Whether it has lost touch with the other sites, so that its phones should try another address.
+    fn is_cut_off(&self, now: Time) -> bool {
+        self.depot.is_cut_off() || self.twins.as_ref().is_some_and(|twins| twins.is_cut_off(now))
     }
 
     fn tick(&self) -> checkout::Tick {

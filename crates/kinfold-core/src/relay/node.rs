@@ -7,9 +7,10 @@ use std::task::{Wake, Waker};
 use super::commits::Round;
 use super::mailbox::Replica;
 use super::{
-    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, PushBudget, PushFate, PushWays,
-    StoreDepot, TEND_MS, Turns, Visit, Waking, lock,
+    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, Membership, PushBudget, PushFate,
+    PushWays, StoreDepot, TEND_MS, Turns, TwinLane, TwinLink, Visit, Waking, lock,
 };
+use crate::layout::Site;
 use crate::limits::Limits;
 use crate::timers::Timers;
 use crate::{Counters, FactId, Hash, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
@@ -32,10 +33,20 @@ pub struct RelayNode {
     timers: Timers<Timer>,
     /// The commits that are on their way.
     rounds: BTreeMap<Cell, Round>,
+    twin_links: BTreeMap<(Site, TwinLane), TwinLink>,
     now: Time,
     waking: Option<(Arc<Waking>, Turns)>,
     /// The key of a replaced relay, if that is the one that phones dial it by.
     pub old_key: Option<PeerKey>,
+}
+
+/// What a [`RelayNode`] wants done with a link to a twin.
+#[derive(Debug, PartialEq, Eq)]
+pub enum TwinOutput {
+    /// Send this frame.
+    Send(Site, TwinLane, Vec<u8>),
+    /// It has ended, and should be made again.
+    Close(Site, TwinLane),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -66,6 +77,17 @@ impl RelayNode {
         Ok(Self::of(Mailboxes::new(Box::new(depot), limits, usize::MAX, PLACES), now))
     }
 
+    /// The same for one relay of a cell. Its rounds leave for its twins a moment before it has synced them.
+    pub fn in_cell(
+        store: Box<dyn Store>,
+        limits: Limits,
+        membership: Membership,
+        now: Time,
+    ) -> Result<Self> {
+        let depot = Box::new(StoreDepot::new(store)?.opened_at(now));
+        Ok(Self::of(Mailboxes::in_cell(depot, limits, usize::MAX, PLACES, membership), now))
+    }
+
     /// The same on a store that it shares. Its commits take time, so that relays race.
     pub fn on(store: Box<dyn Cells>, limits: Limits, now: Time) -> Self {
         Self::of(Mailboxes::on(store, limits, usize::MAX, PLACES), now)
@@ -73,8 +95,9 @@ impl RelayNode {
 
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
-        let (visits, ready, parted, timers, rounds) = Default::default();
-        Self { mailboxes, visits, ready, parted, timers, rounds, now, waking: None, old_key: None }
+        let (visits, ready, parted, timers, rounds, twin_links, waking, old_key) =
+            Default::default();
+        Self { mailboxes, visits, ready, parted, timers, rounds, twin_links, now, waking, old_key }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link, with another
@@ -123,6 +146,34 @@ impl RelayNode {
         Self::work(visit, self.now)
     }
 
+    /// Takes a link to the twin in `site`, in place of any earlier one on that lane.
+    pub fn twin_up(&mut self, site: Site, lane: TwinLane) {
+        let link = TwinLink::new(&self.mailboxes, (site, lane), None, self.now);
+        self.twin_links.insert((site, lane), link);
+    }
+
+    /// Forgets such a link that has ended.
+    pub fn twin_down(&mut self, site: Site, lane: TwinLane) {
+        self.twin_links.remove(&(site, lane));
+    }
+
+    /// Takes one frame from a twin. A malformed one ends the link.
+    pub fn handle_twin_frame(&mut self, site: Site, lane: TwinLane, frame: &[u8]) -> Result<()> {
+        self.twin_links.get(&(site, lane)).map_or(Ok(()), |link| link.receive(frame, self.now))
+    }
+
+    /// What has to be done with the links to its twins. Call it after each flush.
+    pub fn take_twin_outputs(&mut self) -> Vec<TwinOutput> {
+        let mut outputs = Vec::new();
+        self.twin_links.retain(|&(site, lane), link| {
+            let frames = std::iter::from_fn(|| link.take_frame());
+            outputs.extend(frames.map(|frame| TwinOutput::Send(site, lane, frame)));
+            outputs.extend(link.end().map(|_| TwinOutput::Close(site, lane)));
+            link.end().is_none()
+        });
+        outputs
+    }
+
     /// Does all that is due, and returns what may leave.
     pub fn flush(&mut self) -> Result<Vec<Output>> {
         let (mut outputs, now) = (Vec::new(), self.now);
@@ -152,12 +203,11 @@ impl RelayNode {
             if has_parted {
                 self.link_down(link);
             }
-            for cell in self.mailboxes.take_due_cells(now) {
-                match self.mailboxes.depot.is_shared() {
-                    true => self.plan_round(cell),
-                    false => while self.mailboxes.commit(cell, now)? {},
-                }
-            }
+            self.commit_due_cells()?;
+        }
+        if self.mailboxes.twins.is_some() {
+            self.commit_due_cells()?;
+            self.mailboxes.twins_due_ms(now).inspect(|at_ms| self.timers.arm(Timer::Tend, *at_ms));
         }
         if let Some((waking, turns)) = &self.waking {
             for push in self.mailboxes.plan_pushes(*turns, now)? {
@@ -202,6 +252,16 @@ impl RelayNode {
     /// Has it tended once it can have noticed a change in its store. A real relay is tended all the time.
     pub(crate) fn note_store_change(&mut self) {
         self.timers.set(Timer::Tend, Some(self.now.monotonic_ms + CELL_WAIT_MS));
+    }
+
+    fn commit_due_cells(&mut self) -> Result<()> {
+        for cell in self.mailboxes.take_due_cells(self.now) {
+            match self.mailboxes.is_alone() {
+                true => while self.mailboxes.commit(cell, self.now)? {},
+                false => self.plan_round(cell),
+            }
+        }
+        Ok(())
     }
 
     fn plan_round(&mut self, cell: Cell) {

@@ -184,10 +184,16 @@ impl Mailboxes {
     ) -> Result<Option<T>> {
         let done = self.locked(id, |mailbox| {
             let result = mailbox.look(self, now, |mailbox, replica| {
-                mailbox.await_commit();
+                if self.twins.is_none() {
+                    mailbox.await_commit();
+                }
                 work(mailbox, replica)
-            });
-            result.map(|result| (result, mailbox.stake()))
+            })?;
+            // No call waits for a twin, so in a cell it is durable only here.
+            Ok(match self.twins {
+                Some(_) => (result, Some(self.join(mailbox.checkout()?, true))),
+                None => (result, mailbox.stake()),
+            })
         });
         match unless_passing(done)? {
             Some((result, Some(stake))) => {

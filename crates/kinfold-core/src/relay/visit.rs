@@ -1,5 +1,6 @@
 //! A relay's side of one link.
 
+mod questions;
 mod serving;
 mod uploading;
 
@@ -45,6 +46,7 @@ pub struct Visit {
     /// After the session, so that the line sees the room that the session leaves when both are dropped.
     ticket: Ticket,
     batches: VecDeque<Arrived>,
+    questions: questions::Questions,
     uploading: uploading::Uploading,
     /// When the last frame came.
     came_at: Tick,
@@ -116,6 +118,7 @@ impl Visit {
             inbox,
             channels: BTreeMap::new(),
             batches: VecDeque::new(),
+            questions: Default::default(),
             uploading: Default::default(),
             came_at: 0,
             held: Held::default(),
@@ -153,7 +156,7 @@ impl Visit {
         self.put_off_bytes =
             frame.len() + if self.put_off.is_empty() { 0 } else { self.put_off_bytes };
         self.unconfirmed_bytes =
-            frame.len() + if self.held.is_empty() { 0 } else { self.unconfirmed_bytes };
+            frame.len() + if self.keeps_frames() { self.unconfirmed_bytes } else { 0 };
         self.came_at = self.relay.tick();
         let only_asks =
             |(_, messages): &Batch| messages.iter().all(|it| matches!(it, Message::Ask(_)));
@@ -165,7 +168,7 @@ impl Visit {
             let is_hurried = !only_asks(&batch) || (is_few && !is_backlog);
             self.has_saved |= batch.1.iter().any(|it| matches!(it, Message::Run(_)));
             let (id, messages) = batch;
-            self.batches.push_back(Arrived { id, messages, is_hurried, offset, since_ms: None });
+            self.line_up(Arrived { id, messages, is_hurried, offset, since_ms: None }, now);
         }
     }
 
@@ -208,27 +211,27 @@ impl Visit {
     pub fn take_frames(&mut self, now: Time) -> Vec<Vec<u8>> {
         self.settle(now);
         let has_questions = !self.put_off.is_empty() && !self.awaits_reader();
+        let unhandled = self.first_unhandled();
         let (now_ms, session) = (now.monotonic_ms, &mut self.session);
         let wants_place = has_questions || (self.put_off.is_empty() && session.wants_permit());
         self.ticket.end_work(wants_place, now_ms);
         self.inbox.deliver(session, &mut self.held, now_ms);
-        let offsets = self.batches.iter().filter_map(|batch| batch.offset);
         if !self.is_over {
-            session.note_handled_to(offsets.chain(self.held.first_offset()).min());
+            session.note_handled_to(unhandled);
         }
         session.lend_credit(self.uploading.is_waiting());
         let is_awaited =
             session.expected_ms().is_some_and(|at_ms| at_ms <= now_ms) || !self.takes_frames();
         let link = (&self.session, &self.inbox);
-        self.held.urge(&self.relay, link, is_awaited || self.relay.depot.is_shared());
+        self.held.urge(&self.relay, link, is_awaited || !self.relay.is_alone());
         let mut frames = self.session.take_frames(now_ms, &mut self.counters);
         self.answered_ms = now_ms;
         self.is_over |= self.stall_ms().is_some_and(|at_ms| at_ms <= now_ms)
-            || (!self.held.is_empty() && self.relay.is_disk_hung(now));
+            || (self.keeps_frames() && self.relay.is_disk_hung(now));
         let is_idle = self.session.is_idle()
-            && (self.batches.is_empty() && self.put_off.is_empty() && self.held.is_empty());
+            && (self.batches.is_empty() && self.put_off.is_empty() && !self.keeps_frames());
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
-        let goes_elsewhere = self.relay.depot.is_cut_off()
+        let goes_elsewhere = self.relay.is_cut_off(now)
             || (self.relay.is_leaving.load(Relaxed) && !self.may_take_again());
         if (is_evicted || goes_elsewhere) && !self.is_over {
             let busy = Message::Busy { retry_ms: BUSY_MS };
@@ -243,22 +246,23 @@ impl Visit {
 
     /// Whether to give it another frame. Frames that wait for a commit are kept, so there is a bound.
     pub fn takes_frames(&self) -> bool {
-        self.held.is_empty()
+        !self.keeps_frames()
             || (self.unconfirmed_bytes < self.relay.limits.link_window_bytes
                 && !self.relay.is_leaving.load(Relaxed))
     }
 
     /// The monotonic time at which to work again.
     pub fn next_timer(&self) -> Option<u64> {
-        let held_ms = self.held.since_ms().map(|since_ms| match self.relay.depot.is_shared() {
-            true => since_ms + CELL_WAIT_MS,
-            false => self.answered_ms + 2 * TEND_MS,
+        let held_ms = self.held.since_ms().map(|since_ms| match self.relay.is_alone() {
+            true => self.answered_ms + 2 * TEND_MS,
+            false => since_ms + CELL_WAIT_MS,
         });
         let expected_ms = self.session.expected_ms().filter(|at_ms| *at_ms > self.answered_ms);
         let (confirm_ms, stall_ms) = (self.session.confirm_ms(), self.stall_ms());
         [self.inbox.due_ms(), self.ticket.due_ms(), confirm_ms, expected_ms, stall_ms, held_ms]
             .into_iter()
             .flatten()
+            .chain(self.questions.due_ms())
             .chain(self.uploading.due_ms(self.answered_ms))
             .min()
     }
@@ -266,6 +270,17 @@ impl Visit {
     /// Whether the link must be closed, after the frames that were taken.
     pub fn is_over(&self) -> bool {
         self.is_over
+    }
+
+    /// Whether any frame waits for a commit.
+    fn keeps_frames(&self) -> bool {
+        !self.held.is_empty() || !self.questions.is_empty()
+    }
+
+    /// Where the first frame begins that may not be confirmed.
+    fn first_unhandled(&self) -> Option<u64> {
+        let offsets = self.batches.iter().filter_map(|batch| batch.offset);
+        offsets.chain(self.questions.offsets()).chain(self.held.first_offset()).min()
     }
 
     /// Not while most guardians are turned away unseen. Their dials would then take this thread's time from those who are in.

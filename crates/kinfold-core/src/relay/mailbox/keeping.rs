@@ -26,6 +26,10 @@ pub(super) struct Effects {
     pub is_change: bool,
     /// What it says is true only if the head was the newest.
     pub needs_check: bool,
+    /// It has written something for a phone to read.
+    pub shows: bool,
+    /// It has stored a twin's goods, which that twin has offered to the third.
+    pub is_from_twin: bool,
     /// One of the posts should leave at once.
     pub is_urgent: bool,
     pub posts: Vec<Post>,
@@ -268,6 +272,7 @@ impl Mailbox {
             seated.extend(proposed_phones(journal, rows).unwrap_or_default());
         }
         self.drop_replica(relay);
+        self.twinning.life += 1;
         let emptied = self.checkout().and_then(|it| Ok(it.with_draft(|draft| draft.forget())?));
         let emptied = emptied.and_then(|rows| self.set_rows(relay, rows));
         let forgotten = self.watch(relay, emptied).and_then(|()| {
@@ -303,7 +308,7 @@ impl Mailbox {
         }
         let (bytes_before, bulk) = (replica.journal.total_bytes(), Bulk::of(&replica.journal));
         let is_shared = relay.depot.is_shared();
-        let digest_before = is_shared.then(|| replica.journal.digest());
+        let digest_before = (!relay.is_alone()).then(|| replica.journal.digest());
         let room = is_shared.then(|| Room::of(relay)).flatten();
         let result = work(self, &mut replica);
         let Replica { journal, rows, saved_bytes, uses, .. } = &mut **self.replica.insert(replica);
@@ -322,7 +327,8 @@ impl Mailbox {
         let growth_bytes =
             journal.total_bytes().saturating_sub(bytes_before) + self.effects.other_bytes;
         // Starting again stores no goods, but the digest shows it.
-        self.effects.is_change |= digest_before.is_some_and(|it| it != journal.digest());
+        self.effects.is_change |=
+            !self.effects.is_from_twin && digest_before.is_some_and(|it| it != journal.digest());
         if let Some(room) = room.filter(|_| growth_bytes > 0) {
             self.checkout()?.require_held_under(room.held_bytes_max(growth_bytes));
         }
@@ -341,11 +347,16 @@ impl Mailbox {
         let is_shared = relay.depot.is_shared();
         self.effects.is_change |= is_shared && !self.effects.posts.is_empty();
         let is_unchecked = std::mem::take(&mut self.is_unchecked);
-        let Effects { is_change, needs_check, is_urgent, posts, .. } =
+        let Effects { is_change, needs_check, shows, is_urgent, posts, .. } =
             std::mem::take(&mut self.effects);
         let needs_check = is_shared && (needs_check || is_unchecked);
         self.checked = None;
-        if is_dirty || is_change || needs_check {
+        if relay.twins.is_some() {
+            is_dirty.then(|| self.checkout().map(|it| relay.join(it, false))).transpose()?;
+            if is_change || ((shows || !posts.is_empty()) && self.lacks_cover()) {
+                self.await_round(relay);
+            }
+        } else if is_dirty || is_change || needs_check {
             let stake = relay.join(self.checkout()?, is_change);
             self.checked = needs_check.then(|| stake.clone());
             if is_change || is_unchecked {

@@ -117,15 +117,15 @@ impl Mailbox {
         now: Time,
     ) {
         let (push, now_ms) = (Arc::new(push), now.monotonic_ms);
-        // In a service another relay may swap the head first, and this one may not know who has lost access.
-        let goes_ahead =
-            push.may_precede_sync() && source.is_some_and(|it| !it.relay.depot.is_shared());
-        for Listener { inbox, reader, is_live, must_ask, .. } in &mut self.listeners {
+        // In a service this relay may not know yet who has lost access.
+        let goes_ahead = push.may_precede_sync() && source.is_some_and(|it| it.relay.is_alone());
+        for Listener { inbox, reader, clearance, is_live, must_ask, .. } in &mut self.listeners {
             let seat = journal.epoch.seats().find(|(_, seat)| seat.phone() == reader.peer);
             let waits =
                 (!*is_live && !push.overflows) || seat.is_some_and(|(role, _)| push.can_wait(role));
             let at_ms = if waits { on_beat(now_ms + UNHURRIED_MS) } else { now_ms };
             let (id, push, effects) = (self.id, push.clone(), &mut self.effects);
+            let clearance = clearance.clone();
             match reader.access {
                 Access::None => {}
                 _ if *must_ask => {
@@ -139,11 +139,13 @@ impl Mailbox {
                         && seat.is_some_and(|(role, _)| role != Role::Device) =>
                 {
                     effects.post(inbox, !waits, move |it, digest| {
-                        it.note_receipt(id, slot, (&push, digest), at_ms)
+                        if !clearance.is_withdrawn() {
+                            it.note_receipt(id, slot, (&push, digest), at_ms)
+                        }
                     });
                 }
                 access if *is_live => effects.post(inbox, !waits, move |it, digest| {
-                    it.push(id, (&push, digest), access, at_ms)
+                    it.push(id, (&push, digest), clearance.limit(access), at_ms)
                 }),
                 Access::Commits if push.bytes(Access::Commits).is_empty() => {}
                 _ => effects.post(inbox, !waits, move |it, digest| it.change(id, digest, at_ms)),

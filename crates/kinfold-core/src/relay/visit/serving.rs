@@ -24,20 +24,18 @@ const UNSAVED_JOURNALS_MAX: usize = 4;
 const LOOK_JOURNALS: usize = 2;
 
 impl Visit {
-    /// Whether a lost swap may still have it take goods again. Go on working until then, even once the
+    /// Whether it may still take goods, after a lost swap or a question's round. Go on working until then, even once the
     /// link has ended: a phone on an errand hangs up as soon as it has sent them.
     pub fn may_take_again(&self) -> bool {
-        let offsets = self.batches.iter().filter_map(|batch| batch.offset);
-        let has_goods = offsets.chain(self.held.first_offset()).next().is_some();
-        has_goods && !self.is_over && self.relay.depot.is_shared()
+        self.first_unhandled().is_some() && !self.is_over && !self.relay.is_alone()
     }
 
     /// Sends what the cells have committed, and lines up again what they have refused.
     pub(super) fn settle(&mut self, now: Time) {
-        let (link, is_shared) =
-            ((&mut self.session, &mut self.counters), self.relay.depot.is_shared());
-        let again = self.held.settle(link, is_shared, now.monotonic_ms);
+        let link = (&mut self.session, &mut self.counters);
+        let again = self.held.settle(link, !self.relay.is_alone(), now.monotonic_ms);
         self.take_again(again);
+        self.settle_questions(now);
     }
 
     /// Takes what is in a hurry or costs next to nothing, and puts off the other questions.
@@ -224,7 +222,7 @@ impl Visit {
         }
     }
 
-    fn refuse_unreached(&mut self, id: JournalId) {
+    pub(super) fn refuse_unreached(&mut self, id: JournalId) {
         self.put_off.remove(&id);
         self.backlogs.remove(&id);
         self.held.refuse_unreached((&mut self.session, &mut self.counters), id);
@@ -288,11 +286,9 @@ impl Visit {
         let Err(error) = served else {
             if let Some(said) = said {
                 let (stake, came_at, news) = (mailbox.take_stake(), self.came_at, Vec::new());
-                held.add(
-                    session,
-                    id,
-                    Part { said, stake, came_at, cause, news, is_watched: false },
-                );
+                let (clearance, is_watched) = (mailbox.clearance(inbox), false);
+                let part = Part { said, stake, clearance, came_at, cause, news, is_watched };
+                held.add(session, id, part);
             }
             // Or the one thread that commits would have to save every mailbox.
             return match blocking {

@@ -1,0 +1,187 @@
+//! Giving a twin what its pull lacks, in pages.
+//!
+//! The lane of rounds takes a gift only if it is one small page. On the bulk lane the gifts take turns,
+//! and share one window.
+
+use std::collections::VecDeque;
+
+use super::pulls::{shelf_sum, shelves};
+use super::wire::{End, Goods, TwinMessage, Want};
+use super::{TwinEnd, TwinLane, TwinLink};
+use crate::limits::{FRAME_BYTES_FULL, TWIN_BULK_WINDOW_BYTES, TWIN_PULLS_MAX};
+use crate::relay::cache::Shared;
+use crate::relay::mailbox::Replica;
+use crate::relay::{Mailbox, Mailboxes, lock};
+use crate::statement::Kind;
+use crate::sync::Transfer;
+use crate::{JournalId, Result, Time};
+
+/// What a page costs against the window besides its goods.
+const PAGE_OVERHEAD_BYTES: u64 = 1 << 10;
+
+#[derive(Default)]
+pub(super) struct Gifts {
+    line: VecDeque<Waiting>,
+    /// What the twin has yet to handle of the pages that were sent.
+    unconfirmed_bytes: u64,
+}
+
+struct Waiting {
+    id: JournalId,
+    pull: u64,
+    gift: Gift,
+    /// It stays in the cache, loaded or not, so that it remembers being forgotten.
+    mailbox: Shared,
+}
+
+enum Gift {
+    Wanted(Box<Want>),
+    Begun(Box<Pages>),
+}
+
+struct Pages {
+    /// Commits, statements but for receipts, and facts. It is finished again for each page, so that no
+    /// receipt goes before its facts.
+    first: Transfer,
+    /// All statements, since one may be kept only after another.
+    last: Transfer,
+    /// The transfers hold places in this life of the mailbox, and in no other.
+    life: u64,
+}
+
+pub(super) fn weight_bytes(goods: Goods) -> u64 {
+    goods.messages.len() as u64 + PAGE_OVERHEAD_BYTES
+}
+
+impl Gifts {
+    pub fn note_got(&mut self, bytes: u64) {
+        self.unconfirmed_bytes = self.unconfirmed_bytes.saturating_sub(bytes);
+    }
+
+    pub fn drop_all(&mut self, relay: &Mailboxes) {
+        self.line.drain(..).for_each(|it| relay.cache.release(it.id, it.mailbox));
+    }
+}
+
+impl TwinLink {
+    pub(super) fn on_want(&self, want: Want, now: Time) -> Result<()> {
+        let (id, pull, mut gift) = (want.id, want.pull, Gift::Wanted(want.into()));
+        if self.lane == TwinLane::Rounds {
+            return self.send_page((id, pull), &mut gift, now).map(drop);
+        }
+        let line = &mut lock(&self.gifts).line;
+        // Gifts for pulls that the twin has given up are in the line too.
+        if line.len() >= 2 * TWIN_PULLS_MAX {
+            self.close(TwinEnd::Behind);
+        }
+        line.push_back(Waiting { id, pull, gift, mailbox: self.relay.cache.mailbox(id) });
+        Ok(())
+    }
+
+    /// Sends pages on the bulk lane until its window is full.
+    pub(super) fn give(&self, now: Time) -> Result<()> {
+        let mut gifts = lock(&self.gifts);
+        while gifts.unconfirmed_bytes < TWIN_BULK_WINDOW_BYTES as u64
+            && self.end().is_none()
+            && let Some(mut waiting) = gifts.line.pop_front()
+        {
+            let Waiting { id, pull, gift, .. } = &mut waiting;
+            let (bytes, has_ended) = self.send_page((*id, *pull), gift, now)?;
+            gifts.unconfirmed_bytes += bytes;
+            match has_ended {
+                true => self.relay.cache.release(waiting.id, waiting.mailbox),
+                false => gifts.line.push_back(waiting),
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the page's weight, and whether it was the last.
+    fn send_page(
+        &self,
+        (id, pull): (JournalId, u64),
+        gift: &mut Gift,
+        now: Time,
+    ) -> Result<(u64, bool)> {
+        let mut messages = Vec::new();
+        let write = |it: &mut Mailbox, replica: &mut Replica| {
+            gift.write_page((it.life(), replica), self.lane, &mut messages)
+        };
+        let mut end = self.relay.look_into(id, now, write)?.unwrap_or(Some(End::Failed));
+        if self.lane == TwinLane::Rounds {
+            end.get_or_insert(End::TooLarge);
+        }
+        if matches!(end, Some(End::Failed | End::TooLarge)) {
+            messages.clear();
+        }
+        let (goods, has_ended) = (Goods { messages: &messages }, end.is_some());
+        self.send(&TwinMessage::Page { id, pull, goods, end });
+        Ok((weight_bytes(goods), has_ended))
+    }
+}
+
+impl Gift {
+    fn write_page(
+        &mut self,
+        (life, replica): (u64, &mut Replica),
+        lane: TwinLane,
+        out: &mut Vec<u8>,
+    ) -> Result<Option<End>> {
+        if let Self::Wanted(want) = self {
+            if want.digest == replica.twin_digest()? {
+                return Ok(Some(End::Equal));
+            }
+            *self = Self::Begun(Pages::new(want, life, replica)?.into());
+        }
+        let Replica { journal, rows, .. } = replica;
+        let Self::Begun(pages) = self else { return Ok(Some(End::Failed)) };
+        if pages.life != life {
+            return Ok(Some(End::Failed));
+        }
+        if lane == TwinLane::Rounds && !pages.first.is_small(journal) {
+            return Ok(Some(End::TooLarge));
+        }
+        while out.len() < FRAME_BYTES_FULL {
+            if pages.first.write_page(journal, rows, out)?
+                && (out.len() < FRAME_BYTES_FULL && pages.last.write_page(journal, rows, out)?)
+            {
+                let (holding, shelved) = (journal.holding(), journal.root.shelved);
+                return Ok(Some(End::Sent { holding, shelved }));
+            }
+            if pages.first.supply.wanted.is_some() {
+                return Ok(Some(End::Failed));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Pages {
+    fn new(
+        want: &mut Want,
+        life: u64,
+        Replica { journal, rows, .. }: &mut Replica,
+    ) -> Result<Self> {
+        let mut items = Vec::new();
+        if let Some(sums) = &want.shelves {
+            for (place, section) in shelves(journal).enumerate() {
+                if sums.get(place) != Some(&shelf_sum(journal, rows, section)?) {
+                    items.extend(journal.items(rows, section)?);
+                }
+            }
+        }
+        items.extend(&journal.root.recent);
+        want.recent.sort_unstable();
+        items.retain(|item| want.recent.binary_search(&item.id).is_err());
+        let slots = Vec::from_iter(items.iter().map(|item| item.slot));
+        let early = slots.iter().copied().filter(|slot| slot.kind != Kind::Receipt).collect();
+
+        let mut held = journal.held_by(rows, &want.holding, want.shelves.is_some())?;
+        if want.shelves.is_none() {
+            journal.add_retired(rows, &mut held, want.holding.latest_base)?;
+        }
+        held.join(&journal.root.pruned);
+        let first = Transfer::new(want.chain, early, Some(held), None);
+        Ok(Self { first, last: Transfer::new(u64::MAX, slots, None, None), life })
+    }
+}

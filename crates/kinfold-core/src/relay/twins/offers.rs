@@ -1,0 +1,35 @@
+//! This relay's part in a twin's rounds.
+
+use super::wire::{Holds, Offer, TwinMessage};
+use super::{Twin, TwinLink};
+use crate::relay::Mailboxes;
+use crate::{Result, Time};
+
+impl TwinLink {
+    /// Takes the goods. If the digests differ even then, it pulls all that the twin holds.
+    pub(super) fn on_offer(&self, offer: Offer, now: Time) -> Result<()> {
+        let Offer { round, id, digest, goods, lane } = offer;
+        let relay = &self.relay;
+        let ours = relay.locked(id, |mailbox| {
+            if !goods.messages.is_empty() {
+                mailbox.take_from_twin(relay, goods, now)?;
+            }
+            mailbox.twin_digest(relay, now)
+        })?;
+        if ours == Some(digest) {
+            self.with_twin(|twin| {
+                twin.tell_once_synced(relay, Holds { round, id, is_equal: true })
+            });
+            return Ok(());
+        }
+        self.send(&TwinMessage::Differs { round, id });
+        self.pull(id, Some(round), lane, now)
+    }
+}
+
+impl Twin {
+    pub(super) fn tell_once_synced(&mut self, relay: &Mailboxes, holds: Holds) {
+        self.unsynced.push(holds);
+        relay.urge_round();
+    }
+}

@@ -1,0 +1,128 @@
+//! What twins say to each other. A frame is whole messages, one after the other.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Site, TwinLane};
+use crate::JournalId;
+use crate::journal::Holding;
+use crate::limits::{HEADS_MAX, ITEMS_MAX, TWIN_SHELVES_MAX};
+use crate::wire::Digest;
+
+/// The version of this format.
+pub(super) const VERSION: u32 = 1;
+
+/// Each kind's number is its place here.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum TwinMessage<'a> {
+    /// Begins each link, in both directions.
+    Hello(Hello),
+    #[serde(borrow)]
+    Offer(Offer<'a>),
+    /// In reply to an offer, at once: the twin holds something else, and pulls what the sender holds.
+    Differs {
+        round: u64,
+        id: JournalId,
+    },
+    Holds(Holds),
+    /// Begins a pass of a pull.
+    Want(Want),
+    /// Part of what that lacks.
+    Page {
+        id: JournalId,
+        pull: u64,
+        goods: Goods<'a>,
+        end: Option<End>,
+    },
+    /// On the bulk lane: the sender has handled pages with so many more bytes.
+    Got {
+        bytes: u64,
+    },
+}
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Hello {
+    pub version: u32,
+    pub layout: u64,
+    pub site: Site,
+    pub lane: TwinLane,
+}
+
+/// One mailbox's part in a round.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Offer<'a> {
+    pub round: u64,
+    pub id: JournalId,
+    pub digest: Digest,
+    /// What phones have given since its last round.
+    #[serde(borrow)]
+    pub goods: Goods<'a>,
+    /// The lane on which to pull the rest. It is the bulk lane if some of those were too large to offer.
+    pub lane: TwinLane,
+}
+
+/// The twin has synced all that the mailbox held when it was offered in this round.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Holds {
+    pub round: u64,
+    pub id: JournalId,
+    /// And it held nothing else.
+    pub is_equal: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(in crate::relay) struct Goods<'a> {
+    /// Commits, statements and runs, as they lie in a phone's frame.
+    #[serde(with = "serde_bytes")]
+    pub messages: &'a [u8],
+}
+
+/// What the sender holds of a mailbox.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Want {
+    pub id: JournalId,
+    /// It differs for each pass.
+    pub pull: u64,
+    pub digest: Digest,
+    pub chain: u64,
+    pub holding: Holding,
+    /// The ids of its recent statements.
+    pub recent: Vec<u64>,
+    /// In a thorough pass: the sum of the ids on each of its shelves. The holding is then exact.
+    pub shelves: Option<Vec<u64>>,
+}
+
+/// Ends a pass.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) enum End {
+    /// All was sent that the want seemed to lack of a mailbox with these tips, and this sum of its shelves.
+    Sent { holding: Holding, shelved: u64 },
+    /// The want had the sender's digest.
+    Equal,
+    /// It does not fit one page, so ask on the bulk lane.
+    TooLarge,
+    /// The sender cannot read all that it holds.
+    Failed,
+}
+
+impl<'a> TwinMessage<'a> {
+    /// Takes the first message off `frame`, unless it is malformed.
+    pub fn take(frame: &mut &'a [u8]) -> Option<Self> {
+        let message: Self;
+        (message, *frame) = postcard::take_from_bytes(frame).ok()?;
+        message.is_well_formed().then_some(message)
+    }
+
+    fn is_well_formed(&self) -> bool {
+        match self {
+            Self::Want(Want { holding, recent, shelves, .. }) => {
+                holding.heads.len() <= 2 * HEADS_MAX
+                    && recent.len() <= ITEMS_MAX
+                    && shelves.as_ref().is_none_or(|it| it.len() <= TWIN_SHELVES_MAX)
+            }
+            Self::Page { end: Some(End::Sent { holding, .. }), .. } => {
+                holding.heads.len() <= HEADS_MAX
+            }
+            _ => true,
+        }
+    }
+}

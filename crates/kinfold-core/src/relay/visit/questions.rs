@@ -1,0 +1,85 @@
+//! In a cell, what a phone says waits for a round that began after it came. Only goods are taken before that.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use super::{Arrived, Visit};
+use crate::relay::CELL_WAIT_MS;
+use crate::relay::checkout::{Outcome, Stake};
+use crate::wire::Message;
+use crate::{JournalId, Time};
+
+/// Each journal's questions that wait, with whatever came behind them.
+#[derive(Default)]
+pub(super) struct Questions(BTreeMap<JournalId, VecDeque<Waiting>>);
+
+struct Waiting {
+    batch: Arrived,
+    /// Without one, it waits only for those before it.
+    stake: Option<Arc<Stake>>,
+    came_ms: u64,
+}
+
+impl Questions {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// Where their frames began.
+    pub fn offsets(&self) -> impl Iterator<Item = u64> {
+        self.0.values().filter_map(|line| line.front()?.batch.offset)
+    }
+
+    /// When the oldest is refused.
+    pub fn due_ms(&self) -> Option<u64> {
+        self.0.values().filter_map(|line| Some(line.front()?.came_ms + CELL_WAIT_MS)).min()
+    }
+}
+
+impl Visit {
+    /// Has a batch handled at once, or after its round.
+    pub(super) fn line_up(&mut self, mut batch: Arrived, now: Time) {
+        let Some(id) = batch.id.filter(|_| self.relay.twins.is_some()) else {
+            return self.batches.push_back(batch);
+        };
+        let first = batch.messages.iter().position(needs_round);
+        if !self.questions.0.contains_key(&id) {
+            let Some(first) = first else { return self.batches.push_back(batch) };
+            if first > 0 {
+                let messages = batch.messages.drain(..first).collect();
+                self.batches.push_back(Arrived { messages, is_hurried: true, ..batch });
+            }
+        }
+        // The channel keeps the mailbox in the cache, which so remembers the round.
+        if self.channel(id, now).is_none() {
+            return self.session.send_busy(id, &mut self.counters);
+        }
+        let stake = first.and_then(|_| self.relay.join_round(id));
+        stake.iter().for_each(|stake| stake.tell(&self.inbox));
+        let waiting = Waiting { batch, stake, came_ms: now.monotonic_ms };
+        self.questions.0.entry(id).or_default().push_back(waiting);
+    }
+
+    /// Lets those pass whose rounds have ended, and says `busy` for those that have waited too long.
+    pub(super) fn settle_questions(&mut self, now: Time) {
+        let is_ready = |it: &mut Waiting| {
+            it.stake.as_ref().is_none_or(|stake| stake.outcome() == Some(Outcome::Kept))
+        };
+        let mut late = Vec::new();
+        self.questions.0.retain(|id, line| {
+            while let Some(Waiting { batch, .. }) = line.pop_front_if(is_ready) {
+                self.batches.push_back(batch);
+            }
+            let is_late = line.front().map(|it| it.came_ms + CELL_WAIT_MS <= now.monotonic_ms);
+            late.extend((is_late == Some(true)).then_some(*id));
+            is_late == Some(false)
+        });
+        late.into_iter().for_each(|id| self.refuse_unreached(id));
+    }
+}
+
+/// Whether its handling decides anything from what the mailbox holds.
+fn needs_round(message: &Message) -> bool {
+    use Message::{Disown, Full, NeedsUpgrade, Pass};
+    !message.is_goods() && !matches!(message, Disown(_) | Pass(_) | Full { .. } | NeedsUpgrade(_))
+}
