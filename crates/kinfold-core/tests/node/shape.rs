@@ -137,6 +137,28 @@ fn what_is_about_an_earlier_release_is_in_an_upgrade_folder() {
     }
 }
 
+/// A link that leads out would break in a copy of the crates alone.
+#[test]
+fn no_link_leads_out_of_a_crate_and_each_has_the_licences() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    for member in fs::read_dir(root.join("crates")).unwrap() {
+        let member = member.unwrap().path().canonicalize().unwrap();
+        let mut paths = vec![member.clone()];
+        while let Some(path) = paths.pop() {
+            if path.is_symlink() {
+                let stays = path.canonicalize().is_ok_and(|it| it.starts_with(&member));
+                assert!(stays, "{} leads out of its crate", path.display());
+            } else if path.is_dir() {
+                paths.extend(fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path()));
+            }
+        }
+        for licence in ["LICENSE-APACHE", "LICENSE-MIT"] {
+            let [own, original] = [&member, &root].map(|it| fs::read(it.join(licence)).unwrap());
+            assert!(own == original, "{licence} differs in {}", member.display());
+        }
+    }
+}
+
 #[test]
 fn a_stray_is_seen_in_a_module_a_function_and_a_message() {
     assert_eq!(strays("//! The files\n//! of 0.5.0.\n\nuse std::fs;").len(), 1);
