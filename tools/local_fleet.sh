@@ -5,7 +5,8 @@
 set -eu
 scenario=$1 dir=$2 hosts=${3:-9} relays=${4:-3} port=${5:-7500} cells=${6:-}
 kinfold=${KINFOLD:-kinfold}
-last=$((hosts + relays ${cells:+ + 4 + 3 * cells} - 1))
+last=$((hosts + relays - 1))
+[ -z "$cells" ] || last=$((last + 4 + 3 * cells))
 
 mkdir -p "$dir"
 [ -e "$dir/addresses" ] ||
@@ -22,8 +23,34 @@ for index in $(seq 0 $last); do
     pids="$pids $!"
 done
 echo "$pids" >"$dir/pids"
-status=0
-for pid in $pids; do wait "$pid" || status=1; done
+
+# Machines wait for each other without end. So all are stopped some seconds after a server has given
+# up, or after the last host has. A machine that is killed is a fault which the run may survive.
+status=0 running=$pids servers=$(echo $pids | cut -d' ' -f "-$((last + 1 > hosts ? last + 1 - hosts : 1))")
+failure='' patience=10
+while [ -n "$running" ]; do
+    sleep 1
+    left='' hosts_left=0
+    for pid in $running; do
+        case " $servers " in *" $pid "*) role=server ;; *) role=host ;; esac
+        if kill -0 "$pid" 2>/dev/null; then
+            left="$left $pid"
+            [ $role = server ] || hosts_left=$((hosts_left + 1))
+        else
+            wait "$pid" && code=0 || code=$? status=1
+            [ $role = host ] || [ "$code" = 0 ] || [ "$code" -gt 128 ] || failure="A server"
+        fi
+    done
+    running=$left
+    [ $status = 0 ] || [ $hosts_left != 0 ] || failure=${failure:-A machine}
+    if [ -n "$failure" ] && [ -n "$running" ] && [ $((patience -= 1)) = 0 ]; then
+        echo "$failure has failed, so the fleet stops. The ends of its logs:" >&2
+        tail -n 3 "$dir"/*.log >&2
+        kill $running 2>/dev/null || true
+        wait
+        exit 1
+    fi
+done
 
 "$kinfold" fleet report "$dir/out" --html "$dir/report.html" --samples "$dir/samples"
 for script in "$dir"/samples/*.script.jsonl; do
