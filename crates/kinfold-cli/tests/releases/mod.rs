@@ -18,7 +18,7 @@ use kinfold::{Vault, VaultContents};
 use kinfold_cli::cluster::{Cluster, Lifetime};
 use tempfile::TempDir;
 
-pub const RELEASES: [&str; 1] = ["releases/0.8.0"];
+pub const RELEASES: [&str; 2] = ["releases/0.8.0", "releases/0.9.0"];
 
 /// Unpacks the fixture at this path under `tests/`.
 pub fn unpack(name: &str) -> (TempDir, Cluster) {
