@@ -9,6 +9,7 @@ pub mod generate;
 pub mod history;
 pub mod hostile;
 mod lock;
+pub mod ports;
 pub mod relaying;
 pub mod report;
 pub mod run;

@@ -1,9 +1,10 @@
 //! A fleet of many machines, with each machine as a thread of this process.
 
 use std::fs;
-use std::net::{Ipv4Addr, TcpListener};
+use std::net::Ipv4Addr;
 use std::path::Path;
 
+use kinfold_fleet::ports::Ports;
 use kinfold_fleet::report::{self, Run};
 use kinfold_fleet::scale::records::Count;
 use kinfold_fleet::scale::{self, Options};
@@ -47,7 +48,7 @@ kind = "audit"
 fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    list(folder, 12_000, 1 + HOSTS)?;
+    let _ports = list(folder, 1 + HOSTS)?;
     run(folder, &format!("{SIZES}{STORM}"), 1, 0..=HOSTS, None)?;
     run(folder, &format!("{SIZES}{STORM}{RESTORE}"), 1, 0..=HOSTS, None)?;
 
@@ -73,7 +74,7 @@ fn a_storm_is_audited_after_every_machine_has_restarted() -> anyhow::Result<()> 
 fn the_devices_of_recovered_owners_learn_what_became_of_each_save() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    list(folder, 16_000, 1 + HOSTS)?;
+    let _ports = list(folder, 1 + HOSTS)?;
     let storm = STORM.replace("linger_s = 0", "linger_s = 3\nrivals = 2e6");
     run(folder, &format!("{SIZES}{storm}{RESTORE}"), 1, 0..=HOSTS, None)?;
 
@@ -88,7 +89,7 @@ fn the_devices_of_recovered_owners_learn_what_became_of_each_save() -> anyhow::R
 fn a_save_that_a_drain_left_pending_fails_the_audit() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    list(folder, 17_000, 1 + HOSTS)?;
+    let _ports = list(folder, 1 + HOSTS)?;
     let fill = format!("{SIZES}[[phase]]\nkind = 'fill'\n");
     run(folder, &fill, 1, 0..=HOSTS, None)?;
     assert!(run(folder, &format!("{fill}{RESTORE}"), 1, 0..=HOSTS, Some(4)).is_err());
@@ -103,7 +104,7 @@ fn a_save_that_a_drain_left_pending_fails_the_audit() -> anyhow::Result<()> {
 fn with_no_relays_and_a_phase_skipped_saves_are_acknowledged_and_restored() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    list(folder, 14_000, HOSTS)?;
+    let _ports = list(folder, HOSTS)?;
     let endless = "[[phase]]\nkind = 'load'\nseconds = 100000\nspeed = 1\n";
     let scenario = format!("{SIZES}{endless}[[phase]]\nkind = 'fill'\n{RESTORE}");
     run(folder, &scenario, 0, 0..HOSTS, Some(2))?;
@@ -119,7 +120,7 @@ fn with_no_relays_and_a_phase_skipped_saves_are_acknowledged_and_restored() -> a
 fn machines_that_never_start_are_left_out() -> anyhow::Result<()> {
     let folder = tempfile::tempdir()?;
     let folder = folder.path();
-    list(folder, 15_000, 2 + HOSTS + 1)?;
+    let _ports = list(folder, 2 + HOSTS + 1)?;
     let scenario = SIZES.replace("patience_s = 300", "patience_s = 10");
     run(folder, &scenario, 2, (0..=2 + HOSTS).filter(|index| ![1, 5].contains(index)), None)?;
 
@@ -129,12 +130,12 @@ fn machines_that_never_start_are_left_out() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Ports are below those that the kernel hands out, so that no outgoing connection takes one.
-fn list(folder: &Path, first_port: u16, machines: usize) -> std::io::Result<()> {
-    let free = |port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok();
-    let ports = (first_port..first_port + 990).step_by(3).filter(|&it| (it..it + 3).all(free));
-    let addresses = ports.take(machines).map(|port| format!("127.0.0.1:{port}\r\n"));
-    fs::write(folder.join("addresses"), addresses.collect::<String>())
+/// Gives each machine three ports.
+fn list(folder: &Path, machines: usize) -> anyhow::Result<Ports> {
+    let ports = Ports::claim((3 * machines).try_into()?)?;
+    let addresses = ports.addresses().step_by(3).map(|address| format!("{address}\r\n"));
+    fs::write(folder.join("addresses"), addresses.collect::<String>())?;
+    Ok(ports)
 }
 
 fn run(

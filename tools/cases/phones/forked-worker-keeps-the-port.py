@@ -2,16 +2,14 @@
 # A listening phone that was shut down must open again, also while a forked worker lives.
 import asyncio
 import multiprocessing
-import socket
 import time
 
+from ports import free_port
 from rig import *
 
 
 async def main():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        listen = f"127.0.0.1:{free.getsockname()[1]}"
+    listen = f"127.0.0.1:{free_port()}"
     ann = await phone("ann", listen=listen)
     worker = multiprocessing.get_context("fork").Process(
         target=time.sleep, args=(0 if CONTROL else 6,)

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 # With a fixed `listen` port too, a second process waits `lock_wait` for the home, and otherwise gets `InUse`.
 import asyncio
-import socket
 import sys
 
+from ports import free_port
 from rig import CONTROL, D, finish, phone
 
 EXTENSION = """
@@ -22,9 +22,7 @@ asyncio.run(main())
 
 
 async def main():
-    with socket.socket() as free:
-        free.bind(("127.0.0.1", 0))
-        listen = f"127.0.0.1:{0 if CONTROL else free.getsockname()[1]}"
+    listen = f"127.0.0.1:{0 if CONTROL else free_port()}"
     app, results = await phone("a", listen=listen), []
     for wait in ("1", "20"):
         words = (sys.executable, "-c", EXTENSION, f"{D}/a", listen, wait)

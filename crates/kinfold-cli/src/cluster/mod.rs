@@ -8,15 +8,15 @@ pub(crate) mod up;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Write};
-use std::net::{Ipv4Addr, SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use kinfold_fleet::ports::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
-use tokio::net::TcpSocket;
 
 pub use self::sample::{compare_folders, write_sample};
 use crate::failure::{About, Failure, Kind, Result};
@@ -317,22 +317,6 @@ fn relay_name(number: usize) -> String {
     format!("relay-{number}")
 }
 
-/// A free loopback port below those that the system gives to outgoing connections, so that it is
-/// still free when its process starts again. This process keeps the UDP port of the same number,
-/// so that no other cluster chooses it meanwhile.
 fn free_address() -> Result<SocketAddr> {
-    let mut addresses = std::iter::repeat_with(|| fastrand::u16(12_000..32_000))
-        .take(100)
-        .map(|port| SocketAddr::from((Ipv4Addr::LOCALHOST, port)));
-    let claim = addresses
-        .find_map(|it| UdpSocket::bind(it).ok().filter(|_| try_port(it).is_ok()))
-        .ok_or_else(|| Kind::Failed.because("no port on 127.0.0.1 is free"))?;
-    Ok(Box::leak(Box::new(claim)).local_addr()?)
-}
-
-/// It does not listen: a child that another thread is spawning would share that socket, and keep the port.
-fn try_port(address: SocketAddr) -> std::io::Result<()> {
-    let socket = TcpSocket::new_v4()?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)
+    Ports::claim_for_good().about("cannot choose a port")
 }

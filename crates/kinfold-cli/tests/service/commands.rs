@@ -1,13 +1,15 @@
 //! `up`, `fleet run` and `fleet machine` with `--cells`, as people run them.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
 use kinfold_fleet::history::{self, Event};
+use kinfold_fleet::ports::Ports;
 use kinfold_fleet::report::Run;
 use kinfold_fleet::scale::records::{Column, Count, Wait};
 
+use crate::cluster::PATIENCE;
 use crate::launcher::processes_in;
 use crate::support::{PROGRAM, ROOT, check_history, output};
 
@@ -68,11 +70,9 @@ fn a_run_on_a_service_keeps_the_promises_and_counts_every_server() {
 #[test]
 #[ignore = "needs ./test-service"]
 fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site() {
-    let (dir, root) = (tempfile::tempdir().unwrap(), Path::new(ROOT));
-    let mut fleet = Command::new(root.join("tools/local_fleet.sh"));
-    fleet.env("KINFOLD", PROGRAM).arg(root.join("scenarios/machines/service.toml"));
-    let (first_port, _claim) = claim_ports();
-    output(fleet.arg(dir.path()).args(["8", "3", &first_port.to_string(), "1"]));
+    let dir = tempfile::tempdir().unwrap();
+    let (mut fleet, _ports) = local_fleet(dir.path());
+    output(&mut fleet);
     assert_eq!(processes_in(dir.path()), 0);
 
     let run = Run::load(&[dir.path().join("out")]).unwrap();
@@ -93,14 +93,31 @@ fn machines_on_a_service_keep_the_promises_through_a_cold_start_and_a_lost_site(
     assert_eq!(starts, [3, 2]);
 }
 
-/// The first of 199 free ports. The listener on the next keeps other runs of this test off them.
-fn claim_ports() -> (u16, TcpListener) {
-    let listen = |port| TcpListener::bind(("127.0.0.1", port)).ok();
-    let claim = |first: u16| {
-        let claim = listen(first + 199)?;
-        (first..first + 199).all(|port| listen(port).is_some()).then_some((first, claim))
-    };
-    (18_000..20_000).step_by(200).find_map(claim).expect("no block of ports is free")
+#[test]
+fn a_local_fleet_ends_if_its_service_cannot_start() {
+    let dir = tempfile::tempdir().unwrap();
+    let (mut fleet, _ports) = local_fleet(dir.path());
+    // The first etcd finds a file in place of its folder.
+    std::fs::create_dir_all(dir.path().join("data")).unwrap();
+    std::fs::write(dir.path().join("data/1"), "").unwrap();
+    let failed = fleet.output().unwrap();
+    let said = String::from_utf8(failed.stderr).unwrap();
+    assert!(!failed.status.success() && said.contains("has failed, so the fleet stops"), "{said}");
+    // Each server's programs end once they see that their machine has.
+    let start = Instant::now();
+    while processes_in(dir.path()) > 0 {
+        assert!(start.elapsed() < PATIENCE, "a program has outlived its machine");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+/// Eight hosts and a service of three relays and one cell, with ten ports for each machine.
+fn local_fleet(dir: &Path) -> (Command, Ports) {
+    let (root, ports) = (Path::new(ROOT), Ports::claim(180).unwrap());
+    let mut fleet = Command::new(root.join("tools/local_fleet.sh"));
+    fleet.env("KINFOLD", PROGRAM).arg(root.join("scenarios/machines/service.toml")).arg(dir);
+    fleet.args(["8", "3", &ports.first().port().to_string(), "1"]);
+    (fleet, ports)
 }
 
 fn kinfold(dir: &Path, line: &str) -> Command {

@@ -4,10 +4,11 @@ use std::time::Duration;
 
 use kinfold::Role;
 use kinfold::limits::Limits;
+use kinfold_fleet::ports::Ports;
 use tokio::time::sleep;
 
 use crate::cluster::{Cluster, eventually};
-use crate::process::{Process, Service, relay_contact, reserve_port};
+use crate::process::{Process, Service, relay_contact};
 use crate::size::size;
 
 /// Each takes about 6 file descriptors.
@@ -17,7 +18,7 @@ const IDLE: Duration = Duration::from_secs(size(60, 1));
 
 pub async fn run() {
     let mut cluster = Cluster::start(0).await;
-    let (home, address) = (cluster.home("relay"), reserve_port().local_addr().unwrap());
+    let (home, address) = (cluster.home("relay"), Ports::claim_for_good().unwrap());
     cluster.contacts = vec![relay_contact(&home, address)];
     let limits = Limits::relay();
     let service = Service { is_relay: true, home, address, limits, memory_bytes_max: 256 << 20 };

@@ -8,11 +8,12 @@ use std::time::{Duration, Instant};
 
 use kinfold::limits::Limits;
 use kinfold::{Busy, Error, Head, JournalId, Key, Phone, SaveState, Scope};
+use kinfold_fleet::ports::Ports;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, sleep_until};
 
 use crate::cluster::{Cluster, PATIENCE, found};
-use crate::process::{Process, Service, relay_contact, reserve_port};
+use crate::process::{Process, Service, relay_contact};
 use crate::size::size;
 
 const OWNERS: usize = size(200, 4);
@@ -35,7 +36,7 @@ pub async fn run() {
         (options.listener, options.config.address) = (None, address);
         Phone::open(options).await.unwrap()
     };
-    let addresses = TRIALS.map(|_| reserve_port()).map(|port| port.local_addr().unwrap());
+    let addresses = TRIALS.map(|_| Ports::claim_for_good().unwrap());
     let mut guardians = Vec::new();
     for (index, address) in addresses.iter().enumerate() {
         guardians.push(open(&format!("guardian-{index}"), Some(address.to_string())).await);

@@ -1,7 +1,7 @@
 //! A relay or a guardian as a process of its own, and what processes have used.
 
 use std::io::{BufRead, BufReader, Write};
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
 use std::time::Duration;
@@ -94,11 +94,6 @@ pub async fn serve(service: &str) {
 pub fn relay_contact(home: &Path, address: SocketAddr) -> kinfold::Contact {
     let key = kinfold::open_key_file(&RelayOptions::new(home).key_file).unwrap().public();
     kinfold::Contact { key: kinfold::PeerKey(key), address: Some(address.to_string()) }
-}
-
-/// Holds a loopback port until it is dropped.
-pub fn reserve_port() -> TcpListener {
-    TcpListener::bind("127.0.0.1:0").unwrap()
 }
 
 pub fn cpu() -> Duration {

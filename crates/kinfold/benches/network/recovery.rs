@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use kinfold::limits::Limits;
 use kinfold::{Contact, JournalId, OperationState, Phone, PhoneOptions, RelayOptions};
+use kinfold_fleet::ports::Ports;
 
 use crate::cluster::{PATIENCE, acknowledged, found, held, save, soon, value};
-use crate::process::{Process, Service, relay_contact, reserve_port};
+use crate::process::{Process, Service, relay_contact};
 use crate::proxy::Link;
 use crate::size::size;
 
@@ -29,15 +30,13 @@ async fn run_on(shape @ (bits_per_s, round_trip): Shape) {
     println!("{:40} seconds  of the link's  MB up  MB down", "");
     let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let folder = folder.path();
-    let ports = [reserve_port(), reserve_port()];
     let services = [0, 1].map(|index| Service {
         is_relay: true,
         home: folder.join(format!("relay-{index}")),
-        address: ports[index].local_addr().unwrap(),
+        address: Ports::claim_for_good().unwrap(),
         limits: Limits::relay(),
         memory_bytes_max: u64::MAX,
     });
-    drop(ports);
     let relays = services.each_ref().map(|it| relay_contact(&it.home, it.address));
     let processes = services.each_ref().map(Process::start);
     let mut guardians = Vec::new();

@@ -38,11 +38,12 @@ use itertools::Itertools;
 use kinfold::Contact;
 use kinfold::limits::Limits;
 use kinfold::puppets::{Band, Call, GUARDIANS, JOURNALS};
+use kinfold_fleet::ports::Ports;
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
 use self::load::{Load, in_parallel};
-use self::process::{Process, Service, relay_contact, reserve_port};
+use self::process::{Process, Service, relay_contact};
 use self::size::size;
 
 /// The bands of 30 journals: all, and those with a backlog for each trial.
@@ -257,7 +258,7 @@ impl Bench {
     }
 
     fn start_in(&self, home: PathBuf, is_relay: bool, cores: usize) -> Server {
-        let address = reserve_port().local_addr().unwrap();
+        let address = Ports::claim_for_good().unwrap();
         let (contact, limits) = (relay_contact(&home, address), Limits::relay());
         let service = Service { is_relay, home, address, limits, memory_bytes_max: u64::MAX };
         Server { process: self.on_cores(cores, || Process::start(&service)), contact }

@@ -7,6 +7,7 @@ use kinfold::{
     Contact, Head, Holders, JournalId, Key, Listener, Phone, PhoneOptions, Relay, RelayOptions,
     Role, SaveState, Scope,
 };
+use kinfold_fleet::ports::Ports;
 use tempfile::TempDir;
 
 /// Long enough for a loaded machine. Nothing here measures speed.
@@ -19,6 +20,8 @@ pub struct Cluster {
     pub contacts: Vec<Contact>,
     /// With no relays, all phones listen here.
     listener: Option<Listener>,
+    /// Those of the first relays, which nothing else takes while one is down.
+    ports: Ports,
 }
 
 impl Cluster {
@@ -32,6 +35,7 @@ impl Cluster {
             relays: Vec::new(),
             contacts: Vec::new(),
             listener: (relays == 0).then(|| Listener::bind(([127, 0, 0, 1], 0).into()).unwrap()),
+            ports: Ports::claim(relays.try_into().unwrap()).unwrap(),
         };
         for index in 0..relays {
             let mut options = cluster.relay_options(index);
@@ -48,8 +52,9 @@ impl Cluster {
 
     /// The options of a relay, on the address that it had if it has run before.
     pub fn relay_options(&self, index: usize) -> RelayOptions {
+        let first = self.ports.addresses().nth(index).unwrap_or(([127, 0, 0, 1], 0).into());
         RelayOptions {
-            listen: self.relays.get(index).map_or(([127, 0, 0, 1], 0).into(), Relay::address),
+            listen: self.relays.get(index).map_or(first, Relay::address),
             ..RelayOptions::new(self.home(&format!("relay-{index}")))
         }
     }
