@@ -8,6 +8,7 @@ fail nothing, but docs/known-issues.md must name exactly their cases.
 
 import argparse
 import contextlib
+import json
 import os
 import re
 import signal
@@ -25,24 +26,39 @@ FIXED = sorted(ROOT.glob("tools/cases/*/*-*"))
 OPEN = sorted(ROOT.glob("known-issues/cases/*/*-*"))
 FAILED = "FAILED"
 OPEN_VERDICTS = {0: "passed this time", 1: "failed as expected", None: "ran out of time"}
+# How long each case takes, so that the longest start first. A case that is not listed goes before those.
+TIMES = ROOT / "tools/cases/seconds.json"
 RELEASES = ["0.5.0", "0.6.0", "0.7.0", "0.8.0", "0.9.0"]
 
 
-def run(options: argparse.Namespace, case: Path) -> str:
-    start, text = time.monotonic(), case.read_text()
-    programs = {it: options.releases.resolve() / f"kinfold-{it}" for it in RELEASES}
-    variables = {f"KINFOLD_{it.replace('.', '')}": str(path) for it, path in programs.items()}
+def variable(release: str) -> str:
+    return f"KINFOLD_{release.replace('.', '')}"
+
+
+def earlier_releases(case: Path) -> tuple[list[str], list[str]]:
+    """The release, if any, that a case gets as an argument, and all that it needs."""
+    text = case.read_text()
     heading = " ".join(text.splitlines()[:4])
-    earlier = [programs[it] for it in re.findall(r"\d\.\d\.\d", heading) if it in programs][:1]
-    needed = earlier + [Path(path) for name, path in variables.items() if name in text]
-    if not all(path.exists() for path in needed):
+    argument = [it for it in re.findall(r"\d\.\d\.\d", heading) if it in RELEASES][:1]
+    return argument, argument + [it for it in RELEASES if variable(it) in text]
+
+
+def run(options: argparse.Namespace, case: Path) -> tuple[str, int]:
+    """The verdict, and the seconds that it took."""
+    start = time.monotonic()
+    programs = {it: options.releases.resolve() / f"kinfold-{it}" for it in RELEASES}
+    variables = {variable(it): str(path) for it, path in programs.items()}
+    argument, needed = earlier_releases(case)
+    if not all(programs[it].exists() for it in needed):
         verdict, output = "lacks its release", ""
     else:
-        code, output = execute(options, [case, options.kinfold.resolve(), *earlier], variables)
+        command = [case, options.kinfold.resolve(), *(programs[it] for it in argument)]
+        code, output = execute(options, command, variables)
         verdict = judge(case, code)
     shown = output if options.verbose or verdict == FAILED else ""
-    print(f"{shown}{verdict:20} {time.monotonic() - start:4.0f} s  {case.stem}", flush=True)
-    return verdict
+    seconds = round(time.monotonic() - start)
+    print(f"{shown}{verdict:20} {seconds:4} s  {case.stem}", flush=True)
+    return verdict, seconds
 
 
 def judge(case: Path, code: int | None) -> str:
@@ -108,6 +124,10 @@ def main() -> int:
     parser.add_argument("--jobs", type=int, default=max(2, (os.cpu_count() or 1) * 3 // 4))
     parser.add_argument("--seconds", type=int, default=1200, help="the most that one case may take")
     parser.add_argument("--verbose", action="store_true", help="show what the cases print")
+    parser.add_argument(
+        "--only", choices=["current", "upgrades"], help="those without, or with, an earlier release"
+    )
+    parser.add_argument("--save-times", action="store_true", help=f"update {TIMES.name}")
     options = parser.parse_args()
 
     if unknown := set(options.names) - {case.stem for case in FIXED + OPEN}:
@@ -117,8 +137,21 @@ def main() -> int:
     # A background job ignores SIGINT, and its cases would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     wanted = [case for case in FIXED + OPEN if not options.names or case.stem in options.names]
+    if options.only:
+        wants_upgrades = options.only == "upgrades"
+        wanted = [case for case in wanted if bool(earlier_releases(case)[1]) == wants_upgrades]
+    times: dict[str, int] = json.loads(TIMES.read_text())
+    wanted.sort(key=lambda case: -times.get(case.stem, options.seconds))
     with ThreadPoolExecutor(options.jobs) as pool:
-        verdicts = Counter(pool.map(partial(run, options), wanted))
+        results = dict(zip(wanted, pool.map(partial(run, options), wanted), strict=True))
+    if options.save_times:
+        times |= {case.stem: seconds for case, (_, seconds) in results.items()}
+        kept = {case.stem: times[case.stem] for case in FIXED + OPEN if case.stem in times}
+        TIMES.write_text(json.dumps(kept, indent=0, sort_keys=True) + "\n")
+    for case, (verdict, _) in results.items():
+        if verdict == FAILED:
+            print(f"{FAILED}: {case.relative_to(ROOT)}")
+    verdicts = Counter(verdict for verdict, _ in results.values())
     print(", ".join(f"{count} {verdict}" for verdict, count in verdicts.most_common()))
     return int(FAILED in verdicts)
 
