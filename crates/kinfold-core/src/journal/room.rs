@@ -46,11 +46,21 @@ pub(crate) struct Admission {
     pub base_bytes: u64,
     /// What the node has left for bases, over all journals.
     pub disk_bytes: u64,
-    /// Whether the sender is a guardian or a relay, which took these facts within bounds of its own.
-    /// A stolen device has no end of forks, and nothing shows which one a closing waits for.
-    pub from_source: bool,
+    pub from: Giver,
     /// Whether this replica held the facts before, or a quorum's receipts wait for them.
     pub owed: bool,
+}
+
+/// Who gives a run.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Giver {
+    /// A device or a friend. A stolen device has no end of forks, and nothing shows which one a closing waits for.
+    Other,
+    /// A guardian or a relay, which took these facts within bounds of its own.
+    Source,
+    /// A relay of the same cell, which may have confirmed them. They are taken beyond every bound, and count
+    /// against what phones may give.
+    Twin,
 }
 
 /// What the seats since the last recovery have taken beyond the quota.
@@ -101,7 +111,7 @@ impl Admission {
         spare_bytes: 0,
         base_bytes: STATEMENT_BYTES_MAX as u64,
         disk_bytes: u64::MAX,
-        from_source: true,
+        from: Giver::Source,
         owed: false,
     };
 }
@@ -139,7 +149,7 @@ impl Journal {
         }
         // A closing that names a base does not name the logs below it.
         let may_be_below_awaited = offer.tenure.left.is_some() && self.root.waiting > 0;
-        let fits_reserve = terms.from_source
+        let fits_reserve = terms.from != Giver::Other
             && weight_bytes <= terms.reserve_bytes
             && (!crowded || self.has_reserve_for_branch(rows, run.log.seat)?);
         let is_needed = fits_reserve

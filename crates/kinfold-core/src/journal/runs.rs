@@ -2,7 +2,7 @@
 
 use super::logs::{Lineage, SegmentIndex};
 use super::room::Offer;
-use super::{Admission, Branch, Journal, News, Place, Segment, Verdict};
+use super::{Admission, Branch, Giver, Journal, News, Place, Segment, Verdict};
 use crate::fact::Run;
 use crate::limits::STATEMENT_BYTES_MAX;
 use crate::rows::Rows;
@@ -59,7 +59,8 @@ impl Journal {
         };
         let is_new_base = run.base.as_ref().is_some_and(|base| base.epoch > lineage.based);
         let offer = Offer { tenure, starts_branch: !self.is_tip(after), is_new_base };
-        let Some(room) = self.room_after(rows, &run, offer, terms)? else {
+        let beyond_bounds = (terms.from == Giver::Twin).then_some(self.root.room);
+        let Some(room) = self.room_after(rows, &run, offer, terms)?.or(beyond_bounds) else {
             return Ok(Verdict::Full);
         };
         if run.weight_bytes() > STATEMENT_BYTES_MAX as u64

@@ -13,15 +13,34 @@ use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Kind, Logs, Section, Slot, Statement};
 use crate::{PeerKey, Result, Role, SeatKey};
 
+/// Where a statement comes from, which says what is left to check.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// It was signed or checked here.
+    Here,
+    Peer,
+    /// A twin, which took it within bounds of its own.
+    Twin,
+}
+
 impl Journal {
     /// Checks and stores a statement from a peer.
     pub fn offer_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<Verdict> {
-        self.take_statement(rows, statement, false)
+        self.take_statement(rows, statement, Origin::Peer)
+    }
+
+    /// The same from a twin, however many proposals or closings are held.
+    pub fn offer_twins_statement(
+        &mut self,
+        rows: &mut Rows,
+        statement: &Statement,
+    ) -> Result<Verdict> {
+        self.take_statement(rows, statement, Origin::Twin)
     }
 
     /// Stores a statement that was signed or checked here.
     pub fn keep_statement(&mut self, rows: &mut Rows, statement: &Statement) -> Result<Verdict> {
-        self.take_statement(rows, statement, true)
+        self.take_statement(rows, statement, Origin::Here)
     }
 
     /// The inventory of one section.
@@ -114,7 +133,7 @@ impl Journal {
         &mut self,
         rows: &mut Rows,
         statement: &Statement,
-        checked: bool,
+        origin: Origin,
     ) -> Result<Verdict> {
         if self.epoch.has_ended() {
             return Ok(Verdict::Known);
@@ -158,11 +177,18 @@ impl Journal {
             }
             _ => self.signer(rows, epoch, statement)?,
         };
-        let genuine = |key| checked || statement.signature.verify(&key, &digest);
+        let genuine = |key| origin == Origin::Here || statement.signature.verify(&key, &digest);
         if !key.is_some_and(genuine) || !self.is_allowed(rows, epoch, statement)? {
             return Ok(Verdict::Refused);
         }
-        if slot.kind == Kind::Closing && !checked && !self.has_room_for_closing(rows, statement)? {
+        let has_room = match (slot.kind, origin) {
+            (Kind::Proposal, Origin::Here | Origin::Peer) => {
+                self.has_room_for_proposal(rows, statement)?
+            }
+            (Kind::Closing, Origin::Peer) => self.has_room_for_closing(rows, statement)?,
+            _ => true,
+        };
+        if !has_room {
             return Ok(Verdict::Refused);
         }
         if self.lacks_receipted(rows, statement)? {
@@ -229,7 +255,16 @@ impl Journal {
         Ok(!self.not_held(rows, heads)?.is_empty())
     }
 
-    /// Whether a genuine statement is well formed and within its author's quota.
+    /// Whether a proposal is within its author's quota, or a vote names it.
+    fn has_room_for_proposal(&self, rows: &mut Rows, statement: &Statement) -> Result<bool> {
+        let Body::Proposal(proposal) = &statement.body else { return Ok(false) };
+        let held = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Proposal);
+        Ok(held.count() < EPOCH_PROPOSALS_MAX
+            && (self.count_by(rows, statement, statement.author)? < DEVICE_PROPOSALS_MAX
+                || self.poll(rows)?.support(proposal.id()).is_enough(1)))
+    }
+
+    /// Whether a genuine statement is well formed.
     fn is_allowed(&self, rows: &mut Rows, epoch: &Epoch, statement: &Statement) -> Result<bool> {
         let author = statement.author;
         Ok(match &statement.body {
@@ -238,12 +273,7 @@ impl Journal {
             }
             Body::Proposal(proposal) => {
                 let Motion::Change { proposer, .. } = proposal.motion else { return Ok(false) };
-                let within_quota = self.count_by(rows, statement, author)? < DEVICE_PROPOSALS_MAX
-                    || self.poll(rows)?.support(proposal.id()).is_enough(1);
-                let held = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Proposal);
                 proposer == author
-                    && within_quota
-                    && held.count() < EPOCH_PROPOSALS_MAX
                     && encode(proposal).len() <= STATEMENT_BYTES_MAX / 2
                     && self.admit(rows, proposal)?.is_ok()
             }

@@ -6,7 +6,7 @@ use super::access::{is_member, is_parting_word};
 use super::{Access, Quota};
 use crate::chain::Beginning;
 use crate::fact::Run;
-use crate::journal::{Admission, Branch, Journal, Place, Verdict};
+use crate::journal::{Admission, Branch, Giver, Journal, Place, Verdict};
 use crate::limits::{PARKED_HEADS_MAX, PARKED_RECEIPTS_MAX};
 use crate::rows::Rows;
 use crate::statement::{Body, Kind, Slot, Statement};
@@ -66,6 +66,18 @@ pub(crate) struct Taken {
     pub early: Vec<(Slot, u64)>,
 }
 
+impl Taken {
+    pub(super) fn count(&mut self, verdict: Verdict) {
+        match verdict {
+            Verdict::Stored => self.has_stored = true,
+            Verdict::Known => {}
+            Verdict::NeedsFacts | Verdict::NeedsCommits => self.has_missed = true,
+            Verdict::Full => (self.is_short_of_room, self.is_full) = (true, true),
+            Verdict::Refused => self.refused += 1,
+        }
+    }
+}
+
 impl Intake<'_> {
     pub fn take(mut self, goods: impl IntoIterator<Item = Message>) -> Result<Taken> {
         let (mut taken, mut has_known_run) = (Taken::default(), false);
@@ -112,16 +124,8 @@ impl Intake<'_> {
                     Verdict::Refused
                 }
             };
-            match verdict {
-                Verdict::Stored => taken.has_stored = true,
-                Verdict::Known => {}
-                Verdict::NeedsFacts | Verdict::NeedsCommits => taken.has_missed = true,
-                Verdict::Full => {
-                    (taken.is_short_of_room, taken.is_full) = (true, true);
-                    taken.lacks_needed_room |= is_needed;
-                }
-                Verdict::Refused => taken.refused += 1,
-            }
+            taken.lacks_needed_room |= verdict == Verdict::Full && is_needed;
+            taken.count(verdict);
         }
         // A repair may have taken in the facts that a receipt waits for, ahead of this peer's.
         if taken.has_stored_facts || has_known_run {
@@ -184,7 +188,7 @@ impl Intake<'_> {
         };
         let terms = quota.fact_terms(self.journal, self.rows);
         let terms = Admission {
-            from_source: self.is_from_source(),
+            from: if self.is_from_source() { Giver::Source } else { Giver::Other },
             owed: self.phone.is_some_and(|it| it.is_behind) || self.is_vouched_for(&run),
             ..terms
         };

@@ -18,6 +18,8 @@ mod seatings;
 mod session;
 mod shelves;
 mod transfer;
+#[cfg_attr(not(test), allow(dead_code))]
+mod twin_intake;
 mod versions;
 
 pub(crate) use self::access::{Access, Reader};
@@ -26,7 +28,7 @@ pub(crate) use self::chunks::{
 };
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
-pub(crate) use self::intake::{Intake, PhoneTerms, is_source};
+pub(crate) use self::intake::{Intake, PhoneTerms, Taken, is_source};
 pub(crate) use self::order::{Arrivals, Awaited};
 pub(crate) use self::positions::Positions;
 pub(crate) use self::push::Push;
@@ -38,6 +40,8 @@ pub(crate) use self::seatings::{
 pub(crate) use self::session::{Aside, Batch, Session, Turn};
 pub(crate) use self::shelves::next_page;
 pub(crate) use self::transfer::{Transfer, first_pending};
+#[cfg_attr(not(test), allow(unused_imports))]
+pub(crate) use self::twin_intake::take_from_twin;
 
 /// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.
 pub(crate) const BEAT_MS: u64 = 250;

@@ -13,7 +13,7 @@
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::encode;
-use crate::journal::{Admission, Journal, Poll, Room};
+use crate::journal::{Admission, Giver, Journal, Poll, Room};
 use crate::limits::{
     DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
     UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
@@ -131,7 +131,7 @@ impl<'a> Quota<'a> {
             spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
             base_bytes,
             disk_bytes,
-            from_source: false,
+            from: Giver::Other,
             owed: false,
         }
     }

@@ -254,7 +254,7 @@ fn a_device_cannot_pour_forks_into_the_reserve_while_a_closing_waits_for_one() {
     let people = People::new(1);
     let (mut replica, (named, head)) = (people.replica(), people.run(1, None, &[], &[255]));
     commit(&people, &mut replica, Change::Rotate, &[head]);
-    let terms = Admission { from_source: false, ..Admission::UNLIMITED };
+    let terms = Admission { from: Giver::Other, ..Admission::UNLIMITED };
     for fork in 0..100 {
         let (run, _) = people.run(1, None, &[], &[fork]);
         let ids = run.ids(people.id);

@@ -7,8 +7,9 @@ mod models;
 mod refusals;
 mod retiring;
 mod thefts;
+mod twins;
 
-use super::{Admission, Journal, Verdict};
+use super::{Admission, Giver, Journal, Verdict};
 use crate::chain::{Beginning, COMMIT_NAMESPACE};
 use crate::crypto::threshold::{self, Share};
 use crate::crypto::{Rng, Signature, SigningSecret};

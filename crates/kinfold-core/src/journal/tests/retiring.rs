@@ -143,7 +143,7 @@ fn a_journal_takes_more_logs_than_a_closing_could_name_and_a_new_replica_takes_t
 
     let (mut new, mut theirs) = (stage.replica(stage.last()), Cut::default());
     for run in super::runs_for(&old.journal, &mut old.rows, &mut theirs) {
-        let terms = Admission { from_source: false, ..Admission::UNLIMITED };
+        let terms = Admission { from: Giver::Other, ..Admission::UNLIMITED };
         assert_eq!(new.take(&run, terms), Verdict::Stored);
     }
     assert_eq!(new.journal.holding(), old.journal.holding());
@@ -179,7 +179,7 @@ fn a_replica_with_a_full_quota_takes_what_is_below_a_base_that_a_closing_names()
     assert_eq!(new.hear(&stage.closing(0, 1, old.journal.closing_heads())), Verdict::Stored);
     for run in super::runs_for(&old.journal, &mut old.rows, &mut theirs) {
         let full = Admission { room_bytes: 0, disk_bytes: 0, ..Admission::UNLIMITED };
-        assert_eq!(new.take(&run, Admission { from_source: false, ..full }), Verdict::Full);
+        assert_eq!(new.take(&run, Admission { from: Giver::Other, ..full }), Verdict::Full);
         assert_eq!(new.take(&run, full), Verdict::Stored);
     }
     assert_eq!(new.journal.root.waiting, 0);

@@ -7,7 +7,7 @@ use crate::limits::{HEADS_MAX, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX};
 use crate::statement::Stance;
 
 const GUARDIANS: usize = 5;
-const FROM_DEVICE: Admission = Admission { from_source: false, ..Admission::UNLIMITED };
+const FROM_DEVICE: Admission = Admission { from: Giver::Other, ..Admission::UNLIMITED };
 
 /// Honest guardians and then relays, and the one device that is in use.
 struct Holders {

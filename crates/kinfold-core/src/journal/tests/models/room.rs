@@ -85,7 +85,7 @@ fn a_friend_that_lies_for_the_thief_stops_none() {
 
 #[test]
 fn letting_a_device_use_the_reserve_stops_a_take_over() {
-    let trap = |terms| Admission { from_source: true, ..terms };
+    let trap = |terms| Admission { from: Giver::Source, ..terms };
     assert_eq!(check(Theft { trap, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
 }
 
@@ -238,7 +238,8 @@ impl Sources {
             Sender::Relay => true,
         };
         let terms = Quota::of_phone(&self.limits, 0).fact_terms(&replica.journal, &replica.rows);
-        let terms = Admission { from_source, ..terms };
+        let terms =
+            Admission { from: if from_source { Giver::Source } else { Giver::Other }, ..terms };
         let verdict = replica.take(run, (self.theft.trap)(terms));
         assert!(matches!(verdict, Verdict::Stored | Verdict::Full), "{verdict:?}");
         verdict == Verdict::Stored
