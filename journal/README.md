@@ -99,6 +99,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Gathering: fewer packets while the relays are behind](gathering.md)
 - [Importing separate relays into a service](import.md)
 - [Large values in a bucket](large-values-in-a-bucket.md)
+- [Condemn an object, wait, and let any store object](warrants.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [Moving partitions, and putting them back](moving-partitions.md)

@@ -65,7 +65,7 @@ pub use relay::{
     Edit, HeadVersion, Imported, Keep, MailboxRank, Mailboxes, Membership, Miss, ObjectName,
     Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, RecordSwap, RelayNode, Stint, Stopped, StoreDepot, Swap, SwapOutcome, Swapped,
-    TEND_MS, Term, Turns, TwinEnd, TwinLane, TwinLink, TwinOutput, Visit, Waking,
+    TEND_MS, Term, Turns, TwinEnd, TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

@@ -31,6 +31,10 @@ pub const INDEX_SPILLS_MAX: usize = 16;
 pub const CHUNK_BYTES: usize = 64 << 10;
 /// The largest object that a relay writes to its bucket.
 pub const OBJECT_BYTES_MAX: usize = 4_000_000;
+/// A condemned object is deleted once relays have seen its warrant stand for this long: 7 days.
+pub const WARRANT_WAIT_S: u64 = 7 * 24 * 3600;
+/// The longest that a relay leaves its bucket's warrants unread. A restart loses at most this much of their waits.
+pub const PATROL_PAUSE_S_MAX: u64 = 600;
 /// A successor keeps this many concurrent values of one key side by side. Any more become orphans.
 pub const COPIED_VALUES_MAX: usize = 8;
 /// A page of a parcel takes no further row once it has this much. One row may add 1 MiB.

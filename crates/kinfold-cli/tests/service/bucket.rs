@@ -9,7 +9,7 @@ use std::process::Command;
 use kinfold::{BucketOptions, Import, JournalId, Relay, RelayOptions};
 use kinfold_fleet::sites::{Plan, Server, State};
 
-use self::story::{Family, Hands, Objects};
+use self::story::{Family, Hands, Objects, folder_of};
 use crate::cluster::Cluster;
 use crate::crowd::Crowd;
 use crate::support::{PROGRAM, Rig, output, until};
@@ -17,14 +17,10 @@ use crate::support::{PROGRAM, Rig, output, until};
 /// Leaves out the crowd's rows.
 const OF_FAMILY: &str = "WHERE substr(name, 1, 32) IN (TABLE family)";
 
-/// Where SeaweedFS's own file server shows a journal's objects.
-fn folder_url(rig: &Rig, journal: JournalId) -> String {
+/// Where SeaweedFS's own file server shows a folder.
+fn folder_url(rig: &Rig, folder: &str) -> String {
     let (s3, key) = (rig.layout().bucket, rig.contact().unwrap().key);
-    format!(
-        "http://{}:{}/buckets/kinfold/{key}/objects/{journal:.2}/{journal}/",
-        s3.ip(),
-        s3.port() + 2
-    )
+    format!("http://{}:{}/buckets/kinfold/{key}/{folder}/", s3.ip(), s3.port() + 2)
 }
 
 fn http() -> ureq::Agent {
@@ -32,8 +28,8 @@ fn http() -> ureq::Agent {
 }
 
 impl Hands for Rig {
-    fn objects(&self, journal: JournalId) -> Objects {
-        let listing = http().get(folder_url(self, journal)).header("Accept", "application/json");
+    fn files(&self, folder: &str) -> Objects {
+        let listing = http().get(folder_url(self, folder)).header("Accept", "application/json");
         let listing = listing.call().unwrap().body_mut().read_to_vec().unwrap();
         let listing: serde_json::Value = serde_json::from_slice(&listing).unwrap_or_default();
         let sized = |it: &serde_json::Value| {
@@ -49,7 +45,12 @@ impl Hands for Rig {
 
     fn lose(&self, journal: JournalId, object: &str) {
         assert!(
-            http().delete(folder_url(self, journal) + object).call().unwrap().status().is_success()
+            http()
+                .delete(folder_url(self, &folder_of(journal)) + object)
+                .call()
+                .unwrap()
+                .status()
+                .is_success()
         );
     }
 

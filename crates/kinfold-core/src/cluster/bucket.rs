@@ -1,12 +1,12 @@
 //! A bucket in memory, for simulators and tests.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use crate::ids::decode;
 use crate::journal::Segment;
-use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName};
+use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName, Warrant};
 
 /// Clones are handles on the same bucket.
 #[derive(Clone, Default)]
@@ -17,6 +17,10 @@ pub struct MemoryBucket(Arc<Mutex<BucketState>>);
 pub struct BucketState {
     /// All objects.
     pub objects: BTreeMap<(JournalId, ObjectName), Vec<u8>>,
+    /// The warrants that stand.
+    pub warrants: BTreeSet<Warrant>,
+    /// What patrols have written down about their waits.
+    pub waits: BTreeMap<u64, Vec<u8>>,
     /// What its relays are opened with.
     pub keep: Keep,
     /// Its relays know that it is out of reach.
@@ -40,6 +44,7 @@ pub struct BucketState {
     /// How many reads it has answered.
     pub reads: u64,
     names: u64,
+    numbers: u64,
 }
 
 impl MemoryBucket {
@@ -49,9 +54,24 @@ impl MemoryBucket {
         decode::<Segment>(row)?.run.bodies.iter().find_map(|body| Some(body.away()?.object))
     }
 
+    /// The objects that have no warrant.
+    pub fn uncondemned(&self) -> BTreeMap<(JournalId, ObjectName), Vec<u8>> {
+        let state = self.state();
+        let mut objects = state.objects.clone();
+        state.warrants.iter().for_each(|it| _ = objects.remove(&(it.journal, it.object)));
+        objects
+    }
+
     /// Locks it.
     pub fn state(&self) -> MutexGuard<'_, BucketState> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+}
+
+impl BucketState {
+    fn fresh_number(&mut self) -> u64 {
+        self.numbers += 1;
+        self.numbers
     }
 }
 
@@ -104,9 +124,49 @@ impl Bucket for MemoryBucket {
         Ok(self.state().objects.keys().filter(|(of, _)| *of == id).map(|(_, name)| *name).collect())
     }
 
-    fn delete(&self, id: JournalId, _: u64, names: &[ObjectName]) -> Result<(), Miss> {
+    fn deletable(&self, _: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
+        Ok(names.into())
+    }
+
+    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
         self.state().deleted.extend(names);
         self.state().objects.retain(|(of, name), _| *of != id || !names.contains(name));
+        Ok(())
+    }
+
+    fn condemn(&self, journal: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
+        let mut state = self.state();
+        for &object in names {
+            let number = state.fresh_number();
+            state.warrants.insert(Warrant { journal, object, number });
+        }
+        Ok(())
+    }
+
+    fn warrants(&self, of: Option<JournalId>) -> Result<Vec<Warrant>, Miss> {
+        let state = self.state();
+        let wanted = state.warrants.iter().filter(|it| of.is_none_or(|id| it.journal == id));
+        if state.hides_names { Err(Miss::OutOfReach) } else { Ok(wanted.copied().collect()) }
+    }
+
+    fn withdraw(&self, warrants: &[Warrant]) -> Result<(), Miss> {
+        self.state().warrants.retain(|it| !warrants.contains(it));
+        Ok(())
+    }
+
+    fn waits(&self) -> Result<Vec<(u64, Vec<u8>)>, Miss> {
+        Ok(self.state().waits.clone().into_iter().collect())
+    }
+
+    fn add_waits(&self, bytes: Vec<u8>) -> Result<(), Miss> {
+        let mut state = self.state();
+        let number = state.fresh_number();
+        state.waits.insert(number, bytes);
+        Ok(())
+    }
+
+    fn remove_waits(&self, numbers: &[u64]) -> Result<(), Miss> {
+        self.state().waits.retain(|number, _| !numbers.contains(number));
         Ok(())
     }
 }

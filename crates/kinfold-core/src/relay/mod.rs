@@ -55,7 +55,7 @@ use self::inbox::Inbox;
 pub use self::line::DialRank;
 use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};
-pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName};
+pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
 pub use self::passes::PassTerms;
 pub use self::twins::{Membership, TwinEnd, TwinLane, TwinLink};
 pub use self::visit::{Blocking, Visit};

@@ -187,6 +187,7 @@ impl RelayNode {
             }
         }
         while self.mailboxes.run_haul(&|| now)? {}
+        self.mailboxes.patrol(&|| now)?;
         while let Some(link) = { lock(&self.ready).pop_first() } {
             let Some(visit) = self.visits.get_mut(&link) else { continue };
             Self::work(visit, now)?;

@@ -28,6 +28,7 @@ mod traps;
 mod twins;
 mod upgrades;
 mod wakes;
+mod warrants;
 
 use std::collections::BTreeSet;
 use std::fmt::Debug;

@@ -164,10 +164,10 @@ fn mail_comes_along_from_a_relay_that_has_let_go_of_facts_which_the_other_never_
         world.restart(RELAYS[0]);
         world.put(OWNER, "let go", &bytes(2, 300_000));
         ROSTER.repeat(3).into_iter().for_each(|phone| mail(&mut world, phone, RELAYS[0]));
-        assert!(bucket.state().objects.is_empty() && world.counters(RELAYS[0]).held_bytes < 50_000);
+        assert!(bucket.uncondemned().is_empty() && world.counters(RELAYS[0]).held_bytes < 50_000);
         world.put(OWNER, "photo", &bytes(3, 300_000));
         mail(&mut world, OWNER, RELAYS[0]);
-        assert_eq!(bucket.state().objects.len(), 1);
+        assert_eq!(bucket.uncondemned().len(), 1);
 
         assert_eq!(import(&mut world, &service, first), Imported::Copied);
         assert_ne!(import(&mut world, &service, second), Imported::Incomplete);

@@ -14,6 +14,7 @@ mod passes;
 mod refills;
 mod vouching;
 mod wards;
+mod warrants;
 
 const RELAY: usize = PHONES;
 const PHOTO_BYTES: usize = 2_000_000;

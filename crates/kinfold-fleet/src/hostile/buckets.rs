@@ -1,15 +1,17 @@
 //! The relays keep bodies in buckets, which go down, hide writes, and lose or rot objects.
 //!
-//! The checkers: a relay never deletes an object that its store names, and in the end it keeps no other.
+//! The checkers: a relay never condemns an object that its store names, and in the end it keeps no other.
 
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
 use kinfold_core::cluster::MemoryBucket;
+use kinfold_core::limits::WARRANT_WAIT_S;
 use kinfold_core::memory::{Fault, Point};
-use kinfold_core::{Bucket, DiskError, Keep, ObjectName, StoreDepot};
+use kinfold_core::{Bucket, DiskError, Keep, ObjectName, StoreDepot, Warrant};
 
 use super::calm::Calm;
+use super::life::DAY_US;
 use super::trial::Trial;
 use super::{edits, life, storm};
 use crate::sim::{HostId, SECOND_US};
@@ -46,16 +48,47 @@ pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
     Ok(())
 }
 
-/// Has each relay look through its bucket, and requires that no stray object is then left.
+/// Has each relay look through its bucket, and requires that each stray object is then condemned, and gone in a week.
 pub(super) fn strays_go(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
+    strays_are_condemned(trial, calm)?;
+    let warrants = |trial: &Trial<'_>| {
+        let running = buckets(trial).into_iter().filter(|(relay, _)| is_running(trial, *relay));
+        Vec::from_iter(running.map(|(relay, it)| (relay, it.state().warrants.clone())))
+    };
+    let before = warrants(trial);
+    storm::phones(trial).into_iter().for_each(|phone| trial.world.set_online(phone, false));
+    // The first day may only show a patrol the latest warrants.
+    for _ in 0..=WARRANT_WAIT_S * SECOND_US / DAY_US {
+        trial.run_for(DAY_US, 0)?;
+        trial.plan.relay_hosts().for_each(|relay| trial.world.stir(relay));
+        trial.run_for(30 * SECOND_US, 0)?;
+    }
+    for (relay, warrants) in before {
+        let state = trial.world.peers[relay].bucket.as_ref().map(MemoryBucket::state);
+        let is_kept = |it: &&Warrant| {
+            state.as_ref().is_some_and(|state| state.objects.contains_key(&(it.journal, it.object)))
+        };
+        let kept = Vec::from_iter(warrants.iter().filter(is_kept));
+        ensure!(kept.is_empty(), "{} has not carried out {kept:?}", trial.name(relay));
+    }
+    strays_are_condemned(trial, calm)
+}
+
+fn is_running(trial: &Trial<'_>, relay: HostId) -> bool {
+    trial.world.peers[relay].relay.is_some() && trial.world.peers[relay].online
+}
+
+fn strays_are_condemned(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     calm.until(trial, |trial| {
         none_is_deleted_early(trial)?;
         let mut left = None;
         for (relay, bucket) in buckets(trial) {
             let (host, now) = (&trial.world.peers[relay], trial.world.time(relay));
             let Some(node) = host.relay.as_ref().filter(|_| host.online) else { continue };
-            let (mut strays, named) =
-                (bucket.list(trial.journal).unwrap_or_default(), named(trial, relay));
+            let (mut strays, named) = (
+                Vec::from_iter(bucket.uncondemned().into_keys().map(|(_, name)| name)),
+                named(trial, relay),
+            );
             strays.retain(|name| !named.contains(name));
             if !strays.is_empty() {
                 node.mailboxes().tend(now)?;
@@ -73,9 +106,12 @@ fn none_is_deleted_early(trial: &mut Trial<'_>) -> Result<()> {
         for name in named(trial, relay) {
             trial.record("object_checked", relay, format_args!("{name:?}"));
             ensure!(
-                !bucket.state().deleted.contains(&name)
+                (!bucket.state().deleted.contains(&name)
+                    && bucket
+                        .warrants(None)
+                        .is_ok_and(|all| all.iter().all(|it| it.object != name)))
                     || trial.plan.relay_hosts().any(|it| trial.put_back.contains(&it)),
-                "{} has deleted the object {name:?}, which its store names",
+                "{} has deleted or condemned the object {name:?}, which its store names",
                 trial.name(relay)
             );
         }

@@ -2,10 +2,10 @@
 
 use futures_util::TryStreamExt;
 use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 
+use super::warrants::random;
 use super::{ANSWER_WAIT, Client, Shared, TRANSFER_WAIT, Trouble, writers};
-use crate::files::entropy;
 
 impl Client {
     /// Reads the marker, and so finds whether the bucket is up. A wrong or unmounted bucket lacks
@@ -52,6 +52,7 @@ impl Client {
     pub fn take_over(&self, generations: &[u64]) -> Result<(), Trouble> {
         // Some servers make a bucket that is written to, so a mistyped one must show first.
         let list = |rest| self.shared.runtime.block_on(self.all_under(&self.path(rest)));
+        // Only 0.9.0 has left stamps.
         let earlier = [list("markers")?, list("writers")?, list("stamps")?].concat();
         self.add_marker(generations)?;
         self.shared.runtime.block_on(self.remove(earlier.into_iter().map(|it| it.location)))?;
@@ -67,11 +68,11 @@ impl Client {
     pub(super) async fn put_under(
         &self,
         folder: Path,
-        text: String,
+        bytes: impl Into<PutPayload>,
     ) -> Result<(Path, Option<String>), Trouble> {
-        let name = entropy().map_err(|error| Trouble::Down(error.to_string()))?;
-        let path = folder.join(hex::encode(&name[..8]));
-        let put = self.within(TRANSFER_WAIT, self.objects().await?.put(&path, text.into())).await?;
+        let path = folder.join(format!("{:016x}", random()?));
+        let put =
+            self.within(TRANSFER_WAIT, self.objects().await?.put(&path, bytes.into())).await?;
         Ok((path, put.version))
     }
 }

@@ -4,18 +4,19 @@
 //! | --- | --- |
 //! | `markers/RANDOM` | the tags of the store that owns the bucket |
 //! | `writers/TAG/RANDOM` | a word; it says that a store writes objects with this tag |
-//! | `stamps/TAG/NAME.RUN.COUNT` | a word; it says how far the store had come that wrote the object `NAME` |
+//! | `warrants/JOURNAL/NAME.RANDOM` | nothing; it says that some store wants the object `NAME` deleted |
+//! | `waits/RANDOM` | for how long each warrant has stood |
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
 mod folder;
 mod marker;
 mod options;
-mod stamps;
 #[cfg(test)]
 mod tests;
 mod trouble;
 mod versions;
+mod warrants;
 mod workers;
 mod writers;
 
@@ -27,7 +28,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
-use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey};
+use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -35,7 +36,6 @@ use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
-pub(crate) use self::stamps::{History, HistoryFile, Stamp};
 use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
 use self::writers::Tag;
@@ -61,7 +61,6 @@ pub(crate) struct Client {
     /// Ends the requests that are under way.
     stop: CancellationToken,
     is_of_service: bool,
-    history: Option<Arc<dyn History>>,
 }
 
 struct Shared {
@@ -78,10 +77,10 @@ struct Shared {
     failure: Mutex<Option<Trouble>>,
     /// Reads go on while only puts or deletes fail.
     refused_put: Refusal,
+    refused_warrant: Refusal,
     refused_delete: Refusal,
     /// The tags that the bucket is known to have among its writers, and the marker that it had then.
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
-    stamps: Mutex<stamps::Left>,
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     counts: Counts,
 }
@@ -96,6 +95,7 @@ pub(crate) struct Counts {
     pub failures: AtomicU64,
     pub missing: AtomicU64,
     pub spared: AtomicU64,
+    pub objections: AtomicU64,
 }
 
 impl OpenBucket {
@@ -120,19 +120,14 @@ impl OpenBucket {
             trouble: Mutex::new(Some(Trouble::Silent)),
             failure: Mutex::default(),
             refused_put: Refusal::default(),
+            refused_warrant: Refusal::default(),
             refused_delete: Refusal::default(),
             enrolled: Mutex::default(),
-            stamps: Mutex::default(),
             keeps_versions: Default::default(),
             counts: Counts::default(),
         });
         Ok(Self {
-            client: Client {
-                shared,
-                stop: CancellationToken::new(),
-                is_of_service: false,
-                history: None,
-            },
+            client: Client { shared, stop: CancellationToken::new(), is_of_service: false },
             runtime: Some(runtime),
         })
     }
@@ -151,18 +146,13 @@ impl Client {
 
     /// Why some or all requests fail for now.
     pub fn fault(&self) -> Option<Trouble> {
-        let Shared { trouble, refused_put, refused_delete, .. } = &*self.shared;
-        trouble.lock().clone().or_else(|| refused_put.get()).or_else(|| refused_delete.get())
+        let Shared { trouble, refused_put, refused_warrant, refused_delete, .. } = &*self.shared;
+        let mut refusals = [refused_put, refused_warrant, refused_delete].into_iter();
+        trouble.lock().clone().or_else(|| refusals.find_map(Refusal::get))
     }
 
     /// A put succeeds in an unmounted folder too. So the object counts only if it is seen after the marker.
-    async fn store(
-        &self,
-        id: JournalId,
-        name: ObjectName,
-        bytes: Vec<u8>,
-        stamp: Option<Stamp>,
-    ) -> Result<(), Trouble> {
+    async fn store(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Trouble> {
         let Shared { counts, enrolled, marker, .. } = &*self.shared;
         let (path, length) = (self.object_path(id, name), bytes.len() as u64);
         self.find_marker().await?;
@@ -179,12 +169,7 @@ impl Client {
             self.enrol(tag).await?;
         }
         let store = self.objects().await?;
-        let needless = match stamp {
-            Some(stamp) => self.leave(stamp, name).await?,
-            None => None,
-        };
-        let put = self.within(TRANSFER_WAIT, store.put(&path, bytes.into()));
-        tokio::join!(put, self.remove(needless.into_iter())).0?;
+        self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
         self.find_marker().await?;
         if self.within(ANSWER_WAIT, store.head(&path)).await?.size != length {
             return Err(Trouble::Down("it has kept only a part of an object".into()));
@@ -195,27 +180,10 @@ impl Client {
         Ok(())
     }
 
-    async fn discard(
-        &self,
-        id: JournalId,
-        generation: u64,
-        names: &[ObjectName],
-        is_only_writer: bool,
-    ) -> Result<(), Trouble> {
-        let deletable =
-            if is_only_writer { self.deletable(generation, names).await? } else { Vec::new() };
-        let counts = &self.shared.counts;
-        self.remove(deletable.iter().map(|name| self.object_path(id, *name))).await?;
-        self.find_marker().await?;
-        counts.deletes.fetch_add(deletable.len() as u64, Relaxed);
-        let spared = (names.len() - deletable.len()) as u64;
-        if spared > 0 && counts.spared.fetch_add(spared, Relaxed) == 0 {
-            tracing::warn!(
-                "the bucket keeps objects that only another copy of this store may need. If no \
-                 other is in use, run `kinfold relay --mark-bucket` with the same settings"
-            );
-        }
-        Ok(())
+    /// A delete succeeds in an unmounted folder too.
+    fn remove_for_good(&self, paths: impl Iterator<Item = Path>) -> Result<(), Miss> {
+        let Shared { refused_delete, runtime, .. } = &*self.shared;
+        refused_delete.note(runtime.block_on(self.remove(paths)).and_then(|()| self.check()))
     }
 
     async fn remove(&self, paths: impl Iterator<Item = Path>) -> Result<(), Trouble> {
@@ -346,9 +314,9 @@ impl Bucket for Client {
     }
 
     fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
-        let (client, stamp) = (self.clone(), self.history.as_ref().and_then(|it| it.stamp(id)));
+        let client = self.clone();
         self.shared.runtime.spawn(async move {
-            deliver(client.shared.refused_put.note(client.store(id, name, bytes, stamp).await))
+            deliver(client.shared.refused_put.note(client.store(id, name, bytes).await))
         });
     }
 
@@ -373,10 +341,61 @@ impl Bucket for Client {
         Ok(all.iter().filter_map(identify).map(|(_, name)| name).collect())
     }
 
-    fn delete(&self, id: JournalId, generation: u64, names: &[ObjectName]) -> Result<(), Miss> {
-        let Shared { refused_delete, runtime, .. } = &*self.shared;
-        let is_only_writer = self.is_only_writer(writers::tag(generation))?;
-        refused_delete.note(runtime.block_on(self.discard(id, generation, names, is_only_writer)))
+    fn deletable(&self, generation: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
+        let own = self.shared.runtime.block_on(self.own_of(generation, names))?;
+        let spared = (names.len() - own.len()) as u64;
+        if spared > 0 && self.shared.counts.spared.fetch_add(spared, Relaxed) == 0 {
+            tracing::warn!(
+                "the bucket keeps objects that only another copy of this store may need. If no \
+                 other is in use, run `kinfold relay --mark-bucket` with the same settings"
+            );
+        }
+        Ok(own)
+    }
+
+    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
+        self.remove_for_good(names.iter().map(|name| self.object_path(id, *name)))?;
+        self.shared.counts.deletes.fetch_add(names.len() as u64, Relaxed);
+        Ok(())
+    }
+
+    fn condemn(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
+        let Shared { refused_warrant, runtime, .. } = &*self.shared;
+        refused_warrant
+            .note(runtime.block_on(self.leave_warrants(id, names)).and_then(|()| self.check()))
+    }
+
+    fn warrants(&self, of: Option<JournalId>) -> Result<Vec<Warrant>, Miss> {
+        Ok(self.shared.runtime.block_on(self.list_warrants(of))?)
+    }
+
+    fn withdraw(&self, warrants: &[Warrant]) -> Result<(), Miss> {
+        self.remove_for_good(warrants.iter().map(|it| self.warrant_path(it)))
+    }
+
+    fn note_objection(&self, journal: JournalId, count: usize) {
+        if self.shared.counts.objections.fetch_add(count as u64, Relaxed) == 0 {
+            tracing::warn!(
+                %journal,
+                "another copy of this store has condemned objects that this one needs. \
+                 They stay unless this one is stopped for 7 days while that one runs"
+            );
+        }
+    }
+
+    fn waits(&self) -> Result<Vec<(u64, Vec<u8>)>, Miss> {
+        Ok(self.shared.runtime.block_on(self.read_waits())?)
+    }
+
+    fn add_waits(&self, bytes: Vec<u8>) -> Result<(), Miss> {
+        Ok(self.shared.runtime.block_on(self.put_under(self.path("waits"), bytes)).map(drop)?)
+    }
+
+    fn remove_waits(&self, numbers: &[u64]) -> Result<(), Miss> {
+        Ok(self
+            .shared
+            .runtime
+            .block_on(self.remove(numbers.iter().map(|it| self.waits_path(*it))))?)
     }
 }
 

@@ -32,22 +32,6 @@ impl Folder {
         bucket
     }
 
-    /// As the relay with this data folder opens it.
-    fn open_on(&self, data: &str) -> OpenBucket {
-        let (mut bucket, data) = (self.open(ORIGINAL), self.0.path().join(data));
-        fs::create_dir_all(&data).unwrap();
-        bucket.client.history = Some(Arc::new(HistoryFile::new(&data).unwrap()));
-        bucket
-    }
-
-    /// A copy of the disk's blocks keeps the original's generation.
-    fn copy_blocks(&self) -> OpenBucket {
-        let bucket = self.open_on("copy");
-        let [from, to] = ["original/stamps", "copy/stamps"].map(|it| self.0.path().join(it));
-        fs::copy(from, to).unwrap();
-        bucket
-    }
-
     fn write(&self, rest: &str, text: &str) {
         fs::create_dir_all(self.path(rest).parent().unwrap()).unwrap();
         fs::write(self.path(rest), text).unwrap();
@@ -60,9 +44,9 @@ fn put(client: &Client, generation: u64) -> Result<ObjectName, Miss> {
     delivered.recv().unwrap().map(|()| name)
 }
 
-/// What is left once a mailbox of `generation` has been forgotten.
+/// What is left once a mailbox of `generation` has been forgotten, and its warrants have been carried out.
 fn left_by(client: &Client, generation: u64) -> BTreeSet<ObjectName> {
-    client.delete(ID, generation, &client.list(ID).unwrap()).unwrap();
+    client.delete(ID, &client.deletable(generation, &client.list(ID).unwrap()).unwrap()).unwrap();
     client.list(ID).unwrap().into_iter().collect()
 }
 
@@ -74,10 +58,10 @@ fn a_folder_that_was_just_unmounted_takes_no_object() {
     assert_eq!(put(&bucket.client, ORIGINAL), Err(Miss::OutOfReach));
     assert!(!folder.path("").exists() && !bucket.client.is_up());
     let name = bucket.client.fresh_name(ORIGINAL).unwrap();
-    assert_eq!(bucket.client.delete(ID, ORIGINAL, &[name]), Err(Miss::OutOfReach));
+    assert_eq!(bucket.client.delete(ID, &[name]), Err(Miss::OutOfReach));
 
     fs::rename(aside, folder.path("")).unwrap();
-    bucket.client.delete(ID, ORIGINAL, &[name]).unwrap();
+    bucket.client.delete(ID, &[name]).unwrap();
     assert!(put(&bucket.client, ORIGINAL).is_ok() && bucket.client.fault().is_none());
 }
 
@@ -119,43 +103,23 @@ fn an_owner_deletes_what_another_of_its_own_generations_has_written() {
 }
 
 #[test]
-fn a_block_level_copy_and_its_original_spare_each_others_objects_until_one_is_given_the_bucket() {
+fn warrants_and_their_waits_are_read_as_they_were_left() {
     let folder = Folder::new();
-    let original = &folder.open_on("original").client;
-    let earlier = put(original, ORIGINAL).unwrap();
-    let copy = &folder.copy_blocks().client;
-    let later = put(original, ORIGINAL).unwrap();
-    assert_eq!(left_by(copy, ORIGINAL), [earlier, later].into());
-    let of_copy = put(copy, ORIGINAL).unwrap();
-    assert!(left_by(original, ORIGINAL).contains(&of_copy));
-    original.take_over(&[ORIGINAL]).unwrap();
-    assert_eq!(left_by(original, ORIGINAL), [].into());
-}
+    let (client, other) = (&folder.open(ORIGINAL).client, JournalId([3; 32]));
+    [ID, ID, other].into_iter().for_each(|id| client.condemn(id, &[[9; 8]]).unwrap());
+    folder.write(&format!("warrants/{ID}/notes.txt"), "not the relay's");
+    let of_one = client.warrants(Some(ID)).unwrap();
+    assert!(of_one.len() == 2 && of_one.iter().all(|it| (it.journal, it.object) == (ID, [9; 8])));
+    client.withdraw(&of_one).unwrap();
+    assert_eq!(Vec::from_iter(client.warrants(None).unwrap().iter().map(|it| it.journal)), [other]);
 
-#[test]
-fn a_store_that_has_restarted_deletes_its_objects_and_keeps_few_stamps() {
-    let folder = Folder::new();
-    for _ in 0..2 {
-        let client = &folder.open_on("original").client;
-        (0..4).for_each(|_| _ = put(client, ORIGINAL).unwrap());
-    }
-    let path = folder.path(&format!("stamps/{}", hex::encode(writers::tag(ORIGINAL))));
-    let stamps =
-        || fs::read_dir(&path).unwrap().map(|it| fs::File::open(it.unwrap().path()).unwrap());
-    assert_eq!(stamps().count(), 4);
-    stamps().skip(1).for_each(|it| it.set_modified(std::time::UNIX_EPOCH).unwrap());
-    assert_eq!(left_by(&folder.open_on("original").client, ORIGINAL), [].into());
-    assert_eq!(stamps().count(), 1);
-}
+    client.add_waits(vec![1, 2]).unwrap();
+    let (number, bytes) = client.waits().unwrap().pop().unwrap();
+    client.remove_waits(&[number]).unwrap();
+    assert_eq!((bytes, client.waits()), (vec![1, 2], Ok(Vec::new())));
 
-/// The copy sees the same disk and bucket as the original would after a crash.
-#[test]
-#[should_panic(expected = "has deleted the original's object")]
-fn known_issue_a_block_level_copy_spares_the_objects_of_an_original_that_has_written_none_since() {
-    let folder = Folder::new();
-    let name = put(&folder.open_on("original").client, ORIGINAL).unwrap();
-    let left = left_by(&folder.copy_blocks().client, ORIGINAL);
-    assert!(left.contains(&name), "it has deleted the original's object");
+    fs::rename(folder.path(""), folder.0.path().join("unmounted")).unwrap();
+    assert_eq!(client.warrants(None), Err(Miss::OutOfReach));
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Client {
         let (store, probes) = (self.objects().await?, self.path("probes"));
         // A crash or a refused delete has left these. Another relay's verdict does not need its own.
         self.remove(self.all_under(&probes).await?.into_iter().map(|it| it.location)).await?;
-        let (path, version) = self.put_under(probes, "kinfold\n".into()).await?;
+        let (path, version) = self.put_under(probes, "kinfold\n").await?;
         self.remove([path.clone()].into_iter()).await?;
         if version.as_deref().is_none_or(|it| it == "null") {
             return Ok(false);

@@ -1,4 +1,4 @@
-//! The threads that run the mailboxes' hauls, watch the bucket, and look through it for stray objects.
+//! The threads that run the mailboxes' hauls and patrols, watch the bucket, and look through it for stray objects.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use itertools::Itertools;
 use kinfold_core::{Bucket, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Client, History, Trouble, identify};
+use super::{Client, Trouble, identify};
 use crate::files::cannot;
 use crate::service::{Postgres, samples};
 use crate::{Error, Result};
@@ -21,9 +21,6 @@ const WATCH_TURN: Duration = Duration::from_secs(1);
 const WATCH_TURNS: u32 = 10;
 /// The objects are listed in 256 slices, one in each such period: all in under two days.
 const SLICE_S: u64 = 600;
-/// A copy or an empty store that is given the bucket by mistake takes most objects for strays. Its
-/// operator has this long to give the bucket back.
-const MARKER_AGE_S_MIN: i64 = 2 * 24 * 3600;
 
 /// For so many turns, a new service's other relays wait for the first one's marker.
 const MARKER_TURNS: u32 = 20;
@@ -72,26 +69,16 @@ impl Client {
     }
 
     /// Has the mailboxes use the bucket, until the guard is dropped.
-    pub fn work_for(
-        &self,
-        relay: impl Employer,
-        is_of_service: bool,
-        history: Arc<dyn History>,
-    ) -> Result<DropGuard> {
+    pub fn work_for(&self, relay: impl Employer, is_of_service: bool) -> Result<DropGuard> {
         let (client, relay) = (
-            Self {
-                stop: CancellationToken::new(),
-                is_of_service,
-                history: Some(history),
-                ..self.clone()
-            },
+            Self { stop: CancellationToken::new(), is_of_service, ..self.clone() },
             Arc::new(relay),
         );
         let guard = client.stop.clone().drop_guard();
         relay.mailboxes().use_bucket(Arc::new(client.clone()), self.shared.options.keep);
         type Job = fn(&Client, &dyn Employer) -> Result<()>;
         let hauls: [Job; _] = [Self::run_hauls; HAUL_THREADS];
-        for job in hauls.into_iter().chain([Self::watch, Self::find_strays]) {
+        for job in hauls.into_iter().chain([Self::watch, Self::patrol, Self::find_strays]) {
             let (client, relay) = (client.clone(), relay.clone());
             let work = move || job(&client, &*relay).unwrap_or_else(|error| relay.fail(error));
             let thread = std::thread::Builder::new().name("kinfold-haul".into());
@@ -107,6 +94,13 @@ impl Client {
                 && self.shared.failure.lock().is_none()
                 && !self.stop.is_cancelled()
             {}
+        }
+        Ok(())
+    }
+
+    fn patrol(&self, relay: &dyn Employer) -> Result<()> {
+        while self.rest(WATCH_TURN) {
+            relay.mailboxes().patrol(&|| relay.now())?;
         }
         Ok(())
     }
@@ -136,11 +130,7 @@ impl Client {
     fn find_strays(&self, relay: &dyn Employer) -> Result<()> {
         let mut slice = (relay.now().wall_s / SLICE_S) as u8;
         while self.rest(Duration::from_secs(SLICE_S - relay.now().wall_s % SLICE_S)) {
-            let marked_s =
-                self.shared.marker.lock().as_ref().map(|it| it.last_modified.timestamp());
-            let is_old =
-                marked_s.is_some_and(|it| it + MARKER_AGE_S_MIN < relay.now().wall_s as i64);
-            if is_old && self.is_up() && relay.mailboxes().leads_any() {
+            if self.is_up() && relay.mailboxes().leads_any() {
                 self.look_through(slice, relay)?;
             }
             slice = slice.wrapping_add(1);
@@ -160,6 +150,9 @@ impl Client {
             }
         }
         self.remove_unfinished(&path);
+        if slice == 0 {
+            ["warrants", "waits"].into_iter().for_each(|it| self.remove_unfinished(&self.path(it)));
+        }
         Ok(())
     }
 

@@ -40,13 +40,13 @@ impl Client {
     pub(super) async fn enrol(&self, tag: Tag) -> Result<(), Trouble> {
         let folder = self.path("writers").join(hex::encode(tag));
         match self.all_under(&folder).await?[..] {
-            [] => self.put_under(folder, OLD_MARKER.into()).await.map(drop),
+            [] => self.put_under(folder, OLD_MARKER).await.map(drop),
             _ => Ok(()),
         }
     }
 
     /// Those of `names` that a mailbox of `generation` may delete.
-    pub(super) async fn deletable(
+    pub(super) async fn own_of(
         &self,
         generation: u64,
         names: &[ObjectName],

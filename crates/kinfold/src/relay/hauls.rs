@@ -8,7 +8,7 @@ use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
-use crate::bucket::{Employer, History, HistoryFile, OpenBucket};
+use crate::bucket::{Employer, OpenBucket};
 use crate::service::{Postgres, samples};
 use crate::store::FileDepot;
 use crate::{Error, Result};
@@ -48,11 +48,7 @@ pub fn start(
         client.begin(mailboxes)?;
     }
     let loan = Loan { service: service.clone(), mailboxes: mailboxes.clone(), _user: user.clone() };
-    let history: Arc<dyn History> = match cells {
-        Some(cells) => Arc::new(cells.clone()),
-        None => Arc::new(HistoryFile::new(&service.options.data)?),
-    };
-    client.work_for(loan, cells.is_some(), history).map(Some)
+    client.work_for(loan, cells.is_some()).map(Some)
 }
 
 impl RelayOptions {

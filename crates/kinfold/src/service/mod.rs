@@ -10,7 +10,6 @@ mod copies;
 mod damage;
 mod draft;
 mod heads;
-mod history;
 mod leaves;
 mod lists;
 mod marking;

@@ -41,8 +41,6 @@ pub struct Seen {
     /// The log that the slowest standby has yet to flush.
     pub lag_bytes: i64,
     pub has_lease: bool,
-    /// It differs in a cell that was made anew, but not in a copy of its blocks.
-    pub origin: i32,
     /// It changes when the primary starts, or may have been resumed.
     pub run: i64,
     /// The primary's wall clock in milliseconds, and when it was read.
@@ -176,7 +174,7 @@ impl Watch<'_> {
                 (select coalesce(pg_current_wal_flush_lsn() - min(flush_lsn), 0)::bigint from pg_stat_get_wal_senders()),
                 imported_stamp, (extract(epoch from pg_postmaster_start_time()) * 1000000)::bigint # resumption,
                 array(select cell from sizes order by cell), array(select held_bytes from sizes order by cell),
-                exists(select from lost_writers_1()), hashtext(origin)
+                exists(select from lost_writers_1())
             from cell, sums";
         let row = session.row(sql, &[]).await?;
         let mut seen = Seen {
@@ -190,7 +188,6 @@ impl Watch<'_> {
             partitions: self.cell.seen.lock().partitions,
             lag_bytes: column(&row, 7)?,
             has_lease,
-            origin: column(&row, 13)?,
             run: column(&row, 9)?,
             clock: Some((column(&row, 6)?, Instant::now())),
         };

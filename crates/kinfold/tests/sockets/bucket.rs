@@ -9,20 +9,20 @@ use std::path::PathBuf;
 
 use kinfold::{BucketOptions, JournalId, Relay, RelayOptions};
 
-use self::story::{Family, Hands, Objects};
+use self::story::{Family, Hands, Objects, folder_of};
 use crate::cluster::*;
 
 struct Folder(PathBuf, Relay);
 
 impl Folder {
-    fn of(&self, journal: JournalId) -> PathBuf {
-        self.0.join(format!("{}/objects/{journal:.2}/{journal}", self.1.contact().key))
+    fn path(&self, folder: &str) -> PathBuf {
+        self.0.join(format!("{}/{folder}", self.1.contact().key))
     }
 }
 
 impl Hands for Folder {
-    fn objects(&self, journal: JournalId) -> Objects {
-        let files = fs::read_dir(self.of(journal)).into_iter().flatten().flatten();
+    fn files(&self, folder: &str) -> Objects {
+        let files = fs::read_dir(self.path(folder)).into_iter().flatten().flatten();
         let sized = files
             .filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len())));
         sized.filter(|(name, _)| !name.contains('#')).collect()
@@ -33,7 +33,7 @@ impl Hands for Folder {
     }
 
     fn lose(&self, journal: JournalId, object: &str) {
-        fs::write(self.of(journal).join(object), "").unwrap();
+        fs::write(self.path(&folder_of(journal)).join(object), "").unwrap();
     }
 
     /// As a volume that is no longer mounted.
@@ -62,7 +62,7 @@ async fn a_relay_that_is_given_a_folder_outlasts_its_outage_and_a_loss_and_empti
     let folder = Folder(cluster.home("bucket"), Relay::start(options).await.unwrap());
 
     family.outlast_an_outage_and_a_loss(&folder).await;
-    let half_written = folder.of(family.journal).join("0123456789abcdef#1");
+    let half_written = folder.path(&folder_of(family.journal)).join("0123456789abcdef#1");
     fs::write(&half_written, "left by a crash").unwrap();
     family.delete(&cluster, &folder).await;
     assert!(!half_written.exists());

@@ -25,7 +25,7 @@ pub(super) struct Haul<'a> {
 }
 
 /// Why a haul ends before it is done.
-enum Halt {
+pub(super) enum Halt {
     /// The bucket or the store is out of reach, or the mailbox has changed.
     Later,
     Failed(Error),
@@ -112,7 +112,7 @@ impl Haul<'_> {
         Ok(thin)
     }
 
-    /// Deletes the objects that have no note, and finds the notes that have no object.
+    /// Condemns the objects that have no note, and finds the notes that have no object.
     ///
     /// A note comes before its object, and a name is never noted twice. So an object that was listed,
     /// and has no note in a head that is current *after* that, will never be named.
@@ -127,9 +127,9 @@ impl Haul<'_> {
             self.find_rot(&standing, chore)?;
         }
         listed.retain(|name| !ledger.has(name));
-        if !listed.is_empty() {
-            self.bucket.delete(self.id, self.relay.generation(self.id), &listed)?;
-        }
+        // Every copy of the store follows the commit that ends an identity.
+        let has_ended = self.look(|journal, _, _| Ok(journal.epoch.has_ended()))?;
+        if has_ended { self.erase(&listed) } else { self.condemn(listed) }?;
         chore.lists = false;
         Ok(())
     }
@@ -300,7 +300,7 @@ impl Haul<'_> {
     }
 
     /// Works on the current head, and returns once that is durable.
-    fn commit<T>(
+    pub fn commit<T>(
         &self,
         work: impl FnOnce(&mut Journal, &mut Rows) -> Result<T>,
     ) -> Result<T, Halt> {

@@ -10,6 +10,7 @@ mod reading;
 mod refill;
 mod unheld;
 mod upload;
+mod warrants;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -25,6 +26,8 @@ use self::queue::{Chore, Queue};
 pub(super) use self::refill::{Refill, lacked, take_lacked, want_lacked};
 pub(super) use self::unheld::{forget_aside, still_aside};
 pub(super) use self::upload::{Arrival, Needs, Upload};
+use self::warrants::Patrol;
+pub use self::warrants::Warrant;
 use super::{Mailboxes, lock};
 use crate::journal::Journal;
 pub use crate::journal::{Miss, ObjectName};
@@ -57,8 +60,32 @@ pub trait Bucket: Send + Sync {
     /// All objects of one journal.
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss>;
 
-    /// Deletes those of these objects that exist, and that no other copy of the store may need.
-    fn delete(&self, id: JournalId, generation: u64, names: &[ObjectName]) -> Result<(), Miss>;
+    /// Those of `names` that a mailbox of `generation` may condemn and delete. The others are another store's.
+    fn deletable(&self, generation: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss>;
+
+    /// Deletes those of these objects that exist.
+    fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss>;
+
+    /// Leaves a new warrant for each of these objects.
+    fn condemn(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss>;
+
+    /// The warrants of one journal, or of all.
+    fn warrants(&self, of: Option<JournalId>) -> Result<Vec<Warrant>, Miss>;
+
+    /// Removes those of these warrants that exist.
+    fn withdraw(&self, warrants: &[Warrant]) -> Result<(), Miss>;
+
+    /// Tells the operator that some store has condemned `count` objects that this one needs.
+    fn note_objection(&self, _id: JournalId, _count: usize) {}
+
+    /// What patrols have written down about the warrants' waits, each with its number.
+    fn waits(&self) -> Result<Vec<(u64, Vec<u8>)>, Miss>;
+
+    /// Adds one of those, under a new number.
+    fn add_waits(&self, bytes: Vec<u8>) -> Result<(), Miss>;
+
+    /// Removes those with these numbers.
+    fn remove_waits(&self, numbers: &[u64]) -> Result<(), Miss>;
 }
 
 /// For how long a relay with a bucket keeps facts.
@@ -84,6 +111,7 @@ pub(super) struct Objects {
     short: Mutex<BTreeSet<JournalId>>,
     /// When each member's turn to refill a mailbox ends.
     turns: Mutex<BTreeMap<JournalId, u64>>,
+    patrol: Mutex<Patrol>,
 }
 
 impl Objects {

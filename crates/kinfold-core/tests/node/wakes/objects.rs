@@ -49,6 +49,16 @@ pub(super) fn rest(world: &mut World) {
     world.run_for(15_000);
 }
 
+/// Every relay runs for so long that it carries out the warrants that stand now.
+fn outwait_warrants(world: &mut World) {
+    world.only(&[]);
+    for _ in 0..8 {
+        world.run_for(24 * 3600 * 1000);
+        (RELAY..world.peers.len()).for_each(|relay| world.stir(relay));
+        world.run_for(15_000);
+    }
+}
+
 #[track_caller]
 fn assert_fetches_photos(world: &mut World, count: u8) {
     assert_eq!(sync(world, SECOND), []);
@@ -248,8 +258,9 @@ fn one_member_refills_only_the_object_that_is_lost_or_rotten() {
         rest(&mut world);
         assert!((PHOTO_BYTES..PHOTO_BYTES + 200_000).contains(&uploaded_bytes(&world)));
         assert_fetches_photos(&mut world, 3);
-        assert!(object_bytes(&bucket) < 3 * PHOTO_BYTES + 50_000);
         assert!(world.counters(RELAY).held_bytes < 50_000);
+        outwait_warrants(&mut world);
+        assert!(object_bytes(&bucket) < 3 * PHOTO_BYTES + 50_000);
     }
 }
 
@@ -407,7 +418,9 @@ fn an_object_whose_writer_crashed_or_heard_of_a_failure_is_collected() {
         assert!(bucket.state().writes > 0 && world.counters(RELAY).held_bytes > PHOTO_BYTES as u64);
         bucket.state().hides_writes = false;
         (0..3).for_each(|_| rest(&mut world));
-        assert!(bucket.state().objects.len() == 1 && world.counters(RELAY).held_bytes < 50_000);
+        assert!(bucket.uncondemned().len() == 1 && world.counters(RELAY).held_bytes < 50_000);
+        outwait_warrants(&mut world);
+        assert_eq!(bucket.state().objects.len(), 1);
         assert_fetches_photos(&mut world, 1);
     }
 }
@@ -434,7 +447,8 @@ fn a_writer_that_stalls_while_another_relay_collects_its_object_does_not_name_th
     let overtake = move || other.run_haul_for(id, &|| now.after_sleep(60)).unwrap();
     bucket.state().after_write = Some(Box::new(overtake));
     slow.run_haul_for(id, &|| now).unwrap();
-    assert!(bucket.state().writes == 2 && bucket.state().objects.len() == 1);
+    assert!(bucket.state().writes == 2 && bucket.uncondemned().len() == 1);
+    bucket.delete(id, &[1u64.to_be_bytes()]).unwrap();
     world.restart(RELAY + SECOND);
     assert_fetches_photos(&mut world, 1);
 }
@@ -449,7 +463,7 @@ fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
     for _ in 0..10 {
         behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
-    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
+    assert!(behind.haul_count() == 0 && bucket.uncondemned().len() == 1);
 }
 
 #[test]
@@ -462,7 +476,7 @@ fn nor_does_a_stalled_writer_name_its_object_if_the_other_has_failed_to_write_on
         shared.state().hides_writes = true;
         relays.iter().for_each(|it| it.run_haul_for(id, &|| now.after_sleep(60)).unwrap());
         // Neither object has a note by now.
-        shared.delete(id, 0, &shared.list(id).unwrap()).unwrap();
+        shared.delete(id, &shared.list(id).unwrap()).unwrap();
     };
     bucket.state().after_write = Some(Box::new(overtake));
     slow.run_haul_for(id, &|| now).unwrap();
@@ -482,7 +496,7 @@ fn nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write() {
     for _ in 0..10 {
         behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
-    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 2);
+    assert!(behind.haul_count() == 0 && bucket.uncondemned().len() == 2);
 }
 
 /// A service whose relays share a bucket, with every phone offline.
@@ -542,18 +556,21 @@ fn an_upload_that_does_not_fit_leaves_the_bucket_without_a_sweep() {
     world.put(SECOND, "photo-0", &bytes(0, PHOTO_BYTES));
     world.only(&[SECOND]);
     world.run_for(15_000);
-    assert!(bucket.state().writes > 0);
+    assert!(bucket.state().writes > 0 && bucket.uncondemned().is_empty());
+    outwait_warrants(&mut world);
     assert_eq!(object_bytes(&bucket), 0);
 }
 
 #[test]
-fn a_write_that_lands_after_an_outage_is_collected_soon() {
+fn a_write_that_lands_after_an_outage_is_condemned_soon() {
     let (mut world, _, bucket) = service_with_bucket();
     bucket.state().hangs_next_write = true;
     upload(&mut world, 0);
     let (named, late) = (bucket.state().objects.len(), (world.journal, 1u64.to_be_bytes()));
     assert!(bucket.state().objects.insert(late, vec![1]).is_none());
     (0..12).for_each(|_| rest(&mut world));
+    assert_eq!(bucket.uncondemned().len(), named);
+    outwait_warrants(&mut world);
     assert!(bucket.state().deleted == [late.1] && bucket.state().objects.len() == named);
 }
 
@@ -565,6 +582,8 @@ fn an_upload_whose_object_another_relay_has_collected_is_sent_again() {
     let (id, later) = (world.journal, world.time(RELAY).after_sleep(60));
     bucket.state().after_write = Some(Box::new(move || other.run_haul_for(id, &|| later).unwrap()));
     upload(&mut world, 0);
+    assert!(!bucket.state().warrants.is_empty());
+    outwait_warrants(&mut world);
     assert!(!bucket.state().deleted.is_empty());
     assert_fetches_photos(&mut world, 1);
 }
@@ -577,6 +596,8 @@ fn a_listing_finds_a_write_that_came_late_and_spares_the_rest() {
     let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
     mailboxes.note_listed(world.journal, &[late], world.time(RELAY)).unwrap();
     rest(&mut world);
+    assert!(bucket.uncondemned() == named);
+    outwait_warrants(&mut world);
     assert!(bucket.state().objects == named);
 }
 
@@ -591,6 +612,7 @@ fn a_compaction_gives_room_back_and_a_store_that_is_put_back_reads_nothing_wrong
     for days in [7, 28, UNASKED_WAIT_S / (24 * 3600), 1] {
         pass_days(&mut world, days, &ROSTER);
     }
+    outwait_warrants(&mut world);
     assert!((PHOTO_BYTES..PHOTO_BYTES + 50_000).contains(&object_bytes(&bucket)));
     assert!(world.counters(RELAY).held_bytes < 100_000);
 
@@ -601,6 +623,7 @@ fn a_compaction_gives_room_back_and_a_store_that_is_put_back_reads_nothing_wrong
     let recovery = world.recover(NEW, &[2, 3, 4]);
     (0..8).for_each(|_| world.wake(&[2, 3, 4, NEW]));
     assert!(world.done(NEW, recovery) && world.settled(NEW, "photo-0") == [bytes(0, PHOTO_BYTES)]);
+    outwait_warrants(&mut world);
     assert!(object_bytes(&bucket) < PHOTO_BYTES + 50_000);
 }
 
@@ -619,12 +642,13 @@ fn a_deletion_takes_an_object_that_has_no_note() {
     let (mut world, bucket) = with_photos(0);
     delete_within_two_days(&mut world);
     bucket.state().objects.insert((world.journal, [1; 8]), bytes(0, 100));
+    bucket.condemn(world.journal, &[[1; 8]]).unwrap();
     pass_days(&mut world, 2, &ROSTER);
-    assert!(bucket.state().objects.is_empty());
+    assert!(bucket.state().objects.is_empty() && bucket.state().warrants.is_empty());
 }
 
 #[test]
-fn the_objects_of_a_deleted_identity_or_a_forgotten_mailbox_go_at_once() {
+fn the_objects_of_a_deleted_identity_go_at_once_and_a_forgotten_mailboxs_in_a_week() {
     let (mut world, bucket) = with_photos(2);
     delete_within_two_days(&mut world);
     assert_eq!(bucket.state().objects.len(), 2);
@@ -635,7 +659,9 @@ fn the_objects_of_a_deleted_identity_or_a_forgotten_mailbox_go_at_once() {
     let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
     mailboxes.forget(world.journal, world.time(RELAY)).unwrap();
     rest(&mut world);
-    assert!(bucket.state().objects.is_empty() && world.counters(RELAY).held_bytes == 0);
+    assert!(bucket.uncondemned().is_empty() && world.counters(RELAY).held_bytes == 0);
+    outwait_warrants(&mut world);
+    assert!(bucket.state().objects.is_empty());
 }
 
 #[test]
@@ -665,6 +691,7 @@ fn an_operator_may_drop_what_is_held_and_friends_then_upload_a_recovery() {
     (0..2).for_each(|_| world.wake(&ROSTER));
     upload(&mut world, 1);
     world.wake(&[2, 3, 4]);
+    outwait_warrants(&mut world);
     assert_eq!(bucket.state().objects.len(), 1);
     let recovery = world.recover(NEW, &[2, 3, 4]);
     (0..8).for_each(|_| world.wake(&[2, 3, 4, NEW]));

@@ -190,6 +190,11 @@ impl Figures {
         self.count("bucket_failures", &it.failures, "Requests to the bucket that failed");
         self.count("bucket_missing", &it.missing, "Reads of objects that are gone or unreadable");
         self.count("bucket_spared", &it.spared, "Objects left to another copy of the store");
+        self.count(
+            "bucket_objections",
+            &it.objections,
+            "Needed objects that a store has condemned",
+        );
     }
 
     fn of_pushes(&mut self, service: &Service) {

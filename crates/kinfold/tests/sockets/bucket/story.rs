@@ -16,11 +16,24 @@ pub type Objects = BTreeMap<String, u64>;
 
 /// The bucket, as its owner sees it.
 pub trait Hands {
-    fn objects(&self, journal: JournalId) -> Objects;
+    /// What lies in this folder under the relay's key.
+    fn files(&self, folder: &str) -> Objects;
     /// What the relays keep outside it.
     async fn held_bytes(&self) -> u64;
     fn lose(&self, journal: JournalId, object: &str);
     fn set_reachable(&self, is_reachable: bool);
+
+    /// Those that have no warrant.
+    fn objects(&self, journal: JournalId) -> Objects {
+        let mut objects = self.files(&folder_of(journal));
+        let warrants = self.files(&format!("warrants/{journal}"));
+        objects.retain(|name, _| !warrants.keys().any(|it| it.starts_with(name)));
+        objects
+    }
+}
+
+pub fn folder_of(journal: JournalId) -> String {
+    format!("objects/{journal:.2}/{journal}")
 }
 
 /// The owner, and then her five guardians.
@@ -117,8 +130,12 @@ impl Family {
             approve_and_wake(phone).await;
         }
         assert_eq!(phones[1].status(journal).await.unwrap().phase, Phase::Deleted);
-        eventually("the objects to go", async || bucket.objects(journal).is_empty().then_some(()))
+        for folder in [folder_of(journal), format!("warrants/{journal}")] {
+            eventually("the objects to go", async || {
+                bucket.files(&folder).is_empty().then_some(())
+            })
             .await;
+        }
     }
 }
 

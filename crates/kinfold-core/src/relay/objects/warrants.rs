@@ -1,0 +1,188 @@
+//! Condemning an object, waiting, and letting any store object.
+//!
+//! Copies of a store may share a bucket, and none can tell that it is a copy. So a haul does not delete an object
+//! that has no note: it leaves a [`Warrant`] in the bucket. Each store's *patrol* withdraws the warrants of the objects
+//! that it has notes of, and carries out those that have stood for [`WARRANT_WAIT_S`].
+//!
+//! A wait is counted only between two listings that show its warrant. So whatever is lost, late or left out of a
+//! listing makes a wait longer, and never shorter. No wall clock has a part in it.
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use super::haul::{Halt, Haul};
+use super::ledger::Ledger;
+use super::{Bucket, Miss, ObjectName};
+use crate::ids::{decode, encode};
+use crate::limits::{PATROL_PAUSE_S_MAX, WARRANT_WAIT_S};
+use crate::relay::{Mailboxes, lock};
+use crate::{Hash, JournalId, Result, Time};
+
+/// The pauses grow from this, so that a relay that restarts often still counts most of its time.
+const PAUSE_MS_MIN: u64 = 5_000;
+/// A store compares each warrant with its notes once in this long. A pause of the relay counts for no more than this.
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+/// Says that some store has no note of an object, and wants it deleted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct Warrant {
+    /// Whose object it is.
+    pub journal: JournalId,
+    /// Which of them.
+    pub object: ObjectName,
+    /// It is random, so that a warrant which is withdrawn and left again waits anew.
+    pub number: u64,
+}
+
+/// For how many milliseconds each warrant has stood, by its [key](Warrant::key). The bucket keeps this for the next start.
+type Waits = BTreeMap<u64, u64>;
+
+#[derive(Default)]
+pub(super) struct Patrol {
+    /// When the first patrol began, and when the next is due, by the monotonic clock.
+    first_ms: Option<u64>,
+    due_ms: u64,
+    /// When the last one had read the bucket, unless it failed to.
+    read_ms: Option<u64>,
+    waits: Waits,
+    /// For each warrant: the day of its wait on which this relay last compared it with the notes.
+    compared: BTreeMap<u64, u64>,
+}
+
+impl Warrant {
+    fn key(&self) -> u64 {
+        Hash::of("kinfold 1 warrant", self).short()
+    }
+}
+
+impl Mailboxes {
+    /// Goes through the bucket's warrants, if that is due. It waits for the bucket and the store. Call it about once a
+    /// second, apart from the hauls: a store must be heard even while all of those are stuck.
+    pub fn patrol(&self, clock: &dyn Fn() -> Time) -> Result<()> {
+        let Some((bucket, _)) = self.objects.bucket.get() else { return Ok(()) };
+        let mut patrol = lock(&self.objects.patrol);
+        if !bucket.is_up() || !self.leads_any() {
+            patrol.read_ms = None;
+            return Ok(());
+        }
+        if !patrol.falls_due(clock().monotonic_ms) {
+            return Ok(());
+        }
+        let Ok(warrants) = patrol.count(&**bucket, clock) else { return Ok(()) };
+        for of_one in warrants.chunk_by(|one, next| one.journal == next.journal) {
+            let id = of_one[0].journal;
+            if !self.leads(id) || of_one.iter().all(|it| patrol.has_compared(it)) {
+                continue;
+            }
+            let haul = Haul { relay: self, bucket: &**bucket, id, clock };
+            match haul.judge(of_one, |it| patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000) {
+                Ok(()) => of_one.iter().for_each(|it| patrol.note_compared(it)),
+                Err(Halt::Later) => {}
+                Err(Halt::Failed(error)) => return Err(error),
+            }
+            self.shrink(clock())?;
+        }
+        Ok(())
+    }
+}
+
+impl Patrol {
+    fn falls_due(&mut self, now_ms: u64) -> bool {
+        let run_ms = now_ms.saturating_sub(*self.first_ms.get_or_insert(now_ms));
+        let is_due = now_ms >= self.due_ms;
+        if is_due {
+            self.due_ms = now_ms + (run_ms / 2).clamp(PAUSE_MS_MIN, PATROL_PAUSE_S_MAX * 1000);
+        }
+        is_due
+    }
+
+    /// Lists the warrants in order, and brings their waits up to date, here and in the bucket.
+    fn count(
+        &mut self,
+        bucket: &dyn Bucket,
+        clock: &dyn Fn() -> Time,
+    ) -> Result<Vec<Warrant>, Miss> {
+        let since = |then_ms| clock().monotonic_ms.saturating_sub(then_ms).min(DAY_MS);
+        let passed_ms = self.read_ms.take().map_or(0, since);
+        let mut warrants = bucket.warrants(None)?;
+        warrants.sort();
+        // Without them, waits only go on from what this relay has counted.
+        let (numbers, kept): (Vec<_>, Vec<_>) =
+            bucket.waits().unwrap_or_default().into_iter().unzip();
+        let kept = Vec::from_iter(kept.iter().filter_map(|bytes| unseal(bytes)));
+        self.read_ms = Some(clock().monotonic_ms);
+        let wait_ms = |key| {
+            let own = self.waits.get(&key).map(|before_ms| before_ms + passed_ms);
+            kept.iter().filter_map(|it| it.get(&key).copied()).chain(own).max().unwrap_or(0)
+        };
+        self.waits = warrants.iter().map(Warrant::key).map(|key| (key, wait_ms(key))).collect();
+        self.compared.retain(|key, _| self.waits.contains_key(key));
+        if self.waits.is_empty() || bucket.add_waits(seal(&self.waits)).is_ok() {
+            bucket.remove_waits(&numbers).ok();
+        }
+        Ok(warrants)
+    }
+
+    fn wait_ms(&self, warrant: &Warrant) -> u64 {
+        self.waits.get(&warrant.key()).copied().unwrap_or(0)
+    }
+
+    fn has_compared(&self, warrant: &Warrant) -> bool {
+        self.compared.get(&warrant.key()) == Some(&(self.wait_ms(warrant) / DAY_MS))
+    }
+
+    fn note_compared(&mut self, warrant: &Warrant) {
+        self.compared.insert(warrant.key(), self.wait_ms(warrant) / DAY_MS);
+    }
+}
+
+impl Haul<'_> {
+    /// Leaves a warrant for each of these objects that has none.
+    pub(super) fn condemn(&self, strays: Vec<ObjectName>) -> Result<(), Halt> {
+        let mut strays = self.deletable(&strays)?;
+        if !strays.is_empty() {
+            let warrants = self.bucket.warrants(Some(self.id))?;
+            strays.retain(|name| warrants.iter().all(|it| it.object != *name));
+            self.bucket.condemn(self.id, &strays)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes these objects, and their warrants.
+    pub(super) fn erase(&self, strays: &[ObjectName]) -> Result<(), Halt> {
+        let strays = self.deletable(strays)?;
+        if !strays.is_empty() {
+            self.bucket.delete(self.id, &strays)?;
+            let mut warrants = self.bucket.warrants(Some(self.id))?;
+            warrants.retain(|it| strays.contains(&it.object));
+            self.bucket.withdraw(&warrants)?;
+        }
+        Ok(())
+    }
+
+    fn deletable(&self, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
+        self.bucket.deletable(self.relay.generation(self.id), names)
+    }
+
+    /// Withdraws the warrants of the objects that the current head has notes of, and carries out the others that are ripe.
+    fn judge(&self, warrants: &[Warrant], is_ripe: impl Fn(&Warrant) -> bool) -> Result<(), Halt> {
+        let ledger = self.commit(|journal, rows| Ledger::load(journal, rows))?;
+        let (wrong, others): (Vec<_>, Vec<_>) =
+            warrants.iter().partition(|it| ledger.has(&it.object));
+        if !wrong.is_empty() {
+            self.bucket.withdraw(&wrong)?;
+            self.bucket.note_objection(self.id, wrong.len());
+        }
+        self.erase(&Vec::from_iter(others.into_iter().filter(is_ripe).map(|it| it.object)))
+    }
+}
+
+/// Rot must not make a wait seem over.
+fn seal(waits: &Waits) -> Vec<u8> {
+    encode(&(waits, Hash::of("kinfold 1 waits", waits)))
+}
+
+fn unseal(bytes: &[u8]) -> Option<Waits> {
+    decode::<(Waits, Hash)>(bytes).map(|(waits, _)| waits).filter(|waits| seal(waits) == bytes)
+}
