@@ -7,6 +7,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Component, Path, PathBuf};
 
 use kinfold_core::crypto::SigningSecret;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tempfile::NamedTempFile;
 use zeroize::Zeroizing;
@@ -21,8 +22,20 @@ const LINKS_MAX: usize = 40;
 /// The secret key of a relay or an operator, as 64 hex digits in a file. A missing file is made,
 /// readable by its owner only.
 pub fn open_key_file(path: &Path) -> Result<SigningSecret> {
+    open_or_make_key(path, entropy)
+}
+
+/// Gives `path` a copy of `secret`. A file with another key is an error, and stays as it is.
+pub(crate) fn copy_key(secret: &SigningSecret, path: &Path) -> Result<()> {
+    match open_or_make_key(path, || Ok(secret.to_bytes()))?.public() == secret.public() {
+        true => Ok(()),
+        false => Err(Error::Invalid(format!("{} holds another key", path.display()))),
+    }
+}
+
+fn open_or_make_key(path: &Path, seed: impl FnOnce() -> Result<[u8; 32]>) -> Result<SigningSecret> {
     if !path.exists() {
-        let text = Zeroizing::new(hex::encode(*Zeroizing::new(entropy()?)) + "\n");
+        let text = Zeroizing::new(hex::encode(*Zeroizing::new(seed()?)) + "\n");
         match write(path, &text, 0o600, |file| file.persist_noclobber(path)) {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {}
             written => written.map_err(cannot(format!("write {}", path.display())))?,
@@ -63,6 +76,10 @@ pub(crate) fn parse_toml<T: DeserializeOwned>(path: &Path, text: &str) -> Result
         }
         Error::Invalid(format!("{}{place}: {why}", path.display()))
     })
+}
+
+pub(crate) fn to_toml(value: &impl Serialize) -> Result<String> {
+    toml::to_string(value).map_err(|error| Error::Invalid(error.to_string()))
 }
 
 fn may_hold_secret(line: &str) -> bool {

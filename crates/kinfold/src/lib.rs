@@ -24,6 +24,8 @@
 
 #[cfg(feature = "relay")]
 mod bucket;
+#[cfg(feature = "relay")]
+pub mod cells;
 mod drive;
 mod driver;
 mod files;

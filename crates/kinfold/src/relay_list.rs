@@ -56,8 +56,7 @@ impl RelayList {
 
     /// Writes the list as TOML, atomically.
     pub fn save(&self, path: &Path) -> Result<()> {
-        let text = toml::to_string(self).map_err(|error| Error::Invalid(error.to_string()))?;
-        files::replace(path, &text)
+        files::replace(path, &files::to_toml(self)?)
     }
 
     pub(crate) fn is_signed_by(&self, operator: PeerKey) -> bool {

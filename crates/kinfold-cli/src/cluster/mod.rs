@@ -14,6 +14,9 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use itertools::Itertools;
+use kinfold::Contact;
+use kinfold::cells::{Description, LocalRelay};
 use kinfold_fleet::ports::Ports;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -25,7 +28,9 @@ use crate::failure::{About, Failure, Kind, Result};
 pub const OWNER: &str = "ann";
 /// The owner's guardians.
 pub const GUARDIANS: [&str; 5] = ["bob", "cy", "di", "ed", "flo"];
-/// The name of the process that runs a service's three sites.
+/// The description of a service of cells, whose relays are the cluster's.
+pub const DESCRIPTION: &str = "service.toml";
+/// The name of the process that runs the three sites of a service on PostgreSQL.
 const SERVICE: &str = "service";
 /// How long any step may take before it counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -62,7 +67,21 @@ impl Cluster {
         self.service = Some(contact.to_string());
     }
 
-    /// Starts a service in three sites, and uses it.
+    /// Starts a service of cells, with three relays for each if fewer are asked for, and uses it.
+    pub fn add_cells(&mut self, cells: usize, relays: usize) -> Result<()> {
+        let ports = |_| {
+            let (listen, metrics, address) = (free_address()?, free_address()?, free_address()?);
+            Ok(LocalRelay { listen, metrics: Some(metrics), relays_listen: address, address })
+        };
+        let ports = (0..relays.max(3 * cells)).map(ports).collect::<Result<Vec<_>>>()?;
+        let address = Some(ports.iter().map(|relay| relay.listen).join("+"));
+        let description = Description::local(cells, ports);
+        description.save(&self.dir.join(DESCRIPTION))?;
+        self.use_service(Contact { key: description.init(&self.dir)?.service(), address });
+        self.relays().iter().try_for_each(|name| self.start(name))
+    }
+
+    /// Starts a service on PostgreSQL, and uses it.
     fn add_service(&mut self, cells: u8, relays: u8) -> Result<()> {
         let path = self.service_arguments();
         fs::write(&path, format!("--cells={cells} --relays={relays}\n")).at(&path)?;
@@ -94,13 +113,12 @@ impl Cluster {
     /// Makes a phone. It listens only if the cluster has no relay.
     pub fn add_phone(&self, name: &str) -> Result<()> {
         let mut arguments = vec!["init".to_owned(), name.to_owned()];
-        let relays = self.relays();
-        for relay in &relays {
-            arguments.push(format!("--relay={}", self.contact(relay)?));
-        }
-        if let Some(contact) = &self.service {
-            arguments.push(format!("--relay={contact}"));
-        } else if relays.is_empty() {
+        let contacts = match &self.service {
+            Some(contact) => vec![contact.clone()],
+            None => self.relays().iter().map(|it| self.contact(it)).collect::<Result<_>>()?,
+        };
+        arguments.extend(contacts.iter().map(|contact| format!("--relay={contact}")));
+        if contacts.is_empty() {
             arguments.push(format!("--listen={}", free_address()?));
         }
         self.run(name, &arguments.iter().map(String::as_str).collect::<Vec<_>>()).map(drop)
@@ -132,9 +150,10 @@ impl Cluster {
         self.dir.join(name)
     }
 
-    /// The names of the relays.
+    /// The names of the relays. Those of cells are counted from 0.
     pub fn relays(&self) -> Vec<String> {
-        (1..).map(relay_name).take_while(|name| self.relay_config(name).exists()).collect()
+        let first = usize::from(!self.dir.join(DESCRIPTION).exists());
+        (first..).map(relay_name).take_while(|name| self.relay_config(name).exists()).collect()
     }
 
     /// The program, pointed at the phone `name`.

@@ -6,12 +6,13 @@
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 
+use kinfold::cells::Operator;
 use kinfold_fleet::relaying::CELLS_MAX;
 use kinfold_fleet::sites::Server;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::json;
 
-use super::{Cluster, GUARDIANS, Lifetime, OWNER, SERVICE};
+use super::{Cluster, DESCRIPTION, GUARDIANS, Lifetime, OWNER, SERVICE};
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted};
@@ -27,13 +28,15 @@ pub struct Up {
     /// The cluster's folder. One that `up` made before is started again
     #[arg(default_value = "kinfold-cluster")]
     dir: PathBuf,
-    /// How many relays a new cluster has. With 0, phones dial each other [default: 2, or 3 with --cells]
+    /// How many relays a new cluster has. With 0, phones dial each other [default: 2, or 3 for each cell]
     #[arg(long, value_parser = clap::value_parser!(u8).range(..=16))]
     relays: Option<u8>,
-    /// Make a new cluster's relays one service in three sites, whose store has this many parts.
-    /// It needs PostgreSQL, Patroni, etcd and SeaweedFS, and says how to install them
+    /// Make a new cluster's relays one service of this many cells, each with a relay in all three sites
     #[arg(long, value_parser = clap::value_parser!(u8).range(1..=CELLS_MAX))]
     cells: Option<u8>,
+    /// Keep the cells in PostgreSQL. That needs Patroni, etcd and SeaweedFS too, and says how to install them
+    #[arg(long, requires = "cells")]
+    postgres: bool,
 }
 
 impl Up {
@@ -45,7 +48,11 @@ impl Up {
         let Some(cells) = self.cells else {
             return cluster.found(self.relays.unwrap_or(2).into(), &[]);
         };
-        cluster.add_service(cells, self.relays.unwrap_or(3))?;
+        let relays = self.relays.unwrap_or(3);
+        match self.postgres {
+            true => cluster.add_service(cells, relays)?,
+            false => cluster.add_cells(cells.into(), relays.into())?,
+        }
         cluster.found(0, &[])
     }
 
@@ -57,13 +64,13 @@ impl Up {
         let spinner = globals.output.spinner("Starting");
         spinner.enable_steady_tick(std::time::Duration::from_millis(100));
         let mut cluster = Cluster::open(&std::env::current_exe()?, &self.dir, Lifetime::Detached)?;
-        let unfinished = self.dir.join(UNFINISHED);
+        let (unfinished, description) = (self.dir.join(UNFINISHED), self.dir.join(DESCRIPTION));
         if unfinished.exists() {
             let why = "an earlier `up` did not finish; remove what it left with `down --delete`";
             return Err(Kind::Refused.because(why)).at(&self.dir);
         } else if self.dir.join(PIDS).is_dir() {
             let service = cluster.service_arguments().exists().then(|| SERVICE.into());
-            if self.cells.is_some() && service.is_none() {
+            if self.cells.is_some() && service.is_none() && !description.exists() {
                 let why = "this cluster was made without `--cells`; give a service another folder";
                 return Err(Kind::Refused.because(why)).at(&self.dir);
             }
@@ -97,7 +104,10 @@ impl Up {
         let count = |nth: fn(usize) -> Server| {
             (0..).take_while(|&index| service.join(nth(index).to_string()).exists()).count()
         };
-        let cells = count(|cell| Server::Copy { cell, site: 0 });
+        let cells = match description.exists().then(|| Operator::load(&description)) {
+            Some(operator) => operator?.map_or(0, |it| it.layout().cells().len()),
+            None => count(|cell| Server::Copy { cell, site: 0 }),
+        };
         let relays = cluster.relays().len() + count(Server::Relay);
         let mut servers = counted(relays, "relay");
         if cells > 0 {
@@ -116,6 +126,10 @@ impl Up {
             ))
             .hint(format!("Try:   kinfold --home {owner} put note hello --wait"))
             .hint(format!("       kinfold --home {owner} status"))
+            .hint_if(
+                description.exists(),
+                format!("       kinfold service status --config {}", description.display()),
+            )
             .hint(format!("Stop:  kinfold down {dir}")))
     }
 }

@@ -1,6 +1,7 @@
 //! The commands that act on one phone or relay, grouped by subject.
 
 pub mod care;
+mod cells;
 pub mod chain;
 pub mod data;
 pub mod folders;

@@ -4,18 +4,20 @@ use std::ops::RangeInclusive;
 use std::path::PathBuf;
 
 use kinfold::RelayOptions;
+use kinfold::cells::{Description, Operator};
 use kinfold::service::{CellStatus, ServiceOperator, ServiceStatus};
 use serde_json::json;
 
+use super::cells;
 use crate::arguments::Globals;
-use crate::failure::Result;
+use crate::failure::{About, Kind, Result};
 use crate::output::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Service {
-    /// Make the service's key and the tables of each new cell. It is safe to run again
+    /// Make the service's keys, its layout and its relays' settings, or PostgreSQL's tables. It is safe to run again
     Init(Remaining),
-    /// Show each cell's primary, standbys and partitions
+    /// Show how each cell and its relays are
     Status(Settings),
     /// Move partitions to a cell while relays run
     Move {
@@ -62,14 +64,22 @@ pub enum Service {
 
 #[derive(clap::Args)]
 pub struct Settings {
-    /// The settings of any of the service's relays
+    /// The service's description, or the settings of any of its relays
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
 }
 
 impl Settings {
     fn operator(&self) -> Result<ServiceOperator> {
+        if self.is_of_cells()? {
+            let why = "this is not there yet for a service without PostgreSQL";
+            return Err(Kind::Invalid.because(why)).at(&self.config);
+        }
         Ok(ServiceOperator::new(&RelayOptions::load(&self.config)?)?)
+    }
+
+    fn is_of_cells(&self) -> Result<bool> {
+        Ok(Description::is_in(&self.config)? || RelayOptions::load(&self.config)?.cells.is_some())
     }
 }
 
@@ -111,13 +121,21 @@ impl Service {
             Report::new(json!({ "renewed": true })).line(what).hint(hint)
         };
         Ok(match self {
+            Self::Init(Remaining { lost, settings })
+                if lost.is_empty() && settings.is_of_cells()? =>
+            {
+                cells::init(&settings.config)?
+            }
             Self::Init(settings) => {
                 let given = settings.operator()?.init().await?;
                 Report::new(json!({ "new_partitions": given }))
                     .line(format!("The cells are ready. Partitions that are new: {given}."))
             }
             Self::Import(_) => unreachable!("it needs no runtime"),
-            Self::Status(settings) => status_report(&settings.operator()?.status().await?),
+            Self::Status(settings) => match Operator::load(&settings.config)? {
+                Some(operator) => cells::status(&operator).await,
+                None => status_report(&settings.operator()?.status().await?),
+            },
             Self::Move { partitions, to, settings } => {
                 let numbers = Vec::from_iter(partitions.into_iter().flatten().map(usize::from));
                 moved(settings.operator()?.move_partitions(&numbers, &to, note_move).await?)

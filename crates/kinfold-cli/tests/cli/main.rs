@@ -4,6 +4,7 @@
 
 mod bounds;
 mod care;
+mod cells;
 mod changes;
 mod damage;
 mod data;

@@ -16,7 +16,8 @@ use crate::support::{PROGRAM, ROOT, check_history, output};
 #[test]
 fn a_missing_program_is_named_with_the_way_to_install_it() {
     let dir = tempfile::tempdir().unwrap();
-    let failed = kinfold(dir.path(), "up local --cells 1").env("PATH", "").output().unwrap();
+    let failed =
+        kinfold(dir.path(), "up local --cells 1 --postgres").env("PATH", "").output().unwrap();
     let said = String::from_utf8(failed.stderr).unwrap();
     assert!(said.contains("not found on PATH: postgres") && said.contains("micromamba create"));
     assert!(!failed.status.success() && !dir.path().join("local").exists());
@@ -33,7 +34,7 @@ fn up_starts_three_sites_and_down_ends_them() {
     }
     let dir = tempfile::tempdir().unwrap();
     let (_running, run) = (Running(dir.path()), |line| output(&mut kinfold(dir.path(), line)));
-    assert!(run("up local --cells 1").contains("three sites with 1 cell and 3 relays"));
+    assert!(run("up local --cells 1 --postgres").contains("three sites with 1 cell and 3 relays"));
     run("--home local/ann put note hello --wait --timeout 240");
     run("down local");
     assert_eq!(processes_in(dir.path()), 0);

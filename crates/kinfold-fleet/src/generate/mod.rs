@@ -7,11 +7,11 @@ mod scenario;
 
 use std::ops::Range;
 
+pub(crate) use kinfold::cells::merge_settings as merge;
 use rand::RngExt;
 use rand::distr::Distribution;
 use rand::distr::weighted::WeightedIndex;
 use rand::seq::IndexedRandom;
-pub(crate) use scenario::merge;
 pub use scenario::{Faults, Operations, Outage, Scenario, SiteOutage};
 
 use self::draw::{Draw, whole_ms};

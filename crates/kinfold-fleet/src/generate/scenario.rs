@@ -193,7 +193,10 @@ impl Scenario {
     pub fn parse(text: &str, settings: &[String]) -> anyhow::Result<Self> {
         let mut table: toml::Table = text.parse()?;
         for setting in settings {
-            merge(&mut table, setting.parse().with_context(|| format!("the setting {setting:?}"))?);
+            super::merge(
+                &mut table,
+                setting.parse().with_context(|| format!("the setting {setting:?}"))?,
+            );
         }
         Ok(table.try_into()?)
     }
@@ -311,15 +314,5 @@ impl Scenario {
     /// Enough for a full roster, the owner's own phone, and a guardian to change to.
     pub(super) fn holder_phones_min(&self) -> usize {
         self.guardians + self.friends.1 + 2
-    }
-}
-
-/// Puts `settings` in `table`, and keeps what they leave out of any table within it.
-pub(crate) fn merge(table: &mut toml::Table, settings: toml::Table) {
-    for (key, value) in settings {
-        match (table.get_mut(&key), value) {
-            (Some(toml::Value::Table(inner)), toml::Value::Table(value)) => merge(inner, value),
-            (_, value) => drop(table.insert(key, value)),
-        }
     }
 }

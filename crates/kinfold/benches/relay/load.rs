@@ -146,7 +146,8 @@ async fn converse(
             call.ask_again(now_ms());
             continue;
         }
-        let Header { kind, bytes } = Header::read(&mut socket).await?;
+        let Header { kind, bytes } =
+            Header::read(&mut socket, kinfold::limits::FRAME_BYTES_MAX).await?;
         record.resize(bytes, 0);
         let mut arrived = 0;
         while bytes - arrived > step_left {

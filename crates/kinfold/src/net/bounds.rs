@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use kinfold_core::limits::FRAME_BYTES_MAX;
+use kinfold_core::limits::{FRAME_BYTES_MAX, LAYOUT_RELAYS_MAX, TWIN_FRAME_BYTES_MAX};
+use tokio::sync::Semaphore;
 
 /// A side that has received a record sends something back within this time.
 pub const PING: Duration = Duration::from_secs(3);
@@ -14,6 +15,8 @@ pub const UNREAD: Duration = Duration::from_secs(60);
 pub const PROBE: Duration = Duration::from_secs(60);
 /// The same if its peer has other addresses, so that a phone leaves a silent site within 30 s.
 pub const PROBE_OF_SERVICE: Duration = Duration::from_secs(15);
+/// The same between a service's relays, where both sides probe.
+pub const PROBE_OF_RELAYS: Duration = Duration::from_secs(1);
 /// How long an address that has let a phone down comes last.
 pub const SHUN: Duration = Duration::from_secs(600);
 /// Such addresses that a phone remembers. A further one takes the place of the oldest.
@@ -58,6 +61,8 @@ pub const ITEM_BYTES: usize = 256;
 pub struct Bounds {
     /// Accepted connections. A further one is dropped.
     pub connections_max: usize,
+    /// The largest frame. A peer that sends more is dropped.
+    pub frame_bytes_max: usize,
     /// Large frames on accepted connections, until they are handled. At it, further ones wait.
     pub arriving_bytes_max: usize,
     /// Whole frames that wait for a phone's node. At it, connections are read in turn.
@@ -73,6 +78,7 @@ pub struct Bounds {
 impl Bounds {
     pub const PHONE: Self = Self {
         connections_max: 512,
+        frame_bytes_max: FRAME_BYTES_MAX,
         arriving_bytes_max: 2 << 20,
         inbound_bytes_max: 2 << 20,
         ahead_bytes_max: 128 << 10,
@@ -81,10 +87,20 @@ impl Bounds {
 
     pub const RELAY: Self = Self {
         connections_max: 16_384,
+        frame_bytes_max: FRAME_BYTES_MAX,
         arriving_bytes_max: 64 << 20,
         inbound_bytes_max: 0,
         ahead_bytes_max: 8 << 20,
         outbound_bytes_max: 192 << 20,
+    };
+
+    /// Only the layout's relays get this far, and each connection has one frame in hand. So they share no
+    /// bound, and none can make another wait.
+    pub const BETWEEN_RELAYS: Self = Self {
+        connections_max: 4 * LAYOUT_RELAYS_MAX,
+        frame_bytes_max: TWIN_FRAME_BYTES_MAX,
+        arriving_bytes_max: Semaphore::MAX_PERMITS,
+        ..Self::RELAY
     };
 
     /// The part of `arriving_bytes_max` that slow senders may take together.

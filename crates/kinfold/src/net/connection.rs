@@ -10,12 +10,13 @@ use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, Waker, ready};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, WriteHalf};
 use tokio::time::{Instant, sleep_until};
 
-use super::bounds::{SILENCE, SMALL_BYTES, UNREAD};
+use super::bounds::{PING, PROBE_OF_RELAYS, SILENCE, SMALL_BYTES, UNREAD};
 use super::host::Host;
 use super::liveness::{Duty, Liveness, Side};
 use super::record::{Header, Kind};
@@ -48,6 +49,8 @@ struct State {
     liveness: Liveness,
     /// The task that [tends](Connection::tend) it, and when that will next look by itself.
     task: Option<(Waker, Instant)>,
+    /// Whoever waits for [room](Connection::room).
+    writer: Option<Waker>,
 }
 
 impl Connection {
@@ -64,6 +67,7 @@ impl Connection {
             failure: None,
             liveness: Liveness::new(side, Instant::now()),
             task: None,
+            writer: None,
         };
         Arc::new(Self { host: host.clone(), state: Mutex::new(state) })
     }
@@ -77,6 +81,35 @@ impl Connection {
             (state.queued_bytes + frame.len(), self.host.bounds.outbound_bytes_max);
         let is_spent = bytes > bytes_max / 4 || self.host.outbound_bytes.load(Relaxed) > bytes_max;
         (bytes <= SMALL_BYTES || !is_spent) && state.push(&self.host, Kind::Frame, frame)
+    }
+
+    /// Sends a frame that no bound refuses. Whoever has many waits for [`room`](Self::room) before each.
+    pub fn send_now(&self, frame: Vec<u8>) {
+        self.push(Kind::Frame, frame);
+        self.release();
+    }
+
+    /// Waits until the socket has taken nearly all that was sent.
+    pub async fn room(&self) {
+        poll_fn(|context| {
+            let mut state = self.state.lock();
+            if state.queued_bytes <= SMALL_BYTES {
+                return Poll::Ready(());
+            }
+            state.writer = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Has this side probe as often as a service's relays do. Only the connection's own task calls this.
+    pub fn watch_closely(&self) {
+        self.note(|liveness, _| liveness.probe_after(PROBE_OF_RELAYS));
+    }
+
+    /// For how long a closely watched peer has been silent, if that is longer than a live one ever is.
+    pub fn overdue(&self) -> Option<Duration> {
+        Some(self.silent_since()?.elapsed()).filter(|it| *it > PING + 2 * PROBE_OF_RELAYS)
     }
 
     /// Lets what is queued leave. A large queue is left to the task, which has a thread to spare.
@@ -134,7 +167,7 @@ impl Connection {
     }
 
     /// Runs `work` until it ends or the connection fails, and meanwhile writes, pings and watches.
-    pub async fn run(&self, work: impl Future<Output = io::Result<()>>) -> io::Result<()> {
+    pub async fn run<T>(&self, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
         let _ending = Ending(self);
         tokio::select! {
             // In this order: the tending must see what the work has just done.
@@ -228,6 +261,8 @@ impl State {
             host.outbound_bytes.fetch_sub(self.unflushed_bytes, Relaxed);
             self.queued_bytes -= std::mem::take(&mut self.unflushed_bytes);
             self.blocked = None;
+            let has_room = self.queued_bytes <= SMALL_BYTES;
+            self.writer.take_if(|_| has_room).into_iter().for_each(Waker::wake);
         }
         if self.closing.is_some() {
             ready!(Pin::new(socket).poll_shutdown(context))?;

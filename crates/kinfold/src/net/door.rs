@@ -55,6 +55,7 @@ impl Entry {
         is_proxied: false,
         is_relay: true,
     };
+    pub const BETWEEN_RELAYS: Self = Self { handshakes_max: 64, ..Self::RELAY };
 }
 
 /// What has become of the connections that a listener accepted.

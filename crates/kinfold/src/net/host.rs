@@ -4,7 +4,8 @@ use std::io;
 use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, OnceLock};
 
-use kinfold_core::{Contact, DialRank};
+use kinfold_core::layout::Post;
+use kinfold_core::{Cause, Contact, DialRank};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, Semaphore};
@@ -29,6 +30,20 @@ pub struct Settings {
     pub directory: Arc<Directory>,
     pub meter: Arc<Meter>,
     pub proxy: Arc<Mutex<Option<Proxy>>>,
+}
+
+impl Settings {
+    /// For the connections between a service's relays. Call it inside a tokio runtime.
+    pub fn between_relays() -> Self {
+        Self {
+            runtime: Handle::current(),
+            listener: None,
+            bounds: Bounds::BETWEEN_RELAYS,
+            directory: Arc::new(Directory::new(Vec::new(), None)),
+            meter: Arc::new(Meter::new()),
+            proxy: Arc::default(),
+        }
+    }
 }
 
 /// One period online. Cutting it ends all its connections at once.
@@ -135,10 +150,25 @@ impl Host {
         let mut reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
         reader.way = Some(way);
         if dial::has_other_ways(peer) {
-            reader.connection.note(|liveness, _| liveness.probe = PROBE_OF_SERVICE);
+            reader.connection.note(|liveness, _| liveness.probe_after(PROBE_OF_SERVICE));
         }
         let version = self.directory.version().unwrap_or(0);
         reader.connection.push(Kind::WantList, version.to_le_bytes().into());
+        Ok(reader)
+    }
+
+    /// Dials a relay of a service on its port for other relays. An error is fit for an operator.
+    pub async fn dial_relay(self: &Arc<Self>, relay: &Post) -> io::Result<Reader> {
+        let contact = Contact { key: relay.key, address: Some(relay.address.clone()) };
+        let reader = self.dial(&contact, DialRank(0)).await.map_err(|error| {
+            let why = match dial::fault(&error) {
+                Cause::AnotherKey => "what answers there has another key".into(),
+                Cause::NotARelay => "what answers there is no relay".into(),
+                _ => error.to_string(),
+            };
+            io::Error::other(format!("cannot reach {}: {why}", relay.address))
+        })?;
+        reader.connection.watch_closely();
         Ok(reader)
     }
 }

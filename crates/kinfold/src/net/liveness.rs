@@ -20,7 +20,7 @@ pub enum Side {
 pub struct Liveness {
     side: Side,
     /// How long a dialler lets the connection be quiet.
-    pub probe: Duration,
+    probe: Duration,
     heard: Instant,
     /// Since when we wait to hear from the peer.
     awaiting: Option<Instant>,
@@ -43,6 +43,11 @@ impl Liveness {
         // A dialler speaks first.
         let awaiting = (side == Side::Accepted).then_some(now);
         Self { side, probe: PROBE, heard: now, awaiting, owing: None, reading: false }
+    }
+
+    /// Has this side probe, whichever it is.
+    pub fn probe_after(&mut self, quiet: Duration) {
+        (self.side, self.probe) = (Side::Dialled, quiet);
     }
 
     /// Some bytes have come, but too few to be decrypted.

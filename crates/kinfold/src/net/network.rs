@@ -159,7 +159,7 @@ impl Network {
                         reader.next().await?;
                     }
                 };
-                let ended = connection.run(drain).await;
+                let ended: io::Result<()> = connection.run(drain).await;
                 tracing::debug!(?peer, ?ended, "errand ended");
             }
             post.tell(Arrival::ErrandEnded(peer, is_reached));

@@ -132,10 +132,20 @@ impl Reader {
         }
     }
 
+    /// The next whole frame.
+    pub async fn next_frame(&mut self) -> io::Result<Body> {
+        loop {
+            if let Received::Frame(frame) = self.next().await? {
+                return Ok(frame);
+            }
+        }
+    }
+
     /// Waits for a header, and then for room for its body.
     async fn begin_record(&mut self) -> io::Result<Record> {
         self.connection.note(Liveness::finish_reading);
-        let (mut read, mut heard) = (pin!(Header::read(&mut self.socket)), *self.heard.lock());
+        let read = Header::read(&mut self.socket, self.connection.host.bounds.frame_bytes_max);
+        let (mut read, mut heard) = (pin!(read), *self.heard.lock());
         let header = poll_fn(|context| {
             let (poll, latest) = (read.as_mut().poll(context), *self.heard.lock());
             if poll.is_pending() && std::mem::replace(&mut heard, latest) != latest {

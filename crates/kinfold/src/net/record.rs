@@ -41,7 +41,10 @@ impl Header {
     }
 
     /// Fails on a length that the kind cannot have, before any of the body is read.
-    pub async fn read(reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Self> {
+    pub async fn read(
+        reader: &mut (impl AsyncRead + Unpin),
+        frame_bytes_max: usize,
+    ) -> io::Result<Self> {
         let mut value = 0;
         for index in 0..Self::BYTES_MAX {
             let byte = reader.read_u8().await?;
@@ -50,7 +53,7 @@ impl Header {
                 let kind = match (value & 7, value >> 3) {
                     (0, 0) => Kind::Ping,
                     (1, 0) => Kind::Probe,
-                    (2, ..=FRAME_BYTES_MAX) => Kind::Frame,
+                    (2, bytes) if bytes <= frame_bytes_max => Kind::Frame,
                     (3, 8) => Kind::WantList,
                     (4, ..=FRAME_BYTES_MAX) => Kind::List,
                     _ => break,
@@ -83,7 +86,10 @@ mod tests {
         for (kind, bytes, expected) in cases {
             let header = Header { kind, bytes };
             assert_eq!(hex::encode(header.encode()), expected);
-            assert_eq!(Header::read(&mut &header.encode()[..]).await.unwrap(), header);
+            assert_eq!(
+                Header::read(&mut &header.encode()[..], FRAME_BYTES_MAX).await.unwrap(),
+                header
+            );
         }
     }
 
@@ -91,7 +97,7 @@ mod tests {
     async fn long_records_unknown_kinds_and_endless_numbers_are_refused() {
         let long = Header { kind: Kind::Frame, bytes: FRAME_BYTES_MAX + 1 }.encode();
         for bytes in [&long[..], &[0x08], &[0x05], &[0xff; 11]] {
-            let error = Header::read(&mut &bytes[..]).await.unwrap_err();
+            let error = Header::read(&mut &bytes[..], FRAME_BYTES_MAX).await.unwrap_err();
             assert_eq!(error.kind(), io::ErrorKind::InvalidData);
         }
     }

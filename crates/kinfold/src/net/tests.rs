@@ -298,7 +298,7 @@ async fn a_probe_is_answered_and_many_unread_ones_take_no_memory() {
     let (ann, bob) = (Peer::new(1), Peer::new(2));
     let mut socket = ann.connect(&bob.contact()).await.unwrap();
     socket.write_all(&record(Kind::Probe, b"")).await.unwrap();
-    assert_eq!(Header::read(&mut socket).await.unwrap().kind, Kind::Ping);
+    assert_eq!(Header::read(&mut socket, FRAME_BYTES_MAX).await.unwrap().kind, Kind::Ping);
     for _ in 0..100 {
         socket.write_all(&record(Kind::Probe, b"").repeat(1000)).await.unwrap();
         tokio::task::yield_now().await;

@@ -22,7 +22,7 @@ use crate::net::{Connection, Reader, Received};
 const GATHER: Duration = Duration::from_millis(40);
 
 struct Guest {
-    _watched: Watched,
+    watched: Watched,
     visit: Visit,
     service: Arc<Service>,
     /// After the visit, so that it is dropped last.
@@ -30,11 +30,18 @@ struct Guest {
 }
 
 /// Work whose panic ends the relay.
-struct Watched(Arc<Service>);
+pub struct Watched(pub Arc<Service>);
 
-/// Rings when a mailbox has news for this connection, or a commit that it waits for has ended.
+/// Rings when the mailboxes have news for this connection, or a commit that it waits for has ended.
 #[derive(Default)]
-struct Bell(Notify);
+pub struct Bell(Notify);
+
+impl Bell {
+    /// Waits for a ring, unless there has been one since the last wait.
+    pub async fn rung(&self) {
+        self.0.notified().await
+    }
+}
 
 impl Wake for Bell {
     fn wake(self: Arc<Self>) {
@@ -54,7 +61,7 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
     let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now())
         .under_old_key(reader.old_key);
     let mut guest = Box::new(Guest {
-        _watched: Watched(service.clone()),
+        watched: Watched(service.clone()),
         visit,
         service: service.clone(),
         opening,
@@ -90,7 +97,7 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
                     Received::List(_) => continue,
                 }
             }
-            () = bell.0.notified() => None,
+            () = bell.rung() => None,
             () = &mut timer, if is_armed => {
                 is_armed = false;
                 None
@@ -139,12 +146,8 @@ impl Guest {
         Ok(self)
     }
 
-    /// An error ends this connection, and has the keeper open the disk again.
     fn report(&mut self, work: impl FnOnce(&mut Visit) -> Result<bool>) -> io::Result<bool> {
-        work(&mut self.visit).map_err(|error| {
-            self.service.stop.send(Stop::Disk(error.clone())).ok();
-            io::Error::other(error)
-        })
+        self.watched.report(work(&mut self.visit))
     }
 
     /// Queues what the visit has to say, and returns whether the connection goes on.
@@ -155,7 +158,7 @@ impl Guest {
     /// Goes on after the connection has ended, until what the phone sent is stored or refused.
     async fn finish(mut self: Box<Self>, bell: Arc<Bell>) -> io::Result<()> {
         while self.visit.may_take_again() {
-            timeout(Duration::from_millis(CELL_WAIT_MS), bell.0.notified()).await.ok();
+            timeout(Duration::from_millis(CELL_WAIT_MS), bell.rung()).await.ok();
             self = self.work(None).await?;
             self.take_frames();
         }
@@ -163,13 +166,17 @@ impl Guest {
     }
 
     fn take_frames(&mut self) -> Vec<Vec<u8>> {
-        let now = self.service.clock.now();
-        let frames = self.visit.take_frames(now);
-        for cell in self.opening.mailboxes.take_due_cells(now) {
-            let (service, opening) = (self.service.clone(), self.opening.clone());
-            self.service.waits.spawn(move || commit(Watched(service), &opening, cell));
-        }
+        let frames = self.visit.take_frames(self.service.clock.now());
+        commit_due_cells(&self.service, &self.opening);
         frames
+    }
+}
+
+/// Starts the commits for which any work has begun to wait.
+pub fn commit_due_cells(service: &Arc<Service>, opening: &Arc<Opening>) {
+    for cell in opening.mailboxes.take_due_cells(service.clock.now()) {
+        let (watched, opening) = (Watched(service.clone()), opening.clone());
+        service.waits.spawn(move || commit(watched, &opening, cell));
     }
 }
 
@@ -184,6 +191,16 @@ fn commit(service: Watched, opening: &Opening, cell: Cell) {
             Ok(false) => return,
             Err(error) => return drop(service.stop.send(Stop::Disk(error))),
         }
+    }
+}
+
+impl Watched {
+    /// An error ends the connection, and has the keeper open the disk again.
+    pub fn report<T>(&self, worked: Result<T>) -> io::Result<T> {
+        worked.map_err(|error| {
+            self.0.stop.send(Stop::Disk(error.clone())).ok();
+            io::Error::other(error)
+        })
     }
 }
 

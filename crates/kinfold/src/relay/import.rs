@@ -67,7 +67,9 @@ impl Import {
             client.check().map_err(|trouble| client.error(&trouble))?;
             folder.mailboxes.use_bucket(Arc::new(client.clone()), Keep::Always);
         }
-        let (mailboxes, Some(cells)) = service.open_mailboxes()? else { return Err(Error::Closed) };
+        let (mailboxes, Some(cells)) = service.open_mailboxes(None)? else {
+            return Err(Error::Closed);
+        };
         let service_key = service.public_key()?;
         let bucket =
             service.bucket.as_ref().map(|it| OpenBucket::new(it, service_key)).transpose()?;

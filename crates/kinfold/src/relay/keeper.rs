@@ -12,6 +12,7 @@ use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
 
 use super::admission::Admitting;
+use super::between::Between;
 use super::urgent::Pusher;
 use super::waits::Waits;
 use super::{RelayOptions, guest, hauls, leaving};
@@ -37,6 +38,8 @@ pub struct Service {
     pub waits: Waits,
     pub bucket: Option<OpenBucket>,
     pub pusher: Option<Pusher>,
+    /// If it is a relay of a service of cells.
+    pub between: Option<Arc<Between>>,
     /// Cancelling it cuts every connection at once.
     pub killed: CancellationToken,
     pub stop: Sender<Stop>,
@@ -84,12 +87,20 @@ pub struct Keeper {
 impl Keeper {
     /// Returns once the relay is closed, or if its first opening fails.
     pub fn run(mut self) -> Result<()> {
+        let ended = self.keep_open();
+        self.service.between.iter().for_each(|between| between.close_port());
+        ended
+    }
+
+    fn keep_open(&mut self) -> Result<()> {
         let (mut backoff, mut admitting) = (Duration::ZERO, Admitting::default());
         loop {
             let start = Instant::now();
-            let opened = self.service.options.open_mailboxes().and_then(|(mailboxes, cells)| {
-                admitting.begin(&self.service, &mailboxes, cells).map(|()| mailboxes)
-            });
+            let membership = self.service.between.as_ref().and_then(|it| it.membership());
+            let opened =
+                self.service.options.open_mailboxes(membership).and_then(|(mailboxes, cells)| {
+                    admitting.begin(&self.service, &mailboxes, cells).map(|()| mailboxes)
+                });
             let error = match opened.map(|it| self.serve(it, &mut admitting)) {
                 Ok(Ok(ended)) => return ended,
                 Err(error) if self.started.is_some() => return Err(error),
@@ -142,6 +153,7 @@ impl Keeper {
         let opening =
             Arc::new(Opening { mailboxes: mailboxes.clone(), cells, host: host.clone(), _user });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
+        let joined = service.between.as_ref().map(|between| between.join(&service, &opening));
         let shared = service.clone();
         self.listener.add(&host, move |reader| {
             Box::pin(guest::attend(shared.clone(), opening.clone(), reader))
@@ -162,12 +174,12 @@ impl Keeper {
                 break Stop::Disk(error);
             }
         };
-        if matches!(stop, Stop::Close) && admitting.cells.is_some() {
+        if matches!(stop, Stop::Close) && service.options.is_of_service() {
             leaving::send_phones_away(&self.listener, &host, &mailboxes);
         }
         self.listener.remove(&host);
         host.cut();
-        drop(hauls);
+        drop((hauls, joined));
         users.recv().ok();
         match stop {
             Stop::Close if service.killed.is_cancelled() => Ok(Ok(())),

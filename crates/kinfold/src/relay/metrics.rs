@@ -112,7 +112,7 @@ fn measure(service: &Service) -> Result<String> {
     encoded.map(|()| text).map_err(|error| Error::Io(format!("cannot write the metrics: {error}")))
 }
 
-fn check_health(service: &Service) -> Result<String> {
+pub fn check_health(service: &Service) -> Result<String> {
     let opening = service.opening()?;
     // One cell that is down must not take every relay out of its load balancer.
     let cells = opening.cells.iter().flat_map(|cells| cells.health().map(|(_, health)| health));
@@ -120,6 +120,7 @@ fn check_health(service: &Service) -> Result<String> {
     if opening.mailboxes.is_disk_full() {
         return Err(DiskError::Full.into());
     }
+    service.between.iter().try_for_each(|between| between.check_health())?;
     let unturned_ms = service.clock.monotonic_ms().saturating_sub(service.turned_ms.load(Relaxed));
     if unturned_ms > UNTURNED_MS_MAX {
         return Err(Error::Io(format!("no connection has been served for {unturned_ms} ms")));

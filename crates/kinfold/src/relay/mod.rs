@@ -1,6 +1,7 @@
 //! A relay: mailboxes for journals.
 
 mod admission;
+mod between;
 mod descriptors;
 mod guest;
 mod hauls;
@@ -24,6 +25,7 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::admission::Admission;
+use self::between::Between;
 use self::descriptors::Sockets;
 pub use self::import::{Import, ImportCounts};
 use self::keeper::{Keeper, Service, Stop};
@@ -100,6 +102,7 @@ impl Relay {
             },
             pusher: urgent::Pusher::start(&options, credentials.key, directory, clock.clone())?,
             clock,
+            between: Between::open(&options, credentials.key)?,
             waits: Waits::new(options.disk_threads_max)?,
             bucket: options
                 .bucket

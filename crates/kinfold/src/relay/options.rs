@@ -8,6 +8,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Contact, PeerKey};
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::cells::CellsOptions;
 use crate::net::{Bounds, Credentials, Entry};
 use crate::relay_list::check_relays;
 use crate::{Admission, BucketOptions, Error, Hook, Result, ServiceOptions, UrgentMail, files};
@@ -60,7 +61,9 @@ pub struct RelayOptions {
     /// The node's bounds: [`Limits::relay`].
     #[serde(deserialize_with = "relay_limits")]
     pub limits: Limits,
-    /// The cells in which it keeps its mailboxes, as one of a service's relays, in place of `data`: none.
+    /// What makes it a relay of a service of cells: none.
+    pub cells: Option<CellsOptions>,
+    /// The cells in PostgreSQL in which it keeps its mailboxes, in place of `data`: none.
     pub service: Option<ServiceOptions>,
     /// Where to keep large values and old facts: with the rest.
     pub bucket: Option<BucketOptions>,
@@ -79,9 +82,13 @@ impl RelayOptions {
 
     /// Reads a TOML file. Relative paths in it start from the file's folder.
     pub fn load(path: &Path) -> Result<Self> {
-        let text = files::read_text(path)?;
-        files::parse_toml::<OnlyLimits>(path, &text)?;
-        let options = files::parse_toml::<Self>(path, &text)?.within(path.parent().unwrap_or(path));
+        Self::parse(path, &files::read_text(path)?)
+    }
+
+    /// The same for `text` that is meant for `path`.
+    pub(crate) fn parse(path: &Path, text: &str) -> Result<Self> {
+        files::parse_toml::<OnlyLimits>(path, text)?;
+        let options = files::parse_toml::<Self>(path, text)?.within(path.parent().unwrap_or(path));
         options.check().map_err(|error| Error::Invalid(format!("{}: {error}", path.display())))?;
         Ok(options)
     }
@@ -91,9 +98,7 @@ impl RelayOptions {
         if self.relay_list.is_some() && self.operator.is_none() {
             return invalid("`relay_list` needs `operator`, the key that signs it");
         }
-        // A link inside `data` goes with it, wherever it leads.
-        let places = [&self.key_file, self.key_file.parent().unwrap_or(&self.key_file)];
-        if places.iter().any(|it| files::resolve(it).starts_with(files::resolve(&self.data))) {
+        if self.is_in_data(&self.key_file) {
             return invalid("`key_file` must be outside `data`, so that it outlives the mailboxes");
         }
         if !(1..=1 << 24).contains(&self.connections_max) {
@@ -108,9 +113,21 @@ impl RelayOptions {
         if let Some(mail) = &self.urgent_mail {
             mail.check(self.on_urgent_mail.is_some()).or_else(invalid)?;
         }
+        self.cells.iter().try_for_each(|it| it.check(self))?;
         self.service.iter().try_for_each(|it| it.check().and_then(|()| it.check_sites()))?;
         self.bucket.iter().try_for_each(BucketOptions::check)?;
         check_relays(&self.relays)
+    }
+
+    /// A link inside `data` goes with it, wherever it leads.
+    pub(crate) fn is_in_data(&self, file: &Path) -> bool {
+        let places = [file, file.parent().unwrap_or(file)];
+        places.iter().any(|it| files::resolve(it).starts_with(files::resolve(&self.data)))
+    }
+
+    /// Whether it is one of many relays that phones see as one.
+    pub fn is_of_service(&self) -> bool {
+        self.cells.is_some() || self.service.is_some()
     }
 
     /// Unlike `key_file`, none of these is made if it is missing.
@@ -139,6 +156,7 @@ impl RelayOptions {
             relay_list: self.relay_list.map(|path| folder.join(path)),
             admitted_file: self.admitted_file.map(|path| folder.join(path)),
             banned_file: self.banned_file.map(|path| folder.join(path)),
+            cells: self.cells.map(|cells| cells.within(folder)),
             service: self.service.map(|service| service.within(folder)),
             urgent_mail: self.urgent_mail.map(|mail| mail.within(folder)),
             ..self
@@ -169,6 +187,7 @@ impl Default for RelayOptions {
             disk_threads_max: cores.min(4) * 16,
             limits: Limits::relay(),
             bucket: None,
+            cells: None,
             service: None,
             urgent_mail: None,
             on_urgent_mail: None,
@@ -241,6 +260,10 @@ mod tests {
             ("[urgent_mail]\nurl = 'http://localhost/wake'\npushes = 0", "pushes"),
             ("[urgent_mail]\ntoken = 'hunter2'", "`token`"),
             ("[bucket]\nAWS_SECRET_ACCESS_KEY=hunter2", "line 2"),
+            ("[cells]\n[bucket]\nfolder = 'b'\nkeep = 'until_held'", "until_held"),
+            ("[cells]\n[service]\nsite = 'a'\ncells = {}", "not both"),
+            ("[cells]\nown_key_file = 'data/own.key'", "own_key_file"),
+            ("[cells]\nlayout = 'layout.toml'", "`layout`"),
             ("[service.cells]\na = 'postgres://k:hunter2@a'", "line 2"),
             (
                 "[service]\nsite = 'A'\ncells.one = { a = 'host=a user=k', b = 'host=b user=k' }",

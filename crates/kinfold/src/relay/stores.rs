@@ -5,20 +5,21 @@ use std::sync::Arc;
 
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::limits::Limits;
-use kinfold_core::{Mailboxes, PeerKey};
+use kinfold_core::{Mailboxes, Membership, PeerKey};
 
 use super::RelayOptions;
+use crate::cells::open_given_key;
 use crate::files::cannot;
-use crate::service::{Postgres, open_shared_key};
+use crate::service::Postgres;
 use crate::store::open_noted_mailboxes;
 use crate::{Result, open_key_file};
 
 impl RelayOptions {
     /// The relay's key. It is made if it is missing, unless it is a service's.
     pub fn open_key(&self) -> Result<SigningSecret> {
-        match self.service {
-            Some(_) => open_shared_key(&self.key_file),
-            None => open_key_file(&self.key_file),
+        match self.is_of_service() {
+            true => open_given_key(&self.key_file),
+            false => open_key_file(&self.key_file),
         }
     }
 
@@ -42,14 +43,22 @@ impl RelayOptions {
     }
 
     /// The mailboxes, and the cells if that is where they are. It blocks.
-    pub(crate) fn open_mailboxes(&self) -> Result<(Arc<Mailboxes>, Option<Postgres>)> {
+    pub(crate) fn open_mailboxes(
+        &self,
+        membership: Option<Membership>,
+    ) -> Result<(Arc<Mailboxes>, Option<Postgres>)> {
         let (places, cache_bytes) = (self.disk_threads_max.div_ceil(2), self.cache_bytes);
         let links_max = self.limits.links_max.min(self.connections_max);
         let limits = Limits { links_max, ..self.limits.clone() };
         let Some(cells) = self.open_cells()? else {
             let note = self.folder_note();
             return Ok((
-                open_noted_mailboxes(&self.data, Some(&note), limits, cache_bytes, places)?,
+                open_noted_mailboxes(
+                    &self.data,
+                    Some(&note),
+                    (limits, cache_bytes, places),
+                    membership,
+                )?,
                 None,
             ));
         };

@@ -38,14 +38,3 @@ pub(crate) use self::partitions::{began_s, samples};
 pub use self::postgres::Postgres;
 #[doc(hidden)]
 pub use self::schema::Migration;
-
-/// The key that all relays of a service share. A relay must not make one of its own.
-pub(crate) fn open_shared_key(
-    path: &std::path::Path,
-) -> crate::Result<kinfold_core::crypto::SigningSecret> {
-    if !path.exists() {
-        let why = "`kinfold service init` makes the service's key, and each relay needs a copy";
-        return Err(crate::Error::Invalid(format!("{} is missing: {why}", path.display())));
-    }
-    crate::open_key_file(path)
-}

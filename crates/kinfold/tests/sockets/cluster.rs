@@ -46,6 +46,11 @@ impl Cluster {
         cluster
     }
 
+    /// Has no phone listen, for relays that are started some other way.
+    pub fn without_listener(self) -> Self {
+        Self { listener: None, ..self }
+    }
+
     pub fn home(&self, name: &str) -> PathBuf {
         self.folder.path().join(name)
     }

@@ -4,6 +4,7 @@
 
 mod app_vault;
 mod bucket;
+mod cells;
 mod cluster;
 mod monitoring;
 mod moves;

@@ -111,7 +111,7 @@ impl ServiceOperator {
     }
 
     fn key(&self) -> Result<PeerKey> {
-        Ok(PeerKey(super::open_shared_key(&self.options.key_file)?.public()))
+        Ok(PeerKey(crate::cells::open_given_key(&self.options.key_file)?.public()))
     }
 }
 

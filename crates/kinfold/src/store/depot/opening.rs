@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use kinfold_core::limits::Limits;
-use kinfold_core::{Depot, Mailboxes, Result};
+use kinfold_core::{Depot, Mailboxes, Membership, Result};
 
 use super::{FileDepot, stint};
 use crate::store::FileStore;
@@ -20,7 +20,7 @@ pub fn open_mailboxes(
     cache_bytes: usize,
     places: usize,
 ) -> Result<Arc<Mailboxes>> {
-    open_noted_mailboxes(data, None, limits, cache_bytes, places)
+    open_noted_mailboxes(data, None, (limits, cache_bytes, places), None)
 }
 
 /// The same, with a `note` outside the folder, by which an earlier one that is put back is noticed.
@@ -28,9 +28,8 @@ pub fn open_mailboxes(
 pub(crate) fn open_noted_mailboxes(
     data: &Path,
     note: Option<&Path>,
-    limits: Limits,
-    cache_bytes: usize,
-    places: usize,
+    (limits, cache_bytes, places): (Limits, usize, usize),
+    membership: Option<Membership>,
 ) -> Result<Arc<Mailboxes>> {
     let (folder, noted) = (data.join(FOLDER), note.map_or(Ok(None), stint::noted)?);
     let open = || -> Result<_> {
@@ -39,7 +38,12 @@ pub(crate) fn open_noted_mailboxes(
             stint::found(&depot.shared.log.folder)?;
         }
         let number = depot.prepare(noted)?;
-        Ok((Mailboxes::new(Box::new(depot), limits.clone(), cache_bytes, places), number))
+        let (depot, limits) = (Box::new(depot), limits.clone());
+        let mailboxes = match membership.clone() {
+            Some(membership) => Mailboxes::in_cell(depot, limits, cache_bytes, places, membership),
+            None => Mailboxes::new(depot, limits, cache_bytes, places),
+        };
+        Ok((mailboxes, number))
     };
     let (mailboxes, number) = open_taking_over(data, &folder, cache_bytes, open)?;
     if let Some((note, number)) = note.zip(number)

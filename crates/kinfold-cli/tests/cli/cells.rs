@@ -1,0 +1,60 @@
+//! A service of cells, through `up` and `service`.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use crate::support::{PROGRAM, succeed};
+
+struct Running<'a>(&'a Path);
+
+impl Drop for Running<'_> {
+    fn drop(&mut self) {
+        let _ = kinfold(self.0, "down local").output();
+    }
+}
+
+/// With no other program in reach.
+fn kinfold(dir: &Path, line: &str) -> Command {
+    let mut command = Command::new(PROGRAM);
+    command.current_dir(dir).env("PATH", "").args(line.split(' '));
+    command
+}
+
+#[test]
+fn up_starts_a_cell_that_goes_on_without_a_site() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_running, run) = (Running(dir.path()), |line| succeed(&mut kinfold(dir.path(), line)));
+    let status = || run("service status --config local/service.toml");
+    assert!(run("up local --cells 1").contains("three sites with 1 cell and 3 relays"));
+    run("--home local/ann put note hello --wait --timeout 120");
+    assert!(status().starts_with("Cell 0, with 1024 partitions, is whole:\n  relay-0 in site a"));
+
+    let pid = fs::read_to_string(dir.path().join("local/kinfold-pids/relay-1")).unwrap();
+    succeed(Command::new("kill").args(["-KILL", pid.trim()]));
+    run("--home local/ann put other again --wait --timeout 120");
+    let said = status();
+    assert!(said.contains("is not whole") && said.contains("relay-1 in site b: cannot reach"));
+
+    run("down local");
+    assert!(status().contains("confirms nothing"));
+    assert!(run("up local").contains("three sites with 1 cell and 3 relays"));
+    run("--home local/ann put third time --wait --timeout 120");
+}
+
+#[test]
+fn the_manuals_description_makes_a_service() {
+    let manual = include_str!("../../../../docs/cells.md");
+    let description = manual.split("```toml\n").nth(1).unwrap().split("```").next().unwrap();
+    let dir = tempfile::tempdir().unwrap();
+    let description = description.replace("OPERATOR_KEY", &"ab".repeat(32));
+    fs::write(dir.path().join("service.toml"), description).unwrap();
+    let run = |line| succeed(&mut kinfold(dir.path(), line));
+    let said = run("service init --config service.toml");
+    assert!(said.starts_with("Layout 1 has 1 cell and 3 relays."));
+    assert_eq!(run("service init --config service.toml"), said);
+    assert!(said.contains(&run("relay --contact --config b0/relay.toml")[..64]));
+    for line in ["service init --config b0/relay.toml", "service balance --config service.toml"] {
+        assert_eq!(kinfold(dir.path(), line).output().unwrap().status.code(), Some(2), "{line}");
+    }
+}

@@ -1,0 +1,72 @@
+//! The first frame each way on a connection to a relay's port for other relays.
+//!
+//! TLS has by then proved both keys. The dialler says what it has come for and under which layout, and the other
+//! side answers with its own layout. Unless they agree, nothing else is said.
+
+use std::io;
+
+use kinfold_core::layout::Layout;
+use kinfold_core::{Hash, TwinLane};
+use serde::{Deserialize, Serialize};
+
+use crate::net::Reader;
+
+/// Of all that relays say to each other. It comes first in a greeting, in every release.
+const VERSION: u8 = 1;
+
+/// What a connection is for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Purpose {
+    /// One lane between two twins.
+    Twin(TwinLane),
+    /// An operator asks how the relay is, with the service's key.
+    Status,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Greeting {
+    pub purpose: Purpose,
+    layout_number: u64,
+    layout: Hash,
+}
+
+impl Greeting {
+    pub fn new(purpose: Purpose, layout: &Layout) -> Self {
+        Self { purpose, layout_number: layout.number(), layout: layout.digest() }
+    }
+
+    pub fn send(self, reader: &Reader) -> io::Result<()> {
+        let frame = postcard::to_stdvec(&(VERSION, self)).map_err(io::Error::other)?;
+        reader.connection.send_now(frame);
+        Ok(())
+    }
+
+    pub async fn receive(reader: &mut Reader) -> io::Result<Self> {
+        match reader.next_frame().await?.split_first() {
+            Some((&VERSION, rest)) => postcard::from_bytes(rest).map_err(io::Error::other),
+            _ => Err(io::Error::other("it runs a release that cannot work with this one")),
+        }
+    }
+
+    /// Sends this as the dialler, and returns the answer.
+    pub async fn exchange(self, reader: &mut Reader) -> io::Result<Self> {
+        self.send(reader)?;
+        Self::receive(reader).await.map_err(|error| match error.kind() {
+            io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
+                io::Error::other("it hung up, as it does if its layout lacks this key")
+            }
+            _ => error,
+        })
+    }
+
+    /// Two relays work together only under the same layout.
+    pub fn agree_with(self, theirs: Self) -> io::Result<()> {
+        let (number, own) = (theirs.layout_number, self.layout_number);
+        let why = match (theirs.layout == self.layout, number == own) {
+            (true, _) => return Ok(()),
+            (false, true) => format!("it has another layout with the same number, {number}"),
+            (false, false) => format!("it has layout {number}, and this relay has layout {own}"),
+        };
+        Err(io::Error::other(why))
+    }
+}

@@ -1,0 +1,48 @@
+//! A service of cells, as its operator sees it: the settings, `init` and `status`.
+//!
+//! The relays' own side is in `relay/between/`, and the rules are in the core.
+
+mod description;
+pub(crate) mod greeting;
+mod init;
+mod options;
+mod status;
+
+use std::path::Path;
+
+use kinfold_core::PeerKey;
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::layout::Layout;
+
+pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
+pub use self::options::CellsOptions;
+pub use self::status::{Operator, RelayReport, RelayStatus, TwinStatus};
+use crate::{Error, Result, files};
+
+/// The names that `init` gives its files.
+const SERVICE_KEY: &str = "service.key";
+const OWN_KEY: &str = "own.key";
+const LAYOUT: &str = "layout.toml";
+/// A relay's settings, in the folder that [`Description::init`] makes for it.
+pub const SETTINGS: &str = "relay.toml";
+
+/// Reads a layout, which must be one of the service whose key is `service`.
+fn load_layout(path: &Path, service: PeerKey) -> Result<Layout> {
+    let layout: Layout = files::read_toml(path)?;
+    if layout.service() != service {
+        let (path, theirs) = (path.display(), layout.service());
+        return Err(Error::Invalid(format!(
+            "{path} is of the service {theirs:.16}, but the service's key here is {service:.16}"
+        )));
+    }
+    Ok(layout)
+}
+
+/// Opens a key that only `init` may make.
+pub(crate) fn open_given_key(path: &Path) -> Result<SigningSecret> {
+    if !path.exists() {
+        let why = "`kinfold service init` makes it, and the relay needs a copy";
+        return Err(Error::Invalid(format!("{} is missing: {why}", path.display())));
+    }
+    files::open_key_file(path)
+}

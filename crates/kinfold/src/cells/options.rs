@@ -1,0 +1,101 @@
+//! The settings that make a relay part of a service of cells.
+
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
+use std::path::{Path, PathBuf};
+
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::layout::{Layout, Post};
+use kinfold_core::{Keep, PeerKey};
+use serde::{Deserialize, Serialize};
+
+use super::{LAYOUT, OWN_KEY, load_layout, open_given_key};
+use crate::{Error, RelayOptions, Result};
+
+/// The table `[cells]` of a relay's settings. With it, `key_file` is the key of the whole service.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct CellsOptions {
+    /// The service's layout: `layout.toml`.
+    pub layout_file: PathBuf,
+    /// The key by which the layout knows this relay, and which no other machine may have: `own.key`.
+    pub own_key_file: PathBuf,
+    /// Where other relays connect: the port of its address in the layout, on every interface unless that
+    /// address is on loopback.
+    pub listen: Option<SocketAddr>,
+}
+
+impl Default for CellsOptions {
+    fn default() -> Self {
+        Self { layout_file: LAYOUT.into(), own_key_file: OWN_KEY.into(), listen: None }
+    }
+}
+
+impl CellsOptions {
+    /// Refuses the relay's other settings if they do not go with cells.
+    pub(crate) fn check(&self, relay: &RelayOptions) -> Result<()> {
+        let invalid = |why: &str| Err(Error::Invalid(why.into()));
+        if relay.service.is_some() {
+            return invalid("give either `[cells]`, or `[service]` for PostgreSQL, and not both");
+        }
+        if relay.bucket.as_ref().is_some_and(|bucket| bucket.keep == Keep::UntilHeld) {
+            return invalid(
+                "`keep = \"until_held\"` does not go with `[cells]`: a relay that has dropped \
+                 facts could not fill its twins",
+            );
+        }
+        if relay.is_in_data(&self.own_key_file) || relay.is_in_data(&self.layout_file) {
+            return invalid(
+                "`cells.own_key_file` and `cells.layout_file` must be outside `data`, so that \
+                 they outlive the mailboxes",
+            );
+        }
+        Ok(())
+    }
+
+    /// The layout, the relay in it that this one is, and that relay's own key.
+    pub(crate) fn open(&self, service: PeerKey) -> Result<(Layout, Post, SigningSecret)> {
+        let layout = load_layout(&self.layout_file, service)?;
+        let secret = open_given_key(&self.own_key_file)?;
+        let Some(post) = layout.relay_with(PeerKey(secret.public())).cloned() else {
+            return Err(Error::Invalid(format!(
+                "layout {} has no relay with the key in {}",
+                layout.number(),
+                self.own_key_file.display()
+            )));
+        };
+        Ok((layout, post, secret))
+    }
+
+    /// Where the relay at `post` listens for other relays, which cannot be where it does for phones.
+    pub(crate) fn listen_for(&self, post: &Post, relay: &RelayOptions) -> Result<SocketAddr> {
+        let port = post.address.rsplit(':').next().and_then(|it| it.parse().ok()).unwrap_or(0);
+        let listen = self.listen.unwrap_or(match post.address.parse::<SocketAddr>() {
+            Ok(address) if address.ip().is_loopback() => address,
+            Ok(SocketAddr::V6(_)) => (Ipv6Addr::UNSPECIFIED, port).into(),
+            _ => (Ipv4Addr::UNSPECIFIED, port).into(),
+        });
+        let is_shared = |other: SocketAddr| {
+            let has_any = [listen, other].iter().any(|it| it.ip().is_unspecified());
+            listen.port() == other.port() && (has_any || listen.ip() == other.ip())
+        };
+        match (listen.port(), is_shared(relay.listen), relay.metrics.is_some_and(is_shared)) {
+            (0, ..) => Err("`cells.listen` needs a port that other relays can know".into()),
+            (_, true, _) => {
+                Err(format!("relays connect at {listen}, so `listen` needs another port"))
+            }
+            (.., true) => {
+                Err(format!("relays connect at {listen}, so `metrics` needs another port"))
+            }
+            _ => Ok(listen),
+        }
+        .map_err(Error::Invalid)
+    }
+
+    pub(crate) fn within(self, folder: &Path) -> Self {
+        Self {
+            layout_file: folder.join(self.layout_file),
+            own_key_file: folder.join(self.own_key_file),
+            ..self
+        }
+    }
+}

@@ -1,0 +1,132 @@
+//! Asking each relay of a service how it is.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use kinfold_core::crypto::SigningSecret;
+use kinfold_core::layout::{Layout, Post};
+use kinfold_core::{Cell, Hash, PeerKey};
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
+
+use super::greeting::{Greeting, Purpose};
+use super::{Description, LAYOUT, SERVICE_KEY, load_layout, open_given_key};
+use crate::net::{Credentials, Host, Settings};
+use crate::{RelayOptions, Result};
+
+/// How long a relay has to answer.
+const PATIENCE: Duration = Duration::from_secs(3);
+
+/// Whoever has a service's key and its layout.
+pub struct Operator {
+    secret: SigningSecret,
+    layout: Layout,
+}
+
+/// A relay of the layout, and what it has said or why it has not.
+#[derive(Clone, Debug, Serialize)]
+pub struct RelayReport {
+    /// Its name in the layout.
+    pub name: String,
+    /// The name of its site.
+    pub site: String,
+    /// None if it only forwards.
+    pub cell: Option<Cell>,
+    /// Its answer.
+    pub status: Option<RelayStatus>,
+    /// Why it gave none.
+    pub fault: Option<String>,
+}
+
+/// What a relay says of itself. It travels as JSON, so releases may add to it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct RelayStatus {
+    /// The release that it runs.
+    pub release: String,
+    /// The number of its layout.
+    pub layout_number: u64,
+    /// The digest of its layout.
+    pub layout: Hash,
+    /// Why its `/health` fails, if it does.
+    pub unhealthy: Option<String>,
+    /// The mailboxes on its disk.
+    pub mailboxes: u64,
+    /// Their size, without the bucket.
+    pub held_bytes: u64,
+    /// The size at which it answers `full`.
+    pub held_bytes_max: u64,
+    /// The phones that have dialled it.
+    pub phones: usize,
+    /// Its two twins, or none if it only forwards.
+    pub twins: Vec<TwinStatus>,
+}
+
+/// One twin, as a relay sees it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct TwinStatus {
+    /// Its name in the layout.
+    pub name: String,
+    /// Why the two cannot work together, if they cannot.
+    pub fault: Option<String>,
+    /// For how long that has been so, in seconds.
+    pub fault_s: u64,
+    /// The connections with it that have ended since the relay started.
+    pub links_ended: u64,
+}
+
+impl Operator {
+    /// Reads the key and the layout that go with a service's description, or with the settings of one of its relays.
+    /// It is `None` for other settings.
+    pub fn load(path: &Path) -> Result<Option<Self>> {
+        let (key_file, layout_file) = if Description::is_in(path)? {
+            (path.with_file_name(SERVICE_KEY), path.with_file_name(LAYOUT))
+        } else {
+            let options = RelayOptions::load(path)?;
+            let Some(cells) = options.cells else { return Ok(None) };
+            (options.key_file, cells.layout_file)
+        };
+        let secret = open_given_key(&key_file)?;
+        let layout = load_layout(&layout_file, PeerKey(secret.public()))?;
+        Ok(Some(Self { secret, layout }))
+    }
+
+    /// The layout that it has read.
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Asks all relays at once, and returns within 3 s.
+    pub async fn status(&self) -> Vec<RelayReport> {
+        let settings = Settings::between_relays();
+        let host = Host::new(&settings, Credentials::new(&self.secret), &CancellationToken::new());
+        let report = async |post: &Post| {
+            let silence = || io::Error::other(format!("no answer in {} s", PATIENCE.as_secs()));
+            let answer = timeout(PATIENCE, self.ask(&host, post)).await;
+            let answer = answer.unwrap_or_else(|_| Err(silence()));
+            RelayReport {
+                name: post.name.clone(),
+                site: self.layout.site_name(post.site).into(),
+                cell: post.cell,
+                fault: answer.as_ref().err().map(io::Error::to_string),
+                status: answer.ok(),
+            }
+        };
+        join_all(self.layout.relays().iter().map(report)).await
+    }
+
+    async fn ask(&self, host: &Arc<Host>, post: &Post) -> io::Result<RelayStatus> {
+        let mut reader = host.dial_relay(post).await?;
+        let connection = reader.connection.clone();
+        let ask = async {
+            Greeting::new(Purpose::Status, &self.layout).exchange(&mut reader).await?;
+            Ok(serde_json::from_slice(&reader.next_frame().await?)?)
+        };
+        connection.run(ask).await
+    }
+}

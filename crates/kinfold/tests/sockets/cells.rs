@@ -1,0 +1,115 @@
+//! Services of cells: their files, and the connections between their relays.
+
+mod files;
+mod service;
+
+use kinfold::{Relay, RelayOptions};
+
+use self::service::{Flow, Service};
+use crate::cluster::{PATIENCE, connect, eventually, held, save};
+use crate::relays::get;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_one_relay_confirms_is_served_by_the_others_once_it_is_gone() {
+    let mut service = Service::start(1, 3).await;
+    service.phones.contacts = vec![service.contact(&[0])];
+    let (ann, guardians, journal) = service.phones.family().await;
+    for guardian in &guardians {
+        guardian.close().await.unwrap();
+    }
+    let photo = ann.put(&"photo".into(), &vec![7; 5 << 20]).await.unwrap();
+    eventually("the relay to confirm the photo", async || {
+        ann.sync(PATIENCE).await.ok().filter(|report| !report.level.is_empty())
+    })
+    .await;
+    ann.close().await.unwrap();
+    service.relays[0].kill().await;
+
+    service.phones.contacts = vec![service.contact(&[2])];
+    let guardian = service.phones.phone("guardian-0").await;
+    connect([&guardian]).await;
+    held(&guardian, journal, &photo).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "a large value does not get through yet"]
+async fn a_twin_that_takes_no_bytes_holds_up_nobody_and_is_dialled_again() {
+    let mut service = Service::start(1, 3).await;
+    service.phones.contacts = vec![service.contact(&[0])];
+    let (ann, ..) = service.phones.family().await;
+    service.gates[2].set(Flow::Stopped);
+    // More than the sockets to that twin hold.
+    save(&ann, "photo", &vec![7; 24 << 20]).await;
+    save(&ann, "note", b"after").await;
+    let ended = async || {
+        let twins = service.twins(0).await;
+        (twins[1].fault.is_some() && twins[1].links_ended > 0).then_some(twins)
+    };
+    let twins = eventually("the silent connection to end", ended).await;
+    assert_eq!((&twins[0].fault, twins[0].links_ended), (&None, 0));
+    assert!(get(service.metrics(0), "/health").await.ends_with("ok\n"));
+
+    service.gates[2].set(Flow::Open);
+    service.whole().await;
+    service.relays[1].kill().await;
+    save(&ann, "last", b"through the other twin").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_without_twins_is_not_healthy_until_one_returns() {
+    let service = Service::start(1, 3).await;
+    service.relays[0].kill().await;
+    service.relays[2].close().await.unwrap();
+    let health = async |text| {
+        let says = async || get(service.metrics(1), "/health").await.contains(text).then_some(());
+        eventually(text, says).await
+    };
+    health("it reaches no twin").await;
+    let metrics = get(service.metrics(1), "/metrics").await;
+    assert!(metrics.contains("kinfold_twin_up{twin=\"relay-2\"} 0"), "{metrics}");
+    for index in [0, 2] {
+        let relay = service.start_relay(index).await;
+        health("ok\n").await;
+        relay.kill().await;
+        health("it reaches no twin").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn relays_work_together_only_under_the_same_layout() {
+    let mut service = Service::start(1, 3).await;
+    let mut description = service.description.clone();
+    description.relays[0].address = description.relays[0].address.replace("127.0.0.1", "localhost");
+    assert_eq!(description.init(&service.folder()).unwrap().number(), 2);
+    service.restart(1).await;
+    service.fault(0, "relay-1", "it has layout 2, and this relay has layout 1").await;
+    service.fault(1, "relay-0", "it has layout 1, and this relay has layout 2").await;
+    service.fault(1, "relay-2", "it has layout 1, and this relay has layout 2").await;
+    service.restart(0).await;
+    service.restart(2).await;
+    service.whole().await;
+}
+
+/// It has the service's key, as every relay has, and so can sign a layout that names it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_with_another_key_cannot_stand_in_for_a_twin() {
+    let service = Service::start(1, 3).await;
+    let (real, other) = (service.folder(), service.phones.home("other"));
+    for file in ["service.key", "relay-1/own.key"] {
+        std::fs::create_dir_all(other.join(file).parent().unwrap()).unwrap();
+        std::fs::copy(real.join(file), other.join(file)).unwrap();
+    }
+    service.description.init(&other).unwrap();
+    let mut impostors = Vec::new();
+    for index in [0, 2] {
+        service.relays[index].kill().await;
+        let settings = other.join(format!("relay-{index}/relay.toml"));
+        impostors.push(Relay::start(RelayOptions::load(&settings).unwrap()).await.unwrap());
+    }
+    service.fault(1, "relay-2", "has another key").await;
+    let is_refused = async || {
+        get(service.metrics(0), "/health").await.contains("relay-1: it hung up, as").then_some(())
+    };
+    eventually("the impostor's dial to be refused", is_refused).await;
+    assert!(service.twins(1).await.iter().all(|twin| twin.fault.is_some()));
+}

@@ -1,0 +1,113 @@
+//! What `init` writes, and what a relay makes of files that do not belong together.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+
+use kinfold::cells::{Description, LocalRelay};
+use kinfold::{Relay, RelayOptions};
+
+use super::service::own_address;
+
+fn description() -> Description {
+    let relay = |_| {
+        let (listen, address) = (own_address(), own_address());
+        LocalRelay { listen, metrics: None, relays_listen: address, address }
+    };
+    Description::local(1, (0..3).map(relay))
+}
+
+fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let mut all = BTreeMap::new();
+    for path in fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()) {
+        match path.is_dir() {
+            true => all.extend(files(&path)),
+            false => drop(all.insert(path.clone(), fs::read(path).unwrap())),
+        }
+    }
+    all
+}
+
+#[test]
+fn init_makes_again_what_is_missing_and_keeps_every_key() {
+    let (folder, description) = (tempfile::tempdir().unwrap(), description());
+    let layout = description.init(folder.path()).unwrap();
+    let whole = files(folder.path());
+    assert_eq!(whole.len(), 2 + 3 * 4);
+    for (path, bytes) in &whole {
+        let is_key = path.extension().unwrap() == "key";
+        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0, is_key);
+        fs::remove_file(path).unwrap();
+        let again = description.init(folder.path());
+        if *path == folder.path().join("service.key") {
+            assert!(again.unwrap_err().to_string().contains("put it back"));
+        } else {
+            assert_eq!(again.unwrap(), layout);
+            // A relay's own key may have moved to its machine.
+            assert_eq!(path.exists(), !path.ends_with("own.key"));
+        }
+        if !path.exists() {
+            fs::write(path, bytes).unwrap();
+        }
+        assert_eq!(files(folder.path()), whole);
+    }
+}
+
+#[test]
+fn a_bad_description_is_refused_before_anything_is_written() {
+    for (settings, cause) in [
+        ("lisen = 1", "lisen"),
+        ("bucket = { folder = 'b', keep = 'until_held' }", "until_held"),
+        ("listen = '0.0.0.0:443'", "strangers"),
+        ("listen = '127.0.0.1:1'\ncells.listen = '0.0.0.0:1'", "`listen` needs another port"),
+        ("cells.listen = '127.0.0.1:0'", "needs a port"),
+        ("data = '.'", "outside `data`"),
+    ] {
+        let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
+        description.relays[2].settings = settings.parse().unwrap();
+        let error = description.init(folder.path()).unwrap_err().to_string();
+        assert!(error.contains(cause) && error.contains("relay-2"), "{error}");
+        assert!(files(folder.path()).is_empty());
+    }
+}
+
+#[test]
+fn a_cell_keeps_its_relays() {
+    let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
+    let layout = description.init(folder.path()).unwrap();
+    description.relays[1].name = "new".into();
+    assert!(description.init(folder.path()).unwrap_err().to_string().contains("relay-1 would"));
+    description.relays[1].name = "relay-1".into();
+    assert_eq!(description.init(folder.path()).unwrap(), layout);
+}
+
+#[tokio::test]
+async fn a_relay_starts_only_with_its_own_services_files() {
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [ours, theirs] = [&ours, &theirs].map(|folder| {
+        description().init(folder.path()).unwrap();
+        folder.path().join("relay-0")
+    });
+    let refusal = async || {
+        let options = RelayOptions::load(&ours.join("relay.toml")).unwrap();
+        Relay::start(options).await.err().unwrap().to_string()
+    };
+    for (name, cause) in [
+        ("layout.toml", "is of the service"),
+        ("service.key", "is of the service"),
+        ("own.key", "layout 1 has no relay with the key"),
+    ] {
+        let (path, kept) = (ours.join(name), fs::read(ours.join(name)).unwrap());
+        fs::copy(theirs.join(name), &path).unwrap();
+        assert!(refusal().await.contains(cause), "{name}");
+        fs::remove_file(&path).unwrap();
+        assert!(refusal().await.contains(name) && !path.exists(), "{name}");
+        fs::write(path, kept).unwrap();
+    }
+    let layout = fs::read_to_string(ours.join("layout.toml")).unwrap();
+    fs::write(ours.join("layout.toml"), layout.replace("generation = 1", "generation = 2"))
+        .unwrap();
+    assert!(refusal().await.contains("changed after it was signed"));
+    assert!(!ours.join("data").exists());
+}

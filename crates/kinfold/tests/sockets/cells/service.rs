@@ -1,0 +1,145 @@
+//! A service on loopback, with a gate before each relay's port for other relays.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+
+use kinfold::cells::{Description, LocalRelay, Operator, TwinStatus};
+use kinfold::{Contact, Relay, RelayOptions};
+use tokio::io::copy_bidirectional;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+
+use crate::cluster::{Cluster, eventually};
+
+pub struct Service {
+    pub phones: Cluster,
+    pub description: Description,
+    pub relays: Vec<Relay>,
+    pub gates: Vec<Gate>,
+    ports: Vec<LocalRelay>,
+}
+
+/// Passes on the connections that other relays dial.
+pub struct Gate(watch::Sender<Flow>);
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Flow {
+    Open,
+    /// The connections that there are, or that come meanwhile, stay open and never pass a byte again.
+    Stopped,
+}
+
+impl Service {
+    pub async fn start(cells: usize, relays: usize) -> Self {
+        let (mut ports, mut gates) = (Vec::new(), Vec::new());
+        for _ in 0..relays {
+            let [listen, metrics, relays_listen] = [(); 3].map(|()| own_address());
+            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+            let address = listener.local_addr().unwrap();
+            ports.push(LocalRelay { listen, metrics: Some(metrics), relays_listen, address });
+            gates.push(Gate::open(listener, relays_listen));
+        }
+        let (phones, description) =
+            (Cluster::start(0).await, Description::local(cells, ports.clone()));
+        let mut service = Self {
+            phones: phones.without_listener(),
+            description,
+            relays: Vec::new(),
+            gates,
+            ports,
+        };
+        service.description.init(&service.folder()).unwrap();
+        for index in 0..relays {
+            service.relays.push(service.start_relay(index).await);
+        }
+        service.whole().await;
+        service
+    }
+
+    pub fn folder(&self) -> PathBuf {
+        self.phones.home("service")
+    }
+
+    pub fn settings(&self, index: usize) -> PathBuf {
+        self.folder().join(format!("relay-{index}/relay.toml"))
+    }
+
+    pub fn metrics(&self, index: usize) -> SocketAddr {
+        self.ports[index].metrics.unwrap()
+    }
+
+    /// The service, for a phone that reaches only these relays.
+    pub fn contact(&self, relays: &[usize]) -> Contact {
+        let addresses = Vec::from_iter(relays.iter().map(|it| self.ports[*it].listen.to_string()));
+        Contact { key: self.relays[0].contact().key, address: Some(addresses.join("+")) }
+    }
+
+    pub async fn start_relay(&self, index: usize) -> Relay {
+        Relay::start(RelayOptions::load(&self.settings(index)).unwrap()).await.unwrap()
+    }
+
+    pub async fn restart(&mut self, index: usize) {
+        self.relays[index].kill().await;
+        self.relays[index] = self.start_relay(index).await;
+    }
+
+    /// What a relay that runs says of its twins.
+    pub async fn twins(&self, index: usize) -> Vec<TwinStatus> {
+        let operator = Operator::load(&self.settings(index)).unwrap().unwrap();
+        let ask = async || Some(operator.status().await.swap_remove(index).status?.twins);
+        eventually("a relay to answer", ask).await
+    }
+
+    /// Waits until a relay gives this cause for not working with a twin.
+    pub async fn fault(&self, index: usize, twin: &str, cause: &str) {
+        let is_given = |it: &TwinStatus| {
+            it.name == twin && it.fault.as_ref().is_some_and(|fault| fault.contains(cause))
+        };
+        eventually(cause, async || self.twins(index).await.into_iter().find(is_given)).await;
+    }
+
+    /// Waits until every relay works with both its twins.
+    pub async fn whole(&self) {
+        for index in 0..self.relays.len() {
+            let works = async || self.twins(index).await.iter().all(|it| it.fault.is_none());
+            eventually("the cells to be whole", async || works().await.then_some(())).await;
+        }
+    }
+}
+
+impl Gate {
+    fn open(listener: TcpListener, to: SocketAddr) -> Self {
+        let (gate, flow) = watch::channel(Flow::Open);
+        tokio::spawn(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                let mut flow = flow.clone();
+                tokio::spawn(async move {
+                    let Ok(mut far) = TcpStream::connect(to).await else { return };
+                    [&near, &far].iter().for_each(|it| drop(it.set_nodelay(true)));
+                    tokio::select! {
+                        biased;
+                        _ = flow.wait_for(|it| *it == Flow::Stopped) => {}
+                        _ = copy_bidirectional(&mut near, &mut far) => return,
+                    }
+                    std::future::pending().await
+                });
+            }
+        });
+        Self(gate)
+    }
+
+    pub fn set(&self, flow: Flow) {
+        self.0.send_replace(flow);
+    }
+}
+
+/// Each process has a loopback address of its own, so a port stays free while its relay is down.
+pub fn own_address() -> SocketAddr {
+    static NEXT: AtomicU16 = AtomicU16::new(12_000);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    let is_whole_range = cfg!(target_os = "linux");
+    let host =
+        if is_whole_range { [127, high | 0x80, middle, low].into() } else { Ipv4Addr::LOCALHOST };
+    (host, NEXT.fetch_add(1, Relaxed)).into()
+}
