@@ -74,7 +74,23 @@ pub(crate) struct ProposalId {
     pub hash: Hash,
 }
 
+/// These bits are set in the nonce of an addition whose device has looked for bars. Releases up to
+/// 0.9.0 do not look.
+pub(crate) const HEEDS_BARS: u64 = 0xff_ffff << 40;
+
+/// The nonce that makes a rotation a bar against `phone`. Earlier releases see a plain rotation.
+pub(crate) fn bar_nonce(phone: PeerKey) -> u64 {
+    Hash::of("kinfold 1 bar", &phone).short()
+}
+
 impl Proposal {
+    /// Whether it is a *bar*: the removal of `phone` while that has no seat. Like any removal, its
+    /// commit ends each addition of the phone that was asked for before (R9).
+    pub fn bars(&self, phone: PeerKey) -> bool {
+        matches!(self.motion, Motion::Change { nonce, change: Change::Rotate, .. }
+            if nonce == bar_nonce(phone))
+    }
+
     /// Whether it would begin the wait of a deletion or a compaction.
     pub fn destroys(&self) -> bool {
         matches!(self.change(), Some(Change::Delete | Change::Compact(_)))

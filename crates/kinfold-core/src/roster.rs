@@ -190,6 +190,10 @@ impl Epoch {
         self.devices.iter().find(|device| device.seat.key == key)
     }
 
+    pub fn device_on(&self, phone: PeerKey) -> Option<&Device> {
+        self.devices.iter().find(|device| device.seat.phone() == phone)
+    }
+
     /// Whether the identity has been deleted. No other commit leaves it without a device (R18).
     pub fn has_ended(&self) -> bool {
         self.number > 0 && self.devices.is_empty()

@@ -16,7 +16,9 @@ pub enum Operation {
     ReplaceKey,
     /// Seat a phone whose acceptance was admitted.
     AddDevice { phone: PeerKey },
-    /// Remove a device. That also ends the seats that its phone holds as a guardian.
+    /// Remove a device. That also ends the seats that its phone holds as a guardian. If the phone is
+    /// no device, the guardians commit a bar instead, which refuses each addition of it that any
+    /// device has asked for until then. Either way, the phone is no device once this is done.
     RemoveDevice { phone: PeerKey },
     /// Change the holders and deal fresh shares. Guardians are asked.
     SetHolders { holders: Holders },

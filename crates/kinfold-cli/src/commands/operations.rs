@@ -89,7 +89,7 @@ enum DeviceChange {
     },
     /// Remove a device, which also changes the data key and ends its seats as a guardian
     Remove {
-        /// Its name or phone id
+        /// Its name or phone id. The id of a phone that is no device stops its pending additions
         device: String,
         #[command(flatten)]
         waiting: Waiting,
@@ -106,16 +106,18 @@ impl Devices {
             }
             Some(DeviceChange::Remove { device, waiting }) => {
                 let phone = &mut globals.phone()?;
-                let device = match choose_member(phone, "device", &device, |r| r == Role::Device) {
+                let chosen = choose_member(phone, "device", &device, |r| r == Role::Device);
+                let (device, first) = match chosen {
                     // This phone may have yet to hear of that one.
-                    Err(unknown) if unknown.kind == Kind::NotFound => {
-                        device.trim().parse().map_err(|_| unknown)?
-                    }
-                    chosen => chosen?.phone,
+                    Err(unknown) if unknown.kind == Kind::NotFound => (
+                        device.trim().parse().map_err(|_| unknown)?,
+                        "This phone knows no such device. If that phone is none, each addition of it that has been asked for is refused.\n",
+                    ),
+                    chosen => (chosen?.phone, ""),
                 };
-                Ok(waiting.propose(phone, globals, Operation::RemoveDevice(device))?.hint(
-                    "If that phone guards anyone, those seats end too, and their owners must seat it or another phone again: see `kinfold wards`.",
-                ))
+                Ok(waiting.propose(phone, globals, Operation::RemoveDevice(device))?.hint(format!(
+                    "{first}If that phone guards anyone, those seats end too, and their owners must seat it or another phone again: see `kinfold wards`.",
+                )))
             }
         }
     }

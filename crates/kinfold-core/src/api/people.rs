@@ -54,7 +54,9 @@ pub enum Operation {
     ReplaceKey,
     /// Seat a phone whose acceptance was admitted. It replaces any seat that the phone had.
     AddDevice(PeerKey),
-    /// Remove a device. That also ends the seats that its phone holds as a guardian.
+    /// Remove a device. That also ends the seats that its phone holds as a guardian. If the phone is
+    /// no device, the guardians commit a bar instead, which refuses each addition of it that any
+    /// device has asked for until then. Either way, the phone is no device once this is done.
     RemoveDevice(PeerKey),
     /// Change the holders and deal fresh shares. With the same holders, only deal.
     SetHolders(Holders),

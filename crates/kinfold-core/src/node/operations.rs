@@ -89,10 +89,7 @@ impl Node {
             };
             node.home.check_dates(journal, intent.seats())?;
             node.home.note_dates(journal, &intent)?;
-            // A device that it has yet to hear of, or that another is adding, may be the very one that was stolen.
-            let may_be_new = matches!(intent, Intent::RemoveDevice(phone)
-                if journal.epoch.devices.iter().all(|device| device.seat.phone() != phone));
-            if queued == 0 && !may_be_new {
+            if queued == 0 {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             if let Intent::RemoveDevice(phone) = intent {
@@ -100,7 +97,7 @@ impl Node {
             }
             node.home.due.insert(journal.id);
             let id = node.owner().queue(intent);
-            node.owner().mark_if_unopposed(journal).map(|()| id)
+            node.owner().mark_if_heard(journal).map(|()| id)
         })
     }
 

@@ -6,6 +6,7 @@
 //! `cargo test --release -p kinfold-core --test agreement -- --ignored --nocapture`.
 
 mod approvals;
+mod bars;
 mod closings;
 mod completeness;
 mod consents;

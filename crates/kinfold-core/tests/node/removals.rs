@@ -1,8 +1,8 @@
-//! The removal of a device waits for nothing that was queued before it.
+//! The removal of a device waits for nothing that was queued before it, and ends in a commit.
 
 mod model;
 
-use kinfold_core::limits::{DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
+use kinfold_core::limits::{APPROVALS_MAX, DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};
 use kinfold_core::*;
 
 use crate::agreement::change_guardians;
@@ -90,7 +90,7 @@ fn a_removal_takes_the_adding_of_its_device_along() {
     world.run();
     let removal = remove(&mut world, SPARE[0]);
     world.only(&ROSTER);
-    assert!(world.done(OWNER, addition));
+    assert!(matches!(world.operation(OWNER, addition), OperationState::Refused(_)));
     assert!(world.done(OWNER, removal));
     assert!(world.status(2).members.iter().all(|member| member.phone != phone));
 }
@@ -136,7 +136,7 @@ fn another_devices_addition_that_has_lost_an_epoch_does_not_outlive_the_removal(
             }
         }
         world.wake(&ROSTER.repeat(8));
-        assert_eq!(world.status(2).epoch, Some(if is_out_again { 3 } else { 1 }));
+        assert_eq!(world.status(2).epoch, Some(2));
         assert!(world.status(2).members.iter().all(|member| member.phone != phone));
 
         world.wake(&[tablet]);
@@ -174,10 +174,6 @@ fn with_a_losing_addition() -> World {
 fn an_addition_that_is_done_before_its_device_hears_of_the_removal_is_undone() {
     for undoer in [OWNER, SECOND] {
         let mut world = with_a_losing_addition();
-        // The owner's phone sees the addition only if it is to undo it.
-        if undoer == OWNER {
-            world.wake(&[OWNER]);
-        }
         let removal = remove(&mut world, TABLET);
         world.wake(&GUARDIANS.repeat(2));
         for (phones, dead) in [(&ROSTER[..1], PHONES), (&ROSTER[1..], PHONES + 1)] {
@@ -188,12 +184,16 @@ fn an_addition_that_is_done_before_its_device_hears_of_the_removal_is_undone() {
             world.only(&[]);
             world.set_online(dead, true);
         }
-        assert!(matches!(world.operation(OWNER, removal), OperationState::Refused(_)));
+        assert!(matches!(world.operation(OWNER, removal), OperationState::Proposed(_)));
         assert!(has_tablet(&mut world));
         world.only(&[&[undoer][..], &GUARDIANS].concat());
         assert!(!has_tablet(&mut world), "phone {undoer}");
 
-        // The other device wakes only once the tablet has turned up.
+        world.only(&[&[OWNER][..], &GUARDIANS].concat());
+        assert!(world.done(OWNER, removal));
+
+        // If the second device has not undone it, it wakes only once the tablet has turned up.
+        world.wake(&[undoer]);
         world.wake(&[TABLET]);
         add_tablet(&mut world, undoer);
         world.only(&[&[undoer][..], &GUARDIANS].concat());
@@ -207,10 +207,10 @@ fn a_removal_on_a_phone_that_is_online_stops_an_addition_that_has_lost_an_epoch(
     let mut world = with_a_losing_addition();
     world.only(&[&[OWNER][..], &GUARDIANS].concat());
     let removal = remove(&mut world, TABLET);
-    assert!(matches!(world.operation(OWNER, removal), OperationState::Refused(_)));
     world.run();
+    assert!(world.done(OWNER, removal));
     world.only(&ROSTER);
-    assert_eq!(world.status(2).epoch, Some(1));
+    assert_eq!(world.status(2).epoch, Some(2));
 }
 
 #[test]
@@ -220,7 +220,8 @@ fn an_older_data_folder_does_not_change_whether_an_adder_had_heard_of_the_remova
         world.only(&[]);
         let backup = world.peers[SECOND].disk.snapshot();
         remove(&mut world, TABLET);
-        world.wake(if has_heard { &[OWNER, SECOND] } else { &[OWNER] });
+        world.only(&[&[OWNER][..], &GUARDIANS].concat());
+        world.wake(if has_heard { &[SECOND] } else { &[] });
         add_tablet(&mut world, SECOND);
         world.run();
         world.only(&GUARDIANS);
@@ -268,6 +269,54 @@ fn an_addition_that_had_not_left_its_device_does_not_outlive_the_removal() {
         assert!(matches!(world.operation(SECOND, addition), OperationState::Refused(_)));
         assert!(!has_tablet(&mut world));
     }
+}
+
+#[test]
+fn a_bar_outlasts_its_remover() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    let addition = add_tablet(&mut world, SECOND);
+    remove(&mut world, TABLET);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.only(&[&[OWNER][..], &GUARDIANS].concat());
+    assert_eq!(world.status(OWNER).phase, Phase::Removed);
+    world.only(&ROSTER);
+    assert!(matches!(world.operation(SECOND, addition), OperationState::Refused(_)));
+    assert!(!has_tablet(&mut world));
+}
+
+#[test]
+fn an_addition_goes_ahead_behind_its_own_devices_removal_even_a_cancelled_one() {
+    for cancels in [false, true] {
+        let mut world = World::new(1);
+        world.only(&[OWNER]);
+        let removal = remove(&mut world, TABLET);
+        world.run();
+        cancels.then(|| world.call(OWNER, |node| node.cancel(removal)).unwrap());
+        let addition = add_tablet(&mut world, OWNER);
+        world.only(&ROSTER);
+        assert!(world.done(OWNER, addition) && has_tablet(&mut world));
+    }
+}
+
+#[test]
+fn guardians_that_have_spent_their_free_approvals_on_barred_additions_meet_on_the_bar() {
+    let (mut world, adders) = (World::unfounded(1, |_| {}), [SECOND, SPARE[1]]);
+    world.journal = world.found(OWNER, &adders, &GUARDIANS, 0);
+    world.only(&[&ROSTER[..], &adders].concat());
+    world.only(&[]);
+    for device in adders {
+        for _ in 0..APPROVALS_MAX / 4 {
+            let addition = add_tablet(&mut world, device);
+            world.wake(&[device]);
+            world.call(device, |node| node.cancel(addition)).unwrap();
+        }
+    }
+    world.wake(&[2, 3]);
+    let removal = remove(&mut world, TABLET);
+    world.only(&[OWNER, 2, 3, 4]);
+    assert!(world.done(OWNER, removal));
+    assert_eq!(world.status(2).epoch, Some(1));
 }
 
 #[test]

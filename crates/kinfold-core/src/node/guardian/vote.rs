@@ -6,7 +6,7 @@ use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
 use crate::node::home::heard::Step;
 use crate::node::home::standing::MaySign;
-use crate::proposal::{Change, Proposal, ProposalId};
+use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
@@ -136,8 +136,12 @@ impl Guardian<'_> {
         if eligible.iter().any(|id| id.recovery) {
             return Ok(());
         }
-        let (answers, leader) = (self.home.answers(journal)?, self.leader(journal, poll));
-        for (id, proposal) in poll.proposals.iter().rev() {
+        let mut open = Vec::new();
+        for (id, proposal) in &poll.proposals {
+            open.extend((!self.is_barred(journal, poll, proposal)?).then_some((id, proposal)));
+        }
+        let (answers, leader) = (self.home.answers(journal)?, self.leader(journal, poll, &open));
+        for (id, proposal) in open.into_iter().rev() {
             let Some(change) = proposal.change() else { continue };
             let waits = journal.waits_of(proposal);
             let wanted = match answers.to(id.hash, &waits) {
@@ -167,18 +171,43 @@ impl Guardian<'_> {
         Ok(())
     }
 
+    /// Whether `proposal` adds a phone against a bar that is proposed, or against an earlier one that
+    /// its device has not looked for (R6).
+    fn is_barred(&mut self, journal: &Journal, poll: &Poll, proposal: &Proposal) -> Result<bool> {
+        let Motion::Change { nonce, change: Change::SeatDevice(seat, _), .. } = &proposal.motion
+        else {
+            return Ok(false);
+        };
+        let phone = seat.phone();
+        if journal.epoch.device_on(phone).is_some() {
+            return Ok(false);
+        }
+        let unheeded = if nonce & HEEDS_BARS == HEEDS_BARS { 0 } else { journal.epoch.number };
+        for number in (0..unheeded).rev() {
+            if journal.winner(&mut self.home.rows, number)?.bars(phone) {
+                return Ok(true);
+            }
+        }
+        Ok(poll.proposals.values().any(|it| it.bars(phone)))
+    }
+
     /// The most approved of the proposals that no guardian holds back. Guardians that have spent their
     /// approvals on different ones all add this one. Each such approval makes a new highest count,
     /// so a guardian gives no more of them than a quorum has members.
-    fn leader(&self, journal: &Journal, poll: &Poll) -> Option<ProposalId> {
+    fn leader(
+        &self,
+        journal: &Journal,
+        poll: &Poll,
+        open: &[(&ProposalId, &Proposal)],
+    ) -> Option<ProposalId> {
         use Change::{CancelCompactions, RemoveDevice, Rotate, SeatDevice};
-        let plain = poll.proposals.iter().filter(|(_, it)| {
+        let plain = open.iter().filter(|(_, it)| {
             matches!(
                 it.change(),
                 Some(Rotate | SeatDevice(..) | RemoveDevice(_) | CancelCompactions)
             ) && self.has_room_to_approve(journal, poll, it)
         });
-        plain.map(|(id, _)| *id).max_by_key(|id| (poll.approvals(*id), *id))
+        plain.map(|(id, _)| **id).max_by_key(|id| (poll.approvals(*id), *id))
     }
 
     fn has_room_to_approve(&self, journal: &Journal, poll: &Poll, proposal: &Proposal) -> bool {

@@ -64,9 +64,10 @@ fn a_removal_withdraws_an_addition_that_is_queued_or_has_lost_its_epoch() {
         let phone = world.enlist(OWNER, Role::Device, &[THIEFS])[0];
         let addition = world.propose(OWNER, Operation::AddDevice(phone));
         world.wake(if has_lost { &[OWNER, 2, 3, 4, 2] } else { &[] });
-        world.propose(OWNER, Operation::RemoveDevice(phone));
+        let removal = world.propose(OWNER, Operation::RemoveDevice(phone));
         pass_days(&mut world, 0, &ALONE);
         assert!(matches!(world.operation(OWNER, addition), OperationState::Refused(_)));
-        assert_eq!(world.status(2).epoch, Some(has_lost.into()));
+        assert!(world.done(OWNER, removal));
+        assert_eq!(world.status(2).epoch, Some(u64::from(has_lost) + 1));
     }
 }

@@ -2,20 +2,31 @@
 
 use std::collections::BTreeSet;
 
-use super::{NO_ROOM, awaits_addition, check, may_seat};
+use super::{NO_ROOM, check};
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::node::Owner;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::MaySign;
-use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::Device;
+use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, bar_nonce};
+use crate::roster::{Device, Epoch};
 use crate::statement::Body;
 use crate::sync::Quota;
-use crate::{Error, OperationState, Result, SeatKey};
+use crate::{Error, OperationId, OperationState, PeerKey, Result, SeatKey};
 
 /// A device counts on this much less room for the chain than guardians do, or a 64th if that is more.
 const SLACK_BYTES_MIN: u64 = 32 << 10;
+
+impl OpenOperation {
+    /// The nonce of its proposal in `epoch`.
+    fn nonce_in(&self, epoch: &Epoch) -> u64 {
+        match self.intent {
+            Intent::RemoveDevice(phone) if epoch.device_on(phone).is_none() => bar_nonce(phone),
+            Intent::SeatDevice(..) => self.nonce | HEEDS_BARS,
+            _ => self.nonce,
+        }
+    }
+}
 
 impl Owner<'_> {
     pub(super) fn advance_change(
@@ -29,6 +40,9 @@ impl Owner<'_> {
         if let Some(number) = self.won_in(journal, operation)? {
             let prior = journal.winner(&mut self.home.rows, number)?.prior;
             self.home.set_state(id, OperationState::Committed(prior));
+            if let Intent::RemoveDevice(phone) = operation.intent {
+                self.refuse_additions_before(journal, id, phone)?;
+            }
             let done = match operation.intent {
                 Intent::Deal(_) | Intent::Withdraw(_) => {
                     journal.epoch.number > number + 1
@@ -78,28 +92,20 @@ impl Owner<'_> {
             return self.refuse_change(journal, operation, why);
         };
         if let Some(winner) = self.overtaken_by(journal, operation)? {
-            let winner = winner.describe(self.home.card_key(journal.id));
+            let winner = match &operation.intent {
+                Intent::SeatDevice(seat, _) if winner.bars(seat.phone()) => {
+                    "that phone's removal".into()
+                }
+                _ => winner.describe(self.home.card_key(journal.id)),
+            };
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
         }
-        // One that is out already may still win, and its removal then follows it. So may another
-        // addition, and a removal that came first would be refused.
-        let poll = journal.poll(&mut self.home.rows)?;
         let is_out = operation.proposed.is_some_and(|(number, _)| number >= journal.epoch.number);
         if !is_out && may_sign.is_some() && self.adds_unwanted(journal, operation)? {
             let why = "another device has asked for that phone's removal, of which this phone had \
                        not heard";
             return self.refuse_change(journal, operation, why.into());
-        }
-        if !is_out
-            && self.is_undone_later(operation)
-            && !matches!(&operation.intent, Intent::SeatDevice(own, _) if may_seat(&poll, own.phone()))
-        {
-            if may_sign.is_none() {
-                return Ok(());
-            }
-            let why = "that phone's removal has been asked for since".into();
-            return self.refuse_change(journal, operation, why);
         }
         if self.joins_deletion(journal, id, may_sign)? {
             return Ok(());
@@ -110,15 +116,10 @@ impl Owner<'_> {
             self.home.due.insert(journal.id);
             return Ok(());
         }
-        if let Intent::RemoveDevice(phone) = operation.intent
-            && awaits_addition(journal, &poll, &operation.intent)
-            && self.may_propose_unasked(journal)?
-        {
-            return self.note_awaited_additions(journal, &poll, phone);
-        }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
         // The rotation that withdraws a change must not be taken for it when it wins.
-        let nonce = operation.nonce ^ u64::from(matches!(intent, Intent::Withdraw(_)));
+        let nonce =
+            operation.nonce_in(&journal.epoch) ^ u64::from(matches!(intent, Intent::Withdraw(_)));
         // Guardians are not asked about an outdated one, so it is made again.
         let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
         let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
@@ -162,7 +163,7 @@ impl Owner<'_> {
             );
         }
         if let Intent::RemoveDevice(phone) = intent
-            && journal.epoch.devices.iter().all(|it| it.seat.phone() != phone)
+            && journal.epoch.device_on(phone).is_none()
         {
             self.say_unwanted(journal, proposer, phone)?;
         }
@@ -209,9 +210,32 @@ impl Owner<'_> {
         let ended = operation.proposed.filter(|(number, _)| *number < journal.epoch.number);
         let Some((number, seat)) = ended else { return Ok(None) };
         let motion = journal.winner(&mut self.home.rows, number)?.motion;
-        let is_it = |proposer, nonce| proposer == seat && nonce == operation.nonce;
+        // An earlier release may have proposed it, under the plain nonce.
+        let epoch = journal.epoch_at(&mut self.home.rows, number)?;
+        let nonces = [operation.nonce_in(&epoch), operation.nonce];
+        let is_it = |proposer, nonce| proposer == seat && nonces.contains(&nonce);
         Ok(matches!(motion, Motion::Change { proposer, nonce, .. } if is_it(proposer, nonce))
             .then_some(number))
+    }
+
+    /// Refuses this device's additions of `phone` that were asked for before `removal`, which has won.
+    /// Those that were asked for later go ahead.
+    fn refuse_additions_before(
+        &mut self,
+        journal: &Journal,
+        removal: OperationId,
+        phone: PeerKey,
+    ) -> Result<()> {
+        for operation in self.home.keeper.own().open.clone() {
+            if operation.id < removal
+                && matches!(&operation.intent, Intent::SeatDevice(seat, _) if seat.phone() == phone)
+                && self.won_in(journal, &operation)?.is_none()
+            {
+                let why = "that phone's removal has been asked for since".into();
+                self.refuse_change(journal, &operation, why)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether guardians will approve by themselves what this device proposes now. It stops before
@@ -311,10 +335,11 @@ impl Owner<'_> {
                 }
                 Some(Change::SeatDevice(seat.clone(), *consent))
             }
-            Intent::RemoveDevice(phone) => {
-                let mut seats = journal.epoch.devices.iter().map(|device| &device.seat);
-                seats.find(|seat| seat.phone() == *phone).map(|seat| Change::RemoveDevice(seat.key))
-            }
+            Intent::RemoveDevice(phone) => Some(match journal.epoch.device_on(*phone) {
+                Some(device) => Change::RemoveDevice(device.seat.key),
+                // Its nonce makes it a bar.
+                None => Change::Rotate,
+            }),
             Intent::Deal(circle) => {
                 let heads = journal.heads(&mut self.home.rows, &journal.root.settled)?;
                 self.deal(journal, circle)?.map(|(deal, _)| Change::Deal {

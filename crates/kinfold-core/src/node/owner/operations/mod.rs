@@ -9,12 +9,11 @@ mod stalled;
 mod stuck_base;
 mod unwanted;
 
-use crate::journal::{Journal, Poll};
+use crate::journal::Journal;
 use crate::limits::OPERATIONS_MAX;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::MaySign;
 use crate::node::{Home, Owner};
-use crate::proposal::{Change, Proposal};
 use crate::roster::{Circle, Seat};
 use crate::{Event, OperationId, OperationState, PeerKey, Result};
 
@@ -72,15 +71,18 @@ impl Owner<'_> {
                 return Ok(());
             }
         }
-        if may_sign.is_some() { self.end_cancelled_change(journal) } else { Ok(()) }
+        if may_sign.is_some() {
+            self.bar_unwanted(journal)?;
+            self.end_cancelled_change(journal)?;
+        }
+        Ok(())
     }
 
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
-    /// and cancels behind them. An operation that seats such a device comes along, or it would undo the removal.
+    /// and cancels behind them.
     fn put_urgent_first(&mut self) {
         let open = &self.home.keeper.own().open;
-        let urgent =
-            open.iter().filter(|it| self.removed_by(it).is_some() || self.is_undone_later(it));
+        let urgent = open.iter().filter(|it| self.removed_by(it).is_some());
         let urgent = Vec::from_iter(urgent.map(|it| it.id));
         let can_wait = |it: &OpenOperation| {
             (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
@@ -98,13 +100,6 @@ impl Owner<'_> {
             }
             _ => None,
         }
-    }
-
-    /// Whether `operation` seats another phone, which a later one removes.
-    fn is_undone_later(&self, operation: &OpenOperation) -> bool {
-        let mut later = self.home.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
-        matches!(&operation.intent, Intent::SeatDevice(seat, _)
-            if later.any(|it| self.removed_by(it) == Some(seat.phone())))
     }
 }
 
@@ -143,18 +138,6 @@ impl Intent {
     }
 }
 
-/// Whether a proposal that may still win would make `phone` a device.
-fn may_seat(poll: &Poll, phone: PeerKey) -> bool {
-    let mut changes = poll.proposals.values().filter_map(Proposal::change);
-    changes.any(|it| matches!(it, Change::SeatDevice(seat, _) if seat.phone() == phone))
-}
-
-/// Whether `intent` removes a phone that is no device, but may be one when this epoch has ended.
-fn awaits_addition(journal: &Journal, poll: &Poll, intent: &Intent) -> bool {
-    matches!(intent, Intent::RemoveDevice(phone) if may_seat(poll, *phone)
-        && journal.epoch.devices.iter().all(|it| it.seat.phone() != *phone))
-}
-
 /// Says why `intent` would not give a valid roster now.
 pub(in crate::node) fn check(journal: &Journal, intent: &Intent) -> Result<(), String> {
     let (epoch, devices) =
@@ -163,9 +146,6 @@ pub(in crate::node) fn check(journal: &Journal, intent: &Intent) -> Result<(), S
     match intent {
         Intent::Deal(circle) => circle.check(devices),
         Intent::SeatDevice(seat, _) => epoch.circle.check(without(seat.phone()).chain([seat])),
-        Intent::RemoveDevice(phone) if without(*phone).count() == devices.len() => {
-            Err("that phone is not one of the devices".into())
-        }
         Intent::RemoveDevice(phone) => epoch.circle.check(without(*phone)),
         Intent::Delete if journal.deletion().is_some() => {
             Err("a deletion is waiting already".into())

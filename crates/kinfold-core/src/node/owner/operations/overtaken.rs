@@ -2,7 +2,7 @@
 //!
 //! Calls work offline, so the roster that a caller saw may be months old. Most operations mean the
 //! same on any roster. But a guardian change names all the holders, and so would undo another, and
-//! an addition would undo a removal. A deletion or compaction would undo the owner's cancel, also
+//! an addition would undo a removal or a bar. A deletion or compaction would undo the owner's cancel, also
 //! one that a removal has overtaken.
 
 use std::ops::Range;
@@ -12,7 +12,6 @@ use crate::journal::Journal;
 use crate::node::Owner;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
-use crate::roster::Epoch;
 
 impl OpenOperation {
     /// The last epoch that its phone knew of when it was queued.
@@ -28,9 +27,9 @@ impl Owner<'_> {
         journal: &Journal,
         operation: &OpenOperation,
     ) -> Result<Option<Proposal>> {
-        let (last, added): (fn(&Epoch) -> u64, _) = match &operation.intent {
-            Intent::Deal(_) => (|epoch| epoch.dealt, None),
-            Intent::SeatDevice(seat, _) => (|epoch| epoch.removal, Some(seat.phone())),
+        let added = match &operation.intent {
+            Intent::Deal(_) => None,
+            Intent::SeatDevice(seat, _) => Some(seat.phone()),
             Intent::Delete | Intent::Compact => {
                 let cancel = self.cancel_since(journal, operation.first_epoch())?;
                 let removal =
@@ -42,21 +41,24 @@ impl Owner<'_> {
             }
             _ => return Ok(None),
         };
-        let mut number = last(&journal.epoch);
-        while number >= operation.chain.max(1) {
-            let before = journal.epoch_at(&mut self.home.rows, number - 1)?;
-            let after = journal.epoch_at(&mut self.home.rows, number)?;
-            let winner = journal.winner(&mut self.home.rows, number - 1)?;
+        for number in (operation.first_epoch()..journal.epoch.number).rev() {
+            let winner = journal.winner(&mut self.home.rows, number)?;
+            let before = journal.epoch_at(&mut self.home.rows, number)?;
+            let is_undone = match (added, winner.change()) {
+                (None, change) => matches!(change, Some(Change::Deal { .. })),
+                (Some(phone), _) => {
+                    let after = journal.epoch_at(&mut self.home.rows, number + 1)?;
+                    winner.bars(phone)
+                        || (before.device_on(phone).is_some() && after.device_on(phone).is_none())
+                }
+            };
             // Its caller queued that one too, and knew of it.
             let is_own = matches!(winner.motion, Motion::Change { proposer, .. } if before
                 .device(proposer)
                 .is_some_and(|device| device.seat.phone().0 == self.home.keeper.phone().public()));
-            let has =
-                |epoch: &Epoch, phone| epoch.devices.iter().any(|it| it.seat.phone() == phone);
-            if !is_own && added.is_none_or(|phone| has(&before, phone) && !has(&after, phone)) {
+            if is_undone && !is_own {
                 return Ok(Some(winner));
             }
-            number = last(&before);
         }
         Ok(None)
     }

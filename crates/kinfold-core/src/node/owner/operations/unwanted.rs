@@ -1,29 +1,26 @@
-//! Making a removal that found no such device hold against another device's addition of that phone.
+//! The letter that stands for a bar among devices of 0.9.0.
 //!
-//! An addition that has lost its epoch, or has yet to leave its device, is in no poll. So the remover
-//! names the phone in a letter. The adder then refuses the addition, and whoever finds that it has won
-//! all the same removes the phone.
+//! If such a device finds no seat to remove, it refuses the removal and names the phone in a letter. So
+//! an adder heeds letters too: it refuses its addition, or removes the phone if that has won already.
+//! A device that proposes a bar also sends the letter, which is all that an adder of 0.9.0 reads.
 
 use serde::{Deserialize, Serialize};
 
-use crate::journal::{Journal, Poll};
-use crate::limits::{DEVICE_PROPOSALS_MAX, DEVICES_MAX, OPERATIONS_MAX};
+use crate::journal::Journal;
+use crate::limits::OPERATIONS_MAX;
 use crate::node::Owner;
 use crate::node::home::record::{Intent, OpenOperation};
-use crate::proposal::{Change, Motion};
-use crate::roster::{Device, Epoch};
+use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, bar_nonce};
+use crate::roster::Device;
 use crate::rows::{RowKey, Table};
 use crate::statement::{Letter, Topic};
 use crate::{OperationId, PeerKey, Result, Role, SeatKey};
 
-/// A device's own, and those of a full poll.
-const ADDITIONS_MAX: usize = OPERATIONS_MAX + DEVICES_MAX * DEVICE_PROPOSALS_MAX;
+/// These bits are set in an addition's nonce if a letter of that epoch named the phone when it was asked
+/// for. The vault's layout has no field for that, and a row could be lost or put back.
+const HAS_HEARD: u64 = 0xff_ffff << 16;
 
-/// These bits are set in an addition's nonce if no letter stood against it when it was asked for. The vault's
-/// layout has no field for that, and a row could be lost or put back.
-const UNOPPOSED: u64 = 0xff_ffff;
-
-/// The last phones that its author could not remove, each with the length of the chain at that time.
+/// The last phones that had no seat when its author removed them, each with the length of the chain at that time.
 #[derive(Default, Serialize, Deserialize)]
 struct Unwanted(Vec<(PeerKey, u64)>);
 
@@ -32,7 +29,7 @@ impl Letter for Unwanted {
     const AUTHORS: &[Role] = &[Role::Device];
 }
 
-/// An addition of this device's, or one that its removal has waited for.
+/// An addition of this device's, or one that its removal waited for under 0.9.0.
 #[derive(Serialize, Deserialize)]
 struct Addition {
     nonce: u64,
@@ -73,15 +70,44 @@ impl Owner<'_> {
         }
     }
 
-    /// Marks the operation that has just been queued, if it is an addition and [`UNOPPOSED`].
-    pub(in crate::node) fn mark_if_unopposed(&mut self, journal: &Journal) -> Result<()> {
+    /// Proposes the bar for a removal that this device refused under 0.9.0, unless a commit has seated or
+    /// barred that phone since.
+    pub(super) fn bar_unwanted(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(proposer) = self.home.device(journal).map(|it| it.seat.key) else { return Ok(()) };
+        for (phone, chain) in self.unwanted_by(journal, proposer)? {
+            if !self.is_answered(journal, phone, chain)?
+                && journal.poll(&mut self.home.rows)?.made_by(proposer).next().is_none()
+                && self.may_propose_unasked(journal)?
+            {
+                let (nonce, change) = (bar_nonce(phone), Change::Rotate);
+                let motion = Motion::Change { proposer, nonce, change };
+                let bar = Proposal { prior: journal.epoch.state, motion };
+                return self.say_proposal(journal, proposer, bar);
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a commit beyond the first `chain` has seated or barred `phone`.
+    fn is_answered(&mut self, journal: &Journal, phone: PeerKey, chain: u64) -> Result<bool> {
+        for number in chain.saturating_sub(1)..journal.epoch.number {
+            if journal.winner(&mut self.home.rows, number)?.bars(phone)
+                || journal.epoch_at(&mut self.home.rows, number + 1)?.device_on(phone).is_some()
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Marks the operation that has just been queued, if it is an addition and [`HAS_HEARD`].
+    pub(in crate::node) fn mark_if_heard(&mut self, journal: &Journal) -> Result<()> {
         let Some(last) = self.home.keeper.own().open.last() else { return Ok(()) };
-        let heard_chain = last.first_epoch();
         if let Some(addition) = self.own_addition(last)
-            && !self.is_unwanted(journal, &Addition { heard_chain, ..addition })?
+            && self.is_unwanted(journal, &addition)?
             && let Some(last) = self.home.keeper.own_mut().open.last_mut()
         {
-            last.nonce |= UNOPPOSED;
+            last.nonce |= HAS_HEARD;
         }
         Ok(())
     }
@@ -98,27 +124,8 @@ impl Owner<'_> {
         let (nonce, phone) = (operation.nonce, seat.phone());
         let adder = PeerKey(self.home.keeper.phone().public());
         let heard_chain =
-            if nonce & UNOPPOSED == UNOPPOSED { operation.first_epoch() } else { operation.chain };
+            if nonce & HAS_HEARD == HAS_HEARD { operation.chain } else { operation.first_epoch() };
         (phone != adder).then_some(Addition { nonce, phone, adder, heard_chain, undoing: None })
-    }
-
-    /// Notes the additions of `phone` in `poll`. A device of 0.8.0 proposes its own again, whatever a letter says.
-    pub(super) fn note_awaited_additions(
-        &mut self,
-        journal: &Journal,
-        poll: &Poll,
-        phone: PeerKey,
-    ) -> Result<()> {
-        for device in &journal.epoch.devices {
-            for (nonce, made) in poll.made_by(device.seat.key) {
-                if matches!(made.change(), Some(Change::SeatDevice(it, _)) if it.phone() == phone) {
-                    let (adder, heard_chain) = (device.seat.phone(), journal.root.chain);
-                    let addition = Addition { nonce, phone, adder, heard_chain, undoing: None };
-                    self.note_addition(journal, addition)?;
-                }
-            }
-        }
-        Ok(())
     }
 
     /// Whether `operation` adds a phone against a removal that its caller could not have known of.
@@ -136,12 +143,14 @@ impl Owner<'_> {
         let mut additions = self.additions(journal)?;
         for index in 0..additions.len() {
             let (addition, own) = (&additions[index], self.home.keeper.own());
-            let Some(device) = device_on(&journal.epoch, addition.phone) else { continue };
+            let Some(device) = journal.epoch.device_on(addition.phone) else { continue };
             // After a crash, the row may name an operation that the vault lacks.
             if addition.undoing.is_some_and(|id| id.0 <= own.operations)
                 || own.open.iter().any(|it| self.removed_by(it) == Some(addition.phone))
                 || !self.is_unwanted(journal, addition)?
-                || self.added_by(journal, device)? != Some(addition.nonce)
+                || self
+                    .added_by(journal, device)?
+                    .is_none_or(|nonce| nonce | HEEDS_BARS != addition.nonce | HEEDS_BARS)
             {
                 continue;
             }
@@ -160,7 +169,7 @@ impl Owner<'_> {
         let mut joined = device.joined;
         while let Some(number) = joined.checked_sub(1) {
             let before = journal.epoch_at(&mut self.home.rows, number)?;
-            if let Some(earlier) = device_on(&before, device.seat.phone()) {
+            if let Some(earlier) = before.device_on(device.seat.phone()) {
                 joined = earlier.joined;
                 continue;
             }
@@ -186,7 +195,7 @@ impl Owner<'_> {
             return Ok(());
         }
         additions.insert(0, addition);
-        additions.truncate(ADDITIONS_MAX);
+        additions.truncate(OPERATIONS_MAX);
         self.home.rows.put(&additions_row(journal), &additions)
     }
 
@@ -201,8 +210,4 @@ impl Owner<'_> {
 
 fn additions_row(journal: &Journal) -> RowKey {
     journal.key(Table::Unwanted).bytes(b"additions")
-}
-
-fn device_on(epoch: &Epoch, phone: PeerKey) -> Option<&Device> {
-    epoch.devices.iter().find(|it| it.seat.phone() == phone)
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A stolen phone whose removal was taken is no device in the end, though an earlier removal of it was refused in that epoch (P33).
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 two_devices; phone tablet; T=$(k tablet status | jq -r .phone)
 devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | length"; }
 [ $CONTROL = 1 ] || k a devices remove "$T" >/dev/null || die first   # the trigger: it was mislaid once

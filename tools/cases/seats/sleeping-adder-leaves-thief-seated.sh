@@ -1,6 +1,6 @@
 #!/bin/bash
 # A stolen phone whose removal was taken loses its seat, though its adder missed that and sleeps (P33).
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 two_devices; phone tablet; T=$(k tablet status | jq -r .phone)
 devices() { k a status | jq "[.own.members[] | select(.role == \"device\")] | length"; }
 add_device b tablet
