@@ -64,7 +64,7 @@ def parse(plan: str, logs: Path) -> list[Stage]:
         name, *words = line.replace(":", " ").split()
         needs = [stages[word] for word in words if word not in ("nice", "alone")]
         follows = list(stages.values()) if "alone" in words else []
-        niceness = 19 if "nice" in words else 0
+        niceness = 10 if "nice" in words else 0
         stages[name] = Stage(name, needs, follows, niceness, logs / f"{name}.log")
     return list(stages.values())
 
