@@ -91,6 +91,17 @@ impl MemoryDisk {
         snapshot
     }
 
+    /// The same of the rows whose keys begin with `prefix`, at a cost that does not depend on the others.
+    pub fn snapshot_of(&self, prefix: &[u8]) -> Snapshot {
+        let disk = self.lock();
+        let rows = disk.now.rows.range::<[u8], _>((Bound::Included(prefix), Bound::Unbounded));
+        let rows = rows.take_while(|(key, _)| key.starts_with(prefix));
+        let mut rows = Arc::new(rows.map(|(key, cell)| (key.clone(), cell.clone())).collect());
+        let undo = disk.undo.iter().filter(|(key, _)| key.starts_with(prefix));
+        roll_back(&mut rows, &Vec::from_iter(undo.cloned()));
+        Snapshot { rows, ..Snapshot::default() }
+    }
+
     /// How many rows it has, committed or not, and the bytes of their keys and values.
     pub fn size(&self) -> (usize, usize) {
         let rows = &self.lock().now.rows;

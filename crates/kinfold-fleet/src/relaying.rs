@@ -45,6 +45,18 @@ pub enum Keeping {
     Postgres(u16),
 }
 
+impl Keeping {
+    /// How many cells of twins there are, if any.
+    pub fn cells(self) -> Option<u16> {
+        if let Self::Cells(count) = self { Some(count) } else { None }
+    }
+
+    /// The same for PostgreSQL's.
+    pub fn postgres(self) -> Option<u16> {
+        if let Self::Postgres(count) = self { Some(count) } else { None }
+    }
+}
+
 impl Relaying {
     /// This many separate relays, with two mailboxes for each journal.
     pub fn new(relays: u16) -> Self {

@@ -8,13 +8,13 @@ use kinfold_fleet::hostile::{self, Kind, Trials};
 fn the_promises_hold_while_buckets_fail() {
     hold(Kind::Buckets, 0..20, &["object_checked", "object_lost", "crash_after_object"]);
     // In seed 65, another relay replaces a leaf amid a page.
-    hold(Trials { kind: Kind::Buckets, service: true }, 60..70, &["object_checked"]);
+    hold(Trials { kind: Kind::Buckets, cells: false, service: true }, 60..70, &["object_checked"]);
 }
 
 #[test]
 fn a_small_service_keeps_its_limit_and_hints_only_at_committed_heads() {
     for seed in [122, 169, 195, 200, 246] {
-        hold(Trials { kind: Kind::Buckets, service: true }, seed..seed + 1, &[]);
+        hold(Trials { kind: Kind::Buckets, cells: false, service: true }, seed..seed + 1, &[]);
     }
 }
 
@@ -73,8 +73,12 @@ fn a_service_keeps_each_phones_budget_of_pushes() {
 #[test]
 fn they_hold_on_a_service_whose_sites_and_cells_fail() {
     let moves = ["acked", "recovered", "site_down", "site_cut", "answer_lost", "primary_replaced"];
-    hold(Trials { kind: Kind::Honest, service: true }, 0..40, &moves);
-    hold(Trials { kind: Kind::Narrow, service: true }, 0..10, &["cell_hangs", "partition_moved"]);
+    hold(Trials { kind: Kind::Honest, cells: false, service: true }, 0..40, &moves);
+    hold(
+        Trials { kind: Kind::Narrow, cells: false, service: true },
+        0..10,
+        &["cell_hangs", "partition_moved"],
+    );
 }
 
 #[test]
@@ -111,13 +115,13 @@ fn nothing_goes_without_consent_or_a_second_yes() {
 #[test]
 fn the_story_of_consent_ends_though_the_storm_left_calls_open() {
     for seed in [28, 12_000_044] {
-        hold(Trials { kind: Kind::Consent, service: true }, seed..seed + 1, &[]);
+        hold(Trials { kind: Kind::Consent, cells: false, service: true }, seed..seed + 1, &[]);
     }
 }
 
 #[test]
 fn a_replaced_value_goes_after_the_guardians_second_yeses() {
-    hold(Trials { kind: Kind::Consent, service: true }, 69..70, &[]);
+    hold(Trials { kind: Kind::Consent, cells: false, service: true }, 69..70, &[]);
 }
 
 #[test]

@@ -35,6 +35,13 @@ fn the_scripts_play_on_a_service() {
 }
 
 #[test]
+fn the_scripts_play_on_a_cell() {
+    for name in ["never-together", "two-recoveries", "change-then-recover", "every-step"] {
+        check_on(name, Relaying { cells: Some(1), ..Relaying::new(3) }, true);
+    }
+}
+
+#[test]
 fn every_step() {
     check("every-step", 2, true);
     check("every-step", 0, true);

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use super::service::Audit;
 use super::{Arrival, MILLISECOND_US, SECOND_US, Service};
+use crate::layout::Site;
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::{
-    Boot, Config, Contact, Counters, DiskError, Endpoint, Event, Node, PeerKey, PushBudget,
-    RelayNode, Result, Time, Turns,
+    Boot, Config, Contact, Counters, DiskError, Endpoint, Event, LinkId, Membership, Node, PeerKey,
+    PushBudget, RelayNode, Result, Time, Turns, TwinLane,
 };
 
 /// A host's place in its cluster.
@@ -31,6 +32,8 @@ pub struct Host {
     pub service: Option<(Service, usize)>,
     /// The site of a relay that has a disk of its own.
     pub site: Option<usize>,
+    /// A relay's place in a cell.
+    pub membership: Option<Membership>,
     /// The relay of a service that a phone tries first. Without one it picks at random.
     pub prefers: Option<HostId>,
     /// With one, a relay asks for pushes.
@@ -61,6 +64,7 @@ pub struct Host {
     pub failures: Vec<DiskError>,
     pub(super) is_relay: bool,
     pub(super) audit: Audit,
+    pub(super) twin_links: BTreeMap<(Site, TwinLane), LinkId>,
     openings: u32,
     /// Until when a phone tries each of these relays last.
     pub(super) shuns_us: BTreeMap<HostId, u64>,
@@ -117,11 +121,14 @@ impl Host {
         let (store, config) = (self.disk.store(), self.config.clone());
         if self.is_relay {
             self.audit = Audit::default();
-            let mut relay = match &self.service {
-                Some((service, site)) => {
+            let mut relay = match (&self.service, self.membership.clone()) {
+                (Some((service, site)), _) => {
                     RelayNode::on(service.connect(id, *site), config.limits, now)
                 }
-                None => RelayNode::open(store, config.limits, now)?,
+                (None, Some(membership)) => {
+                    RelayNode::in_cell(store, config.limits, membership, now)?
+                }
+                (None, None) => RelayNode::open(store, config.limits, now)?,
             };
             if let Some(budget) = self.push_budget {
                 self.openings += 1;

@@ -6,16 +6,19 @@
 
 mod agenda;
 mod bucket;
+mod cells;
 mod host;
 mod network;
 mod service;
 mod sites;
 mod surroundings;
+mod talk;
 
 use std::collections::BTreeMap;
 
 pub use self::agenda::{Agenda, MILLISECOND_US, SECOND_US};
 pub use self::bucket::{BucketState, MemoryBucket};
+pub use self::cells::{Audited, Compared};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
@@ -52,6 +55,8 @@ pub struct Cluster<W, A> {
     network: Network,
     keys: BTreeMap<PeerKey, HostId>,
     cut_sites: [bool; SITES],
+    /// If its relays form cells.
+    audit: Option<cells::Audit>,
 }
 
 /// How much of a runtime's own timing a cluster plays.
@@ -70,7 +75,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub fn new(mode: Mode, start: Time, weather: W, apps: A) -> Self {
         let silence_us = (mode == Mode::Lifelike).then_some(SILENCE_US);
         let (peers, network, keys) = (Vec::new(), Network::new(silence_us), BTreeMap::new());
-        Self { peers, weather, apps, mode, start, network, keys, cut_sites: [false; SITES] }
+        let (cut_sites, audit) = Default::default();
+        Self { peers, weather, apps, mode, start, network, keys, cut_sites, audit }
     }
 
     /// Adds a host, whose node is not yet open, with the speed and round trip of its connection.
@@ -181,6 +187,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let host = &mut self.peers[id];
         host.online = true;
         host.node.iter_mut().for_each(|node| node.set_online(true));
+        if host.is_relay {
+            self.call_twins();
+        }
         self.stir(id);
     }
 
@@ -189,6 +198,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let host = &mut self.peers[id];
         if let Some(relay) = &mut host.relay {
             self.network.links_of(id).into_iter().for_each(|link| relay.link_down(link));
+            let twins = std::mem::take(&mut host.twin_links).into_keys();
+            twins.for_each(|(site, lane)| relay.twin_down(site, lane));
         }
         self.network.detach(id, reset);
         (host.online, host.turn_us) = (false, None);
@@ -201,6 +212,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         self.network.detach(id, true);
         let host = &mut self.peers[id];
         (host.node, host.relay, host.turn_us, host.paused) = (None, None, None, None);
+        host.twin_links.clear();
         self.apps.killed(id);
     }
 
@@ -316,6 +328,11 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 
     /// Gives a node what has arrived, and returns whether it took it.
     fn hand(&mut self, id: HostId, arrival: Arrival) -> bool {
+        let arrival = match self.hand_from_twin(id, arrival) {
+            Ok(has_taken) => return has_taken,
+            Err(arrival) => arrival,
+        };
+        self.audit.iter_mut().for_each(|audit| audit.note_arrival(id, &arrival));
         if let Arrival::Frame(link, frame) = &arrival
             && let Some(from) = self.network.peer(id, *link)
         {
@@ -390,6 +407,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let Some(outputs) = flushed else { return false };
         self.peers[id].node.iter().for_each(|node| self.weather.flushed(id, node));
         self.follow_service(id, &outputs);
+        self.follow_cell(id, &outputs);
         for output in outputs {
             match output {
                 Output::Event(event) => self.peers[id].events.push(event),
@@ -401,7 +419,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
                     self.dial(id, &peer, |link| Arrival::Errand(link, peer.clone(), frames))
                 }
                 Output::Send(link, frame) => self.network.send(id, link, frame, &mut self.weather),
-                Output::Close(link) => self.network.close(id, link, &mut self.weather),
+                Output::Close(link) => {
+                    self.shun(id, link);
+                    self.network.close(id, link, &mut self.weather);
+                }
                 // Frames here have left as soon as they are sent.
                 Output::Cut(_) => {}
                 Output::UrgentMail(key) => {
@@ -462,6 +483,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         host.end().into_iter().for_each(|end| end.set_time(now));
         let result = opened.and_then(|()| work(host, &mut self.apps));
         self.weather.watch(id, &host.disk);
+        if let Some(Err(why)) = self.audit.as_mut().map(|audit| audit.watch(id)) {
+            self.apps.broke(id, &Error::Invalid(why));
+        }
         result.map_err(|error| self.fail(id, error)).ok()
     }
 
@@ -469,6 +493,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let now = self.time(id);
         self.peers[id].open(id, now, || self.apps.seed(id))?;
         self.keys.insert(self.peers[id].key, id);
+        if let Some(audit) = self.audit.as_mut().filter(|_| self.peers[id].is_relay) {
+            audit.note_start(id);
+            self.call_twins();
+        }
         Ok(())
     }
 

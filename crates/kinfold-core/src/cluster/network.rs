@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::agenda::{Agenda, MILLISECOND_US};
 use super::{HostId, Weather};
-use crate::{Contact, JournalId, LinkId, PeerKey};
+use crate::layout::Site;
+use crate::{Contact, JournalId, LinkId, PeerKey, TwinLane};
 
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
@@ -27,6 +28,10 @@ pub enum Arrival {
     Frame(LinkId, Vec<u8>),
     /// Some relay of its service has committed these heads.
     News(Vec<(JournalId, u64)>),
+    /// It has a link to its twin in this site.
+    TwinUp(LinkId, Site, TwinLane),
+    /// It dials the twins to which it has no link.
+    Redial,
     /// A timer of its own.
     Turn,
 }
@@ -249,7 +254,7 @@ impl Network {
     }
 
     /// A frame waits for its stream, which is as fast as the slower end, and for the sender's port.
-    fn transmit(
+    pub(super) fn transmit(
         &mut self,
         from: HostId,
         id: LinkId,

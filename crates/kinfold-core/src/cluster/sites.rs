@@ -1,7 +1,7 @@
 //! The three sites of a cluster's relays, and their faults.
 
 use super::{Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, SECOND_US, Weather};
-use crate::{Error, Hash, Output};
+use crate::{Error, Hash, LinkId, Output};
 
 /// How many sites there are.
 pub const SITES: usize = 3;
@@ -45,6 +45,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
                 self.stir(id);
             }
         }
+        self.call_twins();
     }
 
     /// The relays of a site.
@@ -56,6 +57,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     /// next cut or return of a site ends it too.
     pub fn set_parted(&mut self, from: HostId, to: HostId, is_parted: bool) {
         self.network.set_parted(from, to, is_parted);
+        self.call_twins();
     }
 
     fn set_relay(&mut self, id: HostId, site: SiteHealth) {
@@ -96,7 +98,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         mut hosts: impl Iterator<Item = HostId>,
     ) -> Vec<HostId> {
         let (mut order, phone) = (Vec::from_iter(hosts.next()), &self.peers[from]);
-        if order.iter().any(|first| self.peers[*first].service.is_some()) {
+        if order.iter().any(|first| self.peers[*first].service.is_some() || self.audit.is_some()) {
             order.extend(hosts);
             order.sort_by_cached_key(|to| {
                 let shun_us = phone.shuns_us.get(to).filter(|until_us| **until_us > self.now_us());
@@ -105,6 +107,13 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             });
         }
         order
+    }
+
+    /// Has the phone at the other end of a link try this relay last for a while.
+    pub(super) fn shun(&mut self, relay: HostId, link: LinkId) {
+        if let Some(phone) = self.network.peer(relay, link).filter(|_| self.peers[relay].is_relay) {
+            self.peers[phone].shuns_us.insert(relay, self.network.now_us() + SHUN_US);
+        }
     }
 
     /// Passes on the news of a relay's flush, and checks its frames.
@@ -123,12 +132,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
                         self.apps.broke(id, &Error::Invalid(why));
                     }
                 }
-                Output::Close(link) => {
-                    self.peers[id].audit.note_end(*link);
-                    if let Some(phone) = self.network.peer(id, *link) {
-                        self.peers[phone].shuns_us.insert(id, now_us + SHUN_US);
-                    }
-                }
+                Output::Close(link) => self.peers[id].audit.note_end(*link),
                 _ => {}
             }
         }

@@ -116,6 +116,11 @@ impl StoreDepot {
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
 
+    /// What each key of `bin` has in front of it.
+    pub(crate) fn prefix(bin: Bin) -> Vec<u8> {
+        prefix(bin)
+    }
+
     /// Tells this stint from the others by its time. It cannot tell that its store is a copy.
     pub(super) fn opened_at(self, now: Time) -> Self {
         let [a, b, c, d, e, f, g, h, ..] = Hash::of("kinfold 1 stint", &(now.wall_s, now.boot)).0;

@@ -9,6 +9,7 @@ mod blind;
 mod bounds;
 mod cancels;
 mod cards;
+mod cells;
 mod consent;
 mod convergence;
 mod copies;

@@ -14,6 +14,7 @@ use super::calm::Calm;
 use super::life::DAY_US;
 use super::trial::Trial;
 use super::{edits, life, storm};
+use crate::relaying::Keeping;
 use crate::sim::{HostId, SECOND_US};
 
 /// How many spells of faults follow the storm, with a large value saved before each.
@@ -22,7 +23,7 @@ const SPELL_MOVES: u64 = 3;
 
 pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
     trial.edits.large = (80, trial.dice.pick(&[200_000, 700_000]));
-    let shared = trial.plan.cells.map(|_| MemoryBucket::default());
+    let shared = (trial.plan.keeping != Keeping::Separate).then(MemoryBucket::default);
     for relay in trial.plan.relay_hosts() {
         let bucket = shared.clone().unwrap_or_default();
         bucket.state().keep = trial.dice.pick(&[Keep::Always, Keep::Always, Keep::UntilHeld]);

@@ -5,6 +5,7 @@
 
 mod buckets;
 mod calm;
+mod cells;
 mod check;
 mod command;
 mod consent;
@@ -83,7 +84,10 @@ pub struct Trials {
     /// What the seeds draw from
     #[arg(long, value_enum, default_value_t)]
     pub kind: Kind,
-    /// Make the relays one service in three sites, and let its store fail too
+    /// Make the relays a cell in three sites, and let those and the links between them fail too
+    #[arg(long, conflicts_with = "service")]
+    pub cells: bool,
+    /// Make the relays one service on PostgreSQL, and let its store fail too
     #[arg(long)]
     pub service: bool,
 }
@@ -123,7 +127,7 @@ pub fn run_seed(
     let trial = AssertUnwindSafe(|| {
         let mut trial = Trial::set_up(trials, seed, &mut counts, trace)?;
         if kind == Kind::Deletes {
-            return deletion::run(&mut trial);
+            return deletion::run(&mut trial).and_then(|()| cells::end_equal(&mut trial));
         }
         storm::run(&mut trial)?;
         if kind == Kind::Months {
@@ -136,6 +140,7 @@ pub fn run_seed(
             buckets::save_amid_faults(&mut trial)?;
         }
         calm::run(&mut trial, kind)?;
+        cells::end_equal(&mut trial)?;
         trial.homeless.verdict()
     });
     let failure = match catch_unwind(trial) {
@@ -147,7 +152,7 @@ pub fn run_seed(
 
 impl From<Kind> for Trials {
     fn from(kind: Kind) -> Self {
-        Self { kind, service: false }
+        Self { kind, cells: false, service: false }
     }
 }
 

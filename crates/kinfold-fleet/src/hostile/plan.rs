@@ -5,11 +5,12 @@
 
 use kinfold_core::cluster::Service;
 use kinfold_core::limits::Limits;
-use kinfold_core::{Cell, Config, Direct, PushBudget, Role};
+use kinfold_core::{Config, Direct, PushBudget, Role};
 
 use super::Kind;
 use super::dice::Dice;
 use super::storm::Move;
+use crate::relaying::Keeping;
 use crate::script::{Identity, PhoneSpec};
 use crate::sim::{HostId, Settings};
 
@@ -41,8 +42,7 @@ pub(super) struct Plan {
     pub(super) threshold: usize,
     pub(super) neighbour: bool,
     pub(super) relays: usize,
-    /// With any, the relays are one service.
-    pub(super) cells: Option<Cell>,
+    pub(super) keeping: Keeping,
     push_budget: Option<PushBudget>,
     pub(super) direct: Direct,
     /// Whether every queue, cache and window is as small as it can be.
@@ -114,7 +114,7 @@ impl Plan {
             threshold,
             neighbour: dice.percent(8),
             relays: dice.pick(&[0, 1, 1, 1, 2]),
-            cells: None,
+            keeping: Keeping::Separate,
             push_budget: None,
             direct: if dice.percent(15) { Direct::Always } else { Direct::Fallback },
             cramped: dice.percent(20),
@@ -276,7 +276,8 @@ impl Plan {
             direct: true,
             seed,
             relays: self.relays,
-            service: self.cells.map(Service::audited),
+            service: self.keeping.postgres().map(Service::audited),
+            cells: self.keeping.cells(),
             phone,
             relay_limits: self.relay_limits(),
             push_budget: self.push_budget,

@@ -6,17 +6,19 @@ use super::dice::Dice;
 use super::plan::Plan;
 use super::storm::Move;
 use super::trial::Trial;
-use crate::relaying::SITES;
+use crate::relaying::{Keeping, SITES};
 use crate::script::SiteState;
 
 pub(super) fn adapt(plan: &mut Plan, dice: &mut Dice) {
-    (plan.relays, plan.cells) = (dice.pick(&[3, 3, 6]), Some(dice.pick(&[1, 2])));
+    (plan.relays, plan.keeping) = (dice.pick(&[3, 3, 6]), Keeping::Postgres(dice.pick(&[1, 2])));
     let count = plan.moves.len() * dice.pick(&[0, 1, 2, 4]) / 8;
     plan.moves.extend(vec![Move::Service; count]);
 }
 
 pub(super) fn strike(trial: &mut Trial<'_>) {
-    let Some((service, cells)) = trial.world.service().zip(trial.plan.cells) else { return };
+    let Some((service, cells)) = trial.world.service().zip(trial.plan.keeping.postgres()) else {
+        return;
+    };
     let cell = trial.dice.within(0..=u64::from(cells) - 1) as Cell;
     let (site, on) = (trial.dice.within(0..=SITES as u64 - 1) as usize, trial.dice.percent(50));
     let (kind, ()) = match trial.dice.within(0..=11) {

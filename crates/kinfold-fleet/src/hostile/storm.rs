@@ -53,6 +53,7 @@ pub(super) enum Move {
     Damage,
     Fork,
     Service,
+    Cell,
 }
 
 impl Move {
@@ -118,6 +119,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Damage => super::repairs::damage(trial)?,
             Move::Fork => super::repairs::fork(trial)?,
             Move::Service => super::service::strike(trial),
+            Move::Cell => super::cells::strike(trial),
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -359,8 +361,8 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     let on = trial.dice.percent(50);
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
-        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork | Move::Service => {
-        }
+        Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork => {}
+        Move::Service | Move::Cell => {}
         // A service's relay has no disk.
         Move::FailWrite | Move::FillDisk | Move::Rot
             if trial.world.peers[host].service.is_some() =>

@@ -100,7 +100,7 @@ pub(super) enum Harm {
 
 impl<'a> Trial<'a> {
     pub(super) fn set_up(
-        Trials { kind, service }: Trials,
+        Trials { kind, service, cells }: Trials,
         seed: u64,
         counts: &'a mut BTreeMap<&'static str, u64>,
         trace: &'a mut dyn FnMut(fmt::Arguments<'_>),
@@ -108,12 +108,14 @@ impl<'a> Trial<'a> {
         let mut dice = Dice::new("trial", seed);
         let mut plan = Plan::draw(&mut dice);
         plan.adapt(kind, &mut Dice::new("kind", seed));
-        if service || kind == Kind::Pushes {
+        if cells {
+            super::cells::adapt(&mut plan, &mut Dice::new("cells", seed));
+        } else if service || kind == Kind::Pushes {
             super::service::adapt(&mut plan, &mut Dice::new("service", seed));
         }
         trace(format_args!("{plan:?}"));
         let weather = Foul::new(seed, plan.relay_hosts().start);
-        let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather);
+        let mut world = World::new(&plan.phones(&mut dice), plan.settings(seed), weather)?;
         let life = Life::draw(seed);
         world.set_up(&plan.identities(life.recovery_wait_s))?;
         let founder = plan.devices[0];
@@ -306,9 +308,13 @@ impl<'a> Trial<'a> {
         self.world.name(host).into()
     }
 
+    pub(super) fn count(&mut self, kind: &'static str, count: u64) {
+        *self.counts.entry(kind).or_default() += count;
+    }
+
     /// Counts and traces something that happened to `host`.
     pub(super) fn record(&mut self, kind: &'static str, host: HostId, detail: fmt::Arguments<'_>) {
-        *self.counts.entry(kind).or_default() += 1;
+        self.count(kind, 1);
         let (t, name) = (self.world.now_us() as f64 / SECOND_US as f64, self.world.name(host));
         (self.trace)(format_args!("{t:11.6} {name:9} {kind} {detail}"));
     }

@@ -17,7 +17,7 @@ pub(crate) use self::actors::Report;
 use self::trace::Trace;
 pub(crate) use self::world::{Settings, World};
 use crate::history::{Event, Writer};
-use crate::relaying::{Keeping, Relaying};
+use crate::relaying::Relaying;
 use crate::script::{Action, Pushes, Script, Window};
 
 /// Later times count as this one, about 146,000 years, so that sums of times cannot overflow.
@@ -68,23 +68,19 @@ pub fn run(
     history: &mut Writer<impl Write>,
 ) -> anyhow::Result<()> {
     let (mailboxes, keeping) = (options.relaying.mailboxes, options.relaying.keeping());
-    let service = match keeping {
-        Keeping::Separate => None,
-        Keeping::Cells(_) => bail!("cells of twins cannot be simulated yet; add `--postgres`"),
-        Keeping::Postgres(cells) => Some(Service::new(cells)),
-    };
     let phone = Config { report_held: true, mailboxes: mailboxes.into(), ..Config::default() };
     let settings = Settings {
         seed: options.seed,
         relays: options.relaying.count(),
-        service,
+        service: keeping.postgres().map(Service::new),
+        cells: keeping.cells(),
         phone,
         direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),
         ..Settings::default()
     };
     let trace = Trace::new(&script.phones, options.trace.as_deref())?;
-    let mut world = World::new(&script.phones, settings, trace);
+    let mut world = World::new(&script.phones, settings, trace)?;
     world.set_up(&script.identities)?;
     world.weather.forget();
     let mut player = Player {

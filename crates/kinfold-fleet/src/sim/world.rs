@@ -7,10 +7,10 @@ use anyhow::bail;
 use kinfold_core::cluster::{
     Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, SiteHealth, Weather, address,
 };
-use kinfold_core::crypto::Rng;
+use kinfold_core::crypto::{Rng, SigningSecret};
 use kinfold_core::limits::Limits;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
-use kinfold_core::{Config, Contact, Counters, Hash, Node, PeerKey, PushBudget};
+use kinfold_core::{Cell, Config, Contact, Counters, Hash, Node, PeerKey, PushBudget};
 
 use super::actors::{Actors, Report};
 use crate::actor::{Actor, Input, LOST};
@@ -40,6 +40,8 @@ pub(crate) struct Settings {
     pub(crate) relays: usize,
     /// With a store, the relays are one service.
     pub(crate) service: Option<Service>,
+    /// With any, they are one service of this many cells of twins.
+    pub(crate) cells: Option<Cell>,
     /// Each phone's settings, but for its name, its address and the relays.
     pub(crate) phone: Config,
     /// Whether phones have addresses, at which they can be dialled.
@@ -55,6 +57,7 @@ impl Default for Settings {
             seed: 0,
             relays: 2,
             service: None,
+            cells: None,
             phone: Config::default(),
             direct: true,
             relay_limits: Limits::relay(),
@@ -65,13 +68,19 @@ impl Default for Settings {
 
 impl<W: Weather> World<W> {
     /// New phones, all offline, and relays that are up.
-    pub(crate) fn new(phones: &[PhoneSpec], mut settings: Settings, weather: W) -> Self {
+    pub(crate) fn new(
+        phones: &[PhoneSpec],
+        mut settings: Settings,
+        weather: W,
+    ) -> anyhow::Result<Self> {
         let mut rng = Rng::new(Hash::of("kinfold simulated world", &settings.seed).0);
-        let addresses = match settings.service {
-            Some(_) => vec![SERVICE_ADDRESS.into(); settings.relays.min(1)],
-            None => Vec::from_iter((phones.len()..).take(settings.relays).map(address)),
+        let addresses = match settings.service.is_some() || settings.cells.is_some() {
+            true => vec![SERVICE_ADDRESS.into(); settings.relays.min(1)],
+            false => Vec::from_iter((phones.len()..).take(settings.relays).map(address)),
         };
-        let relay = |address| Contact { key: PeerKey(rng.bytes()), address: Some(address) };
+        let cells = settings.cells.map(|cells| (cells, SigningSecret::generate(&mut rng)));
+        let mut key = || cells.as_ref().map_or_else(|| rng.bytes(), |(_, secret)| secret.public());
+        let relay = |address| Contact { key: PeerKey(key()), address: Some(address) };
         settings.phone.relays.extend(addresses.into_iter().map(relay));
         let mut cluster = Cluster::new(Mode::Lifelike, START, weather, Actors::new(phones, rng));
         for (id, PhoneSpec { name, clock_s, mbit, rtt_ms, .. }) in phones.iter().enumerate() {
@@ -90,10 +99,14 @@ impl<W: Weather> World<W> {
             host.disk = settings.service.as_ref().and_then(Service::mirror).unwrap_or_default();
             cluster.add_behind(host, RELAY_MBIT, 0.0);
         }
+        if let Some((cells, secret)) = cells {
+            let relays = Vec::from_iter(phones.len()..cluster.peers.len());
+            cluster.form_cells(&relays, cells.into(), &secret)?;
+        }
         let mut world =
             Self { cluster, settings, backups: BTreeMap::new(), store_backup: Backup::default() };
         world.set_relays(RelayState::Up, None);
-        world
+        Ok(world)
     }
 
     /// Makes the identities with every member online, and leaves all phones offline.

@@ -1,0 +1,184 @@
+//! What the three disks of a cell have synced of one journal, and what they had before.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::cluster::{SITES, talk};
+use crate::journal::Journal;
+use crate::memory::{MemoryDisk, Snapshot};
+use crate::rows::Rows;
+use crate::wire::{Digest, Message};
+use crate::{Bin, Depot, Hash, JournalId, StoreDepot};
+
+/// Orders all that an audit sees.
+pub(super) type Tick = u64;
+/// A place in [`Copies::items`].
+pub(super) type ItemId = usize;
+
+/// One journal's goods, as far as phones have sent or been sent them, and the states of its mailboxes.
+pub(super) struct Copies {
+    id: JournalId,
+    disks: [MemoryDisk; SITES],
+    seen: [Seen; SITES],
+    pub items: Vec<Item>,
+    ids: BTreeMap<Hash, ItemId>,
+    /// Each state that any of the disks has had.
+    states: BTreeMap<Digest, State>,
+}
+
+/// One commit, statement or run.
+pub(super) struct Item {
+    bytes: Vec<u8>,
+    /// The sites that have ever synced it.
+    pub sites: BTreeSet<usize>,
+    /// When a phone was first told that it is kept, or shown it.
+    pub told: Option<Tick>,
+    /// When a disk that had it was last found without it.
+    pub lost: Option<Tick>,
+    /// No disk had it when it was first seen, and so no earlier state has it.
+    was_new: bool,
+}
+
+/// Which items a mailbox holds. It also counts as holding what it would refuse or has replaced.
+#[derive(Clone, Default)]
+pub(super) struct State {
+    /// It was compared with this many items.
+    known: usize,
+    lacks: BTreeSet<ItemId>,
+}
+
+/// A disk's mailbox when it was last read.
+#[derive(Default)]
+struct Seen {
+    version: Option<u64>,
+    rows: Snapshot,
+    digest: Digest,
+    /// Its commits and facts. Neither count falls unless something is lost.
+    counts: [u64; 2],
+    state: State,
+}
+
+impl Copies {
+    pub fn new(id: JournalId, disks: [MemoryDisk; SITES]) -> Self {
+        let (seen, items, ids) = Default::default();
+        let states = BTreeMap::from([(Journal::empty(id).digest(), State::default())]);
+        Self { id, disks, seen, items, ids, states }
+    }
+
+    /// Adds `goods`, unless they are known. Call [`follow`](Self::follow) for each site first.
+    pub fn note(&mut self, goods: &Message) -> ItemId {
+        let mut bytes = Vec::new();
+        goods.write(&mut bytes);
+        let new = self.items.len();
+        let item = *self.ids.entry(Hash::of("kinfold audited goods", &bytes)).or_insert(new);
+        if item == new {
+            let sites = (0..SITES).filter(|site| self.holds(*site, &bytes));
+            let sites = BTreeSet::from_iter(sites);
+            for (site, Seen { state, digest, .. }) in self.seen.iter_mut().enumerate() {
+                state.known += 1;
+                state.lacks.extend((!sites.contains(&site)).then_some(item));
+                self.states.insert(*digest, state.clone());
+            }
+            self.items.push(Item {
+                bytes,
+                was_new: sites.is_empty(),
+                sites,
+                told: None,
+                lost: None,
+            });
+        }
+        item
+    }
+
+    /// Reads what a site has synced, if that may have changed. After a start it may have lost anything.
+    pub fn follow(&mut self, site: usize, has_started: bool, now: Tick) {
+        let (disk, seen) = (&self.disks[site], &mut self.seen[site]);
+        if seen.version.replace(disk.version()) == Some(disk.version()) && !has_started {
+            return;
+        }
+        seen.rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id))).without_rot();
+        let journal = open(&seen.rows, self.id).map_or(Journal::empty(self.id), |it| it.0);
+        let (digest, counts) = (journal.digest(), [journal.root.chain, journal.fact_count()]);
+        let has_shrunk = counts.iter().zip(seen.counts).any(|(now, before)| *now < before);
+        if std::mem::replace(&mut seen.digest, digest) == digest && !has_shrunk {
+            return;
+        }
+        seen.counts = counts;
+        let lacked = std::mem::take(&mut seen.state.lacks);
+        let doubted = match has_started || has_shrunk {
+            true => (0..self.items.len()).collect(),
+            false => lacked.clone(),
+        };
+        for item in doubted {
+            if self.holds(site, &self.items[item].bytes) {
+                self.items[item].sites.insert(site);
+            } else {
+                self.seen[site].state.lacks.insert(item);
+                self.items[item].lost =
+                    self.items[item].lost.max(Some(now).filter(|_| !lacked.contains(&item)));
+            }
+        }
+        self.states.insert(digest, self.seen[site].state.clone());
+    }
+
+    /// Whether a site has yet to sync some item.
+    pub fn is_behind(&self, site: usize) -> bool {
+        !self.seen[site].state.lacks.is_empty()
+    }
+
+    /// What a site has synced.
+    pub fn state_in(&self, site: usize) -> &State {
+        &self.seen[site].state
+    }
+
+    /// The state with this digest, if some disk has had it.
+    pub fn state_of(&self, digest: Digest) -> Option<&State> {
+        self.states.get(&digest)
+    }
+
+    /// Whether `state` surely lacks `item`.
+    pub fn lacks(&self, state: &State, item: ItemId) -> bool {
+        state.lacks.contains(&item) || (item >= state.known && self.items[item].was_new)
+    }
+
+    /// Whether any disk has `item` now.
+    pub fn is_anywhere(&self, item: ItemId) -> bool {
+        self.seen.iter().any(|seen| seen.state.has(item))
+    }
+
+    /// Whether `item` is a receipt that a site would keep only in memory, until its facts come.
+    pub fn is_early(&self, site: usize, item: ItemId) -> bool {
+        let offer = || talk::offer(open(&self.seen[site].rows, self.id)?, &self.items[item].bytes);
+        !self.seen[site].state.has(item)
+            && self.items[item].bytes.first() != Some(&Message::RUN)
+            && offer().is_some_and(|taken| !taken.early.is_empty() || taken.has_missed)
+    }
+
+    /// Names an item and its sites, for an error.
+    pub fn describe(&self, item: ItemId) -> String {
+        let Item { bytes, sites, .. } = &self.items[item];
+        let goods = format!("{:?}", Message::read(bytes).and_then(|it| it.0));
+        format!("which the sites {sites:?} have synced: {goods:.200}")
+    }
+
+    fn holds(&self, site: usize, goods: &[u8]) -> bool {
+        open(&self.seen[site].rows, self.id).is_some_and(|mailbox| {
+            talk::offer(mailbox, goods).is_none_or(|it| {
+                !(it.has_stored || it.has_missed || it.is_short_of_room) && it.early.is_empty()
+            })
+        })
+    }
+}
+
+impl State {
+    /// Whether it surely has `item`.
+    pub fn has(&self, item: ItemId) -> bool {
+        item < self.known && !self.lacks.contains(&item)
+    }
+}
+
+/// A mailbox on a copy of `rows`.
+pub(super) fn open(rows: &Snapshot, id: JournalId) -> Option<(Journal, Rows)> {
+    let depot = StoreDepot::new(rows.to_disk().store()).ok()?;
+    let mut rows = Rows::new(depot.open(Bin::Mailbox(id)).ok()?);
+    Some((Journal::load(&mut rows, id).ok()?, rows))
+}

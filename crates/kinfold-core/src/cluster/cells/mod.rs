@@ -1,0 +1,166 @@
+//! Relays that form cells: their layout, and the links between twins.
+//!
+//! The twin in the earlier site dials, as a real one does. It tries again only when something has changed, so
+//! that a site which is away for months costs no steps.
+
+mod audit;
+mod copies;
+
+use std::sync::Arc;
+
+pub(super) use self::audit::Audit;
+pub use self::audit::{Audited, Compared};
+use super::{
+    Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, Mode, Weather, address, network,
+};
+use crate::crypto::SigningSecret;
+use crate::layout::{Layout, Plan, Site};
+use crate::{Error, Hash, LinkId, Membership, Output, PeerKey, Result, TwinLane, TwinOutput};
+
+/// How long a frame takes from one site to another, in a lifelike cluster.
+const SITE_WAY_US: u64 = MILLISECOND_US;
+/// How long a relay waits before it dials a twin again.
+const REDIAL_US: u64 = 100 * MILLISECOND_US;
+
+impl<W: Weather, A: Apps> Cluster<W, A> {
+    /// Makes these relays one service of this many `cells`, as [`Plan::in_turn`] deals them out, and starts them
+    /// again. They all get the key of `service`. From now on, each frame that they send to a phone is audited, and
+    /// [`Apps::broke`] hears of one that confirms or shows too much, or answers with too little.
+    pub fn form_cells(
+        &mut self,
+        relays: &[HostId],
+        cells: usize,
+        service: &SigningSecret,
+    ) -> Result<()> {
+        let own_key = |id: &HostId| PeerKey(Hash::of("kinfold simulated relay", id).0);
+        let plan = Plan::in_turn(cells, relays.iter().map(|id| (own_key(id), address(*id))));
+        let layout = Arc::new(Layout::sign(1, plan, service)?);
+        for (id, post) in relays.iter().zip(layout.relays()) {
+            let (host, site) = (&mut self.peers[*id], post.site);
+            let cell = post.cell.ok_or(Error::Invalid("no relay can only forward yet".into()))?;
+            (host.key, host.site) = (layout.service(), Some(site.index()));
+            host.membership = Some(Membership { layout: layout.clone(), cell, site });
+        }
+        let disks = relays.iter().map(|id| (*id, self.peers[*id].disk.clone()));
+        self.audit = Some(Audit::new(layout, disks.collect()));
+        relays.iter().for_each(|id| self.restart(*id));
+        Ok(())
+    }
+
+    /// How much the audit of its cells has checked.
+    pub fn audited(&self) -> Audited {
+        self.audit.as_ref().map(Audit::counts).unwrap_or_default()
+    }
+
+    /// A mailbox of which the disks of a cell hold different things, if there is one.
+    pub fn unequal_twins(&self, compared: Compared) -> Option<String> {
+        self.audit.as_ref()?.unequal_twins(compared)
+    }
+
+    /// Has each relay of a cell soon dial the twins to which it has no link.
+    pub(super) fn call_twins(&mut self) {
+        let at_us = self.now_us() + if self.mode == Mode::Lifelike { REDIAL_US } else { 0 };
+        for id in self.audit.iter().flat_map(Audit::relays) {
+            self.network.tell(id, at_us, Arrival::Redial);
+        }
+    }
+
+    /// Gives a relay what has come from its twins, and returns whether it took that. All else is given back.
+    pub(super) fn hand_from_twin(&mut self, id: HostId, arrival: Arrival) -> Result<bool, Arrival> {
+        let host = &mut self.peers[id];
+        let (link, frame) = match arrival {
+            Arrival::Redial => {
+                self.dial_twins(id);
+                return Ok(false);
+            }
+            Arrival::TwinUp(link, site, lane) => return Ok(self.twin_up(id, link, (site, lane))),
+            Arrival::Frame(link, frame) if host.twin_of(link).is_some() => (link, Some(frame)),
+            Arrival::LinkDown(link) if host.twin_of(link).is_some() => (link, None),
+            other => return Err(other),
+        };
+        let Some((site, lane)) = host.twin_of(link) else { return Ok(false) };
+        if frame.is_none() {
+            self.drop_twin_link(id, (site, lane));
+        }
+        let hand = |host: &mut Host, _: &mut A| {
+            match (&mut host.relay, frame) {
+                (Some(relay), Some(frame)) => relay.handle_twin_frame(site, lane, &frame)?,
+                (Some(relay), None) => relay.twin_down(site, lane),
+                (None, _) => {}
+            }
+            Ok(())
+        };
+        Ok(self.with_host(id, hand).is_some())
+    }
+
+    /// Audits what a relay's flush sends to phones, and passes on what it has for its twins.
+    pub(super) fn follow_cell(&mut self, id: HostId, outputs: &[Output]) {
+        let (Some(audit), Some(relay)) = (&mut self.audit, &mut self.peers[id].relay) else {
+            return;
+        };
+        for why in outputs.iter().filter_map(|output| audit.check(id, output).err()) {
+            self.apps.broke(id, &Error::Invalid(why));
+        }
+        let way_us = if self.mode == Mode::Lifelike { SITE_WAY_US } else { 0 };
+        for output in relay.take_twin_outputs() {
+            match output {
+                TwinOutput::Send(site, lane, frame) => {
+                    let Some(&link) = self.peers[id].twin_links.get(&(site, lane)) else {
+                        continue;
+                    };
+                    let stall_us = way_us + self.weather.stall_us();
+                    self.network.transmit(id, link, Some(frame), stall_us, &mut self.weather);
+                }
+                TwinOutput::Close(site, lane) => self.drop_twin_link(id, (site, lane)),
+            }
+        }
+    }
+
+    fn dial_twins(&mut self, from: HostId) {
+        let Some(Membership { layout, cell, site: own }) = self.peers[from].membership.clone()
+        else {
+            return;
+        };
+        for site in Site::ALL.into_iter().filter(|site| *site > own) {
+            let to = layout.relay_of(cell, site).and_then(|twin| network::host_at(&twin.address));
+            let is_up = |id: HostId| self.peers[id].answers_for(layout.service());
+            let Some(to) =
+                to.filter(|to| is_up(from) && is_up(*to) && self.network.joins(from, *to))
+            else {
+                continue;
+            };
+            for lane in TwinLane::ALL {
+                if !self.peers[from].twin_links.contains_key(&(site, lane)) {
+                    let (link, [from_us, to_us]) = self.network.connect([from, to]);
+                    self.peers[from].twin_links.insert((site, lane), link);
+                    self.network.tell(from, from_us, Arrival::TwinUp(link, site, lane));
+                    self.network.tell(to, to_us, Arrival::TwinUp(link, own, lane));
+                }
+            }
+        }
+    }
+
+    fn twin_up(&mut self, id: HostId, link: LinkId, (site, lane): (Site, TwinLane)) -> bool {
+        let old = self.peers[id].twin_links.insert((site, lane), link).filter(|old| *old != link);
+        old.into_iter().for_each(|old| self.network.close(id, old, &mut self.weather));
+        let up = |host: &mut Host, _: &mut A| {
+            host.relay.iter_mut().for_each(|relay| relay.twin_up(site, lane));
+            Ok(())
+        };
+        self.with_host(id, up).is_some()
+    }
+
+    fn drop_twin_link(&mut self, id: HostId, twin: (Site, TwinLane)) {
+        if let Some(link) = self.peers[id].twin_links.remove(&twin) {
+            self.network.close(id, link, &mut self.weather);
+            self.network.tell(id, self.now_us() + REDIAL_US, Arrival::Redial);
+        }
+    }
+}
+
+impl Host {
+    /// The site and lane of a link, if it leads to a twin.
+    pub fn twin_of(&self, link: LinkId) -> Option<(Site, TwinLane)> {
+        self.twin_links.iter().find(|(_, it)| **it == link).map(|(twin, _)| *twin)
+    }
+}
