@@ -195,6 +195,8 @@ pub(crate) enum Table {
     Laggard = 121,
     /// On a device: what the chunks weigh that end each log which its author has given up.
     Stranded = 122,
+    /// Number 0, in a mailbox of a cell: its slip, and for how long this relay has known of its last gap.
+    Slip = 130,
 }
 
 /// All keys but those of a device's index fit in place.

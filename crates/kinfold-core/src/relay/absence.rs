@@ -38,9 +38,9 @@ struct List {
 }
 
 /// What a mailbox keeps of the last list that it has taken into account.
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) struct Placing {
-    version: u64,
+    pub version: u64,
     pub mailboxes: BTreeSet<PeerKey>,
 }
 
@@ -115,9 +115,14 @@ impl Mailboxes {
         if self.depot.is_shared() {
             return self.depot.run(id);
         }
+        self.depot.run(id) ^ self.resumptions(now)
+    }
+
+    /// It changes whenever the relay has stood still for over [`RESUMED_MS`].
+    pub(super) fn resumptions(&self, now: Time) -> u64 {
         let mut absences = lock(&self.absences);
         absences.check(now);
-        self.depot.run(id) ^ absences.resumptions
+        absences.resumptions
     }
 
     /// Tells the relay with this `key` by which list phones pick their mailboxes.
@@ -187,9 +192,9 @@ impl Mailboxes {
 
     /// The relays of a service have each seen other lists, so they go by the version alone.
     fn number_of(&self, lists: &[List]) -> u64 {
-        match self.depot.is_shared() {
-            true => lists.last().map_or(0, |list| list.version),
-            false => self.depot.stint().id.wrapping_add(lists.len() as u64),
+        match self.is_alone() {
+            false => lists.last().map_or(0, |list| list.version),
+            true => self.depot.stint().id.wrapping_add(lists.len() as u64),
         }
     }
 
@@ -205,10 +210,10 @@ impl Mailboxes {
         let absences = lock(&self.absences);
         let (lists, moves) = (&absences.lists, |list: &List| absences.moves(list, id, record));
         let (number, kept) = (self.number_of(lists), before.map_or(0, |it| it.version));
-        let seen = match self.depot.is_shared() {
-            true if number < kept => return None,
-            true => Some(lists.partition_point(|list| list.version <= kept)),
-            false => usize::try_from(since.wrapping_sub(self.depot.stint().id)).ok(),
+        let seen = match self.is_alone() {
+            false if number < kept => return None,
+            false => Some(lists.partition_point(|list| list.version <= kept)),
+            true => usize::try_from(since.wrapping_sub(self.depot.stint().id)).ok(),
         };
         let unseen = seen.and_then(|seen| lists.get(seen..)).unwrap_or(lists);
         let later = unseen.iter().map(|list| list.version);
@@ -216,8 +221,8 @@ impl Mailboxes {
         let skips = versions.windows(2).any(|pair| pair[1].saturating_sub(pair[0]) > 1);
         // An old key stands for this relay, unless a service may lack that relay's mail.
         let present = |key| {
-            let is_in = !self.depot.is_shared()
-                || record.accounts_for(key, absences.imported.contains(&key));
+            let is_in =
+                self.is_alone() || record.accounts_for(key, absences.imported.contains(&key));
             if is_in && absences.old_keys.contains(&key) { absences.key } else { key }
         };
         let placing = lists.last().map(|it| Placing {

@@ -1,6 +1,7 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
 mod keeping;
+mod slipping;
 mod telling;
 mod twinning;
 mod vouching;
@@ -8,14 +9,16 @@ mod vouching;
 use std::sync::Arc;
 
 use self::keeping::Effects;
+use self::slipping::InCell;
 use self::telling::Outline;
-pub(super) use self::twinning::{Clearance, Fate};
+pub(super) use self::twinning::{Clearance, Fate, Share};
 use super::checkout::{Checkout, Stake};
 use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::Gaps;
+use super::slip::Openings;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Journal, News};
@@ -26,7 +29,7 @@ use crate::sync::{
     Access, Arrivals, Intake, Push, Reader, Session, answer, is_source, named_phones,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Gap, Message, Stamp, Tag, Witness};
+use crate::wire::{Ask, Chunks, Gap, Message, OpenGaps, Stamp, Tag, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
 
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
@@ -88,6 +91,8 @@ struct Listener {
     canvassed: Option<(Tag, u64)>,
     /// The term in which it was last answered.
     answered: Option<Tag>,
+    /// In a cell: the openings of gaps as of which it was last answered.
+    openings: Option<Openings>,
 }
 
 /// The link that a mailbox is serving.
@@ -152,6 +157,7 @@ impl Mailbox {
             // Saves that come ahead of a question could make up the version that it brings.
             if let [_, .., Message::Ask(ask)] = &messages[..]
                 && replica.journal.root.chain > 0
+                && caller.relay.twins.is_none()
             {
                 mailbox.check_gaps((&replica.journal, &mut replica.rows), caller, ask.seen)?;
             }
@@ -336,11 +342,14 @@ impl Mailbox {
         caller: &mut Caller,
         seen: Option<Stamp>,
     ) -> Result<()> {
-        if caller.relay.depot.is_shared() {
+        if !caller.relay.is_alone() {
             caller.session.send(self.id, &Message::Service);
         }
         if journal.root.chain == 0 {
             return Ok(());
+        }
+        if let Some(cell) = InCell::of(caller.relay, caller.now) {
+            return self.show_slip((journal, rows), (cell, caller), seen);
         }
         let (mut gaps, is_member) = self.check_gaps((journal, rows), caller, seen)?;
         if is_member
@@ -355,12 +364,16 @@ impl Mailbox {
             caller.relay.note((self.id, rows), caller.now, |rows| gaps.note_given(rows, phone))?;
             caller.session.send(self.id, &Message::Stamp(gaps.stamp()));
         }
-        let gaps = caller.relay.under_key(caller.session.old_key, gaps.to_tell());
+        self.send_gaps(caller, gaps.to_tell());
+        Ok(())
+    }
+
+    fn send_gaps(&mut self, caller: &mut Caller, gaps: OpenGaps) {
+        let gaps = caller.relay.under_key(caller.session.old_key, gaps);
         if gaps != Default::default() {
             self.has_told_gaps = true;
             caller.session.send(self.id, &Message::Refilling(gaps));
         }
-        Ok(())
     }
 
     /// Its gaps, and whether the caller is a member. Only a member's stamp can open one.
@@ -386,7 +399,7 @@ impl Mailbox {
         is_news |= is_member
             && gaps.note_asker((journal, rows), (caller.session.peer, seen), caller.now)?;
         if is_news {
-            self.tell_of(&gaps);
+            self.tell_of(gaps.to_tell());
             self.await_commit();
         }
         Ok((gaps, is_member))
@@ -421,17 +434,19 @@ impl Mailbox {
         heads: &[Head],
     ) -> Result<bool> {
         let has_missed = forgetting::has_missed(journal, rows, heads)?;
-        if has_missed {
+        if has_missed && let Some(cell) = InCell::of(caller.relay, caller.now) {
+            self.open_gap_in_cell(rows, cell, Gap::Missed)?;
+        } else if has_missed {
             let mut gaps = caller.gaps(self.as_read()?, rows)?;
             gaps.begin(rows, Gap::Missed, caller.now)?;
-            self.tell_of(&gaps);
+            self.tell_of(gaps.to_tell());
             self.await_commit();
         }
         Ok(has_missed)
     }
 
-    fn tell_of(&mut self, gaps: &Gaps) {
-        let (id, gaps) = (self.id, gaps.to_tell());
+    fn tell_of(&mut self, gaps: OpenGaps) {
+        let id = self.id;
         self.has_told_gaps = true;
         for Listener { inbox, .. } in &self.listeners {
             self.effects.post(inbox, true, move |it, _| it.note_refill(id, gaps));
@@ -447,6 +462,9 @@ impl Mailbox {
         if self.listener(journal, rows, caller)?.reader.access < Access::Full {
             return Ok(());
         }
+        if let Some(cell) = InCell::of(caller.relay, caller.now) {
+            return self.note_filled_in_cell((journal, rows), (cell, caller), witness);
+        }
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
         // A link can outlast a restore, and what the phone was level with is then gone.
         let term = self.vouchers(rows, caller)?.term();
@@ -457,7 +475,7 @@ impl Mailbox {
         let before = gaps.to_tell();
         gaps.note_filled((journal, rows), caller.session.peer, witness)?;
         if gaps.to_tell() != before || before.worst.is_none() {
-            self.tell_of(&gaps);
+            self.tell_of(gaps.to_tell());
         }
         // From now on, only a new generation tells a guardian of the break in its wait.
         if before.worst.is_some()
@@ -515,15 +533,12 @@ impl Mailbox {
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {
-            self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
-            let mut gaps = Gaps::found(rows, relay, self.as_read()?, now)?;
-            if self.is_old {
-                gaps.begin_anew(rows, now)?;
-                self.tell_of(&gaps);
-            }
+            self.found(rows, relay, now)?;
         }
         if taken.has_stored || taken.has_stored_facts {
-            Gaps::count_version(rows, relay, self.id, now)?;
+            if relay.twins.is_none() {
+                Gaps::count_version(rows, relay, self.id, now)?;
+            }
             // Before it lets go of the facts that tell.
             self.check_missed((journal, rows), caller, &[])?;
             self.await_commit();
@@ -575,6 +590,20 @@ impl Mailbox {
         }
         if taken.has_stored_facts && forgetting::take_back_tail(journal, rows)? {
             self.tell_all(now);
+        }
+        Ok(())
+    }
+
+    /// Call it when a phone has given the genesis.
+    fn found(&mut self, rows: &mut Rows, relay: &Mailboxes, now: Time) -> Result<()> {
+        if let Some(cell) = InCell::of(relay, now) {
+            return self.found_in_cell(rows, cell);
+        }
+        self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
+        let mut gaps = Gaps::found(rows, relay, self.as_read()?, now)?;
+        if self.is_old {
+            gaps.begin_anew(rows, now)?;
+            self.tell_of(gaps.to_tell());
         }
         Ok(())
     }
@@ -677,6 +706,7 @@ impl Mailbox {
                 must_ask: false,
                 canvassed: None,
                 answered: None,
+                openings: None,
             });
         }
         let last = self.listeners.len() - 1;

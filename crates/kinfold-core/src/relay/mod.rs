@@ -30,6 +30,7 @@ mod passes;
 mod quorum_waits;
 mod refill;
 mod seats;
+mod slip;
 mod sweep;
 #[cfg(test)]
 mod tests;

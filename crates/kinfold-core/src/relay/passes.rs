@@ -8,6 +8,7 @@ use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use super::Mailboxes;
 use super::commits::unless_passing;
+use super::slip::Slip;
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
@@ -112,16 +113,17 @@ impl Passes {
     /// Keeps the pass with which a mailbox was founded, if it is the operator's. That one outlasts
     /// every change to the list of relays.
     pub fn keep(&self, rows: &mut Rows, pass: &Pass) -> Result<()> {
-        match self.terms.get().is_some_and(|terms| terms.issuers.contains(&pass.issuer)) {
-            true => rows.put(&row(), pass),
-            false => Ok(()),
-        }
+        if self.is_operators(pass) { rows.put(&row(), pass) } else { Ok(()) }
+    }
+
+    pub fn is_operators(&self, pass: &Pass) -> bool {
+        self.terms.get().is_some_and(|terms| terms.issuers.contains(&pass.issuer))
     }
 
     /// The pass for the members of a mailbox. An open relay has none, or strangers could get one.
     pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Option<Pass>> {
         let Some(terms) = self.terms.get() else { return Ok(None) };
-        let kept = rows.get::<Pass>(&row())?.filter(|pass| terms.issuers.contains(&pass.issuer));
+        let kept = Slip::load(rows)?.pass.or(rows.get(&row())?).filter(|it| self.is_operators(it));
         Ok(Some(kept.unwrap_or_else(|| Pass::issue(id, &terms.secret))))
     }
 }

@@ -28,7 +28,7 @@ use crate::wire::{DeviceUse, Gap, HomeTag, OpenGaps, Stamp, Witness};
 use crate::{Contact, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
-const STORE_EVERY_S: u64 = 3600;
+pub(super) const STORE_EVERY_S: u64 = 3600;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Gaps {

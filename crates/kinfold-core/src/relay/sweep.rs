@@ -126,7 +126,8 @@ impl Mailboxes {
     /// Whether the disk is full, and the sweep may still find something to forget. It will look.
     pub(super) fn may_find_room(&self, now: Time) -> bool {
         let mut sweep = lock(&self.sweep);
-        let may = self.is_cramped() && sweep.rests_until_ms <= now.monotonic_ms;
+        let may =
+            self.twins.is_none() && self.is_cramped() && sweep.rests_until_ms <= now.monotonic_ms;
         sweep.is_wanted |= may;
         may
     }
@@ -143,7 +144,8 @@ impl Mailboxes {
         cells.retain(|cell| self.depot.leads(*cell) && !self.is_down(*cell));
         for looked in 1..=CRAMPED_MAILBOXES {
             let Sweep { last, rests_until_ms, .. } = *lock(&self.sweep);
-            let is_cramped = self.is_cramped() && rests_until_ms <= now.monotonic_ms;
+            let is_cramped =
+                self.twins.is_none() && self.is_cramped() && rests_until_ms <= now.monotonic_ms;
             let next = self.depot.next_mailbox(&cells, last)?;
             if let Some(id) = next {
                 self.sweep_one(id, now)?;
@@ -247,7 +249,9 @@ impl Mailboxes {
                 true => UNASKED_S_MOVED,
                 false => UNASKED_S_MAX,
             };
-            Ok(!mailbox.has_listeners()
+            // A twin would give it back, or would confirm a round without what it has confirmed before.
+            Ok(self.twins.is_none()
+                && !mailbox.has_listeners()
                 && Idle::seconds(rows, self.by_the_store(now))? > unasked_s_max)
         })?;
         if is_forgotten && has_moved { Ok(self.depot.purge()?) } else { Ok(()) }
@@ -273,9 +277,9 @@ impl Mailboxes {
         Time { wall_s: self.depot.clock_ms(now).map_or(now.wall_s, |ms| ms / 1000), ..now }
     }
 
-    /// Whether it forgets the facts that every member holds.
+    /// Whether it forgets the facts that every member holds. A relay of a cell could then not refill a twin.
     fn lets_go(&self) -> bool {
-        self.is_half_full() || self.objects.drops_what_is_held()
+        self.twins.is_none() && (self.is_half_full() || self.objects.drops_what_is_held())
     }
 
     pub(super) fn is_half_full(&self) -> bool {

@@ -18,7 +18,6 @@ mod seatings;
 mod session;
 mod shelves;
 mod transfer;
-#[cfg_attr(not(test), allow(dead_code))]
 mod twin_intake;
 mod versions;
 
@@ -40,7 +39,6 @@ pub(crate) use self::seatings::{
 pub(crate) use self::session::{Aside, Batch, Session, Turn};
 pub(crate) use self::shelves::next_page;
 pub(crate) use self::transfer::{Transfer, first_pending};
-#[cfg_attr(not(test), allow(unused_imports))]
 pub(crate) use self::twin_intake::take_from_twin;
 
 /// Work that is in no hurry is done on a beat of this length, so that it shares a wake-up.

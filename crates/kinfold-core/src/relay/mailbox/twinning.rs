@@ -4,20 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
+use super::slipping::{InCell, merge_slip};
 use super::{Before, Mailbox, Replica};
+use crate::ids::decode;
+use crate::journal::Journal;
 use crate::limits::TWIN_OFFER_BYTES_MAX;
 use crate::relay::checkout::{Outcome, Stake};
-use crate::relay::refill::Gaps;
+use crate::relay::slip::Slip;
 use crate::relay::twins::Goods;
 use crate::relay::{Inbox, Mailboxes};
-use crate::sync::{Access, Intake, Push};
+use crate::rows::Rows;
+use crate::sync::{Access, Push, take_from_twin};
 use crate::wire::{Digest, Message};
-use crate::{Result, Time};
+use crate::{Hash, Result, Time};
 
 #[derive(Default)]
 pub(super) struct Twinning {
     cover: Cover,
     unsent: Unsent,
+    has_unsent_slip: bool,
     /// How often the mailbox has been forgotten while it was in the cache.
     pub life: u64,
 }
@@ -37,6 +42,8 @@ pub(in crate::relay) struct Unsent {
     pub messages: Vec<u8>,
     /// Some of it is too large to offer, so twins must pull it.
     pub is_partial: bool,
+    /// The slip, if it has changed or any goods go with it.
+    pub slip: Vec<u8>,
 }
 
 /// What has become of a twin's goods, the worst last.
@@ -48,6 +55,16 @@ pub(in crate::relay) enum Fate {
     Early,
     /// Some are of an unknown kind, or could not be stored.
     Dropped,
+}
+
+/// How much of a twin's mailbox this one holds, once it has some goods.
+#[derive(Clone, Copy)]
+pub(in crate::relay) enum Share {
+    Part,
+    /// All, if the twin's digest was this.
+    Offered(Digest),
+    /// All that the twin held with that slip.
+    Last,
 }
 
 /// A listener's leave to be sent what was written for it as a member. A round may yet bring word that it is none.
@@ -72,19 +89,31 @@ impl Clearance {
 
 impl Twinning {
     pub fn offer(&mut self, push: &Push) {
-        let Unsent { messages, is_partial } = &mut self.unsent;
+        let Unsent { messages, is_partial, .. } = &mut self.unsent;
         let new = push.bytes(Access::Full);
         let fits = messages.len() + new.len() <= TWIN_OFFER_BYTES_MAX;
         messages.extend_from_slice(if fits { new } else { &[] });
         *is_partial |= push.overflows || !fits;
+        self.offer_slip();
+    }
+
+    pub fn offer_slip(&mut self) {
+        self.has_unsent_slip = true;
     }
 }
 
 impl Replica {
     /// What twins compare.
     pub fn twin_digest(&mut self) -> Result<Digest> {
-        Ok(self.journal.digest())
+        let slip = Slip::bytes(&mut self.rows)?;
+        twin_digest(&self.journal, &mut self.rows, &slip)
     }
+}
+
+/// That of a mailbox with these goods and this `slip`.
+fn twin_digest(journal: &Journal, _rows: &mut Rows, slip: &[u8]) -> Result<Digest> {
+    let all = (journal.digest(), serde_bytes::Bytes::new(slip));
+    Ok(Hash::of("kinfold 1 twin", &all).short().to_le_bytes())
 }
 
 impl Mailbox {
@@ -105,7 +134,12 @@ impl Mailbox {
         stake: Arc<Stake>,
         now: Time,
     ) -> Result<Option<(Digest, Unsent)>> {
-        let digest = self.twin_digest(relay, now)?;
+        let digest = self.look(relay, now, |mailbox, replica| {
+            if std::mem::take(&mut mailbox.twinning.has_unsent_slip) {
+                mailbox.twinning.unsent.slip = Slip::bytes(&mut replica.rows)?;
+            }
+            replica.twin_digest()
+        })?;
         if self.lacks_cover() && !self.changed.as_ref().is_some_and(|later| later.is_unsent()) {
             self.changed = Some(stake);
         }
@@ -115,11 +149,31 @@ impl Mailbox {
 
     /// Stores a twin's goods. They are shown only after a round of this relay's own, since the twin may not have
     /// synced them.
-    pub fn take_from_twin(&mut self, relay: &Mailboxes, goods: Goods, now: Time) -> Result<Fate> {
+    pub fn take_from_twin(
+        &mut self,
+        relay: &Mailboxes,
+        (goods, share): (Goods, Share),
+        now: Time,
+    ) -> Result<Fate> {
+        if goods.slip.is_empty() && goods.messages.is_empty() {
+            return Ok(Fate::Taken);
+        }
+        let slip = if goods.slip.is_empty() { Some(Slip::default()) } else { decode(goods.slip) };
+        let Some((cell, slip)) = InCell::of(relay, now).zip(slip) else { return Ok(Fate::Dropped) };
         let fate = self.look(relay, now, |mailbox, replica| {
             let digest = replica.twin_digest()?;
             mailbox.effects.is_from_twin = true;
-            let fate = mailbox.store_from_twin(replica, relay, goods, now)?;
+            let Replica { journal, rows, .. } = replica;
+            let fate = mailbox.telling_of_slip(rows, cell, |mailbox, rows| {
+                merge_slip(journal, rows, slip.ahead_of_goods())?;
+                let fate = mailbox.store_from_twin((journal, rows), relay, goods, now)?;
+                let holds_all = match share {
+                    Share::Part => false,
+                    Share::Offered(theirs) => theirs == twin_digest(journal, rows, goods.slip)?,
+                    Share::Last => true,
+                };
+                if holds_all { merge_slip(journal, rows, slip).map(|()| fate) } else { Ok(fate) }
+            })?;
             if digest != replica.twin_digest()? {
                 mailbox.twinning.cover = Cover::Lacking;
             }
@@ -149,13 +203,16 @@ impl Mailbox {
 
     fn store_from_twin(
         &mut self,
-        Replica { journal, rows, .. }: &mut Replica,
+        (journal, rows): (&mut Journal, &mut Rows),
         relay: &Mailboxes,
         goods: Goods,
         now: Time,
     ) -> Result<Fate> {
+        if goods.messages.is_empty() {
+            return Ok(Fate::Taken);
+        }
         let before = Before::of(journal, rows)?;
-        let (mut rest, mut is_unknown, mut parked) = (goods.messages, false, Vec::new());
+        let (mut rest, mut is_unknown) = (goods.messages, false);
         let messages = std::iter::from_fn(|| {
             let read = (!rest.is_empty()).then(|| Message::read(rest))?;
             let (message, after) = read.unwrap_or_default();
@@ -164,24 +221,10 @@ impl Mailbox {
             (rest, is_unknown) = (after, is_unknown || message.is_none());
             Some(message)
         });
-        let peer = journal.epoch.circle.guardians.first().map(|it| it.phone()).unwrap_or_default();
-        let intake = Intake {
-            journal,
-            rows,
-            quota: relay.quota(),
-            peer,
-            access: Access::Full,
-            parked: &mut parked,
-            allocate: &mut || 1,
-            phone: None,
-        };
-        let taken = intake.take(messages.flatten())?;
-        if before.chain == 0 && journal.root.chain > 0 {
-            Gaps::found(rows, relay, self.as_read()?, now)?;
-        }
+        let taken = take_from_twin((journal, rows), relay.quota(), messages.flatten())?;
         self.follow_news((journal, rows), before, (relay, None), now)?;
-        Ok(match taken.has_missed || !parked.is_empty() {
-            _ if is_unknown || taken.is_short_of_room => Fate::Dropped,
+        Ok(match taken.has_missed {
+            _ if is_unknown => Fate::Dropped,
             true => Fate::Early,
             false => Fate::Taken,
         })

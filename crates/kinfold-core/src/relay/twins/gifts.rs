@@ -11,6 +11,7 @@ use super::{TwinEnd, TwinLane, TwinLink};
 use crate::limits::{FRAME_BYTES_FULL, TWIN_BULK_WINDOW_BYTES, TWIN_PULLS_MAX};
 use crate::relay::cache::Shared;
 use crate::relay::mailbox::Replica;
+use crate::relay::slip::Slip;
 use crate::relay::{Mailbox, Mailboxes, lock};
 use crate::statement::Kind;
 use crate::sync::Transfer;
@@ -47,6 +48,8 @@ struct Pages {
     last: Transfer,
     /// The transfers hold places in this life of the mailbox, and in no other.
     life: u64,
+    /// As it was when they began.
+    slip: Vec<u8>,
 }
 
 pub(super) fn weight_bytes(goods: Goods) -> u64 {
@@ -103,8 +106,9 @@ impl TwinLink {
         gift: &mut Gift,
         now: Time,
     ) -> Result<(u64, bool)> {
-        let mut messages = Vec::new();
+        let (mut messages, mut slip) = (Vec::new(), Vec::new());
         let write = |it: &mut Mailbox, replica: &mut Replica| {
+            slip = Slip::bytes(&mut replica.rows)?;
             gift.write_page((it.life(), replica), self.lane, &mut messages)
         };
         let mut end = self.relay.look_into(id, now, write)?.unwrap_or(Some(End::Failed));
@@ -114,7 +118,8 @@ impl TwinLink {
         if matches!(end, Some(End::Failed | End::TooLarge)) {
             messages.clear();
         }
-        let (goods, has_ended) = (Goods { messages: &messages }, end.is_some());
+        let slip = if messages.is_empty() { &[] } else { &slip[..] };
+        let (goods, has_ended) = (Goods { messages: &messages, slip }, end.is_some());
         self.send(&TwinMessage::Page { id, pull, goods, end });
         Ok((weight_bytes(goods), has_ended))
     }
@@ -146,7 +151,8 @@ impl Gift {
                 && (out.len() < FRAME_BYTES_FULL && pages.last.write_page(journal, rows, out)?)
             {
                 let (holding, shelved) = (journal.holding(), journal.root.shelved);
-                return Ok(Some(End::Sent { holding, shelved }));
+                let slip = std::mem::take(&mut pages.slip).into();
+                return Ok(Some(End::Sent { holding, shelved, slip }));
             }
             if pages.first.supply.wanted.is_some() {
                 return Ok(Some(End::Failed));
@@ -182,6 +188,7 @@ impl Pages {
         }
         held.join(&journal.root.pruned);
         let first = Transfer::new(want.chain, early, Some(held), None);
-        Ok(Self { first, last: Transfer::new(u64::MAX, slots, None, None), life })
+        let last = Transfer::new(u64::MAX, slots, None, None);
+        Ok(Self { first, last, life, slip: Slip::bytes(rows)? })
     }
 }

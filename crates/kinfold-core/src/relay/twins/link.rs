@@ -158,6 +158,9 @@ impl TwinLink {
                 self.on_differs(round, id, now)?
             }
             (TwinMessage::Holds(holds), TwinLane::Rounds) => self.on_holds(holds, now),
+            (TwinMessage::Spell(spell), TwinLane::Rounds) => {
+                self.with_twin(|twin| twin.spells.theirs = Some(spell));
+            }
             (TwinMessage::Want(want), _) => self.on_want(want, now)?,
             (TwinMessage::Page { id, pull, goods, end }, _) => {
                 self.on_page((id, pull), goods, end, now)?
@@ -227,7 +230,7 @@ impl Twin {
         outbox.waker.iter().for_each(Waker::wake_by_ref);
         self.pulls.retain(|_, pull| lane == TwinLane::Bulk && pull.lane != lane);
         if lane == TwinLane::Rounds {
-            (self.unsynced, self.syncing) = Default::default();
+            (self.unsynced, self.syncing, self.spells) = Default::default();
             self.replied = self.offered;
         }
     }

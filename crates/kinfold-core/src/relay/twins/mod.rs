@@ -5,6 +5,7 @@
 //! | `rounds.rs` | This relay's rounds, and the stakes that wait for them |
 //! | `offers.rs` | Its part in a twin's rounds |
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
+//! | `spells.rs` | For how long each of the three has been in reach |
 //! | `link.rs`, `wire.rs` | One connection, and what crosses it |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
@@ -14,6 +15,7 @@ mod link;
 mod offers;
 mod pulls;
 mod rounds;
+mod spells;
 mod wire;
 
 use std::collections::BTreeMap;
@@ -58,6 +60,8 @@ pub(super) struct Twins {
     state: Mutex<State>,
     /// When it will have reached no twin for too long, unless one speaks first.
     cut_off_ms: AtomicU64,
+    /// How often it has come back from that.
+    returns: AtomicU64,
 }
 
 struct State {
@@ -80,6 +84,7 @@ struct Twin {
     replied: u64,
     /// Since when it has had no link, or has owed a reply and said nothing.
     silent_ms: Option<u64>,
+    spells: spells::Spells,
 }
 
 impl TwinLane {
@@ -92,7 +97,7 @@ impl Twins {
         let sites = Site::ALL.into_iter().filter(|site| *site != membership.site);
         let twins = sites.map(|site| (site, Twin::default())).collect();
         let state = Mutex::new(State { twins, rounds: Default::default(), numbered: 0 });
-        Self { membership, state, cut_off_ms: u64::MAX.into() }
+        Self { membership, state, cut_off_ms: u64::MAX.into(), returns: 0.into() }
     }
 
     /// Whether it has reached no twin for [`CELL_WAIT_MS`].
@@ -111,6 +116,9 @@ impl Twins {
             let is_awaited = twin.replied < twin.offered || !twin.is_greeted(TwinLane::Rounds);
             twin.silent_ms = is_awaited.then(|| twin.silent_ms.unwrap_or(now.monotonic_ms));
             cut_off_ms = cut_off_ms.max(twin.silent_ms.map_or(u64::MAX, |it| it + CELL_WAIT_MS));
+        }
+        if self.is_cut_off(now) && now.monotonic_ms < cut_off_ms {
+            self.returns.fetch_add(1, Relaxed);
         }
         self.cut_off_ms.store(cut_off_ms, Relaxed);
     }

@@ -3,6 +3,7 @@
 use super::wire::{Holds, Offer, TwinMessage};
 use super::{Twin, TwinLink};
 use crate::relay::Mailboxes;
+use crate::relay::mailbox::Share;
 use crate::{Result, Time};
 
 impl TwinLink {
@@ -11,9 +12,7 @@ impl TwinLink {
         let Offer { round, id, digest, goods, lane } = offer;
         let relay = &self.relay;
         let ours = relay.locked(id, |mailbox| {
-            if !goods.messages.is_empty() {
-                mailbox.take_from_twin(relay, goods, now)?;
-            }
+            mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
             mailbox.twin_digest(relay, now)
         })?;
         if ours == Some(digest) {

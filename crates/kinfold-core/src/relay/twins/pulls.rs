@@ -9,7 +9,7 @@ use super::wire::{End, Goods, Holds, TwinMessage, Want};
 use super::{State, TwinLane, TwinLink};
 use crate::journal::Journal;
 use crate::limits::{ITEMS_MAX, TWIN_PULLS_MAX, TWIN_SHELVES_MAX};
-use crate::relay::mailbox::{Fate, Replica};
+use crate::relay::mailbox::{Fate, Replica, Share};
 use crate::rows::Rows;
 use crate::statement::Section;
 use crate::{JournalId, Result, Time};
@@ -80,17 +80,22 @@ impl TwinLink {
     ) -> Result<()> {
         let relay = &self.relay;
         if self.with_pull(id, number, |_| ()).is_some() {
-            let fate = match goods.messages.is_empty() {
-                true => Fate::Taken,
-                false => relay.locked(id, |mailbox| mailbox.take_from_twin(relay, goods, now))?,
+            let take = |goods: Goods, share| {
+                relay.locked(id, |mailbox| mailbox.take_from_twin(relay, (goods, share), now))
             };
+            let fate = take(goods, Share::Part)?;
             let pass = self.with_pull(id, number, |Pull { pass, .. }| {
                 pass.fate = pass.fate.max(fate);
                 *pass
             });
             if let Some((pass, end)) = pass.zip(end) {
-                let judge = |_: &mut _, it: &mut Replica| pass.judge(it, end, self.lane);
-                let step = relay.look_into(id, now, judge)?.unwrap_or(Step::GiveUp);
+                let judge = |_: &mut _, it: &mut Replica| pass.judge(it, &end, self.lane);
+                let mut step = relay.look_into(id, now, judge)?.unwrap_or(Step::GiveUp);
+                if let (Step::Done, End::Sent { slip, .. }) = (&step, &end)
+                    && take(Goods { messages: &[], slip }, Share::Last)? == Fate::Dropped
+                {
+                    step = Step::GiveUp;
+                }
                 self.go_on((id, number), step, now)?;
             }
         }
@@ -172,10 +177,10 @@ impl Pass {
         Ok(Want { id, pull: self.number, digest, chain, holding, recent, shelves })
     }
 
-    fn judge(self, replica: &mut Replica, end: End, lane: TwinLane) -> Result<Step> {
+    fn judge(self, replica: &mut Replica, end: &End, lane: TwinLane) -> Result<Step> {
         let Replica { journal, rows, .. } = replica;
         let (holding, shelved) = match end {
-            End::Sent { holding, shelved } => (holding, shelved),
+            End::Sent { holding, shelved, .. } => (holding, *shelved),
             End::Equal => return Ok(Step::Done),
             End::TooLarge if lane == TwinLane::Rounds => {
                 return Ok(Step::Pass(self.depth, TwinLane::Bulk));

@@ -138,7 +138,8 @@ impl Mailboxes {
     /// Sends the twins the round that a commit is about to sync.
     pub(in crate::relay) fn offer_round(&self, now: Time) -> Result<()> {
         let Some(twins) = &self.twins else { return Ok(()) };
-        let mut state = twins.state();
+        let (spell, mut state) = (self.spell(twins, now), twins.state());
+        state.twins.values_mut().for_each(|twin| twin.tell_of(spell));
         state.twins.values_mut().for_each(|twin| twin.syncing.append(&mut twin.unsynced));
         let (round, stakes) = state.rounds.begin(now);
         drop(state);
@@ -155,7 +156,7 @@ impl Mailboxes {
         for (id, stake) in stakes {
             let offered = self.locked(id, |mailbox| mailbox.begin_round(self, stake, now))?;
             let Some((digest, unsent)) = offered else { continue };
-            let goods = Goods { messages: &unsent.messages };
+            let goods = Goods { messages: &unsent.messages, slip: &unsent.slip };
             let lane = if unsent.is_partial { TwinLane::Bulk } else { TwinLane::Rounds };
             encode_into(&mut offers, &TwinMessage::Offer(Offer { round, id, digest, goods, lane }));
             (offers.len() >= TWIN_FRAME_BYTES_FULL).then(|| send(&mut offers));

@@ -1,11 +1,13 @@
 //! What twins say to each other. A frame is whole messages, one after the other.
 
 use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
 
 use super::{Site, TwinLane};
 use crate::JournalId;
 use crate::journal::Holding;
 use crate::limits::{HEADS_MAX, ITEMS_MAX, TWIN_SHELVES_MAX};
+use crate::relay::slip::Spell;
 use crate::wire::Digest;
 
 /// The version of this format.
@@ -37,6 +39,8 @@ pub(super) enum TwinMessage<'a> {
     Got {
         bytes: u64,
     },
+    /// The sender's present spell, whenever that is new to the link.
+    Spell(Spell),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -74,6 +78,9 @@ pub(in crate::relay) struct Goods<'a> {
     /// Commits, statements and runs, as they lie in a phone's frame.
     #[serde(with = "serde_bytes")]
     pub messages: &'a [u8],
+    /// The sender's slip, as its row has it. It may be left out if there are no messages.
+    #[serde(with = "serde_bytes")]
+    pub slip: &'a [u8],
 }
 
 /// What the sender holds of a mailbox.
@@ -95,7 +102,8 @@ pub(super) struct Want {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum End {
     /// All was sent that the want seemed to lack of a mailbox with these tips, and this sum of its shelves.
-    Sent { holding: Holding, shelved: u64 },
+    /// Its slip is as of the first page, since later statements may have been left out.
+    Sent { holding: Holding, shelved: u64, slip: ByteBuf },
     /// The want had the sender's digest.
     Equal,
     /// It does not fit one page, so ask on the bulk lane.

@@ -78,8 +78,10 @@ impl Visit {
     }
 }
 
-/// Whether its handling decides anything from what the mailbox holds.
+/// Whether its handling decides anything from what the mailbox holds. A genesis does: whether the journal is new here.
 fn needs_round(message: &Message) -> bool {
     use Message::{Disown, Full, NeedsUpgrade, Pass};
-    !message.is_goods() && !matches!(message, Disown(_) | Pass(_) | Full { .. } | NeedsUpgrade(_))
+    matches!(message, Message::Commit(0, _))
+        || !(message.is_goods()
+            || matches!(message, Disown(_) | Pass(_) | Full { .. } | NeedsUpgrade(_)))
 }

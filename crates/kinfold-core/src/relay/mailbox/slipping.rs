@@ -1,0 +1,231 @@
+//! What a mailbox of a cell notes in its slip, and what it tells phones from that.
+//!
+//! Each change waits for a round, as goods do. A lone relay keeps the same things in `refill.rs`.
+
+use super::{Caller, Mailbox};
+use crate::journal::Journal;
+use crate::relay::absence::Listing;
+use crate::relay::import::Record;
+use crate::relay::inbox::Prompt;
+use crate::relay::slip::{Author, Listed, Slip, is_recent};
+use crate::relay::{Mailboxes, Membership};
+use crate::rows::Rows;
+use crate::sync::Access;
+use crate::wire::{DeviceUse, Gap, Message, OpenGaps, Stamp, Witness};
+use crate::{JournalId, Result, Time};
+
+/// One relay of a cell, at one time.
+#[derive(Clone, Copy)]
+pub(super) struct InCell<'a> {
+    pub relay: &'a Mailboxes,
+    pub now: Time,
+    membership: &'a Membership,
+}
+
+impl<'a> InCell<'a> {
+    pub fn of(relay: &'a Mailboxes, now: Time) -> Option<Self> {
+        relay.membership().map(|membership| Self { relay, now, membership })
+    }
+
+    fn author(self) -> Author {
+        Author { site: self.membership.site, wall_s: self.now.wall_s }
+    }
+
+    fn generation_of(self, id: JournalId) -> u64 {
+        self.membership.layout.generation_of(&id.0)
+    }
+
+    /// The slip under the present layout. A new generation opens its gap without a write.
+    fn slip(self, id: JournalId, rows: &mut Rows) -> Result<Slip> {
+        let mut slip = Slip::load(rows)?;
+        slip.gaps.enter(self.generation_of(id));
+        Ok(slip)
+    }
+
+    /// Takes account of the relay's lists that are newer than the slip's.
+    fn follow_lists(self, id: JournalId, slip: &mut Slip) {
+        let before = slip.listed.as_ref();
+        let kept = before.map_or(0, |it| it.placing.version);
+        if self.relay.listing_number() <= kept {
+            return;
+        }
+        let listing =
+            self.relay.listing(id, (kept, before.map(|it| &it.placing)), &Record::default());
+        let Some(listing) = listing else { return };
+        let was_away =
+            before.is_some_and(|it| it.has_moved) || listing.had_moved || listing.has_missed_first;
+        if was_away && !listing.has_moved {
+            slip.gaps.open(Gap::Lost, self.author());
+        } else if listing.has_lost_one {
+            // Saves may have gone only through a mailbox that is no longer among the journal's.
+            slip.gaps.open(Gap::Missed, self.author());
+        }
+        slip.listed = listed(listing);
+    }
+
+    fn to_tell(self, slip: &Slip, rows: &mut Rows) -> Result<OpenGaps> {
+        let worst = slip.worst_gap();
+        let is_recent = match worst {
+            None | Some(Gap::Moved) => true,
+            Some(_) => is_recent(rows, slip.gaps.opened(), self.now)?,
+        };
+        let device = slip.device.unwrap_or(DeviceUse::Absent);
+        Ok(OpenGaps { worst, recent: worst.filter(|_| is_recent), device, is_alias: false })
+    }
+}
+
+impl Mailbox {
+    /// Call it when a phone has given the genesis.
+    pub(super) fn found_in_cell(&mut self, rows: &mut Rows, cell: InCell) -> Result<()> {
+        let (id, is_old) = (self.id, self.is_old);
+        let pass = self.pass.as_deref().copied().filter(|it| cell.relay.passes.is_operators(it));
+        let listed = cell.relay.listing(id, (0, None), &Record::default()).and_then(listed);
+        let found = |slip: &mut Slip| {
+            let device = (!is_old).then_some(DeviceUse::Seen);
+            slip.merge(Slip { device, listed, pass, ..Slip::default() });
+            match is_old {
+                true => slip.gaps.open(Gap::Lost, cell.author()),
+                false => slip.gaps.found(cell.generation_of(id)),
+            }
+        };
+        let slip = self.change_slip(rows, cell, found)?;
+        if is_old { self.tell_of_slip(&slip, rows, cell) } else { Ok(()) }
+    }
+
+    /// Tells the caller how far the mailbox's word counts. The stamp that it has `seen` proves nothing, since
+    /// each twin has a history of its own.
+    pub(super) fn show_slip(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        (cell, caller): (InCell, &mut Caller),
+        seen: Option<Stamp>,
+    ) -> Result<()> {
+        let (id, peer) = (self.id, caller.session.peer);
+        let is_member = self.listener(journal, rows, caller)?.reader.access == Access::Full;
+        let is_awaited = is_member && journal.has_waiting_request(rows)?;
+        let slip = self.change_and_tell(rows, cell, |slip| {
+            cell.follow_lists(id, slip);
+            if is_member && journal.epoch.devices.iter().any(|it| it.seat.phone() == peer) {
+                slip.device = Some(DeviceUse::Seen);
+            }
+            if is_awaited {
+                slip.breaks.attend(cell.author(), cell.relay.spells(cell.now));
+            }
+        })?;
+        self.listener(journal, rows, caller)?.openings = Some(slip.gaps.opened());
+        if is_member && seen != Some(slip.stamp()) {
+            caller.session.send(id, &Message::Stamp(slip.stamp()));
+        }
+        self.send_gaps(caller, cell.to_tell(&slip, rows)?);
+        Ok(())
+    }
+
+    pub(super) fn open_gap_in_cell(
+        &mut self,
+        rows: &mut Rows,
+        cell: InCell,
+        gap: Gap,
+    ) -> Result<()> {
+        let slip = self.change_slip(rows, cell, |slip| slip.gaps.open(gap, cell.author()))?;
+        self.tell_of_slip(&slip, rows, cell)
+    }
+
+    /// Notes that the caller, a member, has nothing more to give.
+    pub(super) fn note_filled_in_cell(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        (cell, caller): (InCell, &mut Caller),
+        witness: Witness,
+    ) -> Result<()> {
+        let (peer, before) = (caller.session.peer, cell.slip(self.id, rows)?);
+        if before.worst_gap().is_none() {
+            return self.tell_of_slip(&before, rows, cell);
+        }
+        // It speaks of what it was last answered, and a gap may have opened since.
+        if self.listener(journal, rows, caller)?.openings != Some(before.gaps.opened()) {
+            caller.inbox.prompt(self.id, Prompt::Compare);
+            return Ok(());
+        }
+        let is_guardian = journal.epoch.circle.guardians.iter().any(|it| it.phone() == peer);
+        let note = |slip: &mut Slip| match witness {
+            Witness::Mailbox => slip.gaps.close(),
+            Witness::Guardian { dealt } if is_guardian && dealt == journal.epoch.dealt => {
+                slip.gaps.witness(peer, dealt);
+                close_if_witnessed(slip, journal);
+            }
+            Witness::Guardian { .. } => {}
+        };
+        self.change_and_tell(rows, cell, note).map(drop)
+    }
+
+    /// Runs `work`, which may merge slips, and tells the listeners if that changes what they were told.
+    pub(super) fn telling_of_slip<T>(
+        &mut self,
+        rows: &mut Rows,
+        cell: InCell,
+        work: impl FnOnce(&mut Self, &mut Rows) -> Result<T>,
+    ) -> Result<T> {
+        if !self.has_listeners() {
+            return work(self, rows);
+        }
+        let had_slip = !Slip::bytes(rows)?.is_empty();
+        let (before, result) = (cell.slip(self.id, rows)?, work(self, rows)?);
+        let slip = cell.slip(self.id, rows)?;
+        let told = |it: &Slip| (it.worst_gap(), it.gaps.history(), it.device);
+        // The listeners of a mailbox that had no slip have been told nothing, and must ask anyway.
+        if told(&slip) != told(&before) && had_slip {
+            self.tell_of_slip(&slip, rows, cell)?;
+        }
+        Ok(result)
+    }
+
+    fn change_and_tell(
+        &mut self,
+        rows: &mut Rows,
+        cell: InCell,
+        change: impl FnOnce(&mut Slip),
+    ) -> Result<Slip> {
+        self.telling_of_slip(rows, cell, |mailbox, rows| mailbox.change_slip(rows, cell, change))
+    }
+
+    /// Returns the slip as `change` has left it.
+    fn change_slip(
+        &mut self,
+        rows: &mut Rows,
+        cell: InCell,
+        change: impl FnOnce(&mut Slip),
+    ) -> Result<Slip> {
+        let before = cell.slip(self.id, rows)?;
+        let mut slip = before.clone();
+        change(&mut slip);
+        if slip != before {
+            slip.save(rows)?;
+            self.twinning.offer_slip();
+            self.await_commit();
+        }
+        Ok(slip)
+    }
+
+    fn tell_of_slip(&mut self, slip: &Slip, rows: &mut Rows, cell: InCell) -> Result<()> {
+        cell.to_tell(slip, rows).map(|gaps| self.tell_of(gaps))
+    }
+}
+
+/// Merges a twin's slip, or the part of it that goes ahead of its goods.
+pub(super) fn merge_slip(journal: &Journal, rows: &mut Rows, mut slip: Slip) -> Result<()> {
+    let before = Slip::load(rows)?;
+    slip.merge(before.clone());
+    // Two twins may each have heard part of a quorum.
+    close_if_witnessed(&mut slip, journal);
+    if slip != before { slip.save(rows) } else { Ok(()) }
+}
+
+fn listed(Listing { placing, has_moved, .. }: Listing) -> Option<Listed> {
+    placing.map(|placing| Listed { placing, has_moved })
+}
+
+fn close_if_witnessed(slip: &mut Slip, Journal { epoch, .. }: &Journal) {
+    if slip.gaps.witnesses_of(epoch.dealt).count() >= epoch.quorum().max(1) {
+        slip.gaps.close();
+    }
+}
