@@ -1,7 +1,9 @@
 # Guardians vouch for the mailboxes that a look-up trusts
 
+This was the rule of 0.9.0. [`as_of`](as-of.md) has replaced it.
+
 **Decision:** keys are current only on the word of a quorum of guardians, at every mailbox of the home. A guardian takes its word back before it helps to drop a key.
-[The rule](../docs/signing-in.md#current-keys) is decided in one function, `doubt` in `sign_in/look_up.rs`.
+[The rule](../docs/signing-in.md#as-of-when-keys-hold) is decided in one function, `doubt` in `sign_in/look_up.rs`.
 
 ## The problem
 

@@ -24,7 +24,7 @@ CORE = Path("crates/kinfold-core/src")
 # A function as rustfmt lays it out.
 FUNCTION = re.compile(r"(?ms)^( *)(pub(\([^)]*\))? )?fn [^{]*\{\n(?P<body>.*?)^\1\}")
 # A seed that fails only with the known issue has caught nothing.
-FAILURE = re.compile(r"seed \d+: (?!stuck for a week with all relays down)|test .* FAILED$")
+FAILURE = re.compile(r"seed \d+: |test .* FAILED$")
 TWIN = """if {{
     static IS_ON: std::sync::OnceLock<bool> = std::sync::OnceLock::new();
     *IS_ON.get_or_init(|| std::env::var("PLANTED_BUG").is_ok_and(|it| it == "{name}"))
@@ -471,17 +471,17 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_service_is_not_current_while_a_spare_that_was_named_is_silent",
         Edit("sign_in/look_up.rs", "!has_answered(it))", "false && !has_answered(it))"),
     ),
-    "one-mailbox-is-enough": (
-        "a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it",
-        Edit("sign_in/look_up.rs", "(doubts.is_empty() &&", "(doubts.len() < inquiries.len() &&"),
+    "one-word-is-enough": (
+        "as_of_is_when_the_last_of_a_quorum_spoke",
+        Edit("word.rs", "nth_back(quorum.checked_sub(1)?)", "nth_back(quorum.min(0))"),
     ),
-    "a-closing-warns-nobody": (
-        "a_commit_that_has_not_left_its_guardian_is_not_missed",
-        Edit("node/home/warnings.rs", "if !drops_key ||", "if true || !drops_key ||"),
+    "a-word-follows-a-closing": (
+        "a_guardian_that_has_closed_gives_no_word_for_that_epoch",
+        Edit("node/net/words.rs", "record.is_up_to_date_guardian(epoch)", "true"),
     ),
-    "words-outlast-a-start": (
-        "mailboxes_that_are_put_back_with_their_whole_disks_are_doubted",
-        Edit("relay/refill/vouchers.rs", "kept.run == run", "kept.run != 0"),
+    "a-word-has-one-clock": (
+        "a_date_is_too_late_only_if_both_clocks_are_ahead_and_then_counts_for_nothing",
+        Edit("word.rs", "wall_s.min(self.wall_s)", "wall_s.max(self.wall_s)"),
     ),
     "a-late-copy-is-not-checked": (
         "a_copy_that_arrives_after_the_last_pass_is_ended_too",

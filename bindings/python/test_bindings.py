@@ -436,7 +436,8 @@ class WithGuardians(OnePhone):
         for epoch in range(2):
             found = await kinfold.look_up(self.journal, claims["iss"], relays, earlier, WAKE)
             [key] = json.loads(found.key_set)["keys"]
-            self.assertEqual((found.epoch, found.from_current_mailbox), (epoch, True))
+            self.assertEqual((found.epoch, found.doubts), (epoch, []))
+            self.assertLess(time.time() - (found.as_of or 0), 3600)
             self.assertEqual(key["kid"] == header["kid"], epoch == 0)
             earlier = found.state
             await self.finish(await self.owner.propose(Operation.REPLACE_KEY()))

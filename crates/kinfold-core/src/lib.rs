@@ -47,6 +47,7 @@ mod text;
 mod timers;
 mod token;
 mod wire;
+mod word;
 
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};

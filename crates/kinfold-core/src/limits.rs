@@ -185,10 +185,10 @@ pub const OPERATIONS_MAX: usize = 16;
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 /// How long a guardian waits for a mailbox that does not answer.
 pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
-/// For how long a guardian's word lets look-ups trust a mailbox.
-pub const VOUCH_S: u64 = 6 * 24 * 3600;
-/// For how long after that word its closing for a dropped key waits for the home. A day is to spare for the relays' clocks.
-pub const WARNING_PATIENCE_S: u64 = VOUCH_S + 24 * 3600;
+/// A mailbox asks a guardian for its word again once the last is this old.
+pub const WORD_EVERY_S: u64 = 24 * 3600;
+/// A look-up leaves out a word that is dated further than this beyond its own clock.
+pub const WORD_AHEAD_S_MAX: u64 = 300;
 /// The most compactions that wait for their release. Half of them may be ones that need no yes.
 pub const COMPACTIONS_MAX: usize = 128;
 /// The most spans that one compaction names, so that it fits a proposal. The next takes the rest.

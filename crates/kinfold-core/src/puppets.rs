@@ -204,7 +204,7 @@ impl Call {
         self.counters.bytes_received += frame.len() as u64;
         for (id, mut messages) in self.session.receive(frame, now_ms).ok_or("a malformed frame")? {
             // Nobody looks a puppet's keys up.
-            messages.retain(|it| !matches!(it, Message::TakesWarnings | Message::Canvass(_)));
+            messages.retain(|it| !matches!(it, Message::TakesWarnings | Message::WordWanted(_)));
             match (id, &messages[..]) {
                 (Some(id), _) => messages.into_iter().try_for_each(|it| self.handle(id, it))?,
                 (None, [Message::Busy { retry_ms }]) => {

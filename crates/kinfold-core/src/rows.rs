@@ -185,10 +185,12 @@ pub(crate) enum Table {
     Attended = 95,
     /// On a device: the phones that its removals did not find.
     Unwanted = 96,
-    /// Number 0, in a mailbox: the guardians that have vouched for it, and whether one has warned it.
-    Vouchers = 110,
-    /// On a guardian: until when look-ups may rest on its word, and whether it is taking that back.
+    /// On a guardian, and never read: what 0.9.0 had promised the mailboxes. Those kept it under 110.
     Pledge = 111,
+    /// In a mailbox: each guardian's last word.
+    Words = 112,
+    /// Number 0, in a mailbox: the generation that its last loss began.
+    Term = 113,
     /// By seat: what each of its branches weighs.
     Allotments = 120,
     /// Number 0, in a mailbox: the last member for which it has started again.

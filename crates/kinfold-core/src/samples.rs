@@ -10,9 +10,9 @@ use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::roster::{Deal, Seat};
 use crate::statement::{Body, Closing, Envelope, Logs, Section, Stance, Statement, Topic};
 use crate::wire::{
-    Ask, Chunks, Detail, Done, HomeTag, Mark, Message, Registration, Seating, Serial, Tips, Vouch,
-    Vouched,
+    Ask, Chunks, Detail, Done, Mark, Message, Registration, Seating, Serial, Tips, Vouch, Vouched,
 };
+use crate::word::{Dated, Word, WordWanted};
 use crate::{
     Card, Contact, FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, PushRefusal,
     PushToken, RecoveryLink, Request, SeatKey,
@@ -23,6 +23,7 @@ pub const IDENTITY: IdentityId = IdentityId([0xa2; 32]);
 const HASH: Hash = Hash([0xa3; 32]);
 pub const AUTHOR: SeatKey = SeatKey([0xa4; 32]);
 const PROPOSAL: ProposalId = ProposalId { recovery: true, hash: HASH };
+const HOME: [u8; 8] = [0x34, 0xc7, 0xfc, 0xf3, 0x8c, 0x17, 0xff, 0xc9];
 const STAMP: crate::wire::Stamp = crate::wire::Stamp { generation: [9; 4], version: 300 };
 pub const HEAD: Head = Head {
     log: LogId { seat: 1, stream: 2, lane: Lane::Bulk },
@@ -33,6 +34,7 @@ pub const HEAD: Head = Head {
 /// Every kind but `Commit`.
 pub fn each_message() -> Vec<Message> {
     let holding = || crate::journal::Holding { heads: vec![HEAD], latest_base: 2 };
+    let dated = Dated { version: 3, wall_s: 1_800_000_000 };
     let ask = |tips, claim| {
         let (chunks, shelves, tags) = (Chunks::Ancestors, Some(Section(2)), vec![[6; 4]]);
         let detail =
@@ -127,11 +129,14 @@ pub fn each_message() -> Vec<Message> {
         Message::Registered { serial: Serial(300), refusal: Some(PushRefusal::NoProvider) },
         Message::TakesWarnings,
         Message::Canvass([4; 4]),
-        Message::Vouch(Vouch { term: [4; 4], epoch: 2, home: HomeTag::of([]) }),
+        Message::Vouch(Vouch { term: [4; 4], epoch: 2, home: HOME }),
         Message::Warning(2),
         Message::Warned(2),
-        Message::Vouched(Vouched::For(HomeTag::of([]))),
+        Message::Vouched(Vouched::For(HOME)),
         Message::FoundAgain(Seating { journal: JOURNAL, seat: AUTHOR, change: None }, 7),
+        Message::WordWanted(WordWanted { wall_s: 1_800_086_400, held: Some(dated) }),
+        Message::Word(Word { guardian: AUTHOR, epoch: 2, dated, signature: Signature::NONE }),
+        Message::Dropping,
     ]
 }
 

@@ -4,10 +4,12 @@ mod narrator;
 
 pub use self::narrator::Narrator;
 mod deals;
+mod words;
 
 pub use self::deals::{
     DealWord, Seating, deal_words, first_deal_since, seatings, stayers_of_next_deal,
 };
+pub use self::words::{DailyWord, change_words, words};
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;
@@ -180,22 +182,6 @@ pub fn seat_end(node: &mut Node, journal: JournalId, log: LogId) -> Result<Optio
 /// Whether the node holds a base that follows the end of the seat of `log`.
 pub fn has_base_for(node: &mut Node, journal: JournalId, log: LogId) -> Result<bool> {
     node.has_base_for(journal, log.seat)
-}
-
-/// Whether a guardian waits for a mailbox to take its warning that a device's key may be dropped.
-pub fn has_open_warning(node: &Node) -> bool {
-    node.has_open_warning()
-}
-
-/// Whether an open proposal drops a device's key, seats a guardian or lowers the threshold (R8).
-/// It compares the rosters, so that a checker need not believe the guardian's own rule.
-pub fn has_cause_to_warn(node: &mut Node, journal: JournalId) -> Result<bool> {
-    let (now, next) = node.proposed_epochs(journal)?;
-    Ok(next.iter().any(|next| {
-        now.devices.iter().any(|it| next.devices.iter().all(|kept| kept.seat.key != it.seat.key))
-            || next.circle.guardians.iter().any(|it| now.circle.guardian(it.key).is_none())
-            || next.quorum() < now.quorum()
-    }))
 }
 
 /// What the facts of `journal` weigh, with all orphans.

@@ -4,21 +4,22 @@
 //! lacks, and ends with exactly one of `Holds`, `Done`, `Denied`, `Unadmitted` and `Busy`. The phone then *gives*
 //! what the peer lacks. While the link lasts, both push small news unasked.
 
+mod former;
 mod framing;
 mod registration;
-mod vouching;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::former::{Vouch, Vouched};
 pub(crate) use self::framing::Unfinished;
 pub(crate) use self::registration::{Registration, Serial};
-pub(crate) use self::vouching::{HomeTag, Vouch, Vouched};
 use crate::chain::Beginning;
 use crate::fact::Run;
 use crate::journal::Holding;
 use crate::limits::{FRAME_MESSAGES_MAX, HEADS_MAX, ITEMS_MAX};
 use crate::proposal::ProposalId;
 use crate::statement::{Section, Statement};
+use crate::word::{Word, WordWanted};
 use crate::{Head, JournalId, LogId, Pass, PushRefusal, Request, SeatKey, Turns};
 
 /// The version of this format. It starts every frame.
@@ -159,19 +160,26 @@ pub(crate) enum Message {
         chain: u64,
         lacks: Vec<u16>,
     },
-    /// From a relay, in its first frame: it knows the five kinds that follow.
+    /// From a relay, in its first frame: it is of 0.9.0 or later.
     TakesWarnings,
-    /// From a mailbox, before an answer: it needs this guardian's [`Vouch`], for this term.
+    /// From a mailbox of 0.9.0. It gets no reply, so look-ups of 0.9.0 come to doubt it.
     Canvass(Tag),
+    /// From a guardian of 0.9.0, in reply to that.
     Vouch(Vouch),
-    /// From a guardian to a mailbox of the home: a proposal that drops a device's key has won this epoch.
+    /// From a guardian of 0.9.0, whose vote in this epoch waits for the reply.
     Warning(u64),
-    /// In reply: no look-up will take that epoch for the last.
+    /// That reply.
     Warned(u64),
-    /// From a mailbox, before its answer to a look-up.
+    /// From a mailbox of 0.9.0, to a look-up.
     Vouched(Vouched),
     /// Before [`Self::Found`]: a seat that has been disowned, but has answered that. A new report needs this version.
     FoundAgain(Seating, u64),
+    /// From a mailbox to a guardian, before an answer.
+    WordWanted(WordWanted),
+    /// From that guardian in reply, and from a mailbox before its answer to a look-up.
+    Word(Word),
+    /// From a mailbox, before its answer to a look-up: an open proposal would drop a device's key.
+    Dropping,
 }
 
 /// The least goes first.
@@ -430,6 +438,9 @@ impl Message {
                 | Self::Warned(_)
                 | Self::Vouched(_)
                 | Self::FoundAgain(..)
+                | Self::WordWanted(_)
+                | Self::Word(_)
+                | Self::Dropping
         )
     }
 
@@ -439,7 +450,7 @@ impl Message {
 
     /// Whether it is a part of a journal.
     pub fn is_goods(&self) -> bool {
-        matches!(self, Self::Run(_) | Self::Statement(_) | Self::Commit(..))
+        matches!(self, Self::Run(_) | Self::Statement(_) | Self::Commit(..) | Self::Word(_))
     }
 
     fn is_well_formed(&self) -> bool {

@@ -18,9 +18,10 @@ pub struct LookedUp {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether each mailbox has shown, on the word of a quorum of guardians, that none of these keys is removed.
-    pub from_current_mailbox: bool,
-    /// For each mailbox that did not count as current, why.
+    /// No later commit existed before this time, in seconds since 1970: a quorum of guardians has signed that.
+    /// Refuse the keys if it is older than you can accept, such as 3 days. There is none until a quorum has synced.
+    pub as_of: Option<u64>,
+    /// Each sign that a commit may have come since `as_of`, such as a silent mailbox or an open removal.
     pub doubts: Vec<String>,
     /// What to pass as `earlier` next time. It shows the guardians' phone keys, so do not serve it.
     pub state: String,
@@ -56,7 +57,7 @@ pub async fn look_up(
     let earlier = earlier.as_deref().map(parse).transpose()?;
     let kinfold::LookedUp { key_set, state, doubts } =
         kinfold::look_up(journal, identity, earlier.as_ref(), &options).await?;
-    let kinfold::KeySet { epoch, generation, from_current_mailbox, .. } = key_set;
+    let kinfold::KeySet { epoch, generation, as_of, .. } = key_set;
     let (key_set, state) = (key_set.to_json(), state.to_string());
-    Ok(LookedUp { key_set, epoch, generation, from_current_mailbox, doubts, state })
+    Ok(LookedUp { key_set, epoch, generation, as_of, doubts, state })
 }

@@ -160,15 +160,6 @@ fn they_hold_on_seeds_that_have_failed() {
 }
 
 #[test]
-#[should_panic(expected = "stuck for a week with all relays down")]
-fn known_issue_a_calm_ends_in_time_though_all_relays_stay_down() {
-    for seed in 0..200 {
-        let summary = hostile::run(Kind::Honest, seed..seed + 1, |_, _| {});
-        assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-    }
-}
-
-#[test]
 fn a_seed_repeats_exactly() {
     let trace = |seed| {
         let mut lines = Vec::new();
@@ -182,16 +173,11 @@ fn a_seed_repeats_exactly() {
 /// Runs `seeds`, and then the next ones until each of `moves` has been made. Any change to the
 /// protocol changes which seeds make a rare move.
 fn hold(kind: impl Into<Trials> + Copy, seeds: Range<u64>, moves: &[&str]) {
-    let (mut missing, mut tried, mut stuck) = (moves.to_vec(), 0, 0);
+    let mut missing = moves.to_vec();
     let more = (seeds.end..seeds.end + 200).map(|seed| seed..seed + 1);
     for seeds in [seeds].into_iter().chain(more) {
-        let mut summary = hostile::run(kind, seeds, |_, _| {});
-        // Expected to fail, as in `known_issue_a_calm_ends_in_time_though_all_relays_stay_down`.
-        (tried, stuck) = (tried + summary.counts["seeds"], stuck + summary.failures.len() as u64);
-        summary.failures.retain(|_, why| !why.starts_with(hostile::STUCK_WITHOUT_HOME));
+        let summary = hostile::run(kind, seeds, |_, _| {});
         assert!(summary.failures.is_empty(), "{:#?}", summary.failures);
-        // Only one calm in ten has no relay.
-        assert!(stuck <= 3 + tried / 10, "{stuck} of {tried} seeds wait for the home");
         missing.retain(|it| !summary.counts.contains_key(it));
         if missing.is_empty() {
             return;

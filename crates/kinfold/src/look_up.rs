@@ -26,8 +26,8 @@ const REFUSED_MS: u32 = 1_000;
 pub struct LookUpOptions {
     /// The whole list of relays that the app's phones use.
     pub relays: Vec<Contact>,
-    /// The relays that any version of the app ships with. No mailbox counts as current unless each of
-    /// them answers. If `relays` is an operator's signed list they must be given, and those on it are not asked.
+    /// The relays that any version of the app ships with. One that does not
+    /// answer is a doubt. If `relays` is an operator's signed list they must be given, and those on it are not asked.
     pub spares: Vec<Contact>,
     /// How many relays keep a mailbox for each journal, as in the phones' [`Config`]: 2.
     pub mailboxes: usize,
@@ -49,7 +49,7 @@ impl LookUpOptions {
 ///
 /// It asks each of the journal's mailboxes for the commits since `earlier`, verifies them, and takes
 /// the longer chain. It never goes behind `earlier`, and returns those keys again if no mailbox
-/// answers, so check [`crate::KeySet::from_current_mailbox`]. Chains that differ are [`Error::Refused`].
+/// answers, so check [`LookedUp::objection`]. Chains that differ are [`Error::Refused`].
 pub async fn look_up(
     journal: JournalId,
     identity: IdentityId,
@@ -96,7 +96,8 @@ pub async fn look_up(
         inquiries.truncate(first);
     }
     let (inquiries, spares) = inquiries.split_at(count);
-    look_up.finish(inquiries, Some(spares).filter(|_| !options.spares.is_empty()))
+    let now_s = std::time::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+    look_up.finish(inquiries, Some(spares).filter(|_| !options.spares.is_empty()), now_s)
 }
 
 /// Runs the `inquiries` side by side, each to its end.

@@ -17,6 +17,6 @@ fi
 rounds 3 $G one two
 echo "phases: $(for p in one two; do k $p status | jq -r .own.phase; done | xargs), guardians $(for g in $G; do k $g status a | jq -r .phase; done | xargs)"
 [ "$(k two status | jq -r .own.phase)" = halted ] || { [ $CONTROL = 1 ] && exit 0; die "no halt"; }
-out=$(keys); rc=$?; echo "exit $rc: $(jq -c '{epoch,from_current_mailbox,keys:(.keys|length)}' <<<"$out")"
+out=$(keys); rc=$?; echo "exit $rc: $(jq -c '{epoch,as_of,keys:(.keys|length)}' <<<"$out")"
 want "a look-up of a halted identity succeeds with keys" "$([ $rc = 0 ] && jq '.keys|length > 0' <<<"$out" || echo false)" false
 exit $BAD

@@ -11,7 +11,7 @@ use serde_json::json;
 use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::input;
-use crate::output::Report;
+use crate::output::{Report, wall_s};
 
 #[derive(clap::Args)]
 pub struct Sign {
@@ -46,6 +46,9 @@ pub struct Keys {
     /// Keep what is verified in this file, and never go behind it
     #[arg(long, value_name = "FILE")]
     state: Option<PathBuf>,
+    /// Exit with 5 if the keys' `as_of` is older than this
+    #[arg(long, value_name = "TIME", default_value = "3d", value_parser = input::duration)]
+    max_age: Duration,
     /// Dial through this HTTP proxy: `http://[USER:PASSWORD@]HOST:PORT`
     #[arg(long, value_name = "URL")]
     proxy: Option<Proxy>,
@@ -65,17 +68,15 @@ impl Keys {
         let found = runtime.block_on(look_up);
         // It does not wait for a name server that has yet to answer.
         runtime.shutdown_background();
-        let LookedUp { key_set, state, doubts } = found?;
+        let found = found?;
+        let LookedUp { key_set, state, .. } = &found;
         if let Some(path) = &file {
-            write_state(path, &state).at(path)?;
+            write_state(path, state).at(path)?;
         }
-        globals.output.show(Report::new(&key_set).line(key_set.to_json()))?;
-        if !key_set.from_current_mailbox {
-            let doubts = doubts.join("; ");
-            return Err(Kind::Busy.because(format!("these keys may be out of date: {doubts}")));
-        }
-        doubts.iter().for_each(|doubt| globals.output.hint(doubt));
-        Ok(())
+        globals.output.show(Report::new(key_set).line(key_set.to_json()))?;
+        found.objection(self.max_age, wall_s()).map_or(Ok(()), |why| {
+            Err(Kind::Busy.because(format!("these keys may be out of date: {why}")))
+        })
     }
 }
 

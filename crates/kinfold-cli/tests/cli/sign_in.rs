@@ -28,9 +28,14 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     let (relay, state) = (text(&settings["relays"][0]), world.home("state"));
     let keys = ["keys", &journal, &identity, "--relay", &relay, "--state", str(&state)];
     world.fails(Kind::NotFound, "server", &["keys", &journal, &journal, "--relay", &relay]);
-    let mut set = world.ok("server", &keys);
+    let set = world.ok("server", &keys);
     assert_eq!(set["keys"][0]["kid"], part(0)["kid"]);
-    assert!(set["from_current_mailbox"] == true && !world.home("server").exists());
+    assert!(set["as_of"].is_u64() && !world.home("server").exists());
+
+    std::thread::sleep(std::time::Duration::from_secs(1));
+    let output = world.plain("server", &[&keys[..], &["--max-age", "0s"]].concat(), b"");
+    assert_eq!(output.status.code(), Some(Kind::Busy as i32));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("last spoke"));
 
     let link = world.home("link");
     std::os::unix::fs::symlink(&state, &link).unwrap();
@@ -46,8 +51,8 @@ fn a_server_with_no_home_finds_the_key_of_a_token() {
     let relay = world.relays().remove(0);
     world.kill(&relay).unwrap();
     let output = world.plain("server", &keys, b"");
-    set["from_current_mailbox"] = false.into();
-    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap(), set);
+    let stale: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!((&stale["keys"], &stale["as_of"]), (&set["keys"], &Value::Null));
     assert_eq!(output.status.code(), Some(Kind::Busy as i32));
     std::fs::write(&state, "damaged").unwrap();
     world.fails(Kind::Invalid, "server", &keys);

@@ -34,6 +34,7 @@ mod supply;
 pub(crate) mod tests;
 mod tips;
 mod vouching;
+mod words;
 
 use std::cell::RefCell;
 
@@ -59,6 +60,7 @@ use crate::roster::Epoch;
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Body, Item, Statement};
 use crate::wire::Digest;
+use crate::word::Word;
 use crate::{DiskError, FactId, Hash, Head, JournalId, Result};
 
 pub(crate) struct Journal {
@@ -143,11 +145,17 @@ pub(crate) struct Local {
 
 /// Something that a journal newly holds.
 pub(crate) enum News {
-    Epoch { number: u64, prior: Hash, state: Hash },
+    Epoch {
+        number: u64,
+        prior: Hash,
+        state: Hash,
+    },
     Statement(Statement),
     Facts(Run, Vec<FactId>),
     Settled,
     Halted,
+    /// Only in a mailbox.
+    Word(Word),
 }
 
 /// What became of something that was offered to a journal.
@@ -167,10 +175,10 @@ pub(crate) enum Verdict {
 }
 
 impl News {
-    /// Whether it is what saves bring about: facts, a receipt, or that more is settled.
+    /// Whether it is what any day brings: facts, a receipt, a word, or that more is settled.
     pub fn is_routine(&self) -> bool {
         match self {
-            Self::Facts(..) | Self::Settled => true,
+            Self::Facts(..) | Self::Settled | Self::Word(_) => true,
             Self::Statement(statement) => matches!(statement.body, Body::Receipt { .. }),
             Self::Epoch { .. } | Self::Halted => false,
         }

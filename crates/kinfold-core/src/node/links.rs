@@ -130,10 +130,13 @@ impl Node {
                 node.net.review_pace(&mut node.home, id);
                 node.net.review_withdrawn(&mut node.home, journal)?;
                 node.net.witness_refills(&mut node.home, journal)?;
-                node.net.vouch(&mut node.home, journal)?;
-                node.net.review_warning(&mut node.home, journal)?;
                 node.net.note_silent_holders(&mut node.home, journal)?;
                 node.net.review_drained(&mut node.home, id);
+                if node.net.is_word_wanted(id)
+                    && let Some(proof) = node.may_sign(journal)
+                {
+                    node.net.give_words(&mut node.home, journal, proof)?;
+                }
                 if node.home.own_journal() == Some(id) && node.net.has_heard_home(&node.home, id) {
                     node.home.end_doubt(journal)?;
                 }

@@ -150,10 +150,6 @@ impl Node {
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.
     fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
         self.mending().forget_consents(journal)?;
-        for number in self.mending().prefixes(journal)? {
-            let pledge = RowKey::new(number, Table::Pledge);
-            self.home.rows.delete_range(&pledge, &pledge.clone().end())?;
-        }
         self.mending().unsay(journal, doubt)?;
         self.mending().shed_foreign_keys(journal)?;
         if self.home.standing(journal.id).is_repairing() {

@@ -1,9 +1,8 @@
 //! Signing in as this phone's identity.
 
 use super::Node;
-use crate::roster::Epoch;
 use crate::sign_in::token::Claims;
-use crate::{JournalId, Phase, Result};
+use crate::{Phase, Result};
 
 impl Node {
     /// A JWT that this device's seat key has signed. `claims` is a JSON object with the strings `aud`
@@ -18,19 +17,6 @@ impl Node {
                 }
                 (phase, _) => Err(node.net.inactive(&mut node.home, journal, phase)?),
             }
-        })
-    }
-
-    pub(crate) fn has_open_warning(&self) -> bool {
-        self.net.has_open_warning()
-    }
-
-    /// The present epoch, and the one that each open proposal would begin.
-    pub(crate) fn proposed_epochs(&mut self, id: JournalId) -> Result<(Epoch, Vec<Epoch>)> {
-        self.with(id, |node, journal| {
-            let open = journal.poll(&mut node.home.rows)?.proposals;
-            let next = open.values().filter_map(|it| journal.epoch.follow(it).ok());
-            Ok((Epoch::clone(&journal.epoch), next.collect()))
         })
     }
 }

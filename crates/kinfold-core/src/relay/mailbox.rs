@@ -4,7 +4,7 @@ mod keeping;
 mod slipping;
 mod telling;
 mod twinning;
-mod vouching;
+mod words;
 
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
-use super::refill::Gaps;
+use super::refill::{Gaps, Term};
 use super::slip::Openings;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
@@ -29,7 +29,7 @@ use crate::sync::{
     Access, Arrivals, Intake, Push, Reader, Session, answer, is_source, named_phones,
     proposed_phones, seatings_of, unnamed_phones,
 };
-use crate::wire::{Ask, Chunks, Gap, Message, OpenGaps, Stamp, Tag, Witness};
+use crate::wire::{Ask, Chunks, Gap, Message, OpenGaps, Stamp, Witness};
 use crate::{Counters, Head, JournalId, Pass, PeerKey, Result, Time};
 
 /// How often a listener is asked to compare while nothing changes: to fetch, and to say that it has.
@@ -87,10 +87,10 @@ struct Listener {
     refused_at_bytes: Option<u64>,
     /// It lacks something that no push would bring. None may overtake that, so it gets none until it has asked.
     must_ask: bool,
-    /// The term and the day in which it was last asked to vouch.
-    canvassed: Option<(Tag, u64)>,
+    /// The day on which it was last asked for its word.
+    word_day: Option<u64>,
     /// The term in which it was last answered.
-    answered: Option<Tag>,
+    answered: Option<Term>,
     /// In a cell: the openings of gaps as of which it was last answered.
     openings: Option<Openings>,
 }
@@ -167,8 +167,8 @@ impl Mailbox {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
                     Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
-                    Message::Vouch(vouch) => mailbox.on_vouch(replica, caller, vouch)?,
-                    Message::Warning(epoch) => mailbox.on_warning(replica, caller, epoch)?,
+                    Message::Warning(it) => caller.session.send(mailbox.id, &Message::Warned(it)),
+                    Message::Vouch(_) => {}
                     Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
                     Message::Pass(pass) => {
                         if mailbox.lacks_pass(&replica.journal, caller.relay) {
@@ -310,7 +310,8 @@ impl Mailbox {
         // Also to a phone that it denies, since it may have missed the commit that seats that one.
         self.show_gaps((journal, rows), caller, ask.seen)?;
         if access > Access::None {
-            let term = self.canvass((journal, rows), caller)?;
+            self.ask_for_words((journal, rows), caller)?;
+            let term = Term::of(rows, relay.run(self.id, now))?;
             self.listener(journal, rows, caller)?.answered = Some(term);
             if ask.claim.as_ref().is_some_and(|it| it.generation == LOOK_UP_GENERATION) {
                 self.tell_look_up((journal, rows), caller)?;
@@ -467,7 +468,7 @@ impl Mailbox {
         }
         let mut gaps = caller.gaps(self.as_read()?, rows)?;
         // A link can outlast a restore, and what the phone was level with is then gone.
-        let term = self.vouchers(rows, caller)?.term();
+        let term = Term::of(rows, caller.relay.run(self.id, caller.now))?;
         if self.listener(journal, rows, caller)?.answered != Some(term) {
             caller.inbox.prompt(self.id, Prompt::Compare);
             return Ok(());
@@ -583,7 +584,7 @@ impl Mailbox {
         self.effects.posts.extend(relay.time_news((journal, rows), now)?);
         self.follow_news((journal, rows), before, (relay, Some(caller)), now)?;
         if journal.root.chain > chain && chain > 0 {
-            self.canvass((journal, rows), caller)?;
+            self.ask_for_words((journal, rows), caller)?;
         }
         if !was_awaited && Refill::is_awaited(journal, rows)? {
             self.have_all_compare();
@@ -657,7 +658,9 @@ impl Mailbox {
         let may_change_access = news.iter().any(News::may_change_access);
         let (caller, is_in_cell) = (caller.as_deref(), relay.twins.is_some());
         let is_offered = is_in_cell && caller.is_some();
-        let has_other_listeners = self.listeners.len() > usize::from(caller.is_some());
+        let is_for_phones = news.iter().any(|news| !matches!(news, News::Word(_)));
+        let has_other_listeners =
+            is_for_phones && self.listeners.len() > usize::from(caller.is_some());
         if !has_other_listeners && !may_change_access && !is_offered {
             return Ok(());
         }
@@ -676,7 +679,9 @@ impl Mailbox {
         if is_offered {
             self.twinning.offer(&push);
         }
-        self.pass_on(journal, push, caller, now);
+        if is_for_phones {
+            self.pass_on(journal, push, caller, now);
+        }
         Ok(())
     }
 
@@ -704,7 +709,7 @@ impl Mailbox {
                 questions: 0,
                 refused_at_bytes: None,
                 must_ask: false,
-                canvassed: None,
+                word_day: None,
                 answered: None,
                 openings: None,
             });

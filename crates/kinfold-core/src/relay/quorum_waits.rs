@@ -51,7 +51,8 @@ impl Mailboxes {
         (journal, rows): (&Journal, &mut Rows),
         now: Time,
     ) -> Result<Option<Post>> {
-        let matters = journal.news.iter().any(|news| !matches!(news, News::Statement(_)));
+        let matters =
+            journal.news.iter().any(|news| !matches!(news, News::Statement(_) | News::Word(_)));
         let Some(tell) = self.timekeeper.get().filter(|_| matters) else { return Ok(None) };
         let before: Vec<Start> = rows.get(&row())?.unwrap_or_default();
         let with = |has_ended| before.iter().filter(move |it| it.has_ended(journal) == has_ended);

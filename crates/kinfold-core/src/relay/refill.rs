@@ -8,7 +8,7 @@ mod archive;
 mod attended;
 mod given;
 mod lineage;
-pub(super) mod vouchers;
+mod term;
 
 use std::collections::BTreeMap;
 
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use self::given::Given;
 use self::lineage::Lineage;
-use self::vouchers::Vouchers;
+pub(super) use self::term::Term;
 use super::absence::{Listing, Placing};
 use super::import::Record;
 use super::{Mailboxes, Stint};
@@ -24,7 +24,7 @@ use crate::clock::Clock;
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::rows::{RowKey, Rows, Table};
-use crate::wire::{DeviceUse, Gap, HomeTag, OpenGaps, Stamp, Witness};
+use crate::wire::{DeviceUse, Gap, OpenGaps, Stamp, Witness};
 use crate::{Contact, JournalId, PeerKey, Result, Time};
 
 /// A question stores the clock if it has moved on this far, so that a reboot loses little.
@@ -212,7 +212,7 @@ impl Gaps {
 
     fn renew(&mut self, rows: &mut Rows, seen: Option<Stamp>, now: Time) -> Result<()> {
         self.lineage.renew(seen, self.run, (self.stint, now.wall_s, now.boot));
-        Vouchers::dismiss(rows, self.lineage.stamp.generation)?;
+        Term::begin(rows, self.lineage.stamp.generation)?;
         self.save_lineage(rows)
     }
 
@@ -274,7 +274,7 @@ impl Gaps {
     pub fn succeed(&mut self, rows: &mut Rows, imported: &Self, now: Time) -> Result<()> {
         self.device = self.device.min(imported.device);
         self.lineage.succeed(&imported.lineage, self.run, (self.stint, now.wall_s, now.boot));
-        Vouchers::dismiss(rows, self.lineage.stamp.generation)?;
+        Term::begin(rows, self.lineage.stamp.generation)?;
         self.save_lineage(rows)
     }
 
@@ -344,11 +344,6 @@ impl Gaps {
     fn save(&self, rows: &mut Rows) -> Result<()> {
         rows.put(&row(), self)
     }
-}
-
-/// The journal's home under the last list that the mailbox has taken into account, if there is one.
-pub(super) fn listed_home(rows: &mut Rows) -> Result<Option<HomeTag>> {
-    Ok(rows.get::<Placing>(&placing_row())?.map(|it| HomeTag::of(it.mailboxes)))
 }
 
 fn load_lineage(rows: &mut Rows) -> Result<(DeviceUse, Lineage)> {

@@ -9,17 +9,20 @@ use crate::agreement::Closings;
 use crate::cards::SeatCard;
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
-use crate::limits::{HOLDERS_MAX, Limits};
+use crate::limits::{EPOCH_PROPOSALS_MAX, HOLDERS_MAX, Limits};
 use crate::roster::Seat;
-use crate::statement::Statement;
+use crate::statement::{Body, Statement};
 use crate::sync::{Gate, Session};
-use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips, Vouched};
+use crate::wire::{Ask, Chunks, Detail, Gap, Message, Side, Tips};
+use crate::word::Word;
 use crate::{
     Card, Cause, Contact, Counters, Hash, IdentityId, JournalId, PeerKey, Request, SeatKey,
 };
 
 /// No replica holds more closings of one epoch, even if every guardian has signed several.
 const CLOSINGS_MAX: usize = 2 * HOLDERS_MAX * HOLDERS_MAX;
+/// No mailbox holds more words or revocations: one for each holder, each leaver, and each seat that is proposed.
+const SAID_MAX: usize = (2 + EPOCH_PROPOSALS_MAX) * HOLDERS_MAX;
 /// The pause before dialling a service again, after one of its relays has sent the inquiry away.
 const ELSEWHERE_MS: u32 = 100;
 
@@ -41,8 +44,16 @@ pub struct Inquiry {
     proof: Vec<Statement>,
     pub(super) answer: Answer,
     has_signed_list: bool,
-    /// What the mailbox has said of its guardians' word. A relay of 0.8.0 says nothing.
-    pub(super) vouched: Option<Vouched>,
+    pub(super) said: Said,
+}
+
+/// What a mailbox has said beside its commits. Only the end of the longest chain tells how much of it counts.
+#[derive(Default)]
+pub(super) struct Said {
+    pub words: Vec<Word>,
+    pub revocations: Vec<Statement>,
+    /// An open proposal would drop a device's key.
+    pub is_dropping: bool,
 }
 
 /// What to do with the link.
@@ -94,7 +105,7 @@ impl Inquiry {
             proof,
             answer,
             has_signed_list: false,
-            vouched: None,
+            said: Said::default(),
         }
     }
 
@@ -106,7 +117,7 @@ impl Inquiry {
     /// Asks, on a new link.
     pub fn begin(&mut self) {
         (self.session, self.gap, self.proof) = (session(self.relay.key), None, Vec::new());
-        self.vouched = None;
+        self.said = Said::default();
         let detail = Detail {
             // The last one that it knows too, which shows whether the mailbox has the same chain.
             chain: self.last.as_ref().map_or(0, |last| last.epoch.number),
@@ -159,12 +170,21 @@ impl Inquiry {
         self.end(Answer::Short(cause))
     }
 
+    /// Whether the last commit that it has shown begins this epoch.
+    pub(super) fn is_at(&self, epoch: Option<u64>) -> bool {
+        self.marks.keys().last().copied() == epoch
+    }
+
     fn handle(&mut self, message: Message) -> Next {
         match message {
             Message::Commit(number, beginning) => return self.take(number, &beginning),
             Message::Statement(said) if said.closing().is_some() => return self.take_closing(said),
             Message::Refilling(gaps) => self.gap = self.gap.max(gaps.worst),
-            Message::Vouched(vouched) => self.vouched = Some(vouched),
+            Message::Statement(said) if said.body == Body::Revoked => {
+                return self.keep(said, |it| &mut it.revocations);
+            }
+            Message::Word(word) => return self.keep(word, |it| &mut it.words),
+            Message::Dropping => self.said.is_dropping = true,
             // It has no room for a commit.
             Message::Full { .. } => self.gap = self.gap.max(Some(Gap::Missed)),
             Message::Done(_) if !self.proof.is_empty() => return self.end(Answer::Bad),
@@ -217,6 +237,15 @@ impl Inquiry {
             },
         }
         if self.proves_halt() { self.end(Answer::Halted(number)) } else { Next::Listen }
+    }
+
+    fn keep<T>(&mut self, item: T, list: fn(&mut Said) -> &mut Vec<T>) -> Next {
+        let list = list(&mut self.said);
+        if list.len() >= SAID_MAX {
+            return self.end(Answer::Bad);
+        }
+        list.push(item);
+        Next::Listen
     }
 
     fn take_closing(&mut self, closing: Statement) -> Next {

@@ -1,11 +1,19 @@
 //! Making one key set of what each of a journal's mailboxes has shown.
 
+use std::collections::BTreeMap;
+
 use super::inquiry::{Answer, Inquiry};
 use super::state::{Trail, Verified};
 use super::{Jwk, KeySet, KeyState, LookedUp};
 use crate::crypto::SigningSecret;
-use crate::wire::{Gap, HomeTag, Vouched};
+use crate::limits::WORD_AHEAD_S_MAX;
+use crate::statement::Statement;
+use crate::wire::Gap;
+use crate::word;
 use crate::{Cause, Contact, Error, IdentityId, JournalId, Result, Shortfall};
+
+const NO_QUORUM: &str = "no quorum of guardians has spoken for these keys: ask again once they have synced, \
+    with relays and apps of 0.10.0 or later";
 
 /// One look-up of an identity's keys. It needs no store and no vault.
 pub struct LookUp {
@@ -45,16 +53,19 @@ impl LookUp {
 
     /// The keys at the end of the longest chain. `inquiries` are those of all the journal's
     /// mailboxes, whether or not they have ended. `spares` are those of the phones' spare relays, or
-    /// `None` if it is not known which those are.
-    pub fn finish(self, inquiries: &[Inquiry], spares: Option<&[Inquiry]>) -> Result<LookedUp> {
+    /// `None` if it is not known which those are. `now_s` is the caller's clock, in seconds since 1970.
+    pub fn finish(
+        self,
+        inquiries: &[Inquiry],
+        spares: Option<&[Inquiry]>,
+        now_s: u64,
+    ) -> Result<LookedUp> {
         let all = Vec::from_iter(inquiries.iter().chain(spares.unwrap_or_default()));
         let trail = self.one_trail(&all)?;
         let ends = all.iter().flat_map(|it| &it.last).chain(&self.earlier);
         let last = ends.max_by_key(|it| it.epoch.number);
-        let asked = HomeTag::of(inquiries.iter().map(|it| it.relay.key));
-        let unheard = unheard_spares(inquiries, spares);
-        let doubt = |it| doubt(it, last.map(|it| it.epoch.number), asked, unheard.as_deref());
-        let doubts = Vec::from_iter(inquiries.iter().filter_map(doubt));
+        let number = last.map(|it| it.epoch.number);
+        let mut doubts = Vec::from_iter(inquiries.iter().filter_map(|it| shortfall(it, number)));
         let Some(last) = last else {
             let why = format!("no mailbox has shown that identity: {}", doubts.join("; "));
             return Err(match inquiries.iter().map(|it| it.answer).all(is_denial) {
@@ -63,13 +74,20 @@ impl LookUp {
             });
         };
         let epoch = &last.epoch;
+        // Nothing can follow a deletion.
+        let as_of = if epoch.has_ended() { Some(now_s) } else { as_of(&all, last, now_s) };
+        doubts.extend(unheard_spares(inquiries, spares));
+        doubts.extend(all.iter().find(|it| it.said.is_dropping && it.is_at(number)).map(|it| {
+            format!("{} holds a proposal that drops a device's key, so ask again once that is committed", it.relay)
+        }));
+        doubts.extend(as_of.is_none().then(|| NO_QUORUM.into()));
+        doubts.retain(|_| !epoch.has_ended());
         let key_set = KeySet {
             keys: epoch.devices.iter().map(|device| Jwk::new(device.seat.key)).collect(),
             identity: epoch.identity,
             epoch: epoch.number,
             generation: epoch.generation,
-            // Nothing can follow a deletion.
-            from_current_mailbox: (doubts.is_empty() && !inquiries.is_empty()) || epoch.has_ended(),
+            as_of,
         };
         Ok(LookedUp { key_set, state: KeyState { last: Box::new(last.clone()), trail }, doubts })
     }
@@ -98,34 +116,37 @@ impl LookUp {
     }
 }
 
-/// Why one of the mailboxes that were `asked` does not show that the keys of epoch `last` are current.
-/// Only a quorum's word does, and never the lack of a sign to the contrary.
-fn doubt(
-    inquiry: &Inquiry,
-    last: Option<u64>,
-    asked: HomeTag,
-    unheard_spares: Option<&str>,
-) -> Option<String> {
-    let relay = &inquiry.relay;
-    let is_level = inquiry.marks.keys().last().copied() == last;
-    let cause = match inquiry.answer {
-        // A commit from a time when it was down has warned another.
-        Answer::Whole(None | Some(Gap::Downtime)) if is_level => {
-            let why = match inquiry.vouched {
-                Some(Vouched::For(home)) if home == asked => unheard_spares?,
-                Some(Vouched::For(_)) => {
-                    "its guardians name other relays as the home, so give the list that they use"
-                }
-                Some(Vouched::Warned) => {
-                    "its guardians are dropping a device's key, so ask again once they have committed that"
-                }
-                Some(Vouched::No) => {
-                    "it needs the word of a quorum of guardians, so ask again once they have synced"
-                }
-                None => "its relay needs an upgrade",
-            };
-            return Some(format!("{relay} may lack a commit: {why}"));
+/// The time before which no commit had ended the `last` epoch. A word is signed, so it counts whoever shows it.
+fn as_of(inquiries: &[&Inquiry], last: &Verified, now_s: u64) -> Option<u64> {
+    let Verified { journal, epoch, .. } = last;
+    let mut dates_s = BTreeMap::new();
+    for word in inquiries.iter().flat_map(|it| &it.said.words) {
+        let wall_s = word.dated.wall_s;
+        if word.is_about(epoch)
+            && wall_s <= now_s.saturating_add(WORD_AHEAD_S_MAX)
+            && dates_s.get(&word.guardian) < Some(&wall_s)
+            && word.is_genuine(*journal)
+        {
+            dates_s.insert(word.guardian, wall_s);
         }
+    }
+    // A thief may have that seat's key.
+    for revocation in inquiries.iter().flat_map(|it| &it.said.revocations) {
+        let Statement { author, signature, .. } = revocation;
+        if dates_s.contains_key(author) && signature.verify(&author.0, &revocation.digest(*journal))
+        {
+            dates_s.remove(author);
+        }
+    }
+    word::as_of(dates_s.into_values(), epoch.quorum()).map(|wall_s| wall_s.min(now_s))
+}
+
+/// Why a mailbox has not shown all the commits up to epoch `last`, or knows that it may lack some.
+fn shortfall(inquiry: &Inquiry, last: Option<u64>) -> Option<String> {
+    let relay = &inquiry.relay;
+    let cause = match inquiry.answer {
+        // A commit from a time when it was down has most likely gone through another.
+        Answer::Whole(None | Some(Gap::Downtime)) if inquiry.is_at(last) => return None,
         Answer::Whole(_) | Answer::Halted(_) => Cause::Refilling,
         Answer::Short(Cause::Denied) => return Some(format!("{relay} holds no such identity")),
         Answer::Short(cause) => cause,

@@ -5,6 +5,8 @@ mod look_up;
 mod state;
 pub(crate) mod token;
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 pub use self::inquiry::{Inquiry, Next};
@@ -29,9 +31,9 @@ pub struct KeySet {
     pub epoch: u64,
     /// The epoch of the last genesis, recovery or guardian change.
     pub generation: u64,
-    /// Whether each mailbox of the home has shown, on the word of a quorum of guardians, that no commit
-    /// has dropped any of these keys.
-    pub from_current_mailbox: bool,
+    /// No commit after `epoch` existed before this time, in seconds since 1970: a quorum of guardians has
+    /// signed that. It is often a day old. There is none until a quorum has synced.
+    pub as_of: Option<u64>,
 }
 
 impl KeySet {
@@ -48,6 +50,18 @@ pub struct LookedUp {
     pub key_set: KeySet,
     /// What to pass as `earlier` next time.
     pub state: KeyState,
-    /// For each mailbox that did not count as current, why.
+    /// Each sign that a commit may have come since `as_of`, such as a silent mailbox or an open removal.
     pub doubts: Vec<String>,
+}
+
+impl LookedUp {
+    /// Why a server should not take these keys at `now_s`, if there is a doubt or `as_of` is older than `age_max`.
+    pub fn objection(&self, age_max: Duration, now_s: u64) -> Option<String> {
+        let age_s = self.key_set.as_of.map(|as_of| now_s.saturating_sub(as_of));
+        let too_old = age_s.filter(|age_s| *age_s > age_max.as_secs()).map(|age_s| {
+            format!("a quorum of guardians last spoke for them {age_s} s ago, so ask again once they have synced")
+        });
+        let reasons = Vec::from_iter(self.doubts.iter().cloned().chain(too_old));
+        (!reasons.is_empty()).then(|| reasons.join("; "))
+    }
 }

@@ -98,6 +98,14 @@ impl Intake<'_> {
                 Message::Disown(statement) if statement.is_about_a_lost_seat() => {
                     self.take_statement(statement, &mut taken)?
                 }
+                Message::Word(_) if self.phone.is_some() => Verdict::Known,
+                Message::Word(word) if self.access == Access::Full => {
+                    match self.journal.offer_word(self.rows, word)? {
+                        // Its loss costs only freshness, so it is worth no stamp, sync or further question.
+                        Verdict::Stored | Verdict::NeedsCommits => Verdict::Known,
+                        verdict => verdict,
+                    }
+                }
                 Message::Run(_) if taken.is_full => Verdict::Full,
                 Message::Run(run) if self.access == Access::Full => {
                     let ends_gift = self.ends_gift(&run);

@@ -16,6 +16,8 @@ pub(crate) struct Push {
     /// The messages for members, and for those who may read only the commits.
     all: Vec<u8>,
     public: Vec<u8>,
+    /// The guardians' words, which only a relay's twins take.
+    pub words: Vec<u8>,
     /// Some of the news is too large to push, so peers must ask for it.
     pub overflows: bool,
     /// If the news is one receipt: its slot, so that a later one can take its place.
@@ -36,6 +38,10 @@ impl Push {
                     continue;
                 }
                 News::Halted => continue,
+                News::Word(word) => {
+                    Message::Word(word).write(&mut push.words);
+                    continue;
+                }
                 News::Facts(run, _) => {
                     push.has_facts = true;
                     if run.log.lane == Lane::Bulk || run.weight_bytes() > PUSH_BYTES_MAX as u64 {

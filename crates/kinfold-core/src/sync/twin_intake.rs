@@ -33,6 +33,7 @@ pub(crate) fn take_from_twin(
                 }
                 verdict
             }
+            Message::Word(word) => journal.offer_word(rows, word)?,
             Message::Run(run) => {
                 let terms = Admission { from: Giver::Twin, ..quota.fact_terms(journal, rows) };
                 let ids = run.ids(journal.id);

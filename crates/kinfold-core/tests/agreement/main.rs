@@ -15,7 +15,6 @@ mod epochs;
 mod folders;
 mod handovers;
 mod invitations;
-mod look_ups;
 mod mailbox;
 mod model;
 mod moves;

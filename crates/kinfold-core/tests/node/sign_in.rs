@@ -2,6 +2,8 @@
 
 mod words;
 
+use std::time::Duration;
+
 use data_encoding::BASE64URL_NOPAD;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::*;
@@ -13,6 +15,8 @@ use crate::world::*;
 const CLAIMS: &str = r#"{"aud": "app", "nonce": "n", "more": [1]}"#;
 const RELAYS: [usize; 2] = [PHONES, PHONES + 1];
 const OTHERS: [usize; 2] = [PHONES + 2, PHONES + 3];
+/// What five words take at the start of an answer.
+const WORDS_BYTES: usize = 5 * 106;
 const LINK: LinkId = LinkId(u64::MAX);
 
 fn sign(world: &mut World, phone: usize) -> Result<String> {
@@ -23,17 +27,35 @@ fn key() -> SigningSecret {
     SigningSecret::from_bytes([7; 32])
 }
 
-fn begin(world: &mut World, earlier: Option<&LookedUp>) -> LookUp {
+/// The clock of a server, which is right.
+fn now_s(world: &World) -> u64 {
+    world.time(SPARE[0]).wall_s
+}
+
+/// A look-up, and when it began.
+struct Begun(LookUp, u64);
+
+impl Begun {
+    fn inquiry(&self, mailbox: Contact, key: &SigningSecret) -> Inquiry {
+        self.0.inquiry(mailbox, key)
+    }
+
+    fn finish(self, inquiries: &[Inquiry], spares: Option<&[Inquiry]>) -> Result<LookedUp> {
+        self.0.finish(inquiries, spares, self.1)
+    }
+}
+
+fn begin(world: &mut World, earlier: Option<&LookedUp>) -> Begun {
     let identity = world.status(GUARDIANS[0]).identity.unwrap();
-    LookUp::new(world.journal, identity, earlier.map(|it| &it.state)).unwrap()
+    Begun(LookUp::new(world.journal, identity, earlier.map(|it| &it.state)).unwrap(), now_s(world))
 }
 
 /// Runs an inquiry to its end, and lets `change` alter each frame of the relay's.
 fn inquire(
     world: &mut World,
-    look_up: &LookUp,
+    look_up: &Begun,
     relay: usize,
-    mut change: impl FnMut(&mut [u8]),
+    mut change: impl FnMut(&mut Vec<u8>),
 ) -> Inquiry {
     let mut inquiry =
         look_up.inquiry(Contact { key: world.peers[relay].key, address: None }, &key());
@@ -75,10 +97,10 @@ fn look_up(world: &mut World, earlier: Option<&LookedUp>) -> LookedUp {
     look_up.finish(&inquiries, None).unwrap()
 }
 
-/// The epoch, the number of keys, whether they are current, and the number of doubts.
+/// The epoch, the number of keys, whether a quorum has spoken for them, and the number of doubts.
 fn summary(found: &LookedUp) -> (u64, usize, bool, usize) {
     let set = &found.key_set;
-    (set.epoch, set.keys.len(), set.from_current_mailbox, found.doubts.len())
+    (set.epoch, set.keys.len(), set.as_of.is_some(), found.doubts.len())
 }
 
 fn commit(world: &mut World, operation: Operation) {
@@ -91,16 +113,6 @@ fn remove_second(world: &mut World) {
     commit(world, Operation::RemoveDevice(world.peers[SECOND].key));
 }
 
-/// The guardians reach no mailbox of the home, and so first wait for their words to lapse.
-fn remove_second_past_the_home(world: &mut World) {
-    let id = world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
-    world.run_for(60_000);
-    assert!(!world.done(OWNER, id), "it did not wait for the home");
-    world.pass_a_week();
-    world.run_for(60_000);
-    assert!(world.done(OWNER, id));
-}
-
 #[test]
 fn both_ids_open_the_commits_but_no_fact_or_name_and_the_journals_id_alone_opens_nothing() {
     let mut world = World::new(2);
@@ -109,7 +121,8 @@ fn both_ids_open_the_commits_but_no_fact_or_name_and_the_journals_id_alone_opens
     let (journal, status) = (world.journal, world.status(OWNER));
     let identity = status.identity.unwrap();
     for guess in [identity, IdentityId([1; 32])] {
-        let (look_up, mut heard) = (LookUp::new(journal, guess, None).unwrap(), Vec::new());
+        let (look_up, mut heard) =
+            (Begun(LookUp::new(journal, guess, None).unwrap(), 0), Vec::new());
         inquire(&mut world, &look_up, RELAYS[0], |frame| {
             assert!(tap::lineages(frame, journal).is_empty());
             heard.extend_from_slice(frame);
@@ -143,7 +156,7 @@ fn a_token_has_the_claims_and_the_identity_and_signing_stores_nothing() {
     let keys = [jwk(&set.keys[0]), jwk(&set.keys[1])];
     assert_eq!(
         serde_json::from_str::<Value>(&set.to_json()).unwrap(),
-        json!({ "keys": keys, "identity": identity, "epoch": 0, "generation": 0, "from_current_mailbox": true })
+        json!({ "keys": keys, "identity": identity, "epoch": 0, "generation": 0, "as_of": set.as_of.unwrap() })
     );
 }
 
@@ -208,29 +221,26 @@ fn a_look_up_takes_the_longer_chain_and_never_goes_back() {
     };
     put_back(&mut world, 0);
     for earlier in [None, Some(&first), Some(&removed)] {
-        assert_eq!(summary(&look_up(&mut world, earlier)), (1, 1, false, 1));
+        assert_eq!(summary(&look_up(&mut world, earlier)), (1, 1, true, 1));
     }
     put_back(&mut world, 1);
-    assert_eq!(summary(&look_up(&mut world, Some(&removed))), (1, 1, false, 2));
+    assert_eq!(summary(&look_up(&mut world, Some(&removed))), (1, 1, true, 2));
 }
 
 #[test]
-fn mailboxes_that_were_down_are_current_only_together_and_after_a_quorum() {
+fn mailboxes_that_were_down_are_doubted_only_while_one_is_silent() {
     let mut world = World::new(2);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.pass(3600);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
-    world.wake(&[OWNER, SECOND, 2, 3]);
-    assert_eq!(summary(&look_up(&mut world, None)), (0, 2, false, 2));
-    world.wake(&[4]);
     assert_eq!(summary(&look_up(&mut world, None)), (0, 2, true, 0));
 
     let look_up = begin(&mut world, None);
     let silent =
         look_up.inquiry(Contact { key: world.peers[RELAYS[1]].key, address: None }, &key());
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
-    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 1));
+    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, true, 1));
 }
 
 #[test]
@@ -246,33 +256,39 @@ fn a_device_that_was_removed_through_a_spare_does_not_make_its_mailboxes_current
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.only(&[&GUARDIANS[..], &[OWNER]].concat());
-    remove_second_past_the_home(&mut world);
+    remove_second(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
     for (phones, keys, expected) in
-        [(&[SECOND][..], 2, (1, 1, false, 2)), (&GUARDIANS, 1, (1, 1, true, 0))]
+        [(&[SECOND][..], 2, (1, 1, true, 2)), (&GUARDIANS, 1, (1, 1, true, 0))]
     {
         world.wake(phones);
         let [unnamed, named] = [(); 2].map(|()| begin(&mut world, None));
         let mut inquiries = RELAYS.map(|relay| inquire(&mut world, &named, relay, |_| {}));
         inquiries.iter_mut().for_each(Inquiry::note_signed_list);
-        let set = unnamed.finish(&inquiries, None).unwrap().key_set;
-        assert_eq!((set.keys.len(), set.from_current_mailbox), (keys, false));
+        let found = unnamed.finish(&inquiries, None).unwrap();
+        assert!(
+            found.key_set.keys.len() == keys && found.doubts.iter().any(|it| it.contains("spares"))
+        );
         let spare = [inquire(&mut world, &named, OTHERS[0], |_| {})];
         assert_eq!(summary(&named.finish(&inquiries, Some(&spare)).unwrap()), expected);
     }
 }
 
 #[test]
-fn a_look_up_doubts_mailboxes_that_were_down_for_a_removal_over_direct_links() {
+fn as_of_stays_before_a_removal_over_direct_links() {
     let mut world = World::new(2);
     world.only(&[]);
+    let before_s = now_s(&world);
     RELAYS.into_iter().for_each(|relay| world.kill(relay));
     world.only(&[&GUARDIANS[..], &[OWNER]].concat());
-    remove_second_past_the_home(&mut world);
+    remove_second(&mut world);
     world.only(&[]);
     RELAYS.into_iter().for_each(|relay| world.restart(relay));
-    assert_doubts_the_removed_key(&look_up(&mut world, None));
+    world.pass(2 * 24 * 3600);
+    world.wake(&[SECOND]);
+    let set = look_up(&mut world, None).key_set;
+    assert!(set.keys.len() == 2 && set.as_of.is_some_and(|it| it <= before_s));
 }
 
 #[test]
@@ -283,13 +299,14 @@ fn a_mailbox_that_alters_a_commit_changes_no_key_and_fails_no_look_up() {
     remove_second(&mut world);
     world.only(&[]);
     // One is in the first commit that it sends, and the other in the last.
-    let changes: [fn(&mut [u8]); 2] = [|it| it[43] ^= 1, |it| it[it.len() - 400] ^= 1];
+    let changes: [fn(&mut Vec<u8>); 2] =
+        [|it| it[43 + WORDS_BYTES] ^= 1, |it| *it.iter_mut().nth_back(400).unwrap() ^= 1];
     for (change, earlier) in itertools::iproduct!(changes, [None, Some(&rotated)]) {
         let look_up = begin(&mut world, earlier);
         let bad = inquire(&mut world, &look_up, RELAYS[0], change);
         let inquiries = [bad, inquire(&mut world, &look_up, RELAYS[1], |_| {})];
         let found = look_up.finish(&inquiries, None).unwrap();
-        assert_eq!(summary(&found), (2, 1, false, 1));
+        assert_eq!(summary(&found), (2, 1, true, 1));
         assert!(found.doubts[0].contains("does not verify"), "{:?}", found.doubts);
     }
 }
@@ -360,8 +377,8 @@ fn a_halted_identity_has_no_keys_to_trust_and_both_winners_hear_of_it() {
 
     // A mailbox whose proof does not verify has shown nothing.
     let look_up = begin(&mut world, None);
-    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |it| it[100] ^= 1)];
-    assert!(!look_up.finish(&inquiries, None).is_ok_and(|it| it.key_set.from_current_mailbox));
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |it| it[100 + WORDS_BYTES] ^= 1)];
+    assert!(!look_up.finish(&inquiries, None).is_ok_and(|it| it.doubts.is_empty()));
     assert!(!matches!(begin(&mut world, None).finish(&inquiries, None), Err(Error::Refused(_))));
 }
 
@@ -394,7 +411,7 @@ fn a_deleted_identity_has_no_keys() {
     assert!(matches!(sign(&mut world, OWNER), Err(Error::Refused(_))));
     for earlier in [None, Some(&first)] {
         let set = look_up(&mut world, earlier).key_set;
-        assert!(set.keys.is_empty() && set.from_current_mailbox);
+        assert!(set.keys.is_empty() && set.as_of == Some(now_s(&world)));
     }
 }
 
@@ -421,7 +438,7 @@ fn a_service_is_not_current_while_a_spare_that_was_named_is_silent() {
         let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
         let spares = Vec::from_iter(has_spare.then_some(silent));
         assert_eq!(
-            look_up.finish(&inquiries, Some(&spares)).unwrap().key_set.from_current_mailbox,
+            look_up.finish(&inquiries, Some(&spares)).unwrap().doubts.is_empty(),
             !has_spare
         );
     }
@@ -434,7 +451,7 @@ fn a_service_that_hands_out_a_signed_list_is_current_only_once_the_spares_are_na
         let look_up = begin(&mut world, None);
         let mut inquiry = inquire(&mut world, &look_up, RELAYS[0], |_| {});
         inquiry.note_signed_list();
-        assert_eq!(summary(&look_up.finish(&[inquiry], spares).unwrap()).2, spares.is_some());
+        assert_eq!(look_up.finish(&[inquiry], spares).unwrap().doubts.is_empty(), spares.is_some());
     }
 }
 
@@ -446,7 +463,10 @@ fn a_spare_that_has_banned_the_journal_may_have_carried_a_commit() {
         let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
         let mut spare = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
         spare.fail(cause);
-        assert_eq!(summary(&look_up.finish(&inquiries, Some(&[spare])).unwrap()).2, is_current);
+        assert_eq!(
+            look_up.finish(&inquiries, Some(&[spare])).unwrap().doubts.is_empty(),
+            is_current
+        );
     }
 }
 
@@ -476,7 +496,7 @@ fn a_relay_outside_the_home_is_not_current_though_a_device_uses_it() {
     remove_second(&mut world);
     let look_up = begin(&mut world, None);
     let inquiries = OTHERS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
-    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 2));
+    assert_eq!(summary(&look_up.finish(&inquiries, None).unwrap()), (0, 2, false, 3));
 }
 
 /// The relay that does not answer the look-up before the theft.
@@ -505,7 +525,7 @@ fn look_up_where_a_thief_has_founded(asked: &[usize], relays: [usize; 2]) -> [Lo
         _ => inquire(&mut world, &first, relay, |_| {}),
     }));
     let (earlier, stolen) = (first.finish(&inquiries, None).unwrap(), world.peers[OWNER].key);
-    assert_eq!(earlier.key_set.from_current_mailbox, asked == RELAYS);
+    assert_eq!(earlier.doubts.is_empty(), asked == RELAYS);
     world.only(&[&GUARDIANS[..], &[SECOND]].concat());
     let removal = world.propose(SECOND, Operation::RemoveDevice(stolen));
     world.run_for(60_000);
@@ -536,8 +556,8 @@ fn look_up_where_a_thief_has_founded(asked: &[usize], relays: [usize; 2]) -> [Lo
 }
 
 #[track_caller]
-fn assert_doubts_the_removed_key(LookedUp { key_set: set, .. }: &LookedUp) {
-    assert!(set.keys.len() == 1 || !set.from_current_mailbox, "the removed key is current");
+fn assert_doubts_the_removed_key(LookedUp { key_set: set, doubts, .. }: &LookedUp) {
+    assert!(set.keys.len() == 1 || !doubts.is_empty(), "the removed key is not doubted");
 }
 
 #[test]
@@ -570,10 +590,8 @@ fn a_lost_mailbox_is_not_taken_for_the_home() {
     };
     let first = find(None);
     for found in [find(Some(&first)), first] {
-        assert_eq!(summary(&found), (0, 2, false, 2));
-        assert!(
-            found.doubts[0].contains("other relays") && found.doubts[1].contains("out of date")
-        );
+        assert_eq!(summary(&found), (0, 2, true, 1));
+        assert!(found.doubts[0].contains("out of date"));
     }
 }
 
@@ -585,7 +603,7 @@ fn a_mailbox_that_was_silent_at_the_first_look_up_can_be_current_later() {
         let silent = look_up.inquiry(Contact { key: world.peers[down].key, address: None }, &key());
         let inquiries = [inquire(&mut world, &look_up, up, |_| {}), silent];
         let found = earlier.insert(look_up.finish(&inquiries, None).unwrap());
-        assert_eq!(summary(found), (0, 2, false, 1));
+        assert_eq!(summary(found), (0, 2, true, 1));
     }
     assert_eq!(summary(&look_up(&mut world, earlier.as_ref())), (0, 2, true, 0));
 }
@@ -628,25 +646,28 @@ fn a_look_up_follows_a_signed_list_to_another_home() {
     let mut world = with_new_apps(&ROSTER);
     world.only(&ROSTER);
     let earlier = look_up(&mut world, None);
-    for is_signed in [false, true] {
-        for phone in ROSTER {
-            world.peers[phone].config.is_list_signed = is_signed;
-            world.restart(phone);
-        }
-        world.only(&ROSTER);
-        for asked in [&OTHERS[..], &OTHERS[..1]] {
-            let look_up = begin(&mut world, Some(&earlier));
-            let inquiries = asked.iter().map(|it| inquire(&mut world, &look_up, *it, |_| {}));
-            let inquiries = Vec::from_iter(inquiries);
-            let found = look_up.finish(&inquiries, Some(&[])).unwrap();
-            assert_eq!(found.key_set.from_current_mailbox, is_signed && asked == OTHERS);
-        }
+    for phone in ROSTER {
+        world.peers[phone].config.is_list_signed = true;
+        world.restart(phone);
+    }
+    world.only(&ROSTER);
+    world.only(&[]);
+    world.pass(2 * 24 * 3600);
+    let moved_s = now_s(&world);
+    world.wake(&ROSTER);
+    for asked in [RELAYS, OTHERS] {
+        let look_up = begin(&mut world, Some(&earlier));
+        let inquiries = asked.map(|it| inquire(&mut world, &look_up, it, |_| {}));
+        let found = look_up.finish(&inquiries, Some(&[])).unwrap();
+        assert_eq!(found.key_set.as_of >= Some(moved_s), asked == OTHERS);
+        assert!(asked == RELAYS || found.doubts.is_empty());
     }
 }
 
 #[test]
-fn mailboxes_that_are_put_back_with_their_whole_disks_are_doubted() {
+fn as_of_stays_before_a_removal_that_mailboxes_have_lost_with_their_whole_disks() {
     let mut world = World::new(2);
+    let before_s = now_s(&world);
     let old = RELAYS.map(|relay| (relay, world.peers[relay].disk.snapshot()));
     world.only(&[OWNER, 2, 3, 4]);
     remove_second(&mut world);
@@ -655,149 +676,12 @@ fn mailboxes_that_are_put_back_with_their_whole_disks_are_doubted() {
         world.peers[relay].disk.restore_blocks(&disk);
         world.restart(relay);
     }
+    world.pass(2 * 24 * 3600);
     world.wake(&[SECOND, 5, 6]);
-    assert_eq!(summary(&look_up(&mut world, None)), (0, 2, false, 2));
+    let set = look_up(&mut world, None).key_set;
+    assert!(set.epoch == 0 && set.as_of.is_some_and(|it| it <= before_s));
     world.wake(&[2, 3, 4]);
     assert_eq!(summary(&look_up(&mut world, None)), (1, 1, true, 0));
-}
-
-#[test]
-fn so_is_one_whose_relay_may_have_been_resumed_from_a_snapshot() {
-    let mut world = World::new(2);
-    world.only(&[]);
-    for (late_s, is_current) in [(5, true), (20, false)] {
-        let mut then = world.time(RELAYS[0]);
-        then.wall_s -= late_s;
-        world.peers[RELAYS[0]].relay.as_ref().unwrap().mailboxes().expect_within(2_000, then);
-        assert_eq!(look_up(&mut world, None).key_set.from_current_mailbox, is_current);
-    }
-}
-
-#[test]
-#[should_panic(expected = "the removed key is current")]
-fn known_issue_a_look_up_doubts_a_relay_that_is_resumed_with_its_memory_and_its_clocks() {
-    let mut world = World::new(2);
-    let opened = world.time(RELAYS[1]);
-    world.reopen_as_at(RELAYS[1], opened);
-    world.only(&ROSTER);
-    world.set_online(RELAYS[0], false);
-    let disk = world.peers[RELAYS[1]].disk.snapshot();
-    remove_second(&mut world);
-    world.only(&[]);
-    world.peers[RELAYS[1]].disk.restore_data(&disk);
-    world.reopen_as_at(RELAYS[1], opened);
-    assert_doubts_the_removed_key(&look_up(&mut world, None));
-}
-
-#[test]
-fn a_commit_that_has_not_left_its_guardian_is_not_missed() {
-    let mut world = World::new(2);
-    world.only(&[OWNER]);
-    world.set_online(RELAYS[0], false);
-    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
-    world.run();
-    world.wake(&[2, 3, 4, 2, 3, 4]);
-    world.only(&[]);
-    world.set_online(2, true);
-    let has_committed = |_| {
-        world.run_frames(1);
-        world.status(2).epoch == Some(1)
-    };
-    assert!((0..50).any(has_committed), "a warning has cost a wake");
-    world.hold_frames(2);
-    world.set_online(RELAYS[0], true);
-    let found = look_up(&mut world, None);
-    assert_eq!(summary(&found), (0, 2, false, 1));
-    assert!(found.doubts[0].contains("dropping"), "{:?}", found.doubts);
-}
-
-#[test]
-fn a_recovery_ends_with_one_relay_down_and_after_a_week_with_both() {
-    for down in [&RELAYS[..1], &RELAYS] {
-        let mut world = World::new(2);
-        down.iter().for_each(|relay| world.set_online(*relay, false));
-        let recovery = world.recover(SPARE[0], &GUARDIANS[..3]);
-        world.only(&[SPARE[0], 2, 3, 4]);
-        world.run_for(60_000);
-        assert_eq!(world.done(SPARE[0], recovery), down != RELAYS);
-        world.pass_a_week();
-        world.run_for(60_000);
-        assert!(world.done(SPARE[0], recovery));
-        assert_doubts_the_removed_key(&look_up(&mut world, None));
-    }
-}
-
-#[test]
-#[should_panic(expected = "the recovery waits for the home")]
-fn known_issue_a_recovery_ends_at_once_while_the_whole_home_is_down() {
-    let mut world = World::new(2);
-    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
-    let recovery = world.recover(SPARE[0], &GUARDIANS);
-    world.run_for(600_000);
-    assert!(world.done(SPARE[0], recovery), "the recovery waits for the home");
-}
-
-#[test]
-fn a_change_that_drops_no_key_does_not_wait_for_the_home() {
-    let mut world = World::new(2);
-    let phone = world.enlist(OWNER, Role::Device, &[SPARE[0]])[0];
-    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
-    commit(&mut world, Operation::Rotate);
-    commit(&mut world, Operation::AddDevice(phone));
-}
-
-#[test]
-fn saves_go_on_while_a_new_key_waits_for_the_home_though_some_words_have_lapsed() {
-    for (awake, later) in [(&ROSTER[..6], &ROSTER[..]), (&ROSTER[..5], &[OWNER, 4, 5, 6])] {
-        let mut world = World::new(2);
-        world.only(awake);
-        world.pass_a_week();
-        RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
-        world.only(later);
-        let id = world.propose(OWNER, Operation::ReplaceKey);
-        world.run_for(60_000);
-        let save = world.put(OWNER, "note", b"hello");
-        world.run_for(60_000);
-        assert!(world.acked(OWNER, save) && !world.done(OWNER, id));
-        world.set_online(RELAYS[0], true);
-        world.wake(&later.repeat(4));
-        assert!(world.done(OWNER, id));
-    }
-}
-
-#[test]
-fn guardians_whose_folders_are_put_back_wait_for_the_words_that_they_have_forgotten() {
-    let mut world = World::new(2);
-    commit(&mut world, Operation::Rotate);
-    let old = GUARDIANS.map(|guardian| (guardian, world.peers[guardian].disk.snapshot()));
-    world.pass_a_week();
-    world.only(&[]);
-    for (guardian, folder) in old {
-        world.peers[guardian].disk.restore_data(&folder);
-        world.restart(guardian);
-    }
-    RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
-    world.only(&[&GUARDIANS[..], &[OWNER]].concat());
-    remove_second_past_the_home(&mut world);
-    assert_doubts_the_removed_key(&look_up(&mut world, None));
-}
-
-#[test]
-fn guardians_that_stay_online_vouch_as_newcomers_and_again_each_day() {
-    let mut world = World::new(2);
-    let newcomers = &SPARE[..5];
-    let guardians = world.enlist(OWNER, Role::Guardian, newcomers);
-    let holders = Holders { threshold: 3, guardians, friends: Vec::new(), wait_s: 0 };
-    world.propose(OWNER, Operation::SetHolders(holders));
-    world.run_for(60_000);
-    world.approve_all(&GUARDIANS);
-    for _ in 0..4 {
-        world.run_for(60_000);
-        assert_eq!(summary(&look_up(&mut world, None)), (1, 2, true, 0));
-        world.pass(3 * 24 * 3600);
-        world.only(newcomers);
-        world.set_online(OWNER, true);
-    }
 }
 
 #[test]
@@ -807,7 +691,7 @@ fn no_mailbox_is_current_while_a_spare_is_silent() {
         let mut world = with_new_apps(&updated);
         RELAYS.into_iter().for_each(|relay| world.set_online(relay, false));
         world.only(&updated);
-        remove_second_past_the_home(&mut world);
+        remove_second(&mut world);
         world.only(&[]);
         for relay in RELAYS {
             world.set_online(relay, true);
@@ -819,7 +703,7 @@ fn no_mailbox_is_current_while_a_spare_is_silent() {
         let inquiries = RELAYS.map(|relay| inquire(&mut world, &look_up, relay, |_| {}));
         let spare = Contact { key: world.peers[OTHERS[0]].key, address: None };
         let silent = [look_up.inquiry(spare, &key())];
-        assert_eq!(summary(&look_up.finish(&inquiries, Some(&silent)).unwrap()), (0, 2, false, 2));
+        assert_eq!(summary(&look_up.finish(&inquiries, Some(&silent)).unwrap()), (0, 2, true, 1));
     }
 }
 
@@ -829,11 +713,11 @@ fn a_service_is_not_current_while_another_mailbox_is_silent() {
     let look_up = begin(&mut world, None);
     let silent = look_up.inquiry(Contact { key: PeerKey([9; 32]), address: None }, &key());
     let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {}), silent];
-    assert!(!look_up.finish(&inquiries, None).unwrap().key_set.from_current_mailbox);
+    assert!(!look_up.finish(&inquiries, None).unwrap().doubts.is_empty());
 }
 
 #[test]
-fn guardians_that_stay_online_vouch_for_a_new_identity_in_whatever_order_its_mailboxes_answer() {
+fn guardians_that_stay_online_speak_for_a_new_identity_in_whatever_order_its_mailboxes_answer() {
     for seed in 0..12u64 {
         let (mut world, mut rng) =
             (World::unfounded(2, |_| {}), crypto::Rng::new(Hash::of("s", &seed).0));

@@ -14,7 +14,7 @@ use super::plan::OWNER;
 use super::storm::{hosts, lose, new_device, phones, rot};
 use super::trial::{Harm, Stage, Trial};
 use super::weeks::Weeks;
-use super::{Kind, consent, edits, homeless, months, people, releases, truth};
+use super::{Kind, consent, edits, months, people, releases, truth};
 use crate::script::{Call, RelayState};
 use crate::sim::{HostId, SECOND_US};
 
@@ -109,9 +109,6 @@ impl Calm {
                 continue;
             }
             last_round += ROUNDS_MAX;
-            if homeless::fail_and_wait(trial, &what)? {
-                continue;
-            }
             if !weeks.grant_one(trial) {
                 for phone in live(trial) {
                     let status = trial.status(phone);

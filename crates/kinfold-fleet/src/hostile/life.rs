@@ -164,6 +164,7 @@ fn vanish(trial: &mut Trial<'_>) -> Result<()> {
 pub(super) fn set_clock(trial: &mut Trial<'_>, host: HostId, clock_s: i64) {
     trial.record("clock", host, format_args!("{clock_s:+} s"));
     trial.life.clock_set.insert(host);
+    trial.as_of.set_clock(host, clock_s);
     trial.world.set_clock(host, clock_s);
 }
 

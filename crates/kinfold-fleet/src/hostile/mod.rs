@@ -12,7 +12,6 @@ mod consent;
 mod deletion;
 mod dice;
 mod edits;
-mod homeless;
 mod ledger;
 mod lies;
 mod life;
@@ -38,7 +37,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use rayon::prelude::*;
 
 pub use self::command::Args;
-pub use self::homeless::STUCK_WITHOUT_HOME;
 use self::trial::Trial;
 
 /// What a seed draws its trial from.
@@ -140,8 +138,7 @@ pub fn run_seed(
             buckets::save_amid_faults(&mut trial)?;
         }
         calm::run(&mut trial, kind)?;
-        cells::end_equal(&mut trial)?;
-        trial.homeless.verdict()
+        cells::end_equal(&mut trial)
     });
     let failure = match catch_unwind(trial) {
         Ok(result) => result.err().map(|error| format!("{error:#}")),

@@ -8,13 +8,12 @@ use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{FactId, JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
-    Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Pushes, Recovery, Shown,
-    Shows, Sight, Waits, Wake, Words,
+    AsOf, Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Pushes, Recovery,
+    Shown, Shows, Sight, Waits, Wake, Words,
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
 use super::edits::{self, Edits};
-use super::homeless::Homeless;
 use super::ledger::{Entry, Ledger, Outcome, Values};
 use super::lies::Turned;
 use super::life::Life;
@@ -58,7 +57,6 @@ pub(super) struct Trial<'a> {
     /// A delete for which even a full journal has room.
     pub(super) must_fit: Option<Line>,
     pub(super) deletion: Option<Deletion>,
-    pub(super) homeless: Homeless,
     /// The moves to new phones so far.
     pub(super) changes: Vec<Change>,
     pub(super) one_signer: OneSigner,
@@ -69,6 +67,7 @@ pub(super) struct Trial<'a> {
     recovery: Recovery,
     bounded: Bounded,
     pub(super) words: Words,
+    pub(super) as_of: AsOf,
     shows: Shows,
     presence: Presence,
     pushes: Pushes,
@@ -141,7 +140,6 @@ impl<'a> Trial<'a> {
             told_full: BTreeMap::new(),
             has_asked_to_compact: false,
             must_fit: None,
-            homeless: Homeless::default(),
             deletion: None,
             changes: Vec::new(),
             one_signer: OneSigner::default(),
@@ -156,6 +154,7 @@ impl<'a> Trial<'a> {
             deals: Deals::default(),
             recovery: Recovery::default(),
             words: Words::default(),
+            as_of: AsOf::default(),
             recovered: BTreeMap::new(),
             lines: 0,
             steps: 0,
@@ -594,6 +593,11 @@ impl<'a> Trial<'a> {
         }
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
+        }
+        let now_s =
+            self.world.time(from).wall_s.saturating_add_signed(-self.world.peers[from].clock_s);
+        if self.as_of.sent((frame, self.journal), [from, to], now_s)? > 0 {
+            self.record("word", from, format_args!(""));
         }
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));
         self.record("frame", from, format_args!("to {to}: {messages}"));

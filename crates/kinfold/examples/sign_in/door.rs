@@ -1,7 +1,7 @@
 //! Checking a sign-in: Kinfold finds the keys, and an ordinary JOSE library does the rest.
 
 use std::collections::HashMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use jsonwebtoken::jwk::JwkSet;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
@@ -12,6 +12,9 @@ use serde::Deserialize;
 pub type Result<T, E = Box<dyn std::error::Error + Send + Sync>> = std::result::Result<T, E>;
 
 const NONCE_LIFE: Duration = Duration::from_secs(120);
+/// The longest for which a removed device can still sign in, if its removal is hidden from every relay. Guardians
+/// that wake daily keep `as_of` under two days old, so a shorter age would turn their wards away.
+const KEYS_AGE_MAX: Duration = Duration::from_secs(3 * 24 * 3600);
 const NONCES_MAX: usize = 10_000;
 
 pub struct Door {
@@ -68,9 +71,9 @@ impl Door {
         if found.key_set.epoch > latest.key_set.epoch {
             *latest = found.clone();
         }
-        match found.key_set.from_current_mailbox {
-            true => Ok(latest.key_set.to_json()),
-            false => Err(format!("try again later: {}", found.doubts.join("; ")).into()),
+        match found.objection(KEYS_AGE_MAX, UNIX_EPOCH.elapsed()?.as_secs()) {
+            None => Ok(latest.key_set.to_json()),
+            Some(why) => Err(format!("try again later: {why}").into()),
         }
     }
 }

@@ -33,7 +33,7 @@ fn options(cluster: &Cluster) -> LookUpOptions {
 async fn keys(cluster: &Cluster, ids: (JournalId, IdentityId), epoch: u64) -> LookedUp {
     eventually("a commit", async || {
         let found = look_up(ids.0, ids.1, None, &options(cluster)).await.unwrap();
-        (found.key_set.from_current_mailbox && found.key_set.epoch == epoch).then_some(found)
+        (found.doubts.is_empty() && found.key_set.epoch == epoch).then_some(found)
     })
     .await
 }
@@ -108,11 +108,8 @@ async fn a_look_up_says_when_no_mailbox_answers_and_a_changed_token_fails() {
         relay.kill().await;
     }
     let again = look_up(journal, identity, Some(&first.state), &options).await.unwrap();
-    assert_eq!(
-        (again.key_set.keys, again.key_set.from_current_mailbox),
-        (first.key_set.keys, false)
-    );
-    assert_eq!(again.doubts.len(), 2);
+    assert_eq!((again.key_set.keys, again.key_set.as_of), (first.key_set.keys, None));
+    assert_eq!(again.doubts.len(), 3);
     assert!(matches!(look_up(journal, identity, None, &options).await, Err(Error::Io(_))));
 }
 
@@ -148,11 +145,11 @@ async fn a_removal_while_mailboxes_were_down_is_not_missed() {
     let find = async |cluster: &Cluster, spares: &[Contact]| {
         let options = LookUpOptions { spares: spares.to_vec(), ..options(cluster) };
         let LookedUp { key_set, doubts, .. } = look_up(journal, identity, None, &options).await?;
-        Ok::<_, Error>((key_set.keys.len(), key_set.from_current_mailbox, doubts.len()))
+        Ok::<_, Error>((key_set.keys.len(), key_set.as_of.is_some(), doubts.len()))
     };
     let is_on_both = async || (find(&cluster, &all).await.ok()? == (2, true, 0)).then_some(());
     eventually("both mailboxes to have the tablet", is_on_both).await;
-    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, false, 2));
+    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, true, 1));
 
     tablet.disconnect().await.unwrap();
     // An app that ships with only the listed relays has no spare to wait for.
@@ -160,38 +157,30 @@ async fn a_removal_while_mailboxes_were_down_is_not_missed() {
     for relay in &cluster.relays[..2] {
         relay.close().await.unwrap();
     }
-    // Its votes can go through the spare, but its closings wait for the home.
+    let closed_s = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs();
     let removal = ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap();
     for phone in guardians.iter().chain([ann]).cycle().take(4 * 6) {
         phone.disconnect().await.unwrap();
         phone.sync(PATIENCE).await.unwrap();
     }
     let state = ann.operations().await.unwrap().into_iter().find(|it| it.0 == removal);
-    assert!(matches!(state, Some((_, OperationState::Proposed(_)))), "{state:?}");
-    assert_eq!(find(&cluster, &all).await.unwrap(), (2, false, 2));
-    let (folder, before) = (cluster.home("relay-1"), cluster.home("before"));
-    let copy = std::process::Command::new("cp").arg("-a").args([&folder, &before]).status();
-    assert!(copy.unwrap().success());
-    restart(&mut cluster, 1).await;
-    connect(guardians.iter().chain([ann])).await;
-    finish(ann, removal).await;
+    assert!(
+        matches!(state, Some((_, OperationState::Committed(_) | OperationState::Done(_)))),
+        "{state:?}"
+    );
 
-    // That mailbox is put back, so only the spare has the commit.
-    cluster.relays[1].close().await.unwrap();
-    let has_removal = async || (find(&cluster, &all).await.ok()?.0 == 1).then_some(());
-    eventually("the spare to have the removal", has_removal).await;
+    // Only the spare has the commit.
     for phone in &phones {
         phone.disconnect().await.unwrap();
     }
-    std::fs::remove_dir_all(&folder).unwrap();
-    std::fs::rename(before, folder).unwrap();
     for index in 0..2 {
         restart(&mut cluster, index).await;
     }
-    assert_eq!(find(&cluster, &all).await.unwrap(), (1, false, 2));
-    for spares in [&[], &all[..2]] {
-        assert_eq!(find(&cluster, spares).await.unwrap(), (2, false, 2));
-    }
+    assert_eq!(find(&cluster, &all).await.unwrap(), (1, true, 2));
+    assert_eq!(find(&cluster, &[]).await.unwrap(), (2, true, 1));
+    let options = LookUpOptions { spares: all[..2].to_vec(), ..options(&cluster) };
+    let set = look_up(journal, identity, None, &options).await.unwrap().key_set;
+    assert!(set.keys.len() == 2 && set.as_of.is_some_and(|it| it <= closed_s), "{set:?}");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -203,11 +192,11 @@ async fn a_spare_on_an_unsigned_list_must_answer_too() {
     // A version of the app that lists only this relay commits through it.
     let spare = kinfold_core::mailboxes(&journal.0, &cluster.contacts, 3)[2];
     let options = LookUpOptions { spares: vec![spare.clone()], ..options(&cluster) };
-    let find = async || look_up(journal, identity, None, &options).await.unwrap().key_set;
-    assert!(find().await.from_current_mailbox);
+    let find = async || look_up(journal, identity, None, &options).await.unwrap().doubts;
+    assert!(find().await.is_empty());
     let index = cluster.contacts.iter().position(|it| it == spare).unwrap();
     cluster.relays[index].kill().await;
-    assert!(!find().await.from_current_mailbox);
+    assert_eq!(find().await.len(), 1);
 }
 
 #[tokio::test(flavor = "multi_thread")]

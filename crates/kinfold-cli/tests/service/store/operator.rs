@@ -194,23 +194,6 @@ fn an_import_brings_back_no_ban_whose_lift_went_with_a_wiped_cell() {
     assert_eq!(until("an import", || store.import_bans(&[journal(1)]).ok()), [].into());
 }
 
-/// Guardians' words for a look-up hold for one run.
-#[test]
-#[ignore = "needs ./test-service"]
-#[should_panic(expected = "look-ups doubt its keys")]
-fn known_issue_a_partition_that_moves_keeps_its_guardians_words() {
-    let rig = start_cells(2);
-    let store = connect(&rig, 0);
-    let run_in = |cell| {
-        let open = || Mailbox::open(&store, journal(9)).ok();
-        until("the partition", || open().filter(|it| it.opened.cell == cell));
-        store.run(journal(9))
-    };
-    let before = run_in(0);
-    rig.operate(&["move", "9", "--to", "cell1"]).unwrap();
-    assert_eq!(run_in(1), before, "look-ups doubt its keys");
-}
-
 pub fn refusal(rig: &Rig, words: &[&str]) -> String {
     format!("{:#}", rig.operate(words).unwrap_err())
 }

@@ -73,5 +73,5 @@ fn look_up(earlier: Option<&KeyState>, frames: &[u8]) -> Result<LookedUp> {
         sent_bytes += inquiry.take_frames().concat().len() as u64;
         next = inquiry.receive(&story().forger.forge(frame, sent_bytes));
     }
-    look_up.finish(&[inquiry], Some(&[]))
+    look_up.finish(&[inquiry], Some(&[]), u64::MAX)
 }

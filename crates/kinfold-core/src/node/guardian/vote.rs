@@ -47,20 +47,13 @@ impl Guardian<'_> {
 
         let others: Vec<_> =
             poll.votes.iter().filter(|(by, _)| *by != seat).map(|(_, vote)| *vote).collect();
-        let mut decision = vote.step(Known {
+        let decision = vote.step(Known {
             threshold: journal.epoch.quorum(),
             others: &others,
             eligible: &poll.eligible(journal),
             closed: &poll.closed(),
             approved: poll.approvers.iter().filter(|(_, by)| *by == seat).map(|(id, _)| *id).max(),
         });
-        if let Some(ballot) = vote.accept.filter(|_| vote.accept != before.1.accept)
-            && let Some(proposal) = poll.proposal(ballot.proposal)
-            && self.heard.put_off_for_warning(self.home, journal, proposal)?
-        {
-            // A step that accepts knew of no decision before.
-            (vote.accept, decision) = (before.1.accept, None);
-        }
         if (&approved, vote) != (&before.0, before.1) {
             let statement = self.home.say(journal, seat, number, Body::Vote { approved, vote })?;
             self.home.keeper.guardian_mut(journal.id)?.cast_vote(statement);

@@ -30,8 +30,6 @@ pub(in crate::node) struct Heard {
     pub vote_ms: Option<u64>,
     /// Until when each [`Step`] has been put off.
     pub put_off_ms: [Option<u64>; Step::COUNT],
-    /// The epoch of whose end a mailbox of the home has taken this guardian's warning.
-    pub warned: Option<u64>,
     /// If each mailbox in reach denies this phone a seat: the most commits that one of them holds.
     pub denied_chain: Option<u64>,
     /// This phone is only invited, and no peer has answered but to say that it has no seat.
@@ -60,8 +58,6 @@ pub(in crate::node) enum Want {
     AllMailboxes,
     /// Remember for this wake until when a step is put off.
     PutOff(Step, Option<u64>),
-    /// Warn the home that a proposal which drops a device's key may win this epoch.
-    Warn(u64),
     /// Fetch what the last epoch's closings name, if a metered link has kept it back.
     FetchClosed,
     /// Have each peer compare, for news that was too large to push.

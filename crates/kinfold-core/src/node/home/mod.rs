@@ -14,7 +14,6 @@ pub(super) mod stance_holders;
 pub(super) mod standing;
 pub(super) mod stretches;
 pub(super) mod timers;
-mod warnings;
 
 use std::collections::{BTreeMap, BTreeSet};
 

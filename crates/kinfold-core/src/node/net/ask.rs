@@ -278,7 +278,6 @@ impl Net {
     ) -> Result<()> {
         self.give_refused(home, journal, link)?;
         self.give_parting_word(home, journal, link)?;
-        self.send_warning(home, journal.id, link);
         let (id, now_ms, chunks) =
             (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);

@@ -6,7 +6,8 @@ use super::pace::Contest;
 use crate::journal::{Cut, Holding};
 use crate::statement::{Item, Section, Slot};
 use crate::sync::Reader;
-use crate::wire::{Chunks, DeviceUse, Digest, Gap, Tag, Witness};
+use crate::wire::{Chunks, DeviceUse, Digest, Gap, Witness};
+use crate::word::WordWanted;
 use crate::{Cause, Hash, Head, Lane, LinkId};
 
 /// One journal on one link.
@@ -37,8 +38,8 @@ pub(in crate::node) struct Channel {
     pub is_service: bool,
     /// What this phone has answered to its gaps.
     pub witnessed: Option<Witness>,
-    /// The term for which the mailbox has asked this guardian to vouch, until it does.
-    pub canvass: Option<Tag>,
+    /// The mailbox's request for this guardian's word, until it is answered.
+    pub word_wanted: Option<WordWanted>,
     /// How many commits the peer held when it last denied this phone, the genesis included.
     pub denied_chain: u64,
     /// This phone is invited, and has found all mailboxes empty for so long that it gives up on them.
@@ -175,7 +176,7 @@ impl Channel {
             is_alias: false,
             is_service: false,
             witnessed: None,
-            canvass: None,
+            word_wanted: None,
             denied_chain: 0,
             has_long_been_empty: false,
             may_have_more: false,

@@ -30,9 +30,9 @@ mod sparing;
 mod stamps;
 mod uploads;
 mod versions;
-mod vouching;
 mod waits;
 mod wanted;
+mod words;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -86,7 +86,6 @@ pub(super) struct Topic {
     /// The former relays that each mailbox has named, which are only asked for a pass.
     former: BTreeMap<PeerKey, Vec<crate::Contact>>,
     waits: waits::Waits,
-    warning: Option<vouching::Warning>,
     meanwhile: Option<uploads::Meanwhile>,
     overdue: uploads::Overdue,
     /// When the last wake began in which a metered phone has waited for another mailbox's dial.

@@ -1,7 +1,6 @@
 //! What a phone's duties wait for: a first answer, the end of a fetch, or a moment more.
 
 use super::channel::{Channel, State};
-use super::vouching::Warning;
 use super::{Net, Topic};
 use crate::journal::Journal;
 use crate::node::Home;
@@ -91,7 +90,6 @@ impl Net {
                 && (waits.has_met_phone || has_shared_mailbox()),
             vote_ms: waits.vote_ms(home.now.monotonic_ms).filter(|_| !self.has_heard_all(topic)),
             put_off_ms: waits.put_off_ms,
-            warned: topic.warning.and_then(Warning::taken),
             denied_chain: denials.map(|it| it.denied_chain).max().filter(|_| self.is_denied(id)),
             is_turned_away: self.is_turned_away(home, id),
             offers_fit: self.offers_fit(id),
@@ -140,7 +138,6 @@ impl Net {
                 Want::SharedPeer => waits.needs_all = true,
                 Want::AllMailboxes => waits.has_put_off_vote = true,
                 Want::PutOff(step, until_ms) => waits.put_off_ms[step as usize] = until_ms,
-                Want::Warn(epoch) => self.warn_home(home, id, epoch),
                 Want::FetchClosed => self.fetch_closed(home, journal)?,
                 Want::Compare => {
                     evidence.parted = None;

@@ -90,9 +90,9 @@ impl Clearance {
 impl Twinning {
     pub fn offer(&mut self, push: &Push) {
         let Unsent { messages, is_partial, .. } = &mut self.unsent;
-        let new = push.bytes(Access::Full);
-        let fits = messages.len() + new.len() <= TWIN_OFFER_BYTES_MAX;
-        messages.extend_from_slice(if fits { new } else { &[] });
+        let new = [push.bytes(Access::Full), &push.words];
+        let fits = messages.len() + new[0].len() + new[1].len() <= TWIN_OFFER_BYTES_MAX;
+        new.iter().filter(|_| fits).for_each(|new| messages.extend_from_slice(new));
         *is_partial |= push.overflows || !fits;
         self.offer_slip();
     }
@@ -111,8 +111,8 @@ impl Replica {
 }
 
 /// That of a mailbox with these goods and this `slip`.
-fn twin_digest(journal: &Journal, _rows: &mut Rows, slip: &[u8]) -> Result<Digest> {
-    let all = (journal.digest(), serde_bytes::Bytes::new(slip));
+fn twin_digest(journal: &Journal, rows: &mut Rows, slip: &[u8]) -> Result<Digest> {
+    let all = (journal.digest(), journal.words(rows)?, serde_bytes::Bytes::new(slip));
     Ok(Hash::of("kinfold 1 twin", &all).short().to_le_bytes())
 }
 

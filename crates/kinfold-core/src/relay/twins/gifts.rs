@@ -15,6 +15,7 @@ use crate::relay::slip::Slip;
 use crate::relay::{Mailbox, Mailboxes, lock};
 use crate::statement::Kind;
 use crate::sync::Transfer;
+use crate::wire::Message;
 use crate::{JournalId, Result, Time};
 
 /// What a page costs against the window besides its goods.
@@ -150,6 +151,7 @@ impl Gift {
             if pages.first.write_page(journal, rows, out)?
                 && (out.len() < FRAME_BYTES_FULL && pages.last.write_page(journal, rows, out)?)
             {
+                journal.words(rows)?.into_iter().for_each(|word| Message::Word(word).write(out));
                 let (holding, shelved) = (journal.holding(), journal.root.shelved);
                 let slip = std::mem::take(&mut pages.slip).into();
                 return Ok(Some(End::Sent { holding, shelved, slip }));

@@ -56,6 +56,7 @@ impl Waking {
         let mut needs = Vec::new();
         let moves_saves = |news: &News| match news {
             News::Statement(statement) => statement.slot().kind.vouches(),
+            News::Word(_) => false,
             _ => true,
         };
         if journal.news.iter().any(moves_saves) {

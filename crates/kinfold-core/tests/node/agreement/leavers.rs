@@ -272,19 +272,12 @@ fn a_founding_guardian_that_had_first_accepted_as_a_friend_resigns_with_notice()
 }
 
 #[test]
-fn guardians_hand_over_to_others_only_once_the_home_is_warned_or_their_words_have_lapsed() {
-    for (last, relays_down) in [(NEWCOMER, 2), (NEWCOMER, 1), (6, 2)] {
-        let mut world = World::new(2);
-        let (guardians, is_new) = ([2, 3, 4, 5, last], last == NEWCOMER);
-        propose_holders(&mut world, &guardians, if is_new { &[NEWCOMER] } else { &[] }, &[], 0);
-        world.run();
-        (PHONES..PHONES + relays_down).for_each(|relay| world.set_online(relay, false));
-        world.approve_all(&GUARDIANS);
-        world.run_for(60_000);
-        let waits = is_new && relays_down == 2;
-        assert_eq!(world.status(2).epoch, Some(u64::from(!waits)), "{last} {relays_down}");
-        world.pass_a_week();
-        world.run_for(60_000);
-        assert_eq!(world.status(2).epoch, Some(1));
-    }
+fn guardians_hand_over_to_others_though_the_home_is_down() {
+    let mut world = World::new(2);
+    propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[], 0);
+    world.run();
+    (PHONES..PHONES + 2).for_each(|relay| world.set_online(relay, false));
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    assert_eq!(world.status(2).epoch, Some(1));
 }

@@ -1,6 +1,7 @@
 //! One checker for each promise, one for the statements that they rest on, and one for each thing
 //! that a phone tells its user.
 
+mod as_of;
 mod bounded;
 mod complete;
 mod consent;
@@ -23,6 +24,7 @@ mod words;
 
 use kinfold_core::View;
 
+pub(super) use self::as_of::AsOf;
 pub(super) use self::bounded::Bounded;
 pub(super) use self::complete::holds_all_acknowledged;
 pub(super) use self::consent::Consent;

@@ -12,9 +12,6 @@ use crate::roster::{Epoch, Seat};
 use crate::statement::Statement;
 use crate::{Answer, Error, Hash, Head, Request, Result, SeatKey};
 
-/// In place of a held deal's epoch: the guardian has vouched for a mailbox.
-const VOUCHED: u64 = u64::MAX;
-
 pub(in crate::node) type GuardianRecord = ReadOnly<GuardianFields>;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -43,7 +40,6 @@ pub(in crate::node) struct GuardianFields {
     pub earlier: EarlierSeats,
     /// Set while only relays answer that the owner may never dial: from when those will do.
     pub unheard_until_s: Option<u64>,
-    /// It also has the mark [`VOUCHED`], for which the vault's layout has no field.
     pub held_deals: Vec<HeldDeal>,
     /// The last questions about the end of a wait that it has told its app of.
     pub told: Option<Hash>,
@@ -145,17 +141,8 @@ impl GuardianRecord {
 
     /// It holds a proposed deal back until `until_s`, and forgets those of other epochs.
     pub fn hold_deal(&mut self, epoch: u64, proposal: u64, until_s: u64) {
-        self.0.held_deals.retain(|it| [epoch, VOUCHED].contains(&it.epoch));
+        self.0.held_deals.retain(|it| it.epoch == epoch);
         self.0.held_deals.push(HeldDeal { epoch, proposal, until_s });
-    }
-
-    /// Whether it has ever given a mailbox its word for look-ups, which no relay of 0.8.0 asks for.
-    pub fn has_vouched_for_mailbox(&self) -> bool {
-        self.held_deals.iter().any(|it| it.epoch == VOUCHED)
-    }
-
-    pub fn vouch_for_mailbox(&mut self) {
-        self.0.held_deals.push(HeldDeal { epoch: VOUCHED, proposal: 0, until_s: 0 });
     }
 }
 

@@ -90,11 +90,8 @@ impl Net {
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
-            Message::Canvass(term) => {
-                self.channel(journal.id, link).into_iter().for_each(|it| it.canvass = Some(term))
-            }
-            Message::Warned(epoch) => self.on_warned(home, journal.id, link, epoch),
-            Message::Awaited | Message::Vouch(_) | Message::Warning(_) => {}
+            Message::WordWanted(wanted) => self.on_word_wanted(journal.id, link, wanted),
+            Message::Awaited | Message::Canvass(_) => {}
             Message::Changed(digest) => self.on_changed(home, journal, link, digest),
             Message::Missed => {
                 self.channel(journal.id, link).into_iter().for_each(Channel::on_missed)

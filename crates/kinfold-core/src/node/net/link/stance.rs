@@ -9,6 +9,10 @@ use crate::wire::Message;
 use crate::{Cause, LinkId, Result};
 
 impl Net {
+    pub(in crate::node) fn on_takes_warnings(&mut self, link: LinkId) {
+        self.links.get_mut(&link).into_iter().for_each(|it| it.takes_warnings = true);
+    }
+
     /// Call it before `message` ends its question.
     pub(super) fn note_stance(
         &mut self,
