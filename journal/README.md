@@ -154,6 +154,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 
 - [Model-checking the agreement step, and two changes to R8](agreement-model-check.md)
 - [Tests and checkers that changed since 6a26ea1](changed-checks.md)
+- [CI's stages side by side](ci-side-by-side.md)
 - [Checking what a phone claims](checking-claims.md)
 - [Fuzzing behind the signatures](fuzzing.md)
 - [The hostile simulator, and what it found](hostile-simulator.md)
