@@ -1,7 +1,7 @@
 #!/bin/bash
 # A copy of a relay's folder, or an empty one with its key, deletes none of the original's objects until it is given the bucket.
 # With a second argument, the original runs that earlier program.
-NEW=$(realpath "$1"); H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash" "${2:-$1}"; source "$H/warrants.bash"
+export NEW; NEW=$(realpath "$1"); H=$(dirname "$(realpath "$0")"); source "$H/../../../known-issues/faults/json.bash" "${2:-$1}"; source "$H/warrants.bash"
 relay_down 0; printf '[bucket]\nfolder = "../bucket"\n' >>r0/relay.toml; relay_up 0
 G="g1 g2 g3 g4 g5"; phone ann $G; found ann $G; J=$(k ann status | jq -r .own.journal)
 head -c 300000 /dev/urandom >photo; k ann put photo --file photo >/dev/null; wake ann

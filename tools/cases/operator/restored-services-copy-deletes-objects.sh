@@ -1,7 +1,7 @@
 #!/bin/bash
 # A trial on a block-level copy of a service that was once restored deletes no object.
 H=$(realpath "$(dirname "$0")"); source "$H/../../../known-issues/faults/json.bash"; source "$H/service.bash"; source "$H/../buckets/warrants.bash"
-EXTRA=$'[bucket]\nfolder = "../bucket"'; service 1; serve
+export EXTRA=$'[bucket]\nfolder = "../bucket"'; service 1; serve
 if [ -z "${CONTROL:-}" ]; then op backup backup >/dev/null && op restore backup >/dev/null || exit 2; fi
 "$K" relay --config rs/relay.toml --mark-bucket >/dev/null || exit 2
 G=(g1 g2 g3 g4 g5); phone ann bob "${G[@]}"; found ann "${G[@]}"; found bob "${G[@]}"; J=$(k ann status | jq -r .own.journal)

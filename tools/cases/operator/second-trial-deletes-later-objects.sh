@@ -1,7 +1,7 @@
 #!/bin/bash
 # A second trial on a block-level copy spares what the original has written since, though that has run --mark-bucket after the first.
 H=$(realpath "$(dirname "$0")"); source "$H/../../../known-issues/faults/json.bash"; source "$H/service.bash"; source "$H/../buckets/warrants.bash"
-EXTRA=$'[bucket]\nfolder = "../bucket"'; service 1; serve; G=(g1 g2 g3 g4 g5); phone ann "${G[@]}"; found ann "${G[@]}"
+export EXTRA=$'[bucket]\nfolder = "../bucket"'; service 1; serve; G=(g1 g2 g3 g4 g5); phone ann "${G[@]}"; found ann "${G[@]}"
 J=$(k ann status | jq -r .own.journal)
 relay_stop 9; await admin 0 postgres "create database ${DB}_copy template $DB owner kinfold" || exit 2; relay_up 9
 head -c 100000 /dev/urandom >photo; k ann put photo --file photo >/dev/null; need "Ann's upload" "$(syncs ann 60s)" 0; await has 1 || exit 2
