@@ -2,7 +2,7 @@
 
 use proptest::prelude::*;
 
-use super::*;
+use super::super::*;
 use crate::crypto::{Rng, SigningSecret};
 use crate::layout::Site;
 use crate::{JournalId, PeerKey};
