@@ -64,14 +64,19 @@ pub const HEARD_SEATS_MAX: u32 = 64;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 32;
-/// The replicas that may each take different facts and pass them on: up to nine guardians and two
-/// mailboxes.
-pub const SOURCES_MAX: usize = HOLDERS_MAX + 2;
+/// The replicas that may each take different facts and pass them on: up to nine guardians, and two
+/// mailboxes or the three of a cell.
+pub const SOURCES_MAX: usize = HOLDERS_MAX + CELL_RELAYS;
+/// The relays of a cell. Each may take different facts from a thief, and holds what the others took too.
+pub const CELL_RELAYS: usize = 3;
 /// The most branches of one generation's seats, of which devices start three quarters. It is less
 /// while earlier generations wait for a base. Further ones are taken only if a closing names them.
 pub const GENERATION_BRANCHES_MAX: usize = 64;
 /// The most branches that wait for a base. One that names them all for 7 guardians still fits.
-pub const BRANCHES_MAX: usize = 2 * SOURCES_MAX * GENERATION_BRANCHES_MAX;
+pub const BRANCHES_MAX: usize = BRANCH_SHARES * GENERATION_BRANCHES_MAX;
+/// A generation may start this share of the branches that are left. Even if every source takes different
+/// ones, nearly half stay. Phones of all releases must agree on it.
+pub const BRANCH_SHARES: usize = 22;
 /// The most branches with the retired ones, which take about 150 bytes of memory each. A device's
 /// index numbers them in 16 bits. A new device every month would use them up in 2,700 years.
 pub const JOURNAL_BRANCHES_MAX: usize = u16::MAX as usize;

@@ -13,7 +13,7 @@ use super::commits::Tenure;
 use super::{Journal, Place};
 use crate::fact::Run;
 use crate::limits::{
-    BRANCHES_MAX, DELETE_BYTES_MAX, JOURNAL_BRANCHES_MAX, Limits, SEAT_BRANCHES_MAX, SOURCES_MAX,
+    BRANCH_SHARES, BRANCHES_MAX, DELETE_BYTES_MAX, JOURNAL_BRANCHES_MAX, Limits, SEAT_BRANCHES_MAX,
     STATEMENT_BYTES_MAX,
 };
 use crate::roster::Epoch;
@@ -245,8 +245,7 @@ impl Journal {
         {
             return Ok(false);
         }
-        // Even if every source takes different ones, half of what is left stays.
-        let share = (BRANCHES_MAX - earlier) / (2 * SOURCES_MAX);
+        let share = (BRANCHES_MAX - earlier) / BRANCH_SHARES;
         // Devices keep their logs through a guardian change, and those may fill the new share too.
         // So a log for each lane is kept for the seats that come after them.
         let stayed =

@@ -278,7 +278,10 @@ impl Mailboxes {
     }
 
     fn quota(&self) -> Quota<'_> {
-        Quota::of_relay(&self.limits, self.used_bytes())
+        match self.twins {
+            Some(_) => Quota::of_relay_in_cell(&self.limits, self.used_bytes()),
+            None => Quota::of_relay(&self.limits, self.used_bytes()),
+        }
     }
 
     /// What counts against `total_bytes_max`. A disk that something else has filled is full too.

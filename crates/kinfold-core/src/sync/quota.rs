@@ -9,14 +9,17 @@
 //! | First step | New facts | Approvals that need no yes | New facts and new journals |
 //! | Second step | Allotments, bases, deletes, and saves since a recovery | Old statements, unapproved proposals | Facts that closings name |
 //! | The bound | Facts that closings name | The rest. Each recovery adds a quarter. | Commits and statements |
+//!
+//! A relay of a cell also holds what a thief has given its twins. So the bound on one journal is three times
+//! as high there, while the steps below it stay.
 
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::encode;
 use crate::journal::{Admission, Giver, Journal, Poll, Room};
 use crate::limits::{
-    DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX, STATEMENT_BYTES_MAX,
-    UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
+    CELL_RELAYS, DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX,
+    STATEMENT_BYTES_MAX, UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
 };
 use crate::proposal::Proposal;
 use crate::rows::Rows;
@@ -25,7 +28,7 @@ use crate::statement::{Body, Statement};
 /// How many quotas the rows of ordinary facts may take. A small fact's row is larger than its weight.
 const ROW_QUOTAS: u64 = 4;
 /// How many quotas the rows of all facts of one journal may take on a relay, besides one base.
-const RELAY_QUOTAS: u64 = SOURCES_MAX as u64 + 1;
+const RELAY_QUOTAS: u64 = 12;
 /// More than a new device seat takes, which is the largest of the proposals that must not be kept out.
 const SMALL_PROPOSAL_BYTES_MAX: usize = 1 << 10;
 /// The smallest row for a head that a closing names and a replica lacks.
@@ -37,18 +40,29 @@ pub(crate) struct Quota<'a> {
     limits: &'a Limits,
     /// The bytes of all journals, but for the [growth](Rows::growth_bytes) that is not counted yet.
     held_bytes: u64,
-    is_relay: bool,
+    keeper: Keeper,
     /// How much of the chain does not count.
     spared_bytes: u64,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Keeper {
+    Phone,
+    Relay,
+    RelayOfCell,
+}
+
 impl<'a> Quota<'a> {
     pub fn of_phone(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, is_relay: false, spared_bytes: 0 }
+        Self { limits, held_bytes, keeper: Keeper::Phone, spared_bytes: 0 }
     }
 
     pub fn of_relay(limits: &'a Limits, held_bytes: u64) -> Self {
-        Self { limits, held_bytes, is_relay: true, spared_bytes: 0 }
+        Self { limits, held_bytes, keeper: Keeper::Relay, spared_bytes: 0 }
+    }
+
+    pub fn of_relay_in_cell(limits: &'a Limits, held_bytes: u64) -> Self {
+        Self { limits, held_bytes, keeper: Keeper::RelayOfCell, spared_bytes: 0 }
     }
 
     /// The quota of a node with no room at all.
@@ -106,7 +120,8 @@ impl<'a> Quota<'a> {
         };
         let disk_bytes = self
             .total_left(rows, limits.total_bytes_max.saturating_add(limits.total_bytes_max / 8));
-        let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, limits.chain_bytes_max));
+        let chain_bytes_max = limits.chain_bytes_max.saturating_mul(self.copies());
+        let disk_bytes = disk_bytes.min(self.relay_left(journal, rows, chain_bytes_max));
         let reserve = |parts: u64| {
             left(
                 all(weight_bytes, allotted_bytes.min(allotted_row_bytes)) / parts,
@@ -126,7 +141,7 @@ impl<'a> Quota<'a> {
             allotted_room_bytes: left(allotted_bytes, allotted_row_bytes)
                 .min(total_room_bytes.min(disk_bytes)),
             reserve_bytes: reserve(1).min(disk_bytes),
-            orphan_bytes: if self.is_relay { 0 } else { orphan_bytes },
+            orphan_bytes: if self.keeper == Keeper::Phone { orphan_bytes } else { 0 },
             recovery_bytes: if total_room_bytes > 0 { recovery_bytes } else { 0 },
             spare_bytes: if total_room_bytes > 0 { spare_bytes } else { 0 },
             base_bytes,
@@ -170,7 +185,7 @@ impl<'a> Quota<'a> {
     /// Whether the journal can take a commit, or a statement that an agreement may need.
     pub fn has_room_for_commit(&self, journal: &Journal, rows: &Rows) -> bool {
         // A phone chose its journals, while anyone can found one on a relay.
-        if self.is_relay && journal.root.chain == 0 {
+        if self.keeper != Keeper::Phone && journal.root.chain == 0 {
             return self.total_room_bytes(rows) > 0;
         }
         // A thief can fill three quarters, and one recovery may need the fourth. So each leaves
@@ -178,7 +193,7 @@ impl<'a> Quota<'a> {
         let recoveries = journal.root.room.recoveries;
         self.total_left(rows, self.limits.reserved_bytes_max()) > 0
             && self.relay_left(journal, rows, 0) > 0
-            && self.is_chain_under(journal, rows, 4 + recoveries)
+            && self.is_chain_under(journal, rows, 4 * self.copies() + recoveries)
     }
 
     pub fn has_room_for_statement(
@@ -223,18 +238,23 @@ impl<'a> Quota<'a> {
     /// What one journal may still take of a relay, if its chain counts for `chain_bytes_min` at least.
     /// Whoever makes up an identity can recover it at will, so that must not raise this bound.
     fn relay_left(&self, journal: &Journal, rows: &Rows, chain_bytes_min: u64) -> u64 {
-        if !self.is_relay {
+        if self.keeper == Keeper::Phone {
             return u64::MAX;
         }
-        let Limits { journal_bytes_max, chain_bytes_max, .. } = *self.limits;
-        let fact_bytes_max = journal_bytes_max
-            .saturating_mul(RELAY_QUOTAS)
-            .saturating_add(STATEMENT_BYTES_MAX as u64);
+        let chain_bytes_max = self.limits.chain_bytes_max.saturating_mul(self.copies());
+        let fact_bytes_max = (self.limits.journal_bytes_max.saturating_mul(RELAY_QUOTAS))
+            .saturating_add(STATEMENT_BYTES_MAX as u64)
+            .saturating_mul(self.copies());
         let size = journal.size(rows);
         let chain_bytes = size.chain_bytes.max(chain_bytes_min);
         let over_bytes = chain_bytes.saturating_sub(chain_bytes_max);
         let fact_bytes_left = fact_bytes_max.saturating_sub(size.fact_bytes + over_bytes);
         fact_bytes_left.saturating_add(chain_bytes_max.saturating_sub(chain_bytes))
+    }
+
+    /// How many relays may each have taken their own fill of a journal's mailbox.
+    fn copies(&self) -> u64 {
+        if self.keeper == Keeper::RelayOfCell { CELL_RELAYS as u64 } else { 1 }
     }
 
     fn total_left(&self, rows: &Rows, most_bytes: u64) -> u64 {

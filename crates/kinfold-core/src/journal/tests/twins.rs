@@ -89,6 +89,25 @@ fn digests_match_after_a_thief_has_given_each_relay_all_the_proposals_that_it_ta
 }
 
 #[test]
+fn a_thiefs_proposals_at_three_relays_leave_room_for_the_votes_that_remove_him() {
+    let people = People::new(1);
+    let mut all = Twin::three(&people, Bounds::None);
+    let epoch = people.genesis.begin().unwrap();
+    let mut proposals = (0..).map(|nonce| people.proposal_of_thief(&epoch, nonce));
+    for twin in &mut all {
+        twin.upload(proposals.by_ref().take(DEVICE_PROPOSALS_MAX));
+        // He has filled the three quarters that a thief can.
+        twin.limits.chain_bytes_max =
+            twin.replica.journal.size(&twin.replica.rows).chain_bytes * 4 / 3;
+    }
+    let [a, b, x] = &mut all;
+    assert!(a.level(b) && a.level(x));
+    let Replica { journal, rows, .. } = &a.replica;
+    assert!(!Quota::of_relay(&a.limits, 0).has_room_for_commit(journal, rows));
+    assert!(Quota::of_relay_in_cell(&a.limits, 0).has_room_for_commit(journal, rows));
+}
+
+#[test]
 fn digests_match_after_a_liar_has_given_each_relay_two_closings() {
     let matches = |bounds| {
         let people = People::new(1);
@@ -195,7 +214,7 @@ impl Twin {
         goods: impl IntoIterator<Item = Message>,
     ) -> Taken {
         let Replica { journal, rows, .. } = &mut self.replica;
-        let quota = Quota::of_relay(&self.limits, self.held_bytes);
+        let quota = Quota::of_relay_in_cell(&self.limits, self.held_bytes);
         let (access, parked, allocate) = (Access::Full, &mut Vec::new(), &mut || 1);
         let intake = Intake { journal, rows, quota, peer, access, parked, allocate, phone: None };
         let taken = intake.take(goods).unwrap();
@@ -210,7 +229,7 @@ impl Twin {
             let guardian = journal.epoch.circle.guardians[0].phone();
             return self.take_from_phone(guardian, goods);
         }
-        let quota = Quota::of_relay(&self.limits, self.held_bytes);
+        let quota = Quota::of_relay_in_cell(&self.limits, self.held_bytes);
         let taken = take_from_twin((journal, rows), quota, goods).unwrap();
         self.tidy();
         taken

@@ -16,7 +16,7 @@ use super::{Broken, Model, require, search};
 use crate::ids::encode;
 use crate::journal::Starter;
 use crate::journal::tests::*;
-use crate::limits::{Limits, SOURCES_MAX};
+use crate::limits::{CELL_RELAYS, HOLDERS_MAX, Limits, SOURCES_MAX};
 use crate::memory::Snapshot;
 use crate::sync::{Quota, is_source};
 
@@ -31,6 +31,17 @@ enum Sender {
     Friend,
     Guardian,
     Relay,
+    Twin,
+}
+
+/// The replica that is checked, and the other sources.
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Phones,
+    /// The three relays of a cell.
+    Twins,
+    /// The same with the bound of a lone relay.
+    TwinsWithoutRoom,
 }
 
 /// What the thief sends until no more of it is taken.
@@ -52,11 +63,13 @@ struct Theft {
     by: Sender,
     /// How many replicas, with the one that is checked, take junk that a closing comes to name.
     sources: usize,
+    kind: Kind,
     trap: fn(Admission) -> Admission,
 }
 
 fn theft(script: &'static [Operation], junk: &'static [Junk]) -> Theft {
-    Theft { script, junk, by: Sender::Device, sources: SOURCES_MAX, trap: |terms| terms }
+    let (by, sources, kind) = (Sender::Device, HOLDERS_MAX + CELL_RELAYS, Kind::Phones);
+    Theft { script, junk, by, sources, kind, trap: |terms| terms }
 }
 
 fn check(theft: Theft) -> Result<(), Broken> {
@@ -116,9 +129,25 @@ fn a_recovery_with_no_room_of_its_own_cannot_finish() {
     assert_eq!(check(Theft { trap, ..theft(&[Recover], &[Junk::Saves]) }), Err(RECOVERS));
 }
 
+#[test]
+fn what_a_thief_gives_three_twins_stops_no_recovery_on_any() {
+    for junk in [BYTES, LOGS] {
+        let theft =
+            Theft { sources: CELL_RELAYS, kind: Kind::Twins, ..theft(&[Add, Recover], junk) };
+        assert_eq!(check(theft), Ok(()));
+    }
+}
+
+#[test]
+fn twins_with_the_bound_of_a_lone_relay_have_no_room_for_a_recovery() {
+    let theft = Theft { kind: Kind::TwinsWithoutRoom, ..theft(&[Add, Recover], BYTES) };
+    assert_eq!(check(Theft { sources: 1, ..theft }), Ok(()));
+    assert_eq!(check(Theft { sources: CELL_RELAYS, ..theft }), Err(RECOVERS));
+}
+
 /// The limits of trust that docs/guarantees.md gives.
 #[test]
-fn a_lying_relay_or_guardian_or_a_twelfth_source_can_stop_a_take_over() {
+fn a_lying_relay_or_guardian_or_a_thirteenth_source_can_stop_a_take_over() {
     for by in [Sender::Relay, Sender::Guardian] {
         assert_eq!(check(Theft { by, ..theft(&[Recover], &[Junk::Saves]) }), Err(TAKES_OVER));
     }
@@ -196,7 +225,10 @@ impl Model for Sources {
         }
         for runs in self.holdings(epoch, passed + 1) {
             let mut replica = self.stage.open(&start);
-            let sender = [Sender::Guardian, Sender::Relay][passed % 2];
+            let sender = match self.theft.kind {
+                Kind::Phones => [Sender::Guardian, Sender::Relay][passed % 2],
+                Kind::Twins | Kind::TwinsWithoutRoom => Sender::Twin,
+            };
             require(runs.iter().all(|run| self.offer(&mut replica, run, sender)), TAKES_OVER)?;
             next.push(state.after(format!("{} runs of a source", runs.len()), passed + 1, replica));
         }
@@ -231,15 +263,23 @@ impl Sources {
     fn offer(&self, replica: &mut Replica, run: &Run, sender: Sender) -> bool {
         replica.journal.tally(&mut replica.rows);
         let Epoch { devices, circle, .. } = &self.stage.epochs[0];
-        let from_source = match sender {
-            Sender::Device => is_source(&replica.journal, devices[0].seat.phone()),
-            Sender::Friend => is_source(&replica.journal, circle.friends[0].phone()),
-            Sender::Guardian => is_source(&replica.journal, circle.guardians[0].phone()),
-            Sender::Relay => true,
+        let of_phone = |phone| match is_source(&replica.journal, phone) {
+            true => Giver::Source,
+            false => Giver::Other,
         };
-        let terms = Quota::of_phone(&self.limits, 0).fact_terms(&replica.journal, &replica.rows);
-        let terms =
-            Admission { from: if from_source { Giver::Source } else { Giver::Other }, ..terms };
+        let from = match sender {
+            Sender::Device => of_phone(devices[0].seat.phone()),
+            Sender::Friend => of_phone(circle.friends[0].phone()),
+            Sender::Guardian => of_phone(circle.guardians[0].phone()),
+            Sender::Relay => Giver::Source,
+            Sender::Twin => Giver::Twin,
+        };
+        let quota = match self.theft.kind {
+            Kind::Phones => Quota::of_phone(&self.limits, 0),
+            Kind::Twins => Quota::of_relay_in_cell(&self.limits, 0),
+            Kind::TwinsWithoutRoom => Quota::of_relay(&self.limits, 0),
+        };
+        let terms = Admission { from, ..quota.fact_terms(&replica.journal, &replica.rows) };
         let verdict = replica.take(run, (self.theft.trap)(terms));
         assert!(matches!(verdict, Verdict::Stored | Verdict::Full), "{verdict:?}");
         verdict == Verdict::Stored
