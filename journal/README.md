@@ -103,6 +103,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
+- [What twins exchange besides goods](the-slip.md)
 - [Moving partitions, and putting them back](moving-partitions.md)
 - [A mailbox is a cache](mailbox-cache.md)
 - [What a mailbox keeps](mailbox-disk.md)
