@@ -28,6 +28,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A successor for a lost quorum](a-successor.md)
 - [Agreement: who drives it, and whether it needs ballots](agreement-rounds.md)
 - [Every removal ends in a commit](bars.md)
+- [A leaving device gets no facts](leaving.md)
 - [Invitations with a signed role, date and quota](dated-invitations.md)
 - [A deal waits for every guardian, for a week](deals-wait-for-everyone.md)
 - [Default thresholds that outlast one snapshot](default-thresholds.md)

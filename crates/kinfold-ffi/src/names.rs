@@ -3,7 +3,7 @@
 use std::fmt::Display;
 use std::str::FromStr;
 
-use kinfold::{Contact, Hash, Head, IdentityId, JournalId, OperationId, PeerKey};
+use kinfold::{Contact, Hash, Head, IdentityId, JournalId, OperationId, PeerKey, SeatKey};
 
 use crate::error::{KinfoldError, Result};
 
@@ -29,7 +29,7 @@ macro_rules! as_hex {
     )*};
 }
 
-as_hex!(IdentityId, JournalId, PeerKey, QuestionId);
+as_hex!(IdentityId, JournalId, PeerKey, QuestionId, SeatKey);
 
 uniffi::custom_type!(Contact, String, {
     remote,

@@ -2,7 +2,8 @@
 
 use kinfold::{
     Entry, GuardianProgress, Holders, IdentityId, JournalId, Key, Member, Orphan, PeerKey, Phase,
-    RecoveryProgress, RecoveryStep, Role, SaveState, Scope, Status, Traffic, Trouble, Version,
+    RecoveryProgress, RecoveryStep, Role, SaveState, Scope, SeatKey, Status, Traffic, Trouble,
+    Version,
 };
 
 use crate::names::{Count, SaveId};
@@ -233,6 +234,8 @@ pub enum Phase {
 #[uniffi::remote(Record)]
 pub struct Member {
     pub phone: PeerKey,
+    /// The seat's key. A device's sign-in tokens name it as their `kid`.
+    pub kid: SeatKey,
     pub name: String,
     pub role: Role,
     /// For a guardian, how many of the facts held here its receipts cover.
@@ -241,7 +244,7 @@ pub struct Member {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
-    /// It is a device whose removal waits. It reads new saves until that has committed.
+    /// It is a device whose removal waits. It gets no new saves, unless it removes its remover in turn.
     pub leaving: bool,
     /// On a device: when this guardian last met a challenge, in seconds since 1970.
     pub proved_s: Option<u64>,

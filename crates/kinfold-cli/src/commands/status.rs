@@ -89,7 +89,7 @@ pub fn yeses_needed(code: &str) -> String {
 pub fn members(status: &Status) -> Vec<String> {
     let holds = |member: &Member| match member.receipted_facts {
         _ if let Some(wrong) = member.trouble => trouble(wrong).into(),
-        _ if member.leaving => "leaving: it reads new saves until its removal commits".into(),
+        _ if member.leaving => "leaving: its removal waits for the guardians".into(),
         Some(facts) => format!("{facts} of {}", counted(status.facts, "fact")),
         None => String::new(),
     };

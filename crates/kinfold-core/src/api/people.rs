@@ -362,6 +362,8 @@ pub enum Phase {
 pub struct Member {
     /// The phone in the seat.
     pub phone: PeerKey,
+    /// The seat's key. A device's sign-in tokens name it as their `kid`.
+    pub kid: crate::SeatKey,
     /// Its name.
     pub name: String,
     /// Its role.
@@ -372,7 +374,7 @@ pub struct Member {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
-    /// It is a device whose removal waits. It reads new saves until that has committed.
+    /// It is a device whose removal waits. It gets no new saves, unless it removes its remover in turn.
     pub leaving: bool,
     /// On a device: the wall time of the last challenge that this guardian met.
     pub proved_s: Option<u64>,

@@ -69,6 +69,8 @@ pub(crate) struct Journal {
     pub epoch: Epoch,
     /// What was stored since the node last looked.
     pub news: Vec<News>,
+    /// On a device of this journal: the phone that it is to remove next. The node sets it from its vault.
+    pub queued_removal: Option<crate::PeerKey>,
     retired: retired::Retired,
     orphaned: orphaned::Orphaned,
     stranded: stranded::Stranded,
@@ -233,6 +235,7 @@ impl Journal {
     pub fn empty(id: JournalId) -> Self {
         let (root, epoch, news, retired, orphaned, roster_bytes) = Default::default();
         Self {
+            queued_removal: None,
             id,
             root,
             epoch,

@@ -191,6 +191,7 @@ impl Node {
     ) -> Result<T> {
         self.home.check_not_moving()?;
         let mut journal = self.cache.take(&mut self.home.rows, id)?;
+        journal.queued_removal = self.home.queued_removal(id);
         let bytes_before = journal.total_bytes();
         let result = work(self, &mut journal);
         if let Err(Error::Disk(_)) = result {

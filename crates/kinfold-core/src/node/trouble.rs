@@ -25,6 +25,7 @@ impl Node {
             let guardian = journal.epoch.circle.guardian(seat.key);
             members.push(Member {
                 phone: seat.phone(),
+                kid: seat.key,
                 name: self.home.card_of(journal, seat)?.name,
                 role,
                 receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),

@@ -4,8 +4,8 @@ use crate::journal::Journal;
 use crate::proposal::{Change, Motion};
 use crate::roster::Seat;
 use crate::rows::Rows;
-use crate::statement::{Kind, Statement};
-use crate::{IdentityId, PeerKey, Request, Result};
+use crate::statement::{Body, Kind, Section, Slot, Statement};
+use crate::{IdentityId, PeerKey, Request, Result, SeatKey};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Access {
@@ -24,6 +24,60 @@ pub(crate) struct Reader {
     claimed: Option<IdentityId>,
     /// It is a relay, and needs no seat.
     is_trusted: bool,
+    /// It was leaving at the last review, and so must be told when it can have facts again.
+    was_leaving: bool,
+}
+
+/// The open removals of devices, which decide who gets a journal's facts (R11).
+///
+/// A *leaving* device gets none. Nor must another replica get a later save without the proposal, since it
+/// would pass that on. So while a removal is open, facts go only in answer to a comparison, behind the
+/// commits and the proposals.
+pub(crate) struct Removals {
+    proposed: Vec<Removal>,
+    /// This device has queued one that nobody has proposed in this epoch, so no peer can know of it.
+    is_unproposed: bool,
+}
+
+struct Removal {
+    slot: Slot,
+    by: SeatKey,
+    of: SeatKey,
+}
+
+impl Removals {
+    pub fn of(journal: &Journal, rows: &mut Rows) -> Result<Self> {
+        let mut proposed = Vec::new();
+        for said in journal.statements(rows, Section::of(journal.epoch.number), Kind::Proposal)? {
+            if let Body::Proposal(proposal) = &said.body
+                && let Some(&Change::RemoveDevice(of)) = proposal.change()
+            {
+                proposed.push(Removal { slot: said.slot(), by: said.author, of });
+            }
+        }
+        let queued = journal.queued_removal.and_then(|phone| journal.epoch.device_on(phone));
+        let is_unproposed = queued.is_some_and(|it| proposed.iter().all(|r| r.of != it.seat.key));
+        Ok(Self { proposed, is_unproposed })
+    }
+
+    /// Whether facts may go to a peer that has not said which commits it holds.
+    pub fn allow_unasked_facts(&self) -> bool {
+        self.proposed.is_empty() && !self.is_unproposed
+    }
+
+    /// The statements that must reach `peer` before any fact, or `None` if it gets no facts.
+    pub(super) fn before_facts_to(&self, journal: &Journal, peer: PeerKey) -> Option<Vec<Slot>> {
+        let is_withheld = self.is_unproposed || self.is_leaving(journal, peer);
+        (!is_withheld).then(|| self.proposed.iter().map(|it| it.slot).collect())
+    }
+
+    /// Whether a device proposes the removal of `phone`, and `phone` does not propose that one's. So an owner
+    /// whom a thief removes first gets her facts back by removing him.
+    fn is_leaving(&self, journal: &Journal, phone: PeerKey) -> bool {
+        let Some(seat) = journal.epoch.device_on(phone).map(|it| it.seat.key) else { return false };
+        let is_answered = |by| self.proposed.iter().any(|it| (it.by, it.of) == (seat, by));
+        self.proposed.iter().any(|it| it.of == seat && !is_answered(it.by))
+    }
 }
 
 impl Access {
@@ -34,13 +88,19 @@ impl Access {
 
 impl Reader {
     pub fn new(journal: &Journal, rows: &mut Rows, peer: PeerKey) -> Result<Self> {
-        let mut reader = Self { peer, access: Access::None, claimed: None, is_trusted: false };
+        let mut reader = Self {
+            peer,
+            access: Access::None,
+            claimed: None,
+            is_trusted: false,
+            was_leaving: false,
+        };
         reader.review(journal, rows)?;
         Ok(reader)
     }
 
     pub fn of_relay(peer: PeerKey) -> Self {
-        Self { peer, access: Access::Full, claimed: None, is_trusted: true }
+        Self { peer, access: Access::Full, claimed: None, is_trusted: true, was_leaving: false }
     }
 
     /// Lets the peer read the commits, if `request` is its own for this journal.
@@ -66,7 +126,9 @@ impl Reader {
         let before = self.access;
         // A peer that had any access may still learn why it lost the rest.
         self.access = self.earned(journal, rows)?.max(before.min(Access::Commits));
-        Ok(self.access > before)
+        let is_leaving = Removals::of(journal, rows)?.is_leaving(journal, self.peer);
+        let is_back = std::mem::replace(&mut self.was_leaving, is_leaving) && !is_leaving;
+        Ok(self.access > before || is_back)
     }
 
     fn earned(&self, journal: &Journal, rows: &mut Rows) -> Result<Access> {

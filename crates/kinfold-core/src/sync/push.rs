@@ -3,7 +3,7 @@
 #[cfg(test)]
 mod model;
 
-use super::Access;
+use super::{Access, Removals};
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
 use crate::rows::Rows;
@@ -18,7 +18,7 @@ pub(crate) struct Push {
     public: Vec<u8>,
     /// The guardians' words, which only a relay's twins take.
     pub words: Vec<u8>,
-    /// Some of the news is too large to push, so peers must ask for it.
+    /// Some of the news is too large to push, or may not go unasked, so peers must ask for it.
     pub overflows: bool,
     /// If the news is one receipt: its slot, so that a later one can take its place.
     pub receipt: Option<Slot>,
@@ -44,7 +44,10 @@ impl Push {
                 }
                 News::Facts(run, _) => {
                     push.has_facts = true;
-                    if run.log.lane == Lane::Bulk || run.weight_bytes() > PUSH_BYTES_MAX as u64 {
+                    if run.log.lane == Lane::Bulk
+                        || run.weight_bytes() > PUSH_BYTES_MAX as u64
+                        || !Removals::of(journal, rows)?.allow_unasked_facts()
+                    {
                         push.overflows = true;
                         continue;
                     }

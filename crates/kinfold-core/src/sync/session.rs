@@ -311,6 +311,7 @@ impl Session {
         mut transfer: Transfer,
         write: impl FnOnce(&mut Transfer, &mut Vec<u8>) -> Result<bool, E>,
     ) -> Result<bool, E> {
+        transfer.peer = Some(self.peer);
         self.line.retain(|it| it.id != id || it.transfer.is_answer() != transfer.is_answer());
         let is_done = !self.is_crowded() && write(&mut transfer, self.writer(id))?;
         self.line.extend((!is_done).then_some(Waiting { id, transfer, pages: 0 }));

@@ -4,9 +4,9 @@
 
 use std::collections::VecDeque;
 
-use super::Access;
 use super::key_shares::KeyShares;
 use super::order::{Awaited, Goal, Rank, count_lacking};
+use super::{Access, Removals};
 use crate::fact::Run;
 use crate::journal::{Cut, Journal, Supply};
 use crate::limits::{FRAME_BYTES_FULL, HEADS_MAX, SMALL_FACTS_MAX};
@@ -17,9 +17,13 @@ use crate::{Head, Lane, LogId, PeerKey, Result};
 
 /// What is left to send. Between pages the journal may change, or be read from the disk again.
 pub(crate) struct Transfer {
+    /// Whom it goes to, unless it stays within this node.
+    pub(super) peer: Option<PeerKey>,
     /// The next commit.
     chain: u64,
     slots: VecDeque<Slot>,
+    /// The proposed removals that it has put ahead of its facts.
+    removals: Vec<Slot>,
     key_shares: Option<KeyShares>,
     /// The facts that the peer holds or has been sent, unless it gets none.
     facts: Option<Cut>,
@@ -64,8 +68,10 @@ impl Transfer {
         }
         let slots = slots.into();
         Self {
+            peer: None,
             chain,
             slots,
+            removals: Vec::new(),
             key_shares: None,
             facts,
             chunks,
@@ -81,11 +87,17 @@ impl Transfer {
     }
 
     /// Saves for a mailbox that has yet to say which statements it lacks. If it has lost the revocations, it
-    /// would pass the saves on to a stolen phone.
-    pub fn of_saves(journal: &Journal, theirs: Cut, chunks: Cut) -> Self {
+    /// would pass the saves on to a stolen phone. There is no such transfer while a removal is open.
+    pub fn of_saves(
+        journal: &Journal,
+        rows: &mut Rows,
+        theirs: Cut,
+        chunks: Cut,
+    ) -> Result<Option<Self>> {
         let slots = journal.root.recent.iter().map(|item| item.slot);
         let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
-        Self::new(journal.root.chain, revocations, Some(theirs), Some(chunks))
+        let transfer = Self::new(journal.root.chain, revocations, Some(theirs), Some(chunks));
+        Ok(Removals::of(journal, rows)?.allow_unasked_facts().then_some(transfer))
     }
 
     pub fn awaiting(self, awaited: Awaited) -> Self {
@@ -121,9 +133,12 @@ impl Transfer {
         }
     }
 
-    /// Whether nothing is left to send but new facts.
+    /// Whether nothing is left to read or send but new facts.
     pub fn has_only_facts(&self, journal: &Journal) -> bool {
-        self.facts.is_some() && self.slots.is_empty() && self.chain >= journal.root.chain
+        self.facts.is_some()
+            && self.slots.is_empty()
+            && self.chain >= journal.root.chain
+            && !journal.has_proposals()
     }
 
     pub(super) fn note_sent_by_peer(&mut self, run: &Run) {
@@ -159,6 +174,7 @@ impl Transfer {
             Message::Commit(self.chain, Box::new(journal.beginning(rows, self.chain)?)).write(out);
             self.chain += 1;
         }
+        let may_send_facts = self.heed_removals(journal, rows)?;
         let withholds = self.chunks.is_some()
             && self.lacking(journal, Lane::Bulk, None)
                 > self.lacking(journal, Lane::Bulk, self.chunks.as_ref());
@@ -180,14 +196,14 @@ impl Transfer {
         // A few facts of the main lane pass all backlog, whatever chunks are to follow them.
         let is_backlog = is_first && self.lacking(journal, Lane::Main, None) > SMALL_FACTS_MAX;
         let is_done = match self.facts {
+            _ if !may_send_facts => true,
             Some(_) if is_backlog => false,
             Some(_) => self.write_facts((journal, rows), is_first, out, end)?,
             None if is_first => self.again.is_empty(),
             None => self.write_again(journal, rows, out, end)?,
         };
         // What was sent may be short of what is held, also for want of an ancestor.
-        let is_short =
-            [Lane::Main, Lane::Bulk].iter().any(|lane| self.lacking(journal, *lane, None) > 0);
+        let is_short = self.lacks_any(journal);
         let is_long = !is_done && self.lacking(journal, Lane::Bulk, self.chunks.as_ref()) > 0;
         if let Some(answer) = self.answer.as_mut().filter(|it| is_short || it.tells)
             && !std::mem::replace(&mut answer.has_told, true)
@@ -221,6 +237,20 @@ impl Transfer {
             })
             .write(out);
         }
+    }
+
+    /// Says whether the peer may have facts now, and queues the proposals that must go first. A removal
+    /// may have been proposed since the last page, and a save made after it.
+    fn heed_removals(&mut self, journal: &Journal, rows: &mut Rows) -> Result<bool> {
+        let Some(peer) = self.peer.filter(|_| self.lacks_any(journal)) else { return Ok(true) };
+        let Some(slots) = Removals::of(journal, rows)?.before_facts_to(journal, peer) else {
+            return Ok(false);
+        };
+        let is_new = |slot: &Slot| !self.removals.contains(slot) && !self.slots.contains(slot);
+        let new = Vec::from_iter(slots.iter().copied().filter(is_new));
+        self.slots.extend(new);
+        self.removals = slots;
+        Ok(true)
     }
 
     /// Appends runs towards the next goal, and ranks the rest. Says whether none is left.
@@ -293,6 +323,10 @@ impl Transfer {
         let places =
             heads.iter().map(|head| journal.find(rows, head)).collect::<Result<Vec<_>>>()?;
         Ok(places.into_iter().flatten().all(|place| theirs.has(place)))
+    }
+
+    fn lacks_any(&self, journal: &Journal) -> bool {
+        [Lane::Main, Lane::Bulk].iter().any(|lane| self.lacking(journal, *lane, None) > 0)
     }
 
     /// How many facts of `lane` the peer still lacks, of all or of those `within` a cut.

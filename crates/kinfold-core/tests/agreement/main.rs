@@ -15,6 +15,7 @@ mod epochs;
 mod folders;
 mod handovers;
 mod invitations;
+mod leaving;
 mod mailbox;
 mod model;
 mod moves;

@@ -1,5 +1,6 @@
 //! The removal of a device waits for nothing that was queued before it, and ends in a commit.
 
+mod leaving;
 mod model;
 
 use kinfold_core::limits::{APPROVALS_MAX, DEVICE_PROPOSALS_MAX, OPERATIONS_MAX};

@@ -32,8 +32,10 @@ impl Net {
             let is_own = self.has_written(home, journal.id, branch.tip.log);
             theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
         }
-        let pending = (!theirs.covers(&journal.whole_cut()))
-            .then(|| Transfer::of_saves(journal, theirs, Cut::default()));
+        if theirs.covers(&journal.whole_cut()) {
+            return Ok(());
+        }
+        let pending = Transfer::of_saves(journal, &mut home.rows, theirs, Cut::default())?;
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
             && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {

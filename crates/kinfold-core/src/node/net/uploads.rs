@@ -125,7 +125,10 @@ impl Net {
         for tip in tips {
             facts.join(&journal.closure(&mut home.rows, tip)?.ancestors);
         }
-        let transfer = Transfer::of_saves(journal, theirs, facts.clone());
+        let Some(transfer) = Transfer::of_saves(journal, &mut home.rows, theirs, facts.clone())?
+        else {
+            return Ok(());
+        };
         self.topics.entry(id).or_default().meanwhile = Some(Meanwhile { salt, facts });
         self.start_gift(home, journal, link, transfer).map(drop)
     }

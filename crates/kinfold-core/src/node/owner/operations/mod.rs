@@ -12,10 +12,10 @@ mod unwanted;
 use crate::journal::Journal;
 use crate::limits::OPERATIONS_MAX;
 use crate::node::home::record::{Intent, OpenOperation};
-use crate::node::home::standing::MaySign;
+use crate::node::home::standing::{MaySign, Standing};
 use crate::node::{Home, Owner};
 use crate::roster::{Circle, Seat};
-use crate::{Event, OperationId, OperationState, PeerKey, Result};
+use crate::{Event, JournalId, OperationId, OperationState, PeerKey, Result};
 
 pub(in crate::node) const NO_ROOM: &str = "the identity's commits have used their room: a guardian change, even to the \
                        same guardians, allows a few more operations";
@@ -82,7 +82,7 @@ impl Owner<'_> {
     /// and cancels behind them.
     fn put_urgent_first(&mut self) {
         let open = &self.home.keeper.own().open;
-        let urgent = open.iter().filter(|it| self.removed_by(it).is_some());
+        let urgent = open.iter().filter(|it| self.home.removed_by(it).is_some());
         let urgent = Vec::from_iter(urgent.map(|it| it.id));
         let can_wait = |it: &OpenOperation| {
             (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
@@ -91,19 +91,23 @@ impl Owner<'_> {
             self.home.keeper.own_mut().open.sort_by_key(can_wait);
         }
     }
+}
+
+impl Home {
+    /// The other phone that this device is to remove next from journal `id`, if it is able to propose that.
+    pub(in crate::node) fn queued_removal(&self, id: JournalId) -> Option<PeerKey> {
+        let phone = self.keeper.own().open.iter().find_map(|it| self.removed_by(it))?;
+        (self.own_journal() == Some(id) && self.standing(id) == Standing::Sound).then_some(phone)
+    }
 
     /// The other phone that `operation` removes.
     fn removed_by(&self, operation: &OpenOperation) -> Option<PeerKey> {
         match operation.intent {
-            Intent::RemoveDevice(phone) if phone.0 != self.home.keeper.phone().public() => {
-                Some(phone)
-            }
+            Intent::RemoveDevice(phone) if phone.0 != self.keeper.phone().public() => Some(phone),
             _ => None,
         }
     }
-}
 
-impl Home {
     pub(in crate::node) fn refuse_all(&mut self, why: &str) {
         while let Some(operation) = self.keeper.own().open.first() {
             self.set_state(operation.id, OperationState::Refused(why.into()));

@@ -146,7 +146,7 @@ impl Owner<'_> {
             let Some(device) = journal.epoch.device_on(addition.phone) else { continue };
             // After a crash, the row may name an operation that the vault lacks.
             if addition.undoing.is_some_and(|id| id.0 <= own.operations)
-                || own.open.iter().any(|it| self.removed_by(it) == Some(addition.phone))
+                || own.open.iter().any(|it| self.home.removed_by(it) == Some(addition.phone))
                 || !self.is_unwanted(journal, addition)?
                 || self
                     .added_by(journal, device)?

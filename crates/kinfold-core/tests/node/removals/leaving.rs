@@ -1,0 +1,169 @@
+//! A device whose removal is proposed gets no facts (R11).
+
+use itertools::{Itertools, iproduct};
+use kinfold_core::*;
+
+use super::remove;
+use crate::service;
+use crate::world::*;
+
+const STOLEN: usize = SECOND;
+const NEAR: usize = PHONES;
+const FAR: usize = PHONES + 1;
+const PHOTO_BYTES: usize = 1_500_000;
+
+fn has_read(world: &mut World, value: &[u8]) -> bool {
+    world.get(STOLEN, "password", Scope::Latest).unwrap().iter().any(|it| it == value)
+}
+
+/// Whether the stolen device has been sent any run of the owner's phone since frame `first`.
+fn was_sent_facts(world: &World, first: usize, owner: LogId) -> bool {
+    let frames = world.frames[first..].iter().filter(|it| it.1 == STOLEN);
+    frames
+        .flat_map(|it| tap::lineages(&it.2, world.journal))
+        .any(|it| it.place.0.seat == owner.seat)
+}
+
+/// Leaves these phones online, and the stolen one, with only these relays in reach.
+fn meet(world: &mut World, phones: &[usize], relays: &[usize]) {
+    world.only(&[]);
+    [NEAR, FAR].into_iter().for_each(|it| world.set_online(it, relays.contains(&it)));
+    world.only(&[&[STOLEN], phones].concat());
+    world.run_for(30_000);
+}
+
+fn worlds() -> impl Iterator<Item = (&'static str, World)> {
+    let one_down = || {
+        let mut world = World::new(2);
+        world.set_online(NEAR, false);
+        world
+    };
+    let all: [(_, fn() -> World); 4] = [
+        ("two relays", || World::new(2)),
+        ("one is down", one_down),
+        ("no relays", || World::new(0)),
+        ("a service", || service::founded(1).0),
+    ];
+    all.into_iter().map(|(name, make)| (name, make()))
+}
+
+#[test]
+fn the_stolen_device_never_gets_the_next_password_which_is_acknowledged_before_the_commit() {
+    for (is_online, size) in iproduct!([true, false], [20, PHOTO_BYTES]) {
+        for (name, mut world) in worlds() {
+            let (case, secret) = ((name, is_online, size), bytes(7, size));
+            world.only(if is_online { &[OWNER, STOLEN] } else { &[STOLEN] });
+            let (first, removal) = (world.frames.len(), remove(&mut world, STOLEN));
+            let save = world.put(OWNER, "password", &secret);
+            for guardian in [2, 3, 4] {
+                world.only(&[OWNER, STOLEN, guardian]);
+                world.run_for(60_000);
+            }
+            assert!(world.acked(OWNER, save) && !world.done(OWNER, removal), "{case:?}");
+            world.only(&ROSTER);
+            world.run_for(60_000);
+            assert!(world.done(OWNER, removal), "{case:?}");
+            assert!(!was_sent_facts(&world, first, save.log), "{case:?}");
+        }
+    }
+}
+
+#[test]
+fn a_wake_that_is_cut_at_any_frame_leaves_no_save_without_the_proposal() {
+    for (is_behind, frames) in iproduct!([false, true], 0..40) {
+        let mut world = World::new(2);
+        if is_behind {
+            // The near mailbox misses a commit, and so can take no proposal until it has that.
+            world.set_online(NEAR, false);
+            world.propose(OWNER, Operation::Rotate);
+            world.run_for(60_000);
+        }
+        meet(&mut world, &[], &[FAR]);
+        remove(&mut world, STOLEN);
+        is_behind.then(|| world.only(&[OWNER]));
+        world.only(&[]);
+        world.put(OWNER, "password", b"new");
+        world.set_online(NEAR, true);
+        world.set_online(OWNER, true);
+        world.run_frames(frames);
+        world.vanish(OWNER);
+        meet(&mut world, &[], &[NEAR, FAR]);
+        assert!(!has_read(&mut world, b"new"), "{is_behind}, {frames}");
+    }
+}
+
+#[test]
+fn a_transfer_that_is_under_way_brings_no_later_save() {
+    for (name, mut world) in worlds() {
+        world.only(&[OWNER]);
+        world.put(OWNER, "film", &bytes(1, 8 * PHOTO_BYTES));
+        world.run_for(60_000);
+        world.set_online(STOLEN, true);
+        let is_fetching = |world: &World, first: usize| {
+            world.frames[first..].iter().any(|it| it.1 == STOLEN && it.2.len() > 50_000)
+        };
+        let first = world.frames.len();
+        while !is_fetching(&world, first) {
+            world.run_frames(1);
+        }
+        world.hold_frames(STOLEN);
+        remove(&mut world, STOLEN);
+        world.put(OWNER, "password", b"new");
+        world.run_for(1_500);
+        world.release_frames();
+        world.run_for(60_000);
+        assert!(!has_read(&mut world, b"new"), "{name}");
+    }
+}
+
+#[test]
+fn nor_does_any_order_of_meetings() {
+    let meetings: [(&[usize], &[usize]); 5] = [
+        (&[OWNER], &[NEAR]),
+        (&[OWNER, 2], &[]),
+        (&[2], &[FAR]),
+        (&[2, 3], &[]),
+        (&[3], &[NEAR, FAR]),
+    ];
+    for order in meetings.iter().permutations(3) {
+        let mut world = World::new(2);
+        world.only(&[]);
+        remove(&mut world, STOLEN);
+        world.put(OWNER, "password", b"new");
+        order.iter().for_each(|(phones, relays)| meet(&mut world, phones, relays));
+        assert!(!has_read(&mut world, b"new"), "{order:?}");
+    }
+}
+
+#[test]
+fn a_leaving_device_still_saves_and_gets_facts_again_by_removing_its_remover() {
+    let mut world = World::new(2);
+    world.only(&[OWNER, STOLEN]);
+    remove(&mut world, STOLEN);
+    world.put(OWNER, "password", b"new");
+    world.run();
+    let save = world.put(STOLEN, "note", b"still taken");
+    world.run_for(60_000);
+    assert_eq!(world.get(OWNER, "note", Scope::Latest).unwrap(), [b"still taken"]);
+    assert!(!has_read(&mut world, b"new"));
+
+    world.propose(STOLEN, Operation::RemoveDevice(world.peers[OWNER].key));
+    world.run_for(60_000);
+    assert!(has_read(&mut world, b"new"));
+    [2, 3, 4].into_iter().for_each(|guardian| world.only(&[STOLEN, guardian]));
+    assert!(world.acked(STOLEN, save));
+}
+
+#[test]
+fn a_removal_that_loses_its_epoch_holds_again_before_the_next_save_leaves() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.propose(STOLEN, Operation::Rotate);
+    world.wake(&[STOLEN, 2, 3, 4]);
+    remove(&mut world, STOLEN);
+    world.wake(&[OWNER, 2, 3, 4, 2, 3]);
+    assert_eq!(world.status(3).epoch, Some(1));
+    world.put(OWNER, "password", b"new");
+    meet(&mut world, &[OWNER], &[NEAR, FAR]);
+    assert!(!has_read(&mut world, b"new"));
+}
