@@ -15,5 +15,6 @@ It refuses such a change with its phone's key, as one with a stale vault does (`
 
 **Cost.** For those 60 days the phone dials those mailboxes in each wake, and sends each peer a small question. No format changes.
 
-**Left.** The tester of the fixes of seats (a model) showed that a new acceptance ends the search. A change that names the dropped seat then still waits (`returning-newcomer-holds-up-change`).
-The phone could go on refusing the seats whose keys it lacks. That was not built for lack of time: the search keeps its end in a field that a leaver needs too.
+**A second form.** The tester of the fixes of seats (a model) showed that a new acceptance ends the search. A change that named the dropped seat then still waited (`returning-newcomer-holds-up-change`).
+The first idea was to keep the search going, which needs a field in the vault. But a phone that has accepted again follows the journal anyway, and sees the proposal.
+So it now refuses any proposed seat of its own whose key it lacks. The test is `so_does_one_that_has_accepted_a_new_invitation_since`.

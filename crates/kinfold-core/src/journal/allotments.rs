@@ -22,7 +22,7 @@ struct Weighed {
 
 impl Journal {
     /// What is used of the allotment of `log`. A seat has one for its spare logs, and one for the others.
-    pub(super) fn allotted_bytes(&self, rows: &mut Rows, log: LogId) -> Result<u64> {
+    pub fn allotted_bytes(&self, rows: &mut Rows, log: LogId) -> Result<u64> {
         let key = self.key(Table::Allotments).index(log.seat as usize);
         let known: BTreeMap<usize, Weighed> = rows.get(&key)?.unwrap_or_default();
         let mut branches = BTreeMap::new();

@@ -122,7 +122,7 @@ impl Room {
     }
 
     /// Counts at least `save_bytes` against a recovery's room, but leaves the deletes theirs.
-    fn with_saves(self, save_bytes: u64, recovery_bytes: u64) -> Self {
+    pub fn with_saves(self, save_bytes: u64, recovery_bytes: u64) -> Self {
         let most_bytes = if self.recoveries > 0 { recovery_bytes } else { 0 };
         Self { save_bytes: self.save_bytes.max(save_bytes.min(most_bytes)), ..self }
     }

@@ -57,6 +57,28 @@ fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
     world.assert_equal(&ROSTER);
 }
 
+#[test]
+fn it_does_so_though_another_device_has_filled_the_journal_meanwhile() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 4 << 20);
+    world.put(OWNER, "deleted", b"old");
+    world.run();
+    world.only(&OTHERS);
+    world.put(OWNER, "film", &bytes(1, 3_900_000));
+    add_again(&mut world, OWNER);
+    let photo = bytes(2, 3_900_000);
+    world.put(SECOND, "photo", &photo);
+    world.put(SECOND, "note", b"new");
+    delete(&mut world, SECOND, "deleted");
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.settled(OWNER, "photo") == [photo]);
+    assert_eq!(world.settled(OWNER, "note"), [b"new"]);
+    assert!(world.settled(OWNER, "deleted").is_empty());
+    assert_eq!(world.status(SECOND).pending_facts, 0);
+    let refused = world.call(SECOND, |node| node.put(&"more".into(), b"new"));
+    assert!(matches!(refused, Err(Error::Full { .. })), "{refused:?}");
+}
+
 /// An earlier invitation seats `phone` while its request is open. It then goes offline.
 fn seated_while_it_asks(phone: usize) -> (World, OperationId, Request) {
     let mut world = World::new(1);

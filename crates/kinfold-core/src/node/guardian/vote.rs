@@ -10,7 +10,7 @@ use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
 use crate::wire::Seating;
-use crate::{Result, SeatKey};
+use crate::{PeerKey, Result, SeatKey};
 
 /// The longest that a closing waits for facts on their way, so that a flood cannot put it off.
 const CLOSING_PATIENCE_MS: u64 = 1_000;
@@ -67,7 +67,8 @@ impl Guardian<'_> {
     }
 
     /// Says that it is ready for each proposed deal whose share is good and whose heads it holds.
-    /// A newcomer that has resigned says that it is not, and so does a guardian whose share does not open.
+    /// A newcomer that has resigned or lacks the seat's key says that it is not, and so does a guardian
+    /// whose share does not open.
     pub(in crate::node) fn confirm_deals(
         &mut self,
         journal: &mut Journal,
@@ -80,7 +81,14 @@ impl Guardian<'_> {
         for (id, proposal) in &poll.proposals {
             let Some(Change::Deal { circle, deal, heads }) = proposal.change() else { continue };
             let record = self.home.keeper.record(journal.id)?;
-            let Some((index, seat)) = record.guardian_in(circle) else { continue };
+            let Some((index, seat)) = record.guardian_in(circle) else {
+                let phone = PeerKey(self.home.keeper.phone().public());
+                let own = circle.guardians.iter().find(|it| it.phone() == phone);
+                if let Some(keyless) = own.filter(|it| journal.epoch.seat(it.key).is_none()) {
+                    self.say_unready(journal, keyless.key, *id)?;
+                }
+                continue;
+            };
             let is_fresh = record.unseated == Some(seat);
             if record.guardian.notice.is_some() && journal.epoch.seat(seat).is_none() {
                 self.say_unready(journal, seat, *id)?;

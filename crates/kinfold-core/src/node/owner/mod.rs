@@ -40,6 +40,7 @@ pub(super) struct OwnerState {
     pub indexing: Option<Indexing>,
     pub spools: Spools,
     pub reader: Reader,
+    pub budget: values::write::Budget,
     /// Its journal, once it has read that genesis, and the identity that this claims to succeed.
     pub succeeds: Option<(JournalId, Option<crate::IdentityId>)>,
     pub audited: Option<super::former::Audited>,
@@ -54,6 +55,7 @@ impl OwnerState {
             indexing: None,
             spools,
             reader,
+            budget: values::write::Budget::Quota,
             succeeds: None,
             audited: None,
         }

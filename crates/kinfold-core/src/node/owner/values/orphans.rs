@@ -9,7 +9,7 @@ use std::cmp::Reverse;
 
 use super::body::{Mutation, Value};
 use super::read::gone;
-use super::write::Lost;
+use super::write::{Budget, Lost};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
 use crate::roster::Device;
@@ -99,11 +99,13 @@ impl Owner<'_> {
                 before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
             });
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
+            self.state.budget = Budget::Allotment;
             let saved = seqs.try_for_each(|seq| {
                 self.save_again(journal, Place { seq, ..last }, &followed)?;
                 // Or all the copies would wait in memory as news.
                 self.home.shed_news(journal)
             });
+            self.state.budget = Budget::Quota;
             if let Err(Error::Disk(_)) = saved {
                 return saved;
             }

@@ -34,6 +34,15 @@ pub(in crate::node) enum Lost {
     Keep,
 }
 
+/// The room that a save must fit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(in crate::node) enum Budget {
+    /// What the journal has left. A new save is refused beyond that.
+    Quota,
+    /// That, or what holders keep for this seat. A save that an earlier seat has accepted can no longer be refused.
+    Allotment,
+}
+
 /// The facts that wait for their signature.
 pub(in crate::node) struct Unsigned {
     seat: SeatKey,
@@ -307,6 +316,12 @@ impl Owner<'_> {
         }
         let room =
             journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes, 0);
+        if room.is_none()
+            && self.state.budget == Budget::Allotment
+            && let Some(room) = self.allotted_room(journal, weight_bytes)?
+        {
+            return Ok(room);
+        }
         let used_bytes = used_bytes - self.own_stranded_bytes(journal);
         if room.is_none()
             && (used_bytes + weight_bytes).saturating_sub(self.stranded_by_next_save(journal)?)
@@ -316,6 +331,20 @@ impl Owner<'_> {
             return Err(Error::Refused(why.into()));
         }
         room.ok_or(Error::Full { used_bytes, quota_bytes })
+    }
+
+    /// The journal's room after a save of `weight_bytes`, if that leaves this seat's own saves within a quota (R16).
+    fn allotted_room(&mut self, journal: &Journal, weight_bytes: u64) -> Result<Option<Room>> {
+        let device = self.writer(journal)?;
+        let log = self.own_log(journal, &device, Lane::Main)?;
+        let bytes = weight_bytes + self.state.unsigned.as_ref().map_or(0, |it| it.weight_bytes);
+        let (limits, room) = (&self.home.config.limits, journal.root.room);
+        let (quota_bytes, recovery_bytes) = (limits.journal_bytes_max, limits.recovery_bytes_max());
+        let terms = self.home.quota().fact_terms(journal, &self.home.rows);
+        let fits = bytes <= terms.allotted_room_bytes
+            && journal.allotted_bytes(&mut self.home.rows, log)? + bytes <= quota_bytes;
+        // Holders count it against a recovery's room too.
+        Ok(fits.then(|| room.with_saves(room.save_bytes + weight_bytes, recovery_bytes)))
     }
 
     /// What this phone wrote from seats that it gave up itself for a new one. What it wrote before

@@ -136,6 +136,24 @@ fn a_newcomer_that_has_left_before_the_change_came_still_has_it_refused() {
 }
 
 #[test]
+fn so_does_one_that_has_accepted_a_new_invitation_since() {
+    for role in [Role::Guardian, Role::Friend] {
+        let mut world = with_a_note();
+        world.only(&[]);
+        let change = propose_holders(&mut world, &[2, 3, 4, 5, NEWCOMER], &[NEWCOMER], &[], 0);
+        drop_copy(&mut world, NEWCOMER);
+        world.wake(&[NEWCOMER]);
+        world.enlist(OWNER, role, &[NEWCOMER]);
+        world.wake(&[OWNER, 2, 3, 4, 5, NEWCOMER].repeat(6));
+        let state = world.operation(OWNER, change);
+        assert!(
+            matches!(&state, OperationState::Refused(why) if why.contains("resigned")),
+            "{role:?}: {state:?}"
+        );
+    }
+}
+
+#[test]
 fn a_newcomer_that_has_left_asks_for_changes_only_while_its_acceptance_can_be_used() {
     let mut world = with_a_note();
     world.enlist(OWNER, Role::Guardian, &[NEWCOMER]);

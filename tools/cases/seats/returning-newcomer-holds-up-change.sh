@@ -1,6 +1,6 @@
 #!/bin/bash
 # A guardian change whose newcomer has resigned is refused, also if that one has accepted a new invitation since (P34).
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 phone a n1 $G; found a $G; enlist a n1
 k a guardians change --add n1 >/dev/null || die change
 k n1 resign a --drop >/dev/null || die resign; wake n1 n1
