@@ -1,11 +1,13 @@
 //! Checking a sign-in: Kinfold finds the keys, and an ordinary JOSE library does the rest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use jsonwebtoken::jwk::JwkSet;
 use jsonwebtoken::{Algorithm, DecodingKey, Validation};
-use kinfold::{Contact, IdentityId, JournalId, LookUpOptions, LookedUp, TOKEN_TYPE};
+use kinfold::{
+    Contact, IdentityId, JournalId, KeySet, LookUpOptions, LookedUp, SeatKey, TOKEN_TYPE,
+};
 use parking_lot::Mutex;
 use serde::Deserialize;
 
@@ -24,18 +26,28 @@ pub struct Door {
     nonces: Mutex<HashMap<String, Instant>>,
     /// The latest look-up of each identity. A real server keeps its `state` with the account.
     known: Mutex<HashMap<IdentityId, LookedUp>>,
+    /// Which device has named which as leaving. A real server keeps these with the account too.
+    named: Mutex<HashMap<IdentityId, HashSet<(SeatKey, SeatKey)>>>,
 }
 
 #[derive(Deserialize)]
 struct Claims {
     iss: IdentityId,
     nonce: String,
+    /// The `kid` of a device whose removal the signer has asked for.
+    leaving: Option<SeatKey>,
 }
 
 impl Door {
     pub fn new(audience: &str, relays: Vec<Contact>) -> Self {
-        let (nonces, known) = Default::default();
-        Self { audience: audience.into(), options: LookUpOptions::new(relays), nonces, known }
+        let (nonces, known, named) = Default::default();
+        Self {
+            audience: audience.into(),
+            options: LookUpOptions::new(relays),
+            nonces,
+            known,
+            named,
+        }
     }
 
     /// A nonce, which is good for one sign-in.
@@ -54,15 +66,37 @@ impl Door {
     /// The identity that `token` proves. The app sends its journal's id beside it.
     pub async fn sign_in(&self, journal: JournalId, token: &str) -> Result<IdentityId> {
         // These say only whose keys to look up, until `check` has passed.
-        let Claims { iss, nonce } = jsonwebtoken::dangerous::insecure_decode_claims(token)?;
+        let Claims { iss, nonce, leaving } =
+            jsonwebtoken::dangerous::insecure_decode_claims(token)?;
         let given = self.nonces.lock().remove(&nonce);
         given.filter(|at| at.elapsed() < NONCE_LIFE).ok_or("that nonce is unknown, used or old")?;
-        check(token, &self.key_set(journal, iss).await?, iss, &self.audience)?;
-        Ok(iss)
+        let (keys, objection) = self.key_set(journal, iss).await?;
+        let signer = check(token, &keys.to_json(), iss, &self.audience)?;
+        // This comes first, because an open removal is itself a reason to doubt the keys.
+        if self.is_leaving(&keys, signer, leaving) {
+            return Err("another device has asked for this one's removal".into());
+        }
+        objection.map_or(Ok(iss), |why| Err(format!("try again later: {why}").into()))
     }
 
-    /// Looks up at every sign-in, so a removal counts as soon as a mailbox has its commit.
-    async fn key_set(&self, journal: JournalId, identity: IdentityId) -> Result<String> {
+    /// Notes whom `signer` names as `leaving`. Says whether a device has named the signer, and has not been
+    /// named by it in turn. So the owner is not locked out if a thief names her first.
+    fn is_leaving(&self, set: &KeySet, signer: SeatKey, leaving: Option<SeatKey>) -> bool {
+        let mut all = self.named.lock();
+        let named = all.entry(set.identity).or_default();
+        named.extend(leaving.map(|leaving| (signer, leaving)));
+        let is_device = |kid: &SeatKey| set.keys.iter().any(|key| key.kid == *kid);
+        named.retain(|(by, of)| is_device(by) && is_device(of));
+        named.iter().any(|&(by, of)| of == signer && !named.contains(&(of, by)))
+    }
+
+    /// The newest keys, and any reason not to rely on them. It looks up at every sign-in, so a removal counts as
+    /// soon as a mailbox has its commit.
+    async fn key_set(
+        &self,
+        journal: JournalId,
+        identity: IdentityId,
+    ) -> Result<(KeySet, Option<String>)> {
         let earlier = self.known.lock().get(&identity).map(|it| it.state.clone());
         let found = kinfold::look_up(journal, identity, earlier.as_ref(), &self.options).await?;
         let mut known = self.known.lock();
@@ -71,27 +105,26 @@ impl Door {
         if found.key_set.epoch > latest.key_set.epoch {
             *latest = found.clone();
         }
-        match found.objection(KEYS_AGE_MAX, UNIX_EPOCH.elapsed()?.as_secs()) {
-            None => Ok(latest.key_set.to_json()),
-            Some(why) => Err(format!("try again later: {why}").into()),
-        }
+        let objection = found.objection(KEYS_AGE_MAX, UNIX_EPOCH.elapsed()?.as_secs());
+        Ok((latest.key_set.clone(), objection))
     }
 }
 
-/// Checks a token against a JWK Set. A party that is only served the set does just this, and checks
-/// its own nonce.
-pub fn check(token: &str, key_set: &str, identity: IdentityId, audience: &str) -> Result<()> {
+/// Checks a token against a JWK Set, and returns its `kid`. A party that is only served the set does just
+/// this, and checks its own nonce.
+pub fn check(token: &str, key_set: &str, identity: IdentityId, audience: &str) -> Result<SeatKey> {
     let header = jsonwebtoken::decode_header(token)?;
     if header.typ.as_deref() != Some(TOKEN_TYPE) {
         return Err("that is not a sign-in token".into());
     }
     let key_set: JwkSet = serde_json::from_str(key_set)?;
-    let key = header.kid.and_then(|kid| key_set.find(&kid)).ok_or("no device has that key")?;
+    let kid = header.kid.unwrap_or_default();
+    let key = key_set.find(&kid).ok_or("no device has that key")?;
     let mut validation = Validation::new(Algorithm::EdDSA);
     // A phone's clock may be wrong, so the nonce takes the place of `exp`.
     validation.set_required_spec_claims(&["iss", "aud"]);
     validation.set_issuer(&[identity]);
     validation.set_audience(&[audience]);
     jsonwebtoken::decode::<Claims>(token, &DecodingKey::from_jwk(key)?, &validation)?;
-    Ok(())
+    Ok(kid.parse()?)
 }

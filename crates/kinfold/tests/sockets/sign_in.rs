@@ -59,6 +59,19 @@ async fn a_token_checks_across_a_rotation_and_fails_after_a_removal_or_a_recover
     finish(&ann, ann.propose(Operation::Rotate).await.unwrap()).await;
     assert_eq!(checks(2).await, [true, true]);
 
+    // No relay has heard of any removal, and Ann's app tells the server at once.
+    let (door, members) =
+        (Door::new(AUDIENCE, cluster.contacts.clone()), ann.status(journal).await.unwrap().members);
+    let names = async |phone: &Phone, leaving: Option<&Phone>| {
+        let kid =
+            leaving.map(|it| members.iter().find(|member| member.phone == it.key()).unwrap().kid);
+        let claims = json!({ "aud": AUDIENCE, "nonce": door.nonce().unwrap(), "leaving": kid });
+        door.sign_in(journal, &phone.sign(&claims.to_string()).await.unwrap()).await.is_ok()
+    };
+    assert!(names(&tablet, None).await && names(&ann, Some(&tablet)).await);
+    assert!(!names(&tablet, None).await && names(&ann, None).await);
+    assert!(names(&tablet, Some(&ann)).await && names(&ann, None).await);
+
     // A thief keeps it offline, so it goes on signing.
     tablet.disconnect().await.unwrap();
     finish(&ann, ann.propose(Operation::RemoveDevice(tablet.key())).await.unwrap()).await;
