@@ -254,3 +254,39 @@ fn a_device_keeps_room_for_its_own_large_saves_that_wait_for_an_unmetered_link()
     world.only(&ROSTER);
     assert!(world.acked(OWNER, photo));
 }
+
+#[test]
+fn a_save_that_only_a_dead_relay_has_is_awaited_for_half_a_minute_and_undoes_no_later_one() {
+    for returns_in_time in [true, false] {
+        let (mut world, relay) = (World::new(2), PHONES);
+        world.put(OWNER, "note", b"acknowledged");
+        world.run();
+        world.only(&[OWNER]);
+        world.set_online(relay + 1, false);
+        world.put(OWNER, "film", &bytes(1, 3_000_000));
+        world.run_for(2_000);
+        world.only(&[]);
+        world.set_online(relay + 1, false);
+        world.peers[OWNER].disk.wipe();
+        world.restart(OWNER);
+        world.frames.clear();
+        world.set_online(OWNER, true);
+        while world.frames.iter().map(|(.., frame)| frame.len()).sum::<usize>() < 500_000 {
+            world.run_frames(1);
+        }
+        world.set_online(relay, false);
+        world.set_online(relay + 1, true);
+        world.run_for(if returns_in_time { 5_000 } else { 25_000 });
+        assert_eq!(try_put(&mut world, OWNER, "film"), Err(CATCHING_UP));
+
+        world.set_online(relay, returns_in_time);
+        world.run_for(20_000);
+        assert_eq!(world.settled(OWNER, "note"), [b"acknowledged"]);
+        assert_eq!(world.status(OWNER).lost_facts == 0, returns_in_time);
+        try_put(&mut world, OWNER, "film").unwrap();
+        world.set_online(relay, true);
+        world.only(&ROSTER);
+        world.run_for(120_000);
+        assert_eq!(world.settled(SECOND, "film"), [b"new"]);
+    }
+}

@@ -85,8 +85,9 @@ impl Mending<'_> {
         let waits = |head: &Head| journal.root.local.waiting.iter().any(|it| it.log == head.log);
         let saves = Vec::from_iter(device.saves().copied());
         let mut missing = journal.not_held(&mut self.home.rows, &saves)?;
-        missing
-            .retain(|it| !is_asked || waits(it) || self.net.was_cut_off_from(journal.id, it.log));
+        missing.retain(|it| {
+            !is_asked || waits(it) || self.net.awaits_lost(self.home, journal.id, it.log)
+        });
         let unsure = !is_draft && !missing.is_empty();
         // Its next saves dismiss those, so they need not hold up a small one.
         let awaits_large = unsure

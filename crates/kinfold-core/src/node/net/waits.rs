@@ -57,6 +57,13 @@ impl Waits {
 }
 
 impl Topic {
+    /// The logs of which a peer that has gone had more, for as long as that peer is awaited.
+    fn awaited_logs(&self, home: &Home) -> impl Iterator<Item = LogId> {
+        let is_awaited = home.now.monotonic_ms < self.waits.lost_until_ms;
+        let lost = self.evidence.lacking.iter().filter(|(.., cause)| *cause == Cause::Unreachable);
+        lost.filter(move |_| is_awaited).map(|(head, ..)| head.log)
+    }
+
     fn has_answered(&self, mailbox: PeerKey) -> bool {
         let is_level = |it: &Channel| it.reader.peer == mailbox && it.is_mailbox && it.is_level();
         self.waits.answered.contains(&mailbox) || self.channels.iter().any(is_level)
@@ -168,10 +175,9 @@ impl Net {
         self.topics.get(&id).is_some_and(|topic| topic.waits.has_drained)
     }
 
-    /// Whether a peer that can no longer be reached has named facts of `log` that this phone lacks.
-    pub fn was_cut_off_from(&self, id: JournalId, log: LogId) -> bool {
-        let mut lacking = self.topics.get(&id).into_iter().flat_map(|it| &it.evidence.lacking);
-        lacking.any(|(head, _, cause)| head.log == log && *cause == Cause::Unreachable)
+    /// Whether facts of `log` that this phone lacks may still come from a peer that has just gone.
+    pub fn awaits_lost(&self, home: &Home, id: JournalId, log: LogId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.awaited_logs(home).any(|it| it == log))
     }
 
     /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
@@ -249,16 +255,14 @@ impl Net {
 
     pub(in crate::node) fn review_drained(&mut self, home: &mut Home, id: JournalId) {
         self.review_mailboxes(home, id);
-        let (now_ms, is_denied) = (home.now.monotonic_ms, self.is_denied(id));
-        let now_s = home.steady_s();
+        let (now_s, is_denied) = (home.steady_s(), self.is_denied(id));
         let Some(topic) = self.topics.get_mut(&id) else { return };
         topic.waits.since_s.get_or_insert(now_s);
         if !std::mem::replace(&mut topic.waits.was_denied, is_denied) && is_denied {
             home.due.insert(id);
         }
         let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
-        let is_lost = causes.clone().any(|cause| cause == Cause::Unreachable);
-        let awaits_lost = is_lost && now_ms < topic.waits.lost_until_ms;
+        let awaits_lost = topic.awaited_logs(home).next().is_some();
         let may_bring = |it: &Channel| it.is_asking() || it.due.is_some_and(|due| !due.is_lazy);
         let has_drained = topic.waits.has_fetched
             && !awaits_lost
