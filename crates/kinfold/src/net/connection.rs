@@ -21,12 +21,15 @@ use super::host::Host;
 use super::liveness::{Duty, Liveness, Side};
 use super::record::{Header, Kind};
 use super::tls::Socket;
+use super::ways::Way;
 
 /// Headers and bodies that go to the socket in one write.
 const SLICES_MAX: usize = 32;
 
 pub struct Connection {
     pub host: Arc<Host>,
+    /// How it was dialled, until that is [held against](Self::shun_way) the way.
+    pub(super) way: Mutex<Option<Way>>,
     state: Mutex<State>,
 }
 
@@ -69,7 +72,7 @@ impl Connection {
             task: None,
             writer: None,
         };
-        Arc::new(Self { host: host.clone(), state: Mutex::new(state) })
+        Arc::new(Self { host: host.clone(), way: Mutex::default(), state: Mutex::new(state) })
     }
 
     /// Queues a frame until the next [`release`](Self::release). Returns false if the connection
@@ -141,6 +144,11 @@ impl Connection {
         let mut state = self.state.lock();
         state.failure = Some(io::ErrorKind::ConnectionAborted.into());
         state.task.take().into_iter().for_each(|(task, _)| task.wake());
+    }
+
+    /// Has the next dial try other ways first. Call it before the node can dial again.
+    pub(super) fn shun_way(&self) {
+        self.way.lock().take().into_iter().for_each(|way| self.host.directory.shunned.add(way));
     }
 
     /// When the peer was last heard, if it owes an answer.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use itertools::Itertools;
 use kinfold_core::{Cause, Contact, DialRank};
 use parking_lot::Mutex;
-use tokio::net::TcpStream;
+use tokio::net::{TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -93,12 +93,12 @@ pub async fn connect(
     let (any, turn) = (Answered::default(), Arc::new(OnceLock::new()));
     let attempt = |way: Way, answered: Answered| {
         let (own, key, proxy, turn) = (own.clone(), peer.key, proxy.clone(), turn.clone());
-        let any = any.clone();
+        let (any, segment_bytes) = (any.clone(), shunned.segment_bytes_max(&way));
         async move {
             let end = CancellationToken::new();
             let _ending = end.clone().drop_guard();
             let open = || async {
-                let mut stream = TcpStream::connect(way.address).await?;
+                let mut stream = call(way.address, segment_bytes).await?;
                 any.note();
                 answered.note();
                 // On a long path several addresses take the call, and one handshake is enough.
@@ -123,6 +123,14 @@ pub async fn connect(
         Err(error) if proxy.is_some() && any.last().is_none() => Err(Proxy::unreachable(&error)),
         result => result,
     }
+}
+
+/// The bound on segments is announced in the call, and so holds in both directions.
+async fn call(address: SocketAddr, segment_bytes_max: Option<u32>) -> io::Result<TcpStream> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    // Some systems take no bound before the call.
+    segment_bytes_max.inspect(|bytes| _ = socket2::SockRef::from(&socket).set_tcp_mss(*bytes));
+    socket.connect(address).await
 }
 
 /// Whether `peer` is known to be on more than one machine.
@@ -310,6 +318,25 @@ mod tests {
 
     async fn of_name(ports: &[u16]) -> (Result<u16, Cause>, Duration) {
         run(&[LOOK_UP], Duration::ZERO, ports.iter().copied().map(at).collect()).await
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn only_a_sound_way_in_the_local_network_gets_packets_that_a_path_may_lose() {
+        let shunned = Shunned::default();
+        let bound = |address: &str| {
+            shunned.segment_bytes_max(&Way { address: address.parse().unwrap(), target: None })
+        };
+        let far = ["[2001:db8::2]:1", "192.0.2.2:1", "[fd00::2]:1"].map(bound);
+        assert_eq!(["127.0.0.1:1", "[::1]:1", "10.0.0.2:1"].map(bound), [None; 3]);
+        shunned.add(Way { address: ([10, 0, 0, 2], 1).into(), target: None });
+        assert_eq!(far, [bound("10.0.0.2:1"); 3]);
+
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let near = call(listener.local_addr().unwrap(), far[0]).await.unwrap();
+        for end in [near, listener.accept().await.unwrap().0] {
+            assert!(socket2::SockRef::from(&end).tcp_mss().unwrap() + 60 <= 1280);
+        }
     }
 
     #[tokio::test(start_paused = true)]

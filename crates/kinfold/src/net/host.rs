@@ -148,7 +148,7 @@ impl Host {
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
         let mut reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
-        reader.way = Some(way);
+        *reader.connection.way.lock() = Some(way);
         if dial::has_other_ways(peer) {
             reader.connection.note(|liveness, _| liveness.probe_after(PROBE_OF_SERVICE));
         }

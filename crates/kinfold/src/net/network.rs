@@ -28,7 +28,7 @@ pub struct Network {
     pub luck: u8,
     post: Arc<Post>,
     listener: Option<Listener>,
-    links: HashMap<LinkId, Arc<Connection>>,
+    pub(super) links: HashMap<LinkId, Arc<Connection>>,
     /// Connections with new frames, which wait for the rest of the batch.
     unsent: Vec<Arc<Connection>>,
 }
@@ -181,11 +181,16 @@ impl Network {
     }
 
     pub fn close(&mut self, link: LinkId) {
-        self.links.remove(&link).inspect(|connection| connection.close());
+        self.give_up(link).inspect(|connection| connection.close());
     }
 
     pub fn cut_link(&mut self, link: LinkId) {
-        self.links.remove(&link).inspect(|connection| connection.cut());
+        self.give_up(link).inspect(|connection| connection.cut());
+    }
+
+    /// A link that is stuck takes long to end, and the node dials again at once.
+    fn give_up(&mut self, link: LinkId) -> Option<Arc<Connection>> {
+        self.links.remove(&link).inspect(|connection| connection.shun_way())
     }
 
     /// Lets the queued frames go, in as few writes as they fit in.
@@ -250,7 +255,7 @@ impl Post {
         };
         let ended: io::Result<()> = connection.run(read).await;
         tracing::debug!(?peer, ?ended, "connection ended");
-        reader.way.into_iter().for_each(|way| connection.host.directory.shunned.add(way));
+        connection.shun_way();
         self.tell(Arrival::Down(link));
     }
 

@@ -18,7 +18,6 @@ use super::host::Host;
 use super::liveness::{Liveness, Side};
 use super::record::{Header, Kind, malformed};
 use super::tls::Socket;
-use super::ways::Way;
 use crate::RelayList;
 
 /// A frame of two chunks leaves in two writes. With rustls's 64 KiB, its last bytes would take a third.
@@ -32,8 +31,6 @@ pub struct Reader {
     pub connection: Arc<Connection>,
     /// The relay's old key that the peer has dialled, if it has dialled one.
     pub old_key: Option<PeerKey>,
-    /// How this side has dialled it.
-    pub(super) way: Option<Way>,
     side: Side,
     socket: ReadHalf<Box<Socket>>,
     /// When the socket last brought bytes.
@@ -80,7 +77,6 @@ impl Reader {
             rank,
             connection,
             old_key: None,
-            way: None,
             side,
             socket,
             heard,

@@ -484,3 +484,16 @@ async fn a_slow_sender_is_still_slow_when_it_dials_again() {
 async fn connect(own: &Credentials, peer: &Contact, rank: DialRank) -> std::io::Result<Socket> {
     Ok(dial::connect(own, peer, rank, (None, &Default::default())).await?.0)
 }
+
+#[tokio::test]
+async fn a_way_comes_last_as_soon_as_its_link_is_given_up() {
+    let (mut ann, bob) = (Peer::new(1), Peer::new(2));
+    let way = ways::Way { address: bob.listener.address(), target: None };
+    let directory = ann.network.host.directory.clone();
+    ann.network.dial(bob.contact(), DialRank(0));
+    let (link, connection) = ann.expect_up(bob.key()).await;
+    ann.network.links.insert(link, connection);
+    assert_eq!(directory.shunned.rank(&way), None);
+    ann.network.close(link);
+    assert_eq!(directory.shunned.rank(&way), Some(0));
+}

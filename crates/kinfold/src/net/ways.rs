@@ -4,7 +4,7 @@
 //! a phone down comes last, and is still tried if all others fail.
 
 use std::collections::VecDeque;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,9 @@ use parking_lot::Mutex;
 use tokio::time::Instant;
 
 use super::bounds::{DIAL, SHUN, SHUNNED_MAX, SILENCE};
+
+/// With its headers, such a segment has the 1,280 bytes that every IPv6 path must carry.
+const SEGMENT_BYTES_SAFE: u32 = 1220;
 
 /// One way to a peer.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +52,17 @@ impl Shunned {
     /// Sorts a way behind those that are not shunned, or have been for longer.
     pub fn rank(&self, way: &Way) -> Option<usize> {
         self.0.lock().iter().position(|it| it.shuns(way))
+    }
+
+    /// A path may lose larger packets without a word, long after a handshake has worked. A short wake would end before
+    /// it noticed. So only the local network gets them, and only on a way that has not let the phone down.
+    pub fn segment_bytes_max(&self, way: &Way) -> Option<u32> {
+        let is_trusted = match way.address.ip().to_canonical() {
+            address if address.is_loopback() => true,
+            IpAddr::V4(address) => address.is_private() && self.rank(way).is_none(),
+            IpAddr::V6(_) => false,
+        };
+        (!is_trusted).then_some(SEGMENT_BYTES_SAFE)
     }
 
     /// How long each step of a dial may take on this way.
