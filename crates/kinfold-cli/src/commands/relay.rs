@@ -122,6 +122,8 @@ impl List {
                 key_file.metadata().at(&key_file)?;
                 let secret = open_key_file(&key_file)?;
                 let operator = PeerKey(secret.public());
+                // Two commands at once must not give two lists one version.
+                let _only = kinfold::lock_beside(&path)?;
                 let is_empty = path.metadata().is_ok_and(|it| it.is_file() && it.len() == 0);
                 let is_new = !path.try_exists().at(&path)? || (is_empty && version.is_some());
                 let last = (!is_new).then(|| RelayList::load(&path, operator)).transpose()?;

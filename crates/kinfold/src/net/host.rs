@@ -147,7 +147,7 @@ impl Host {
         let (socket, way) = Box::pin(dial).await.inspect_err(
             |error| tracing::debug!(peer = ?peer.key, address = ?peer.address, %error, "dial failed"),
         )?;
-        let mut reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
+        let reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
         *reader.connection.way.lock() = Some(way);
         if dial::has_other_ways(peer) {
             reader.connection.note(|liveness, _| liveness.probe_after(PROBE_OF_SERVICE));

@@ -16,7 +16,7 @@ use super::RelayOptions;
 use super::keeper::Service;
 use crate::files::{self, cannot};
 use crate::service::{Followed, List, Postgres};
-use crate::{Error, Result};
+use crate::{Error, Result, lock_beside};
 
 /// The longest such file: 16 million journals, which take 512 MB of memory.
 const FILE_BYTES_MAX: u64 = 1 << 30;
@@ -37,10 +37,10 @@ impl RelayOptions {
     pub fn set_banned(&self, journal: JournalId, is_banned: bool) -> Result<bool> {
         if let Some(cells) = self.open_cells()? {
             let changes = cells.set_listed(List::Banned, &[journal], is_banned)?;
-            self.keep_bans(|id| id == journal, is_banned.then_some(journal))?;
+            self.keep_bans(|id| id == journal, is_banned.then_some(journal));
             return Ok(changes);
         }
-        let _only = self.lock_lists()?;
+        let _only = lock_beside(&self.banned_path())?;
         let mut banned = read_whole(&self.banned_path())?;
         let changes = if is_banned { banned.insert(journal) } else { banned.remove(&journal) };
         write(&self.banned_path(), &banned).map(|()| changes)
@@ -72,12 +72,12 @@ impl RelayOptions {
 
     /// Adds to the copy of a service's admitted journals, and returns all of it. The key's folder may be read-only.
     pub(crate) fn keep_admitted(&self, more: &[JournalId]) -> Result<Vec<JournalId>> {
-        let _only = self.lock_lists()?;
+        let only = lock_beside(&self.admitted_path());
         let mut all = read_whole(&self.admitted_path())?;
         let before = all.len();
         all.extend(more);
         if all.len() > before
-            && let Err(error) = write(&self.admitted_path(), &all)
+            && let Err(error) = only.and_then(|_only| write(&self.admitted_path(), &all))
         {
             tracing::warn!(%error, "a wiped cell will forget who needs no pass: set `admitted_file`");
         }
@@ -99,8 +99,10 @@ impl RelayOptions {
         &self,
         covers: impl Fn(JournalId) -> bool,
         banned: impl IntoIterator<Item = JournalId>,
-    ) -> Result<()> {
-        self.lock_lists().map(|_only| self.copy_bans(covers, banned))
+    ) {
+        // Where no lock can be made, the copy cannot be written either, which is logged.
+        let _only = lock_beside(&self.kept_bans_path());
+        self.copy_bans(covers, banned);
     }
 
     /// The same for a relay, which must not wait for a command's lock. The key's folder may be read-only.
@@ -116,12 +118,6 @@ impl RelayOptions {
         if let Err(error) = copied {
             tracing::warn!(%error, "this machine has no true copy of the bans: set `banned_file`");
         }
-    }
-
-    /// Two commands at once must not lose a line.
-    fn lock_lists(&self) -> Result<File> {
-        let only = File::open(&self.key_file).and_then(|key| key.lock().map(|()| key));
-        only.map_err(cannot(format!("open {}", self.key_file.display())))
     }
 
     fn admitted_path(&self) -> PathBuf {
@@ -333,6 +329,26 @@ mod tests {
         assert_eq!(directory.signed(), None);
         directory.adopt(&crate::RelayList::sign(1, relays.clone(), &secret).unwrap());
         assert_eq!(directory.signed(), Some((1, relays.into())));
+    }
+
+    #[test]
+    fn relays_that_share_a_list_by_any_name_take_turns_at_it() {
+        let home = tempfile::tempdir().unwrap();
+        let [list, link] = ["banned", "link"].map(|it| home.path().join(it));
+        std::os::unix::fs::symlink(&list, &link).unwrap();
+        let options = RelayOptions { banned_file: Some(link), ..RelayOptions::new(home.path()) };
+        crate::open_key_file(&options.key_file).unwrap();
+        let [first, second] = [1, 2].map(|it| JournalId([it; 32]));
+        let others_turn = lock_beside(&list).unwrap();
+        let ban = std::thread::spawn(move || options.set_banned(second, true));
+        // A command that took no turn would be done by now, and its line overwritten.
+        std::thread::sleep(std::time::Duration::from_millis(300));
+        write(&list, &[first]).unwrap();
+        drop(others_turn);
+        assert_eq!(
+            (ban.join().unwrap(), read_whole(&list)),
+            (Ok(true), Ok([first, second].into()))
+        );
     }
 
     #[test]

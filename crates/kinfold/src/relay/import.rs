@@ -81,7 +81,7 @@ impl Import {
         patiently(|| cells.set_listed(List::Admitted, &admitted, true))?;
         service.keep_admitted(&admitted)?;
         let banned = patiently(|| cells.import_bans(&listed))?;
-        service.keep_bans(|_| false, banned.iter().copied())?;
+        service.keep_bans(|_| false, banned.iter().copied());
         for journal in listed.iter().filter(|id| !banned.contains(id)) {
             tracing::warn!(%journal, "not banning it, since the service may have lifted that ban");
         }

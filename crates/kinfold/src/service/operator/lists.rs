@@ -19,7 +19,7 @@ const ADD: &str = "with added as (
 impl ServiceOperator {
     /// Gives the files all that the cells have, and the cells all the admitted journals that the file has.
     pub(super) async fn merge_lists(&self, cells: &mut [Held]) -> Result<()> {
-        self.options.keep_bans(|_| true, bans(cells).await?)?;
+        self.options.keep_bans(|_| true, bans(cells).await?);
         let held = names(cells, "select name from admitted").await?;
         for journals in self.options.keep_admitted(&held)?.chunks(BATCH_JOURNALS) {
             let ids = Vec::from_iter(journals.iter().map(|id| &id.0[..]));
