@@ -26,8 +26,8 @@ const DEVICES: usize = 3;
 
 /// The keys of an identity with three devices and five guardians.
 pub(crate) struct People {
-    id: JournalId,
-    genesis: Genesis,
+    pub id: JournalId,
+    pub genesis: Genesis,
     secrets: Vec<SigningSecret>,
     shares: Vec<Share>,
 }
@@ -98,18 +98,24 @@ impl People {
         (run, head)
     }
 
-    fn sign_run(&self, run: &mut Run) -> Head {
+    pub(crate) fn sign_run(&self, run: &mut Run) -> Head {
         let head = Head { log: run.log, seq: run.last(), fact: *run.ids(self.id).last().unwrap() };
         run.signature = self.secrets[run.log.seat as usize].sign(&head.digest(self.id));
         head
     }
 
-    fn say(&self, who: usize, epoch: u64, version: u64, body: Body) -> Statement {
+    pub(crate) fn say(&self, who: usize, epoch: u64, version: u64, body: Body) -> Statement {
         let secret = &self.secrets[who];
         Statement::new(SeatKey(secret.public()), epoch, version, body).sign(self.id, secret)
     }
 
-    fn receipt(&self, guardian: usize, epoch: u64, version: u64, heads: &[Head]) -> Statement {
+    pub(crate) fn receipt(
+        &self,
+        guardian: usize,
+        epoch: u64,
+        version: u64,
+        heads: &[Head],
+    ) -> Statement {
         self.say(
             DEVICES + guardian,
             epoch,
@@ -118,7 +124,7 @@ impl People {
         )
     }
 
-    fn propose(&self, epoch: &Epoch, change: Change) -> (Proposal, Statement) {
+    pub(crate) fn propose(&self, epoch: &Epoch, change: Change) -> (Proposal, Statement) {
         let motion = Motion::Change { proposer: self.genesis.devices[0].key, nonce: 0, change };
         let proposal = Proposal { prior: epoch.state, motion };
         (proposal.clone(), self.say(0, epoch.number, 1, Body::Proposal(Box::new(proposal))))
@@ -141,7 +147,7 @@ impl People {
         Request::new(&link, seat(secret), secret)
     }
 
-    fn closing(
+    pub(crate) fn closing(
         &self,
         guardian: usize,
         epoch: &Epoch,

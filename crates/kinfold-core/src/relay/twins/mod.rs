@@ -16,6 +16,8 @@ mod offers;
 mod pulls;
 mod rounds;
 mod spells;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 use std::collections::BTreeMap;
