@@ -214,6 +214,14 @@ pub const TWIN_OFFER_BYTES_MAX: usize = 128 << 10;
 pub const TWIN_BULK_WINDOW_BYTES: usize = 4 << 20;
 /// The mailboxes that a relay pulls from one twin at a time. A further one's phones hear `busy`.
 pub const TWIN_PULLS_MAX: usize = 4096;
+/// The damaged mailboxes that a relay of a cell refills one by one. With more, its whole disk counts as new.
+pub const TWIN_DAMAGED_MAX: usize = 4096;
+/// The pulls that catching up with one twin runs at a time. Further mailboxes wait.
+pub const TWIN_TOUR_PULLS_MAX: usize = 256;
+/// The mailboxes that one message lists for a twin that catches up. For more, it has sums.
+pub const TWIN_LISTED_MAX: usize = 1024;
+/// The mailboxes whose `Filled` an unsure pair remembers, in about 100 bytes each. Further ones stay in doubt.
+pub const TWIN_FILLS_MAX: usize = 1 << 21;
 /// The shelves whose sums a pull names. The twin sends all of any later one.
 pub const TWIN_SHELVES_MAX: usize = 1 << 16;
 

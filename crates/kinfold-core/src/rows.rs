@@ -199,6 +199,8 @@ pub(crate) enum Table {
     Stranded = 122,
     /// Number 0, in a mailbox of a cell: its slip, and for how long this relay has known of its last gap.
     Slip = 130,
+    /// Number 0, in a mailbox of a cell: the digest that twins compare, for the depot's index.
+    TwinDigest = 140,
 }
 
 /// All keys but those of a device's index fit in place.

@@ -66,6 +66,7 @@ pub struct Host {
     pub(super) audit: Audit,
     pub(super) twin_links: BTreeMap<(Site, TwinLane), LinkId>,
     openings: u32,
+    has_been_in_cell: bool,
     /// Until when a phone tries each of these relays last.
     pub(super) shuns_us: BTreeMap<HostId, u64>,
     /// When it next flushes.
@@ -126,7 +127,12 @@ impl Host {
                     RelayNode::on(service.connect(id, *site), config.limits, now)
                 }
                 (None, Some(membership)) => {
-                    RelayNode::in_cell(store, config.limits, membership, now)?
+                    let relay = RelayNode::in_cell(store, config.limits, membership, now)?;
+                    // As `service init` does for a new cell.
+                    if !std::mem::replace(&mut self.has_been_in_cell, true) {
+                        relay.mailboxes().exempt_disk()?;
+                    }
+                    relay
                 }
                 (None, None) => RelayNode::open(store, config.limits, now)?,
             };

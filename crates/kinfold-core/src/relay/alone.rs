@@ -10,6 +10,9 @@ use crate::{DiskError, JournalId, PeerKey, Store};
 
 /// A phone's record is in the bin of its seats, behind the id of any journal.
 const RECORD_KEY: [u8; 33] = [u8::MAX; 33];
+/// The relay's own note is behind that, in the bin of a key that no phone can prove.
+const NOBODY: PeerKey = PeerKey([u8::MAX; 32]);
+const NOTE_KEY: [u8; 34] = [u8::MAX; 34];
 
 #[derive(Clone)]
 pub(super) struct Alone {
@@ -26,6 +29,22 @@ struct Direct(Alone, JournalId);
 impl Alone {
     pub fn new(depot: Box<dyn Depot>) -> Self {
         Self { depot: depot.into(), phones: Arc::default(), failure: Arc::default() }
+    }
+
+    pub fn disk(&self) -> &dyn Depot {
+        &*self.depot
+    }
+
+    /// What the relay has noted of the disk itself. It is empty if that is damaged.
+    pub fn own_note(&self) -> Result<Vec<u8>, DiskError> {
+        self.with_phone(NOBODY, |bin| bin.get(&NOTE_KEY).map(Option::unwrap_or_default))
+    }
+
+    /// It is durable on return, and never before all that was committed earlier.
+    pub fn set_own_note(&self, note: Option<&[u8]>) -> Result<(), DiskError> {
+        self.sync()?;
+        self.with_phone(NOBODY, |bin| set(bin, &NOTE_KEY, note))?;
+        self.sync()
     }
 
     fn opened(&self, id: JournalId, rows: Result<Box<dyn Store>, DiskError>) -> Opened {

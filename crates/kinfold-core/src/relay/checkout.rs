@@ -84,6 +84,8 @@ pub(super) struct Stake {
 #[derive(Default)]
 struct Waiting {
     is_sent: bool,
+    /// In a cell: it is kept, but the mailbox may lack something that was confirmed.
+    is_doubted: bool,
     outcome: Option<Outcome>,
     posts: Vec<Post>,
     links: Vec<Arc<Inbox>>,
@@ -269,6 +271,15 @@ impl Stake {
 
     pub fn note_sent(&self) {
         lock(&self.state).is_sent = true;
+    }
+
+    pub fn doubt(&self) {
+        lock(&self.state).is_doubted = true;
+    }
+
+    /// Ask it after the outcome.
+    pub fn is_doubted(&self) -> bool {
+        lock(&self.state).is_doubted
     }
 
     pub fn has_posts(&self) -> bool {

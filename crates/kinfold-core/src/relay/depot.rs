@@ -1,10 +1,13 @@
 //! What a relay asks of a disk: a small store for each mailbox.
 
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
 
 use super::lock;
+use crate::layout::Partition;
+use crate::limits::PARTITIONS;
 use crate::rows::Table;
 use crate::{DiskError, Hash, JournalId, KeyRange, PeerKey, Row, Store, Time};
 
@@ -18,6 +21,9 @@ pub enum Bin {
 }
 
 impl Bin {
+    /// The key of the row that has a mailbox's digest. A depot lists those without opening any bin.
+    pub const DIGEST_KEY: [u8; 6] = [0, 0, 0, 0, 0, Table::TwinDigest as u8];
+
     /// If the row under `key` holds facts: how the keys of all facts of its log begin. Such rows are
     /// appended in order, and most visits to a mailbox read none of them.
     pub fn log_of(self, key: &[u8]) -> Option<&[u8]> {
@@ -35,6 +41,44 @@ pub struct Stint {
     pub folder: u64,
     /// It differs each time.
     pub id: u64,
+}
+
+/// A mailbox in a depot's index.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Indexed {
+    /// Its journal.
+    pub id: JournalId,
+    /// What its last commit had under [`Bin::DIGEST_KEY`]. Only a relay of a cell writes that row.
+    pub digest: Option<[u8; 8]>,
+}
+
+impl Indexed {
+    /// What it adds to a sum of digests, which wraps.
+    pub fn term(self) -> u64 {
+        let name = u64::from_le_bytes(self.id.0.as_chunks().0[3]);
+        let mixed =
+            (self.digest.map_or(1, u64::from_le_bytes) ^ name).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+        mixed ^ mixed >> 32
+    }
+}
+
+/// What a depot has dropped by itself, because it was damaged.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Losses {
+    /// These mailboxes are gone.
+    pub mailboxes: Vec<JournalId>,
+    /// And so may any other be.
+    pub has_unnamed: bool,
+}
+
+impl Losses {
+    /// Adds a mailbox, by name unless there are too many.
+    pub fn add(&mut self, id: JournalId) {
+        match self.mailboxes.len() < crate::limits::TWIN_DAMAGED_MAX {
+            true => self.mailboxes.push(id),
+            false => self.has_unnamed = true,
+        }
+    }
 }
 
 /// A relay's disk. Any number of threads use it, but only one has a given bin open at a time.
@@ -84,6 +128,30 @@ pub trait Depot: Send + Sync {
         Ok(None)
     }
 
+    /// Shows `visit` the mailboxes among `ids`, in order. It reads no bin.
+    fn list(
+        &self,
+        _ids: RangeInclusive<JournalId>,
+        _visit: &mut dyn FnMut(Indexed),
+    ) -> Result<(), DiskError> {
+        Err(DiskError::Failed("this depot keeps no digests, so it cannot serve a cell".into()))
+    }
+
+    /// For each partition, the sum of the [terms](Indexed::term) of its mailboxes.
+    fn partition_sums(&self) -> Result<Vec<u64>, DiskError> {
+        let mut sums = vec![0u64; PARTITIONS];
+        self.list(JournalId([0; 32])..=JournalId([u8::MAX; 32]), &mut |listed| {
+            let sum = &mut sums[Partition::of(&listed.id.0).index()];
+            *sum = sum.wrapping_add(listed.term());
+        })?;
+        Ok(sums)
+    }
+
+    /// What it has lost since it was opened or last asked. A loss is here before any other call shows it.
+    fn take_losses(&self) -> Losses {
+        Losses::default()
+    }
+
     /// How many mailboxes have rows.
     fn mailbox_count(&self) -> Result<u64, DiskError>;
 
@@ -98,6 +166,7 @@ pub struct StoreDepot(Arc<Mutex<Shared>>, Stint);
 struct Shared {
     store: Box<dyn Store>,
     held_bytes: u64,
+    losses: Losses,
 }
 
 struct Prefixed {
@@ -111,7 +180,7 @@ impl StoreDepot {
 
     /// Reads the whole store, and empties it if any of it is damaged.
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let mut shared = Shared { store, held_bytes: 0 };
+        let mut shared = Shared { store, held_bytes: 0, losses: Losses::default() };
         shared.recount()?;
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
@@ -162,6 +231,29 @@ impl Depot for StoreDepot {
         Ok(self.next_name(phone.map(Bin::Seats), 1)?.map(PeerKey))
     }
 
+    fn list(
+        &self,
+        ids: RangeInclusive<JournalId>,
+        visit: &mut dyn FnMut(Indexed),
+    ) -> Result<(), DiskError> {
+        let mut shared = lock(&self.0);
+        let mut from = prefix(Bin::Mailbox(*ids.start()));
+        let to = [prefix(Bin::Mailbox(*ids.end())), vec![u8::MAX; 64]].concat();
+        while let Some((key, _)) = shared.store.scan(&from, &to, 1)?.pop()
+            && let Some(id) = key[1..].first_chunk().copied().map(JournalId)
+        {
+            let bin = prefix(Bin::Mailbox(id));
+            let row = shared.store.get(&[&bin[..], &Bin::DIGEST_KEY].concat())?;
+            visit(Indexed { id, digest: row.and_then(|row| row.try_into().ok()) });
+            from = [bin, vec![u8::MAX; 64]].concat();
+        }
+        Ok(())
+    }
+
+    fn take_losses(&self) -> Losses {
+        std::mem::take(&mut lock(&self.0).losses)
+    }
+
     fn mailbox_count(&self) -> Result<u64, DiskError> {
         let (mut count, mut last) = (0, None);
         while let Some(next) = self.next_mailbox(last)? {
@@ -178,7 +270,10 @@ impl Depot for StoreDepot {
 impl Shared {
     fn recount(&mut self) -> Result<(), DiskError> {
         self.held_bytes = match self.measure(&[], &[u8::MAX]) {
-            Err(DiskError::Damaged(_)) => self.store.delete(&[], &[u8::MAX]).map(|()| 0)?,
+            Err(DiskError::Damaged(_)) => {
+                self.losses.has_unnamed = true;
+                self.store.delete(&[], &[u8::MAX]).map(|()| 0)?
+            }
             measured => measured?,
         };
         Ok(())

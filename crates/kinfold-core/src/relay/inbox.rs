@@ -45,6 +45,8 @@ struct State {
     has_new_prompt: bool,
     /// The mailboxes whose refill has begun, moved on or ended.
     refills: BTreeMap<JournalId, OpenGaps>,
+    /// The journals that have had a doubted answer. Only a new answer may say that they have no gap.
+    doubted: BTreeSet<JournalId>,
     /// The mailboxes that another relay has changed, and that the visit is to load.
     stale: BTreeSet<JournalId>,
     /// The answer to the phone's push token, and whether a mailbox has known the phone as a member.
@@ -120,6 +122,26 @@ impl Inbox {
         state.wake_if_sooner(before);
     }
 
+    pub fn note_doubted(&self, id: JournalId) {
+        lock(&self.0).doubted.insert(id);
+    }
+
+    pub fn was_doubted(&self, id: JournalId) -> bool {
+        lock(&self.0).doubted.contains(&id)
+    }
+
+    /// Has the phone ask again about those journals.
+    pub fn prompt_doubted(&self) {
+        let doubted = lock(&self.0).doubted.clone();
+        doubted.into_iter().for_each(|id| self.prompt(id, Prompt::Compare));
+    }
+
+    /// Ends the link with `busy`.
+    pub fn evict(&self) {
+        lock(&self.0).is_evicted = true;
+        self.wake();
+    }
+
     pub fn note_stale(&self, id: JournalId) {
         if lock(&self.0).stale.insert(id) {
             self.wake();
@@ -175,7 +197,10 @@ impl Inbox {
         state.has_new_prompt = false;
         state.registered.take().inspect(|answer| session.send_general(answer));
         for (id, gaps) in std::mem::take(&mut state.refills) {
-            Message::Refilling(gaps).write(held.writer(session, id));
+            match state.doubted.contains(&id) {
+                true => _ = state.prompts.entry(id).or_insert(Prompt::Compare),
+                false => Message::Refilling(gaps).write(held.writer(session, id)),
+            }
         }
         // The peer's next confirmation makes room, and brings the visit back here.
         if session.is_crowded() {
@@ -233,7 +258,7 @@ impl Inbox {
     pub fn evict_if_idle(&self, now_ms: u64) -> bool {
         let mut state = lock(&self.0);
         let before = state.due_ms();
-        state.is_evicted = state.idle_since_ms.is_some_and(|it| it + SPARE_AFTER_MS <= now_ms);
+        state.is_evicted |= state.idle_since_ms.is_some_and(|it| it + SPARE_AFTER_MS <= now_ms);
         state.wake_if_sooner(before);
         state.is_evicted
     }

@@ -12,13 +12,14 @@ use self::keeping::Effects;
 use self::slipping::InCell;
 use self::telling::Outline;
 pub(super) use self::twinning::{Clearance, Fate, Share};
-use super::checkout::{Checkout, Stake};
+use super::checkout::{Checkout, Stake, Tick};
 use super::import::Record;
 use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::{Gaps, Term};
 use super::slip::Openings;
+use super::twins::Passed;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
 use crate::journal::{Journal, News};
@@ -104,6 +105,9 @@ pub(super) struct Caller<'a> {
     pub counters: &'a mut Counters,
     /// Whether the phone may go on to give a backlog.
     pub takes_backlog: bool,
+    /// In a cell: the link's last question about this journal.
+    pub passed: Option<Passed>,
+    pub opened_at: Tick,
 }
 
 /// A journal as it was before it took some goods.
@@ -166,7 +170,10 @@ impl Mailbox {
                 match message {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
-                    Message::Filled(witness) => mailbox.on_filled(replica, caller, witness)?,
+                    Message::Filled(witness) => {
+                        mailbox.count_filler(&replica.journal, caller, witness);
+                        mailbox.on_filled(replica, caller, witness)?
+                    }
                     Message::Warning(it) => caller.session.send(mailbox.id, &Message::Warned(it)),
                     Message::Vouch(_) => {}
                     Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
@@ -371,6 +378,7 @@ impl Mailbox {
 
     fn send_gaps(&mut self, caller: &mut Caller, gaps: OpenGaps) {
         let gaps = caller.relay.under_key(caller.session.old_key, gaps);
+        let gaps = caller.with_doubt(self.id, gaps);
         if gaps != Default::default() {
             self.has_told_gaps = true;
             caller.session.send(self.id, &Message::Refilling(gaps));

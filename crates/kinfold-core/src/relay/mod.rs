@@ -50,7 +50,7 @@ pub use self::cells::{
 };
 pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;
-pub use self::depot::{Bin, Depot, Stint, StoreDepot};
+pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
 pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
@@ -58,7 +58,9 @@ use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
 pub use self::passes::PassTerms;
-pub use self::twins::{Membership, TwinEnd, TwinLane, TwinLink};
+pub use self::twins::{
+    CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane, TwinLink,
+};
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
@@ -132,8 +134,9 @@ impl Mailboxes {
         places: usize,
         membership: Membership,
     ) -> Arc<Self> {
-        let alone = Self::of(Box::new(alone::Alone::new(depot)), limits, cache_bytes, places);
-        Arc::new(Self { twins: Some(twins::Twins::new(membership)), ..alone })
+        let depot = alone::Alone::new(depot);
+        let twins = Some(twins::Twins::new(membership, depot.clone()));
+        Arc::new(Self { twins, ..Self::of(Box::new(depot), limits, cache_bytes, places) })
     }
 
     /// `cache_bytes` bounds the rows that the mailboxes in memory keep there. A new wake waits while
@@ -194,7 +197,7 @@ impl Mailboxes {
         for id in deserted {
             self.locked(id, Mailbox::drop_ended_links);
         }
-        self.tend_twins(now);
+        self.tend_twins(now)?;
         if self.is_cut_off(now) {
             lock(&self.visits).inboxes.values().for_each(|inbox| inbox.wake());
         }

@@ -48,7 +48,8 @@ pub struct Visit {
     batches: VecDeque<Arrived>,
     questions: questions::Questions,
     uploading: uploading::Uploading,
-    /// When the last frame came.
+    /// When the link was opened, and when its last frame came.
+    opened_at: Tick,
     came_at: Tick,
     held: Held,
     /// The weight of the frames that have come since nothing was held.
@@ -120,6 +121,7 @@ impl Visit {
             batches: VecDeque::new(),
             questions: Default::default(),
             uploading: Default::default(),
+            opened_at: relay.tick(),
             came_at: 0,
             held: Held::default(),
             unconfirmed_bytes: 0,

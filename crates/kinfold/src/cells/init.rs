@@ -11,7 +11,7 @@ use kinfold_core::layout::{Layout, Plan, Post};
 use kinfold_core::{Hash, PeerKey};
 
 use super::{
-    DescribedRelay, Description, LAYOUT, OWN_KEY, SERVICE_KEY, SETTINGS, load_layout,
+    DescribedRelay, Description, LAYOUT, NEW_CELL, OWN_KEY, SERVICE_KEY, SETTINGS, load_layout,
     merge_settings,
 };
 use crate::files::{self, cannot, open_key_file};
@@ -21,6 +21,8 @@ const LAYOUT_HEADING: &str =
     "# `kinfold service` has signed this file. Any change makes it void.\n";
 const SETTINGS_HEADING: &str =
     "# `kinfold service init` writes this file anew from the service's description.\n";
+const NEW_CELL_TEXT: &str =
+    "This relay's cell has never held anything. The relay deletes this file at its first start.\n";
 
 impl Description {
     /// Writes the service's key and layout into `folder`, and a folder of each relay's name with all that this relay
@@ -37,7 +39,12 @@ impl Description {
         let keys = self.relays.iter().map(|relay| own_key(folder, relay, last.as_ref()));
         let plan = self.plan(keys.collect::<Result<Vec<_>>>()?);
         let layout = match last {
-            None => Layout::sign(1, plan, &secret)?,
+            None => {
+                for relay in self.relays.iter().filter(|relay| relay.cell.is_some()) {
+                    files::replace(&folder.join(&relay.name).join(NEW_CELL), NEW_CELL_TEXT)?;
+                }
+                Layout::sign(1, plan, &secret)?
+            }
             Some(last) => follow(last, plan, &secret)?,
         };
         let text = LAYOUT_HEADING.to_owned() + &files::to_toml(&layout)?;

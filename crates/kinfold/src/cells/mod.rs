@@ -22,6 +22,7 @@ use crate::{Error, Result, files};
 /// The names that `init` gives its files.
 const SERVICE_KEY: &str = "service.key";
 const OWN_KEY: &str = "own.key";
+const NEW_CELL: &str = "new-cell";
 const LAYOUT: &str = "layout.toml";
 /// A relay's settings, in the folder that [`Description::init`] makes for it.
 pub const SETTINGS: &str = "relay.toml";

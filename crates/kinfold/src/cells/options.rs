@@ -5,10 +5,10 @@ use std::path::{Path, PathBuf};
 
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::{Layout, Post};
-use kinfold_core::{Keep, PeerKey};
+use kinfold_core::{Keep, Mailboxes, PeerKey};
 use serde::{Deserialize, Serialize};
 
-use super::{LAYOUT, OWN_KEY, load_layout, open_given_key};
+use super::{LAYOUT, NEW_CELL, OWN_KEY, load_layout, open_given_key};
 use crate::{Error, RelayOptions, Result};
 
 /// The table `[cells]` of a relay's settings. With it, `key_file` is the key of the whole service.
@@ -64,6 +64,22 @@ impl CellsOptions {
             )));
         };
         Ok((layout, post, secret))
+    }
+
+    /// Exempts the first disk of a relay of a new cell, and no later one, from being refilled by sure twins.
+    pub(crate) fn exempt_first_disk(&self, mailboxes: &Mailboxes) -> Result<()> {
+        let path = self.own_key_file.with_file_name(NEW_CELL);
+        if !path.exists() {
+            return Ok(());
+        }
+        if mailboxes.journal_count()? == 0 {
+            mailboxes.exempt_disk()?;
+        }
+        if let Err(error) = std::fs::remove_file(&path) {
+            let path = path.display();
+            tracing::warn!(%error, %path, "delete this file, or an emptied disk will pass for an old one");
+        }
+        Ok(())
     }
 
     /// Where the relay at `post` listens for other relays, which cannot be where it does for phones.

@@ -52,15 +52,10 @@ impl RelayOptions {
         let limits = Limits { links_max, ..self.limits.clone() };
         let Some(cells) = self.open_cells()? else {
             let note = self.folder_note();
-            return Ok((
-                open_noted_mailboxes(
-                    &self.data,
-                    Some(&note),
-                    (limits, cache_bytes, places),
-                    membership,
-                )?,
-                None,
-            ));
+            let bounds = (limits, cache_bytes, places);
+            let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;
+            self.cells.iter().try_for_each(|cells| cells.exempt_first_disk(&mailboxes))?;
+            return Ok((mailboxes, None));
         };
         let mailboxes = Mailboxes::on(Box::new(cells.clone()), limits, cache_bytes / 4 * 3, places);
         let hearer = Arc::downgrade(&mailboxes);

@@ -294,7 +294,7 @@ impl Shelf for CellShelf {
             pending.edit = Some(Edit { wipes: true, seats, ..Edit::default() });
             (pending.leaves, pending.held_bytes, self.slabs, self.numbers) = Default::default();
         }
-        let Some(Change { held_bytes, leaves, kept, pieces }) = change else { return Ok(()) };
+        let Some(Change { held_bytes, leaves, kept, pieces, .. }) = change else { return Ok(()) };
         let (kept, tail_bytes_max) = (usize::from(kept), self.tail_bytes_max(held_bytes));
         // From here on it is for the cell to count them.
         self.count(held_bytes, self.committed_bytes);

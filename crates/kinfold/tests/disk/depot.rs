@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use kinfold::store::FileDepot;
 use kinfold_core::crypto::Rng;
-use kinfold_core::{Bin, Depot, DiskError, JournalId, PeerKey, Store};
+use kinfold_core::layout::Partition;
+use kinfold_core::limits::PARTITIONS;
+use kinfold_core::{Bin, Depot, DiskError, Indexed, JournalId, Losses, PeerKey, Store};
 use tempfile::tempdir;
 
 use crate::{END, Rows, flip_bit, length, pattern};
@@ -348,4 +350,78 @@ fn a_purge_erases_forgotten_rows_from_files_that_are_mostly_in_use_even_after_a_
     depot.tidy().unwrap();
     assert!(!has_secret() && read(&depot, 0).unwrap()[&b"key"[..]] == pattern(1, 200_000));
     assert_eq!(depot.mailbox_count(), Ok(1));
+}
+
+/// Gives mailbox `number` this digest and a row of so many bytes.
+fn commit_digest(depot: &FileDepot, number: u64, digest: u8, bytes: usize) -> Indexed {
+    let Bin::Mailbox(id) = bin(2 * number) else { unreachable!() };
+    let mut store = depot.open(Bin::Mailbox(id)).unwrap();
+    store.put(&key(1, 0), &vec![digest; bytes]).unwrap();
+    store.put(&Bin::DIGEST_KEY, &[digest; 8]).unwrap();
+    store.commit().unwrap();
+    Indexed { id, digest: Some([digest; 8]) }
+}
+
+fn assert_lists(depot: &FileDepot, all: &BTreeMap<JournalId, Indexed>) {
+    let mut sums = vec![0u64; PARTITIONS];
+    for listed in all.values() {
+        let sum = &mut sums[Partition::of(&listed.id.0).index()];
+        *sum = sum.wrapping_add(listed.term());
+    }
+    assert_eq!(depot.partition_sums().unwrap(), sums);
+    for (first, last) in [(0, 255), (37, 111), (38, 110), (74, 74)] {
+        let (ids, mut listed) = (JournalId([first; 32])..=JournalId([last; 32]), Vec::new());
+        depot.list(ids.clone(), &mut |it| listed.push(it)).unwrap();
+        assert_eq!(listed, Vec::from_iter(all.range(ids).map(|(_, it)| *it)));
+    }
+}
+
+#[test]
+fn digests_and_their_sums_outlast_cleaning_and_restarts() {
+    let (dir, mut all) = (tempdir().unwrap(), BTreeMap::new());
+    for round in 1..=3 {
+        let depot = FileDepot::open(dir.path()).unwrap();
+        assert_lists(&depot, &all);
+        assert_eq!(depot.take_losses(), Losses::default());
+        for number in (0..40).filter(|number| number % round == 0) {
+            let listed = commit_digest(&depot, number, round as u8, 200_000);
+            all.insert(listed.id, listed);
+        }
+        let (forgotten, _) = all.pop_last().unwrap();
+        depot.forget(Bin::Mailbox(forgotten)).unwrap();
+        // The second start reads them from the index, and the others from the log too.
+        if round == 1 {
+            depot.purge().unwrap();
+            (0..20).for_each(|_| depot.tidy().unwrap());
+        }
+        depot.sync().unwrap();
+        assert_lists(&depot, &all);
+    }
+}
+
+#[test]
+fn a_depot_reports_each_mailbox_that_it_drops_and_any_damage_to_its_index() {
+    let dir = tempdir().unwrap();
+    let depot = FileDepot::open(dir.path()).unwrap();
+    let listed = commit_digest(&depot, 1, 1, 200_000);
+    depot.sync().unwrap();
+    let is_log = |path: &PathBuf| path.file_name().unwrap().to_string_lossy().starts_with("log-");
+    flip_bit(&files(dir.path()).into_keys().find(is_log).unwrap(), 100_000);
+    commit_digest(&depot, 2, 1, 10);
+    depot.purge().unwrap();
+    (0..20).for_each(|_| depot.tidy().unwrap());
+    assert_eq!(depot.take_losses(), Losses { mailboxes: vec![listed.id], has_unnamed: false });
+    assert_eq!(depot.mailbox_count().unwrap(), 1);
+    drop(depot);
+
+    let index = dir.path().join("index");
+    let sound = fs::read(&index).unwrap();
+    let last_frame = sound.windows(8).rposition(|it| it == b"KFDEPOT\n").unwrap();
+    let mut flipped = sound.clone();
+    flipped[last_frame / 2] ^= 1;
+    for (bytes, is_damaged) in [(&sound[..], false), (&flipped, true), (&sound[..last_frame], true)]
+    {
+        fs::write(&index, bytes).unwrap();
+        assert_eq!(FileDepot::open(dir.path()).unwrap().take_losses().has_unnamed, is_damaged);
+    }
 }

@@ -122,7 +122,9 @@ impl Mailbox {
         work: impl FnOnce(&mut Self, &mut Replica) -> Result<T>,
     ) -> Result<Option<T>> {
         match self.with(relay, now, work) {
-            Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now).map(|()| None),
+            Err(Error::Disk(DiskError::Damaged(_))) => {
+                self.forget_damaged(relay, now).map(|()| None)
+            }
             result => result.map(Some),
         }
     }
@@ -221,7 +223,7 @@ impl Mailbox {
     /// Encodes what has changed. A mailbox that turns out to be damaged is forgotten.
     pub fn save_or_forget(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
         match self.save(relay) {
-            Err(Error::Disk(DiskError::Damaged(_))) => self.forget(relay, now),
+            Err(Error::Disk(DiskError::Damaged(_))) => self.forget_damaged(relay, now),
             result => result,
         }
     }
@@ -285,6 +287,21 @@ impl Mailbox {
         });
         relay.objects.note_forgotten(self.id);
         unless_passing(forgotten).map(drop)
+    }
+
+    /// The same for one that has lost rows. In a cell, its twins then refill it.
+    pub fn forget_damaged(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        relay.note_damage(self.id);
+        self.forget(relay, now)
+    }
+
+    /// Drops what it has in memory, since the depot may have lost that.
+    pub fn read_again(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        self.save_or_forget(relay, now)?;
+        self.unload(relay);
+        self.twinning.life += 1;
+        self.have_all_compare();
+        Ok(())
     }
 
     fn load(&mut self, relay: &Mailboxes) -> Result<()> {
@@ -433,13 +450,15 @@ impl Mailbox {
         self.replica =
             Some(Box::new(Replica { journal, rows, offers, memory_bytes, saved_bytes, uses }));
         self.weigh(&relay.cache);
-        Ok(())
+        self.check_indexed_digest(relay)
     }
 
     fn save(&mut self, relay: &Mailboxes) -> Result<()> {
-        if let Some(Replica { journal, rows, saved_bytes, .. }) = self.replica.as_deref_mut()
-            && saved_bytes.take().is_some()
+        if let Some(replica) = self.replica.as_deref_mut()
+            && replica.saved_bytes.take().is_some()
         {
+            relay.commits.watch(replica.index_digest(relay))?;
+            let Replica { journal, rows, .. } = replica;
             relay.commits.watch(journal.save(rows).and_then(|()| rows.commit()))?;
             self.weigh(&relay.cache);
         }

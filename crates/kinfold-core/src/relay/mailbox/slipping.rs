@@ -139,6 +139,10 @@ impl Mailbox {
     ) -> Result<()> {
         let (peer, before) = (caller.session.peer, cell.slip(self.id, rows)?);
         if before.worst_gap().is_none() {
+            // Only a new answer ends a doubt.
+            if caller.inbox.was_doubted(self.id) {
+                return Ok(());
+            }
             return self.tell_of_slip(&before, rows, cell);
         }
         // It speaks of what it was last answered, and a gap may have opened since.

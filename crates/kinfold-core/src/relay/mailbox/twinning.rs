@@ -5,18 +5,18 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::slipping::{InCell, merge_slip};
-use super::{Before, Mailbox, Replica};
+use super::{Before, Caller, Mailbox, Replica};
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::TWIN_OFFER_BYTES_MAX;
 use crate::relay::checkout::{Outcome, Stake};
 use crate::relay::slip::Slip;
-use crate::relay::twins::Goods;
+use crate::relay::twins::{Counted, Filler, Goods};
 use crate::relay::{Inbox, Mailboxes};
-use crate::rows::Rows;
+use crate::rows::{RowKey, Rows, Table};
 use crate::sync::{Access, Push, take_from_twin};
-use crate::wire::{Digest, Message};
-use crate::{Hash, Result, Time};
+use crate::wire::{Digest, Gap, Message, OpenGaps, Witness};
+use crate::{Hash, JournalId, Result, Time};
 
 #[derive(Default)]
 pub(super) struct Twinning {
@@ -108,6 +108,44 @@ impl Replica {
         let slip = Slip::bytes(&mut self.rows)?;
         twin_digest(&self.journal, &mut self.rows, &slip)
     }
+
+    /// Whether it holds nothing that a twin could lack.
+    fn is_blank(&mut self) -> Result<bool> {
+        Ok(self.journal.root.chain == 0 && Slip::bytes(&mut self.rows)?.is_empty())
+    }
+
+    /// In a cell, has its next commit tell the depot's index of its digest. Returns whether that is news.
+    pub(super) fn index_digest(&mut self, relay: &Mailboxes) -> Result<bool> {
+        let Some(twins) = &relay.twins else { return Ok(false) };
+        let row = RowKey::new(0, Table::TwinDigest);
+        let digest = if self.is_blank()? { None } else { Some(self.twin_digest()?) };
+        if self.rows.get(&row)? == digest {
+            return Ok(false);
+        }
+        twins.note_change();
+        match digest {
+            Some(digest) => self.rows.put(&row, &digest)?,
+            None => self.rows.delete(&row)?,
+        }
+        Ok(true)
+    }
+}
+
+impl Caller<'_> {
+    /// Whether its answer may lack something that was confirmed, since no sure relays have ended its round.
+    pub(super) fn is_doubted(&self, id: JournalId) -> bool {
+        self.passed.is_some_and(|passed| self.relay.doubts(id, passed))
+    }
+
+    /// What its answer says of a mailbox with these `gaps`.
+    pub(super) fn with_doubt(&self, id: JournalId, gaps: OpenGaps) -> OpenGaps {
+        if !self.is_doubted(id) {
+            return gaps;
+        }
+        self.inbox.note_doubted(id);
+        let lost = Some(Gap::Lost);
+        OpenGaps { worst: gaps.worst.max(lost), recent: gaps.recent.max(lost), ..gaps }
+    }
 }
 
 /// That of a mailbox with these goods and this `slip`.
@@ -122,8 +160,13 @@ impl Mailbox {
         self.twinning.life + self.replica.as_ref().map_or(0, |it| it.journal.root.number << 32)
     }
 
-    /// What twins compare, unless it has just turned out to be damaged.
+    /// What twins compare, unless it has just turned out to be damaged. The depot's index spares a read.
     pub fn twin_digest(&mut self, relay: &Mailboxes, now: Time) -> Result<Option<Digest>> {
+        if !self.is_loaded()
+            && let Some(digest) = relay.indexed_digest(self.id)
+        {
+            return Ok(Some(digest));
+        }
         self.look(relay, now, |_, replica| replica.twin_digest())
     }
 
@@ -134,12 +177,15 @@ impl Mailbox {
         stake: Arc<Stake>,
         now: Time,
     ) -> Result<Option<(Digest, Unsent)>> {
-        let digest = self.look(relay, now, |mailbox, replica| {
-            if std::mem::take(&mut mailbox.twinning.has_unsent_slip) {
+        // A twin that loses its disk after its reply must find this in the index.
+        self.save_or_forget(relay, now)?;
+        let digest = match std::mem::take(&mut self.twinning.has_unsent_slip) {
+            true => self.look(relay, now, |mailbox, replica| {
                 mailbox.twinning.unsent.slip = Slip::bytes(&mut replica.rows)?;
-            }
-            replica.twin_digest()
-        })?;
+                replica.twin_digest()
+            })?,
+            false => self.twin_digest(relay, now)?,
+        };
         if self.lacks_cover() && !self.changed.as_ref().is_some_and(|later| later.is_unsent()) {
             self.changed = Some(stake);
         }
@@ -182,6 +228,43 @@ impl Mailbox {
         // Or the one thread that commits would have to save every mailbox.
         self.save_or_forget(relay, now)?;
         Ok(fate.unwrap_or(Fate::Dropped))
+    }
+
+    /// Leaves it to the guardians to bring back what its twins could not.
+    pub fn open_lost_gap(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
+        self.look(relay, now, |mailbox, Replica { rows, .. }| {
+            let cell = InCell::of(relay, now);
+            cell.map_or(Ok(()), |cell| mailbox.open_gap_in_cell(rows, cell, Gap::Lost))
+        })?;
+        self.save_or_forget(relay, now)
+    }
+
+    /// Counts the word of a guardian that has had a doubted answer.
+    pub(super) fn count_filler(&self, journal: &Journal, caller: &Caller, witness: Witness) {
+        let (epoch, peer) = (&journal.epoch, caller.session.peer);
+        let is_it = |it: &crate::roster::Seat| it.phone() == peer && !journal.is_revoked(it.key);
+        if let Some(place) = epoch.circle.guardians.iter().position(is_it)
+            && witness == (Witness::Guardian { dealt: epoch.dealt })
+            && caller.inbox.was_doubted(self.id)
+        {
+            let (id, dealt, quorum) = (self.id, epoch.dealt, epoch.quorum() as u8);
+            let filler = Filler { id, dealt, place: place as u8, quorum };
+            match caller.relay.count_filler(filler, caller.opened_at) {
+                Counted::Noted => {}
+                Counted::CompletesQuorum => self.have_all_compare(),
+                Counted::LinkIsTooOld => caller.inbox.evict(),
+            }
+        }
+    }
+
+    /// Call it after loading. A crash amid long work leaves the index a digest that stands for less than is held.
+    pub(super) fn check_indexed_digest(&mut self, relay: &Mailboxes) -> Result<()> {
+        if let Some(replica) = &mut self.replica
+            && replica.index_digest(relay)?
+        {
+            self.twinning.cover = Cover::Lacking;
+        }
+        Ok(())
     }
 
     /// Whether only a further round would let it show what it holds.

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use super::pulls::{shelf_sum, shelves};
 use super::wire::{End, Goods, TwinMessage, Want};
-use super::{TwinEnd, TwinLane, TwinLink};
+use super::{Certainty, TwinEnd, TwinLane, TwinLink};
 use crate::limits::{FRAME_BYTES_FULL, TWIN_BULK_WINDOW_BYTES, TWIN_PULLS_MAX};
 use crate::relay::cache::Shared;
 use crate::relay::mailbox::Replica;
@@ -51,6 +51,7 @@ struct Pages {
     life: u64,
     /// As it was when they began.
     slip: Vec<u8>,
+    certainty: Certainty,
 }
 
 pub(super) fn weight_bytes(goods: Goods) -> u64 {
@@ -108,9 +109,10 @@ impl TwinLink {
         now: Time,
     ) -> Result<(u64, bool)> {
         let (mut messages, mut slip) = (Vec::new(), Vec::new());
+        let certainty = self.relay.certainty_of(id);
         let write = |it: &mut Mailbox, replica: &mut Replica| {
             slip = Slip::bytes(&mut replica.rows)?;
-            gift.write_page((it.life(), replica), self.lane, &mut messages)
+            gift.write_page((it.life(), certainty), replica, self.lane, &mut messages)
         };
         let mut end = self.relay.look_into(id, now, write)?.unwrap_or(Some(End::Failed));
         if self.lane == TwinLane::Rounds {
@@ -121,6 +123,8 @@ impl TwinLink {
         }
         let slip = if messages.is_empty() { &[] } else { &slip[..] };
         let (goods, has_ended) = (Goods { messages: &messages, slip }, end.is_some());
+        let first = if let Gift::Begun(pages) = gift { pages.certainty } else { certainty };
+        let end = end.map(|end| (end, first.min(self.relay.certainty_of(id))));
         self.send(&TwinMessage::Page { id, pull, goods, end });
         Ok((weight_bytes(goods), has_ended))
     }
@@ -129,7 +133,8 @@ impl TwinLink {
 impl Gift {
     fn write_page(
         &mut self,
-        (life, replica): (u64, &mut Replica),
+        (life, certainty): (u64, Certainty),
+        replica: &mut Replica,
         lane: TwinLane,
         out: &mut Vec<u8>,
     ) -> Result<Option<End>> {
@@ -137,7 +142,7 @@ impl Gift {
             if want.digest == replica.twin_digest()? {
                 return Ok(Some(End::Equal));
             }
-            *self = Self::Begun(Pages::new(want, life, replica)?.into());
+            *self = Self::Begun(Pages::new(want, (life, certainty), replica)?.into());
         }
         let Replica { journal, rows, .. } = replica;
         let Self::Begun(pages) = self else { return Ok(Some(End::Failed)) };
@@ -167,7 +172,7 @@ impl Gift {
 impl Pages {
     fn new(
         want: &mut Want,
-        life: u64,
+        (life, certainty): (u64, Certainty),
         Replica { journal, rows, .. }: &mut Replica,
     ) -> Result<Self> {
         let mut items = Vec::new();
@@ -191,6 +196,6 @@ impl Pages {
         held.join(&journal.root.pruned);
         let first = Transfer::new(want.chain, early, Some(held), None);
         let last = Transfer::new(u64::MAX, slots, None, None);
-        Ok(Self { first, last, life, slip: Slip::bytes(rows)? })
+        Ok(Self { first, last, life, certainty, slip: Slip::bytes(rows)? })
     }
 }

@@ -42,8 +42,8 @@ pub enum TwinEnd {
     /// The twin has broken the protocol.
     #[error("the twin has sent a malformed frame")]
     Malformed,
-    /// The twin has not replied to a round.
-    #[error("the twin has not replied for 10 s")]
+    /// The twin has long owed a reply.
+    #[error("the twin does not reply")]
     Silent,
     /// The twin's queue is full.
     #[error("the twin has fallen too far behind")]
@@ -51,13 +51,18 @@ pub enum TwinEnd {
     /// This relay takes no part in rounds until it has room.
     #[error("this relay's disk is full")]
     DiskFull,
+    /// This relay has found damage or has stood still, and must meet its twins anew.
+    #[error("this relay is no longer sure of its disk")]
+    Unsure,
 }
 
 /// The frames that wait for one link.
 pub(super) struct Outbox {
     pub opened_ms: u64,
+    /// On the bulk lane: since when it has been seen to wait for a reply, and has brought nothing.
+    pub quiet_ms: Option<u64>,
     frames: VecDeque<Vec<u8>>,
-    bytes: usize,
+    pub bytes: usize,
     /// Whether the twin's greeting has come.
     is_greeted: bool,
     end: Arc<OnceLock<TwinEnd>>,
@@ -86,6 +91,8 @@ impl TwinLink {
         if frame.len() > TWIN_FRAME_BYTES_MAX {
             self.close(TwinEnd::Malformed);
         }
+        self.relay.twins.iter().for_each(|twins| self.relay.notice_resumption(twins, now));
+        self.with_twin(|twin| twin.links.get_mut(&self.lane).map(|it| it.quiet_ms = None));
         while !frame.is_empty() && self.end().is_none() {
             match TwinMessage::take(&mut frame) {
                 Some(message) => self.handle(message, now)?,
@@ -93,6 +100,7 @@ impl TwinLink {
             }
         }
         self.give(now)?;
+        self.catch_up(now)?;
         self.relay.shrink(now)
     }
 
@@ -134,12 +142,16 @@ impl TwinLink {
         if self.relay.is_disk_full() {
             return Err(TwinEnd::DiskFull);
         }
-        let mut state = twins.state();
+        self.relay.notice_resumption(twins, now);
+        let mut state = self.relay.reviewed_state(twins);
         let twin = state.twins.get_mut(&self.site).ok_or(TwinEnd::NoTwin)?;
         twin.end_link(self.lane, TwinEnd::Replaced);
-        let (frames, bytes, is_greeted) = Default::default();
+        let (quiet_ms, frames, bytes, is_greeted) = Default::default();
         let (opened_ms, end) = (now.monotonic_ms, self.end.clone());
-        twin.links.insert(self.lane, Outbox { opened_ms, frames, bytes, is_greeted, end, waker });
+        twin.links.insert(
+            self.lane,
+            Outbox { opened_ms, quiet_ms, frames, bytes, is_greeted, end, waker },
+        );
         twin.send(self.lane, &TwinMessage::Hello(self.hello(twins, twins.membership.site)));
         Ok(())
     }
@@ -166,6 +178,14 @@ impl TwinLink {
                 self.on_page((id, pull), goods, end, now)?
             }
             (TwinMessage::Got { bytes }, TwinLane::Bulk) => lock(&self.gifts).note_got(bytes),
+            (TwinMessage::Report(report), TwinLane::Rounds) => self.on_report(report, now),
+            (TwinMessage::Filled(filler), TwinLane::Rounds) => self.on_filled(filler),
+            (TwinMessage::Look { tour, span, has_changed }, TwinLane::Bulk) => {
+                self.on_look(tour, span, has_changed)?
+            }
+            (TwinMessage::Seen { tour, certainty, contents }, TwinLane::Bulk) => {
+                self.on_seen(tour, certainty, contents)?
+            }
             _ => self.close(TwinEnd::Malformed),
         }
         Ok(())
@@ -184,7 +204,12 @@ impl TwinLink {
                 return twin.end_link(self.lane, end);
             }
             twin.links.entry(self.lane).and_modify(|outbox| outbox.is_greeted = true);
-            twins.review_silence(state, now);
+            if self.lane == TwinLane::Rounds {
+                twin.met_at = self.relay.tick();
+            }
+            (twin.catching_up.is_asked_for, twin.catching_up.next_ms) = (true, now.monotonic_ms);
+            self.relay.review_twins(twins, state, now);
+            state.begin_due_tours(now);
             // What the last link has left unfinished is tried again.
             if state.rounds.repeat_open() {
                 self.relay.urge_round();
@@ -229,8 +254,10 @@ impl Twin {
         outbox.end.get_or_init(|| end);
         outbox.waker.iter().for_each(Waker::wake_by_ref);
         self.pulls.retain(|_, pull| lane == TwinLane::Bulk && pull.lane != lane);
+        self.catching_up.tour = None;
         if lane == TwinLane::Rounds {
-            (self.unsynced, self.syncing, self.spells) = Default::default();
+            (self.unsynced, self.syncing, self.fills) = Default::default();
+            (self.report, self.told, self.spells) = Default::default();
             self.replied = self.offered;
         }
     }

@@ -6,36 +6,49 @@
 //! | `offers.rs` | Its part in a twin's rounds |
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
 //! | `spells.rs` | For how long each of the three has been in reach |
-//! | `link.rs`, `wire.rs` | One connection, and what crosses it |
+//! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
+//! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
+//! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
+//! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
 
+mod catching_up;
+mod certainty;
+mod figures;
+mod fills;
 mod gifts;
 mod link;
 mod offers;
 mod pulls;
+mod reach;
 mod rounds;
+mod spans;
 mod spells;
 #[cfg(test)]
 mod tests;
 mod wire;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::certainty::Certainty;
+pub(super) use self::certainty::Passed;
+pub use self::figures::{CellCounts, CellFigures, TwinFigures};
+pub(super) use self::fills::{Counted, Filler};
 pub use self::link::{TwinEnd, TwinLink};
 pub(super) use self::wire::Goods;
 use self::wire::TwinMessage;
-use super::{CELL_WAIT_MS, Cell, Mailboxes, lock};
+use super::alone::Alone;
+use super::checkout::Tick;
+use super::{CELL_WAIT_MS, Cell, Mailboxes, TEND_MS, lock};
 use crate::layout::{Layout, Site};
-use crate::{JournalId, Time};
-
-/// A link whose twin has owed a reply for this long ends, so that it is dialled again.
-const SILENT_MS_MAX: u64 = 10_000;
+use crate::wire::Digest;
+use crate::{JournalId, Result, Time};
 
 /// Two twins have one connection for each of these.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -59,17 +72,28 @@ pub struct Membership {
 
 pub(super) struct Twins {
     membership: Membership,
+    depot: Alone,
     state: Mutex<State>,
-    /// When it will have reached no twin for too long, unless one speaks first.
+    /// Held by the thread that writes the disk's note.
+    saving_note: Mutex<()>,
+    has_changed: AtomicBool,
+    /// When its phones are to go elsewhere, unless a twin speaks first.
     cut_off_ms: AtomicU64,
     /// How often it has come back from that.
     returns: AtomicU64,
 }
 
+#[derive(Default)]
 struct State {
     twins: BTreeMap<Site, Twin>,
     rounds: rounds::Rounds,
-    /// The last number given to a pass of a pull.
+    disk: certainty::Disk,
+    saved_note: Option<certainty::Note>,
+    /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
+    restarted_at: Tick,
+    evicted_at: Tick,
+    counts: CellCounts,
+    /// The last number given to a tour, or to a pass of a pull.
     numbered: u64,
 }
 
@@ -87,6 +111,15 @@ struct Twin {
     /// Since when it has had no link, or has owed a reply and said nothing.
     silent_ms: Option<u64>,
     spells: spells::Spells,
+    /// Whether that has lasted for [`CELL_WAIT_MS`].
+    is_out: bool,
+    /// When its greeting came on the lane of rounds.
+    met_at: Tick,
+    /// What it has last said of itself on that link, and what it has been told.
+    report: wire::Report,
+    told: Option<wire::Report>,
+    catching_up: catching_up::CatchingUp,
+    fills: BTreeMap<JournalId, fills::Fill>,
 }
 
 impl TwinLane {
@@ -95,34 +128,28 @@ impl TwinLane {
 }
 
 impl Twins {
-    pub fn new(membership: Membership) -> Self {
-        let sites = Site::ALL.into_iter().filter(|site| *site != membership.site);
-        let twins = sites.map(|site| (site, Twin::default())).collect();
-        let state = Mutex::new(State { twins, rounds: Default::default(), numbered: 0 });
-        Self { membership, state, cut_off_ms: u64::MAX.into(), returns: 0.into() }
+    pub fn new(membership: Membership, depot: Alone) -> Self {
+        let twins = membership.site.others().map(|site| (site, Twin::default())).into();
+        let saved_note = certainty::Note::load(&depot);
+        let disk = certainty::Disk::new(saved_note.as_ref());
+        let state = Mutex::new(State { twins, disk, saved_note, ..State::default() });
+        let (saving_note, has_changed, cut_off_ms) =
+            (Mutex::new(()), false.into(), u64::MAX.into());
+        Self { membership, depot, state, saving_note, has_changed, cut_off_ms, returns: 0.into() }
     }
 
-    /// Whether it has reached no twin for [`CELL_WAIT_MS`].
+    /// Whether its phones are better off with another relay.
     pub fn is_cut_off(&self, now: Time) -> bool {
         self.cut_off_ms.load(Relaxed) <= now.monotonic_ms
     }
 
-    fn state(&self) -> MutexGuard<'_, State> {
-        lock(&self.state)
+    /// Says that the digest of a mailbox has changed in the depot's index.
+    pub fn note_change(&self) {
+        self.has_changed.store(true, Relaxed);
     }
 
-    /// Call it after a twin has spoken, or has been given something to reply to.
-    fn review_silence(&self, state: &mut State, now: Time) {
-        let mut cut_off_ms = 0;
-        for twin in state.twins.values_mut() {
-            let is_awaited = twin.replied < twin.offered || !twin.is_greeted(TwinLane::Rounds);
-            twin.silent_ms = is_awaited.then(|| twin.silent_ms.unwrap_or(now.monotonic_ms));
-            cut_off_ms = cut_off_ms.max(twin.silent_ms.map_or(u64::MAX, |it| it + CELL_WAIT_MS));
-        }
-        if self.is_cut_off(now) && now.monotonic_ms < cut_off_ms {
-            self.returns.fetch_add(1, Relaxed);
-        }
-        self.cut_off_ms.store(cut_off_ms, Relaxed);
+    fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
     }
 }
 
@@ -137,6 +164,16 @@ impl Twin {
     fn send(&mut self, lane: TwinLane, message: &TwinMessage) {
         self.send_encoded(lane, &crate::ids::encode(message));
     }
+
+    /// Drops all that rests on what this relay has held of one mailbox.
+    fn forget_mailbox(&mut self, id: JournalId) {
+        self.pulls.remove(&id);
+        self.fills.remove(&id);
+        self.catching_up.tour.iter_mut().for_each(|tour| tour.leave_out(id));
+        for replies in [&mut self.unsynced, &mut self.syncing] {
+            replies.retain(|holds| holds.id != id);
+        }
+    }
 }
 
 impl Mailboxes {
@@ -145,41 +182,67 @@ impl Mailboxes {
         self.twins.as_ref().map(|twins| &twins.membership)
     }
 
-    /// Gives up on silent links and on rounds that no twin has ended.
-    pub(super) fn tend_twins(&self, now: Time) {
-        let Some(twins) = &self.twins else { return };
-        let (mut state, is_full) = (twins.state(), self.is_disk_full());
+    /// The digest of a mailbox's last commit, if the depot knows it.
+    pub(super) fn indexed_digest(&self, id: JournalId) -> Option<Digest> {
+        let mut digest = None;
+        self.twins.as_ref()?.depot.disk().list(id..=id, &mut |it| digest = it.digest).ok()?;
+        digest
+    }
+
+    /// Does all that only time brings about.
+    pub(super) fn tend_twins(&self, now: Time) -> Result<()> {
+        let Some(twins) = &self.twins else { return Ok(()) };
+        self.notice_resumption(twins, now);
+        let mut state = self.reviewed_state(twins);
+        self.look_round(twins, &mut state, now);
         for twin in state.twins.values_mut() {
-            let is_overdue = |lane, twin: &Twin| {
-                let silent_ms = twin.links.get(&lane)?.opened_ms.max(twin.silent_ms?);
-                Some(lane == TwinLane::Rounds && silent_ms + SILENT_MS_MAX <= now.monotonic_ms)
-            };
             for lane in TwinLane::ALL {
-                if is_full {
+                if self.is_disk_full() {
                     twin.end_link(lane, TwinEnd::DiskFull);
-                } else if is_overdue(lane, twin) == Some(true) {
+                } else if twin.give_up_ms(lane).is_some_and(|at_ms| at_ms <= now.monotonic_ms) {
                     twin.end_link(lane, TwinEnd::Silent);
                 }
             }
         }
-        twins.review_silence(&mut state, now);
-        let untold = state.rounds.give_up(now);
+        state.begin_due_tours(now);
+        let untold = state.give_up_rounds(now);
+        let restarted_at = state.restarted_at;
         drop(state);
+        // The news of the rounds that it has failed is lost.
+        if std::mem::replace(&mut twins.state().evicted_at, restarted_at) != restarted_at {
+            lock(&self.visits).inboxes.values().for_each(|inbox| inbox.evict());
+        }
         for id in untold {
             self.locked(id, |mailbox| mailbox.have_all_compare());
         }
+        self.refill_damaged(twins, now)
     }
 
     /// When [`tend_twins`](Self::tend_twins) next has anything to do. A real relay is tended all the time.
     pub(super) fn twins_due_ms(&self, now: Time) -> Option<u64> {
         let twins = self.twins.as_ref()?;
-        let mut state = twins.state();
-        twins.review_silence(&mut state, now);
-        let linked = state.twins.values().filter(|it| it.links.contains_key(&TwinLane::Rounds));
-        let silent_ms = linked.filter_map(|twin| Some(twin.silent_ms? + SILENT_MS_MAX));
-        let cut_off_ms = twins.cut_off_ms.load(Relaxed);
-        let cut_off_ms =
-            (now.monotonic_ms + 1..u64::MAX).contains(&cut_off_ms).then_some(cut_off_ms);
-        silent_ms.chain(cut_off_ms).chain(state.rounds.give_up_ms()).min()
+        let mut state = self.reviewed_state(twins);
+        self.look_round(twins, &mut state, now);
+        let is_linked = state.twins.values().any(|twin| twin.is_greeted(TwinLane::Rounds));
+        let has_chores = self.is_disk_note_stale(twins, &state)
+            || state.evicted_at != state.restarted_at
+            || (is_linked && (self.is_disk_full() || !state.disk.damaged.is_empty()));
+        let of_twins = state.twins.values().flat_map(|twin| {
+            let out_ms = twin.silent_ms.filter(|_| !twin.is_out).map(|it| it + CELL_WAIT_MS);
+            let [rounds_ms, bulk_ms] = TwinLane::ALL.map(|lane| twin.give_up_ms(lane));
+            [out_ms, rounds_ms, bulk_ms, twin.tour_due_ms(state.disk.certainty)]
+        });
+        let chores_ms = has_chores.then_some(now.monotonic_ms + TEND_MS);
+        of_twins.chain([chores_ms, state.rounds.give_up_ms()]).flatten().min()
+    }
+
+    /// Takes note of what has happened since the last call, and needs no haste.
+    fn look_round(&self, twins: &Twins, state: &mut State, now: Time) {
+        let has_changed = twins.has_changed.swap(false, Relaxed);
+        for twin in state.twins.values_mut() {
+            twin.catching_up.has_changed |= has_changed;
+            twin.time_bulk_lane(now);
+        }
+        self.review_twins(twins, state, now);
     }
 }

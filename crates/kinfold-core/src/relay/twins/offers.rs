@@ -1,5 +1,6 @@
 //! This relay's part in a twin's rounds.
 
+use super::pulls::Cause;
 use super::wire::{Holds, Offer, TwinMessage};
 use super::{Twin, TwinLink};
 use crate::relay::Mailboxes;
@@ -11,18 +12,18 @@ impl TwinLink {
     pub(super) fn on_offer(&self, offer: Offer, now: Time) -> Result<()> {
         let Offer { round, id, digest, goods, lane } = offer;
         let relay = &self.relay;
+        let certainty = relay.certainty_of(id);
         let ours = relay.locked(id, |mailbox| {
             mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
             mailbox.twin_digest(relay, now)
         })?;
         if ours == Some(digest) {
-            self.with_twin(|twin| {
-                twin.tell_once_synced(relay, Holds { round, id, is_equal: true })
-            });
+            let equal = Some(certainty.min(relay.certainty_of(id)));
+            self.with_twin(|twin| twin.tell_once_synced(relay, Holds { round, id, equal }));
             return Ok(());
         }
         self.send(&TwinMessage::Differs { round, id });
-        self.pull(id, Some(round), lane, now)
+        self.pull(id, Cause::Offer(round, lane), now)
     }
 }
 

@@ -4,25 +4,39 @@
 //! is quick: it takes an unknown tip to be ahead, and leaves the shelves out. If that was not enough, a thorough
 //! one follows. A commit changes which statements are kept, so a pass that brings one is not the last.
 
-use super::rounds::Progress;
+use super::catching_up::Pulled;
 use super::wire::{End, Goods, Holds, TwinMessage, Want};
-use super::{State, TwinLane, TwinLink};
+use super::{Certainty, State, TwinLane, TwinLink};
 use crate::journal::Journal;
+use crate::layout::Site;
 use crate::limits::{ITEMS_MAX, TWIN_PULLS_MAX, TWIN_SHELVES_MAX};
 use crate::relay::mailbox::{Fate, Replica, Share};
 use crate::rows::Rows;
 use crate::statement::Section;
 use crate::{JournalId, Result, Time};
 
+const INTERRUPTED: Step = Step::End(Pulled::Interrupted);
+
 pub(super) struct Pull {
     pub lane: TwinLane,
     pass: Pass,
-    /// This relay's last round that began before it did.
+    /// This relay's last round that began before it did, and the tour that ran by then.
     after: u64,
+    tour: Option<u64>,
     /// The twin's last round that came before it began, if that waits for it.
     owed: Option<u64>,
     /// Set if another has been asked for since it began: what that one owes.
     next: Option<Option<u64>>,
+}
+
+/// Who wants a pull.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Cause {
+    /// A round of this relay's own.
+    Round,
+    /// This round of the twin's, which is told when the pull has ended.
+    Offer(u64, TwinLane),
+    Tour,
 }
 
 #[derive(Clone, Copy)]
@@ -43,39 +57,56 @@ enum Depth {
 /// What follows a pass.
 enum Step {
     Pass(Depth, TwinLane),
-    Done,
-    GiveUp,
+    End(Pulled),
 }
 
-impl TwinLink {
-    /// Begins a pull, at once or after the one that runs. The twin's round that is `owed` is told when it ends.
-    pub(super) fn pull(
-        &self,
+impl State {
+    fn begin_pull(
+        &mut self,
+        site: Site,
         id: JournalId,
         owed: Option<u64>,
         lane: TwinLane,
-        now: Time,
-    ) -> Result<()> {
-        let pass = self.with_state(|_, state| {
-            let (number, after) = (state.next_number(), state.rounds.last_begun());
-            let pulls = &mut state.twins.get_mut(&self.site)?.pulls;
-            if let Some(running) = pulls.get_mut(&id) {
-                running.next = Some(owed.max(running.next.flatten()));
-                return None;
-            }
-            let pass = Pass::new(number, Depth::Quick);
-            (pulls.len() < TWIN_PULLS_MAX).then_some(())?;
-            pulls.insert(id, Pull { lane, pass, after, owed, next: None });
-            Some(pass)
-        });
-        pass.flatten().map_or(Ok(()), |pass| self.send_want(id, pass, now))
+    ) -> Option<Pass> {
+        let (pass, after) = (Pass::new(self.next_number(), Depth::Quick), self.rounds.last_begun());
+        let twin = self.twins.get_mut(&site)?;
+        let tour = twin.catching_up.tour.as_ref().map(|tour| tour.number);
+        twin.pulls.insert(id, Pull { lane, pass, after, tour, owed, next: None });
+        self.counts.pulls += 1;
+        Some(pass)
+    }
+}
+
+impl TwinLink {
+    /// Begins a pull, at once or after the one that runs.
+    pub(super) fn pull(&self, id: JournalId, cause: Cause, now: Time) -> Result<()> {
+        let (owed, lane) = match cause {
+            Cause::Round => (None, TwinLane::Rounds),
+            Cause::Offer(round, lane) => (Some(round), lane),
+            Cause::Tour => (None, TwinLane::Bulk),
+        };
+        // A tour outlasts the link that moves it on, and counts on this pull.
+        let Some(twins) = &self.relay.twins else { return Ok(()) };
+        let mut state = twins.state();
+        let is_wanted = cause == Cause::Tour || self.end().is_none();
+        let Some(twin) = state.twins.get_mut(&self.site).filter(|_| is_wanted) else {
+            return Ok(());
+        };
+        if let Some(running) = twin.pulls.get_mut(&id) {
+            running.next = Some(owed.max(running.next.flatten()));
+            return Ok(());
+        }
+        let has_room = twin.pulls.len() < TWIN_PULLS_MAX || cause == Cause::Tour;
+        let pass = has_room.then(|| state.begin_pull(self.site, id, owed, lane)).flatten();
+        drop(state);
+        pass.map_or(Ok(()), |pass| self.send_want(id, pass, now))
     }
 
     pub(super) fn on_page(
         &self,
         (id, number): (JournalId, u64),
         goods: Goods,
-        end: Option<End>,
+        end: Option<(End, Certainty)>,
         now: Time,
     ) -> Result<()> {
         let relay = &self.relay;
@@ -88,15 +119,15 @@ impl TwinLink {
                 pass.fate = pass.fate.max(fate);
                 *pass
             });
-            if let Some((pass, end)) = pass.zip(end) {
+            if let Some((pass, (end, certainty))) = pass.zip(end) {
                 let judge = |_: &mut _, it: &mut Replica| pass.judge(it, &end, self.lane);
-                let mut step = relay.look_into(id, now, judge)?.unwrap_or(Step::GiveUp);
-                if let (Step::Done, End::Sent { slip, .. }) = (&step, &end)
+                let mut step = relay.look_into(id, now, judge)?.unwrap_or(INTERRUPTED);
+                if let (Step::End(Pulled::All), End::Sent { slip, .. }) = (&step, &end)
                     && take(Goods { messages: &[], slip }, Share::Last)? == Fate::Dropped
                 {
-                    step = Step::GiveUp;
+                    step = Step::End(Pulled::Part);
                 }
-                self.go_on((id, number), step, now)?;
+                self.go_on((id, number), (step, certainty), now)?;
             }
         }
         if self.lane == TwinLane::Bulk {
@@ -107,46 +138,70 @@ impl TwinLink {
 
     fn send_want(&self, id: JournalId, pass: Pass, now: Time) -> Result<()> {
         let want = self.relay.look_into(id, now, |_, replica| pass.want(replica))?;
-        let is_sent = want.and_then(|want| {
-            self.with_twin(|twin| {
-                let pull = twin.pulls.get_mut(&id).filter(|it| it.pass.number == pass.number)?;
-                pull.pass.chain = want.chain;
-                let lane = pull.lane;
-                twin.is_greeted(lane).then(|| twin.send(lane, &TwinMessage::Want(want)))
-            })?
+        let is_sent = want.zip(self.relay.twins.as_ref()).and_then(|(want, twins)| {
+            let mut state = twins.state();
+            let twin = state.twins.get_mut(&self.site)?;
+            let pull = twin.pulls.get_mut(&id).filter(|it| it.pass.number == pass.number)?;
+            pull.pass.chain = want.chain;
+            let lane = pull.lane;
+            twin.is_greeted(lane).then(|| twin.send(lane, &TwinMessage::Want(want)))
         });
-        is_sent.map_or_else(|| self.go_on((id, pass.number), Step::GiveUp, now), Ok)
+        let give_up = || self.go_on((id, pass.number), (INTERRUPTED, Certainty::Damaged), now);
+        is_sent.map_or_else(give_up, Ok)
     }
 
-    fn go_on(&self, (id, number): (JournalId, u64), step: Step, now: Time) -> Result<()> {
+    /// `certainty` is the twin's, during the pass that has ended.
+    fn go_on(
+        &self,
+        (id, number): (JournalId, u64),
+        (step, certainty): (Step, Certainty),
+        now: Time,
+    ) -> Result<()> {
         // Even if this link has ended meanwhile, or nothing would ever end the pull.
         let Some(twins) = &self.relay.twins else { return Ok(()) };
-        let mut state = twins.state();
+        let mut state = self.relay.reviewed_state(twins);
         let next_number = state.next_number();
-        let State { twins, rounds, .. } = &mut *state;
-        let Some(twin) = twins.get_mut(&self.site) else { return Ok(()) };
+        let Some(twin) = state.twins.get_mut(&self.site) else { return Ok(()) };
         let Some(pull) = twin.pulls.get_mut(&id).filter(|it| it.pass.number == number) else {
             return Ok(());
         };
-        if let Step::Pass(depth, lane) = step {
-            (pull.pass, pull.lane) = (Pass::new(next_number, depth), lane);
-            let pass = pull.pass;
-            drop(state);
-            return self.send_want(id, pass, now);
-        }
-        let Some(Pull { after, owed, next, .. }) = twin.pulls.remove(&id) else { return Ok(()) };
-        if let Step::Done = step {
-            if let Some(round) = owed {
-                twin.tell_once_synced(&self.relay, Holds { round, id, is_equal: false });
+        let next = match step {
+            Step::Pass(depth, lane) => {
+                (pull.pass, pull.lane) = (Pass::new(next_number, depth), lane);
+                Some(pull.pass)
             }
-            rounds.advance(id, self.site, Progress { given: 0, taken: after });
-        }
-        // What it owes must not reach a later link, so the lock is held until the next one is noted.
-        let Some(owed) = next else { return Ok(()) };
-        let (pass, after) = (Pass::new(next_number, Depth::Quick), rounds.last_begun());
-        twin.pulls.insert(id, Pull { lane: TwinLane::Rounds, pass, after, owed, next: None });
+            Step::End(pulled) => self.end_pull(&mut state, id, pulled, certainty),
+        };
         drop(state);
-        self.send_want(id, pass, now)
+        next.map_or(Ok(()), |pass| self.send_want(id, pass, now))
+    }
+
+    /// Returns the first pass of the next one, if another has been asked for.
+    fn end_pull(
+        &self,
+        state: &mut State,
+        id: JournalId,
+        pulled: Pulled,
+        certainty: Certainty,
+    ) -> Option<Pass> {
+        let twin = state.twins.get_mut(&self.site)?;
+        let Pull { after, tour, owed, next, .. } = twin.pulls.remove(&id)?;
+        if let Some(round) = owed.filter(|_| pulled == Pulled::All) {
+            twin.tell_once_synced(&self.relay, Holds { round, id, equal: None });
+        }
+        match pulled {
+            Pulled::All => state.note_taken(id, self.site, after, certainty),
+            Pulled::Part => state.note_withheld(id, self.site, after),
+            Pulled::Interrupted => {}
+        }
+        state.counts.failed_pulls += u64::from(pulled != Pulled::All);
+        let next = next.and_then(|owed| state.begin_pull(self.site, id, owed, TwinLane::Rounds));
+        // A twin that has lost the mailbox meanwhile no longer has what the tour came for.
+        let pulled = if certainty == Certainty::Damaged { Pulled::Interrupted } else { pulled };
+        if tour.is_some_and(|tour| state.note_pulled((self.site, tour), id, pulled)) {
+            state.note_damage(id, self.relay.tick());
+        }
+        next
     }
 
     fn with_pull<T>(
@@ -181,25 +236,25 @@ impl Pass {
         let Replica { journal, rows, .. } = replica;
         let (holding, shelved) = match end {
             End::Sent { holding, shelved, .. } => (holding, *shelved),
-            End::Equal => return Ok(Step::Done),
+            End::Equal => return Ok(Step::End(Pulled::All)),
             End::TooLarge if lane == TwinLane::Rounds => {
                 return Ok(Step::Pass(self.depth, TwinLane::Bulk));
             }
-            End::TooLarge | End::Failed => return Ok(Step::GiveUp),
+            End::TooLarge | End::Failed => return Ok(Step::End(Pulled::Part)),
         };
         let again = Step::Pass(Depth::Thorough, lane);
         Ok(match (self.fate, self.depth) {
-            (Fate::Dropped, _) => Step::GiveUp,
+            (Fate::Dropped, _) => Step::End(Pulled::Part),
             _ if journal.root.chain != self.chain => again,
-            (Fate::Taken, Depth::Thorough) => Step::Done,
+            (Fate::Taken, Depth::Thorough) => Step::End(Pulled::All),
             // Two halted chains have nothing in common from where they part.
-            (Fate::Early, Depth::Thorough) if journal.root.halted => Step::Done,
-            (Fate::Early, Depth::Thorough) => Step::GiveUp,
+            (Fate::Early, Depth::Thorough) if journal.root.halted => Step::End(Pulled::All),
+            (Fate::Early, Depth::Thorough) => Step::End(Pulled::Part),
             (Fate::Taken, Depth::Quick)
                 if shelved == journal.root.shelved
                     && journal.not_held(rows, &holding.heads)?.is_empty() =>
             {
-                Step::Done
+                Step::End(Pulled::All)
             }
             (_, Depth::Quick) => again,
         })

@@ -3,12 +3,16 @@
 //! Each group commit is a round. A mailbox's stake in it is kept once this relay has synced, and it is *level*
 //! with one twin as of that round: the twin has synced all that the mailbox held when the round began, and the
 //! mailbox has taken all that the twin held at some later time. A matching digest shows both at once.
+//!
+//! That makes an answer current only if both relays are sure. Otherwise the stake waits for the third as well.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
+use super::fills::Fill;
+use super::pulls::Cause;
 use super::wire::{Goods, Holds, Offer, TwinMessage};
-use super::{Site, State, TwinLane, TwinLink};
+use super::{Certainty, Site, State, Twin, TwinLane, TwinLink};
 use crate::ids::encode_into;
 use crate::limits::TWIN_FRAME_BYTES_FULL;
 use crate::relay::checkout::{Outcome, Stake};
@@ -46,14 +50,31 @@ struct Sent {
 
 /// The last rounds as of which a twin holds all of a mailbox, and the mailbox all of the twin's.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Progress {
-    pub given: u64,
-    pub taken: u64,
+struct Progress {
+    given: u64,
+    taken: u64,
+    /// The twin's, when that was taken.
+    certainty: Certainty,
+    /// The last round as of which it could not be.
+    withheld: u64,
+}
+
+/// What may be said after a round.
+#[derive(Clone, Copy, PartialEq)]
+enum Verdict {
+    /// The mailbox has all that was confirmed before the round.
+    Current,
+    /// Two sites have what it holds, but an old disk may hide more.
+    Doubted,
 }
 
 impl Rounds {
     pub fn last_begun(&self) -> u64 {
         self.begun
+    }
+
+    pub fn open_count(&self) -> usize {
+        self.open.len()
     }
 
     /// Puts each mailbox that still waits in the next round too. Returns whether there are any.
@@ -62,50 +83,29 @@ impl Rounds {
         !self.open.is_empty()
     }
 
-    /// Whether the mailbox's stake in `round` waits for what the twin in `site` holds.
-    pub fn waits_for(&self, id: JournalId, round: u64, site: Site) -> bool {
-        self.open.get(&id).is_some_and(|open| {
-            open.level() < round && open.twins.get(&site).is_none_or(|it| it.taken < round)
-        })
-    }
-
-    pub fn advance(&mut self, id: JournalId, site: Site, to: Progress) {
-        if let Some(open) = self.open.get_mut(&id) {
-            let Progress { given, taken } = open.twins.entry(site).or_default();
-            (*given, *taken) = (to.given.max(*given), to.taken.max(*taken));
-            self.settle(id);
-        }
-    }
-
     pub fn give_up_ms(&self) -> Option<u64> {
         self.open.values().filter_map(|it| Some(it.stakes.front()?.at_ms + GIVE_UP_MS)).min()
     }
 
-    /// Fails the stakes that have waited too long. Returns the mailboxes whose listeners lose news by that.
-    pub fn give_up(&mut self, now: Time) -> Vec<JournalId> {
-        let mut untold = Vec::new();
-        self.open.retain(|id, Open { stakes, .. }| {
-            while let Some(old) =
-                stakes.pop_front_if(|it| it.at_ms + GIVE_UP_MS <= now.monotonic_ms)
-            {
-                untold.extend(old.stake.has_posts().then_some(*id));
-                old.stake.settle(Outcome::Unknown);
-            }
-            !stakes.is_empty()
-        });
-        untold
+    /// Fails all stakes of a mailbox that has lost what they stand for.
+    pub fn fail(&mut self, id: JournalId) {
+        let sent = self.open.remove(&id).into_iter().flat_map(|open| open.stakes);
+        let stakes = sent.map(|sent| sent.stake).chain(self.next.remove(&id));
+        stakes.for_each(|stake| stake.settle(Outcome::Unknown));
     }
 
-    /// It holds the lock meanwhile, so that news leaves in order.
-    fn settle(&mut self, id: JournalId) {
-        let Some(open) = self.open.get_mut(&id) else { return };
-        let kept = open.level().min(self.synced);
-        while let Some(sent) = open.stakes.pop_front_if(|it| it.round <= kept) {
-            sent.stake.settle(Outcome::Kept);
-        }
-        if open.stakes.is_empty() {
-            self.open.remove(&id);
-        }
+    /// The same for all mailboxes.
+    pub fn fail_all(&mut self) {
+        let ids = Vec::from_iter(self.open.keys().chain(self.next.keys()).copied());
+        ids.into_iter().for_each(|id| self.fail(id));
+    }
+
+    /// Whether the mailbox's stake in `round` waits for what the twin in `site` holds.
+    fn waits_for(&self, id: JournalId, round: u64, site: Site) -> bool {
+        self.open.get(&id).is_some_and(|open| {
+            open.stakes.front().is_some_and(|first| first.round <= round)
+                && open.twins.get(&site).is_none_or(|it| it.taken < round)
+        })
     }
 
     fn begin(&mut self, now: Time) -> (u64, BTreeMap<JournalId, Arc<Stake>>) {
@@ -120,10 +120,91 @@ impl Rounds {
     }
 }
 
-impl Open {
-    /// The last round as of which it is level with a twin.
-    fn level(&self) -> u64 {
-        self.twins.values().map(|it| it.given.min(it.taken)).max().unwrap_or(0)
+impl State {
+    /// Notes that the mailbox has all that the twin in `site` held at some time after `round` began.
+    pub(super) fn note_taken(
+        &mut self,
+        id: JournalId,
+        site: Site,
+        round: u64,
+        certainty: Certainty,
+    ) {
+        self.advance(id, site, |it| {
+            if it.taken <= round {
+                (it.taken, it.certainty) = (round, certainty);
+            }
+        });
+    }
+
+    /// Notes that it has tried in vain.
+    pub(super) fn note_withheld(&mut self, id: JournalId, site: Site, round: u64) {
+        self.advance(id, site, |it| it.withheld = it.withheld.max(round));
+    }
+
+    /// Fails the stakes that have waited too long. Returns the mailboxes whose listeners lose news by that.
+    pub(super) fn give_up_rounds(&mut self, now: Time) -> Vec<JournalId> {
+        let (mut untold, is_old) =
+            (Vec::new(), |it: &mut Sent| it.at_ms + GIVE_UP_MS <= now.monotonic_ms);
+        self.rounds.open.retain(|id, Open { stakes, .. }| {
+            while let Some(Sent { stake, .. }) = stakes.pop_front_if(is_old) {
+                untold.extend(stake.has_posts().then_some(*id));
+                stake.settle(Outcome::Unknown);
+                self.counts.failed_rounds += 1;
+            }
+            !stakes.is_empty()
+        });
+        untold
+    }
+
+    pub(super) fn settle_all(&mut self) {
+        Vec::from_iter(self.rounds.open.keys().copied()).into_iter().for_each(|id| self.settle(id));
+    }
+
+    fn advance(&mut self, id: JournalId, site: Site, change: impl FnOnce(&mut Progress)) {
+        if let Some(open) = self.rounds.open.get_mut(&id) {
+            change(open.twins.entry(site).or_default());
+            self.settle(id);
+        }
+    }
+
+    /// The lock is held meanwhile, so that news leaves in order.
+    fn settle(&mut self, id: JournalId) {
+        while let Some(verdict) = self.verdict(id)
+            && let Some(open) = self.rounds.open.get_mut(&id)
+            && let Some(Sent { stake, .. }) = open.stakes.pop_front()
+        {
+            if open.stakes.is_empty() {
+                self.rounds.open.remove(&id);
+            }
+            if verdict == Verdict::Doubted {
+                stake.doubt();
+                self.counts.doubted_rounds += 1;
+            }
+            stake.settle(Outcome::Kept);
+        }
+    }
+
+    /// That on the mailbox's oldest stake, unless it has to wait.
+    fn verdict(&self, id: JournalId) -> Option<Verdict> {
+        let open = self.rounds.open.get(&id)?;
+        let round =
+            open.stakes.front().map(|it| it.round).filter(|it| *it <= self.rounds.synced)?;
+        let own = self.disk.certainty_of(id);
+        let progress = |site| open.twins.get(site).copied().unwrap_or_default();
+        let twins = || self.twins.iter().map(|(site, twin)| (twin, progress(site)));
+        twins().find(|(_, it)| it.given.min(it.taken) >= round)?;
+        let is_good_pair = |(twin, it): (&Twin, Progress)| match own.min(it.certainty) {
+            Certainty::Sure => true,
+            Certainty::Damaged => false,
+            _ => matches!(twin.fills.get(&id), Some(Fill::Whole { since }) if *since <= it.taken),
+        };
+        let has_both = twins().all(|(_, it)| it.taken >= round && own.may_rely_on(it.certainty));
+        if twins().filter(|(_, it)| it.taken >= round).any(is_good_pair) || has_both {
+            return Some(Verdict::Current);
+        }
+        let has_all_there_is =
+            twins().all(|(twin, it)| twin.is_out || it.taken.max(it.withheld) >= round);
+        (has_all_there_is && !self.should_make_way()).then_some(Verdict::Doubted)
     }
 }
 
@@ -138,18 +219,20 @@ impl Mailboxes {
     /// Sends the twins the round that a commit is about to sync.
     pub(in crate::relay) fn offer_round(&self, now: Time) -> Result<()> {
         let Some(twins) = &self.twins else { return Ok(()) };
+        self.notice_resumption(twins, now);
         let (spell, mut state) = (self.spell(twins, now), twins.state());
         state.twins.values_mut().for_each(|twin| twin.tell_of(spell));
         state.twins.values_mut().for_each(|twin| twin.syncing.append(&mut twin.unsynced));
         let (round, stakes) = state.rounds.begin(now);
+        state.counts.rounds += stakes.len() as u64;
         drop(state);
         let send = |offers: &mut Vec<u8>| {
-            let mut state = twins.state();
+            let mut state = self.reviewed_state(twins);
             for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
                 twin.offered = round;
                 twin.send_encoded(TwinLane::Rounds, offers);
             }
-            twins.review_silence(&mut state, now);
+            self.review_twins(twins, &mut state, now);
             offers.clear();
         };
         let mut offers = Vec::new();
@@ -168,37 +251,39 @@ impl Mailboxes {
     /// Notes that all is synced that this relay had stored when that round began.
     pub(in crate::relay) fn note_round_synced(&self) {
         let Some(twins) = &self.twins else { return };
-        let State { twins, rounds, .. } = &mut *twins.state();
-        for twin in twins.values_mut() {
+        let mut state = twins.state();
+        for twin in state.twins.values_mut() {
             for holds in std::mem::take(&mut twin.syncing) {
                 twin.send(TwinLane::Rounds, &TwinMessage::Holds(holds));
             }
         }
-        rounds.synced = rounds.begun;
-        std::mem::take(&mut rounds.syncing).into_iter().for_each(|id| rounds.settle(id));
+        state.rounds.synced = state.rounds.begun;
+        std::mem::take(&mut state.rounds.syncing).into_iter().for_each(|id| state.settle(id));
     }
 }
 
 impl TwinLink {
-    pub(super) fn on_holds(&self, Holds { round, id, is_equal }: Holds, now: Time) {
-        let progress = Progress { given: round, taken: if is_equal { round } else { 0 } };
-        self.on_reply(round, now, |rounds| rounds.advance(id, self.site, progress));
+    pub(super) fn on_holds(&self, Holds { round, id, equal }: Holds, now: Time) {
+        self.on_reply(round, now, |state| {
+            state.advance(id, self.site, |it| it.given = it.given.max(round));
+            equal.inspect(|certainty| state.note_taken(id, self.site, round, *certainty));
+        });
     }
 
     pub(super) fn on_differs(&self, round: u64, id: JournalId, now: Time) -> Result<()> {
-        match self.on_reply(round, now, |rounds| rounds.waits_for(id, round, self.site)) {
-            Some(true) => self.pull(id, None, TwinLane::Rounds, now),
+        match self.on_reply(round, now, |state| state.rounds.waits_for(id, round, self.site)) {
+            Some(true) => self.pull(id, Cause::Round, now),
             _ => Ok(()),
         }
     }
 
     /// A reply to a round that the twin was not sent counts for nothing.
-    fn on_reply<T>(&self, round: u64, now: Time, work: impl FnOnce(&mut Rounds) -> T) -> Option<T> {
+    fn on_reply<T>(&self, round: u64, now: Time, work: impl FnOnce(&mut State) -> T) -> Option<T> {
         self.with_state(|twins, state| {
             let twin = state.twins.get_mut(&self.site).filter(|twin| round <= twin.offered)?;
             (twin.replied, twin.silent_ms) = (twin.replied.max(round), None);
-            twins.review_silence(state, now);
-            Some(work(&mut state.rounds))
+            self.relay.review_twins(twins, state, now);
+            Some(work(state))
         })?
     }
 }

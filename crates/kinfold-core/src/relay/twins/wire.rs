@@ -3,10 +3,12 @@
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
 
-use super::{Site, TwinLane};
+use super::fills::Filler;
+use super::spans::{Contents, Span};
+use super::{Certainty, Site, TwinLane};
 use crate::JournalId;
 use crate::journal::Holding;
-use crate::limits::{HEADS_MAX, ITEMS_MAX, TWIN_SHELVES_MAX};
+use crate::limits::{HEADS_MAX, ITEMS_MAX, PARTITIONS, TWIN_LISTED_MAX, TWIN_SHELVES_MAX};
 use crate::relay::slip::Spell;
 use crate::wire::Digest;
 
@@ -33,7 +35,8 @@ pub(super) enum TwinMessage<'a> {
         id: JournalId,
         pull: u64,
         goods: Goods<'a>,
-        end: Option<End>,
+        /// With the sender's certainty throughout the pass.
+        end: Option<(End, Certainty)>,
     },
     /// On the bulk lane: the sender has handled pages with so many more bytes.
     Got {
@@ -41,6 +44,27 @@ pub(super) enum TwinMessage<'a> {
     },
     /// The sender's present spell, whenever that is new to the link.
     Spell(Spell),
+    /// Whenever it changes.
+    Report(Report),
+    Filled(Filler),
+    /// Asks what the twin holds in a span. If the sender's disk has changed, the twin should look at that too.
+    Look {
+        tour: u64,
+        span: Span,
+        has_changed: bool,
+    },
+    Seen {
+        tour: u64,
+        certainty: Certainty,
+        contents: Contents,
+    },
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Report {
+    pub certainty: Certainty,
+    /// The sender is sure, and reaches a third relay that is too.
+    pub has_sure_third: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -69,8 +93,8 @@ pub(super) struct Offer<'a> {
 pub(super) struct Holds {
     pub round: u64,
     pub id: JournalId,
-    /// And it held nothing else.
-    pub is_equal: bool,
+    /// If it held nothing else: its certainty at that time.
+    pub equal: Option<Certainty>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -127,9 +151,12 @@ impl<'a> TwinMessage<'a> {
                     && recent.len() <= ITEMS_MAX
                     && shelves.as_ref().is_none_or(|it| it.len() <= TWIN_SHELVES_MAX)
             }
-            Self::Page { end: Some(End::Sent { holding, .. }), .. } => {
+            Self::Page { end: Some((End::Sent { holding, .. }, _)), .. } => {
                 holding.heads.len() <= HEADS_MAX
             }
+            Self::Look { span, .. } => span.is_well_formed(),
+            Self::Seen { contents: Contents::Sums(sums), .. } => sums.len() <= PARTITIONS,
+            Self::Seen { contents: Contents::Mailboxes(all), .. } => all.len() <= TWIN_LISTED_MAX,
             _ => true,
         }
     }

@@ -5,34 +5,44 @@ use std::sync::Arc;
 
 use super::{Arrived, Visit};
 use crate::relay::CELL_WAIT_MS;
-use crate::relay::checkout::{Outcome, Stake};
+use crate::relay::checkout::{Outcome, Stake, Tick};
+use crate::relay::twins::Passed;
 use crate::wire::Message;
 use crate::{JournalId, Time};
 
-/// Each journal's questions that wait, with whatever came behind them.
 #[derive(Default)]
-pub(super) struct Questions(BTreeMap<JournalId, VecDeque<Waiting>>);
+pub(super) struct Questions {
+    /// Each journal's questions that wait, with whatever came behind them.
+    waiting: BTreeMap<JournalId, VecDeque<Waiting>>,
+    /// The last that has passed. Its round stands for all before it.
+    passed: BTreeMap<JournalId, Passed>,
+}
 
 struct Waiting {
     batch: Arrived,
     /// Without one, it waits only for those before it.
     stake: Option<Arc<Stake>>,
+    came_at: Tick,
     came_ms: u64,
 }
 
 impl Questions {
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.waiting.is_empty()
+    }
+
+    pub fn last_passed(&self, id: JournalId) -> Option<Passed> {
+        self.passed.get(&id).copied()
     }
 
     /// Where their frames began.
     pub fn offsets(&self) -> impl Iterator<Item = u64> {
-        self.0.values().filter_map(|line| line.front()?.batch.offset)
+        self.waiting.values().filter_map(|line| line.front()?.batch.offset)
     }
 
     /// When the oldest is refused.
     pub fn due_ms(&self) -> Option<u64> {
-        self.0.values().filter_map(|line| Some(line.front()?.came_ms + CELL_WAIT_MS)).min()
+        self.waiting.values().filter_map(|line| Some(line.front()?.came_ms + CELL_WAIT_MS)).min()
     }
 }
 
@@ -43,7 +53,7 @@ impl Visit {
             return self.batches.push_back(batch);
         };
         let first = batch.messages.iter().position(needs_round);
-        if !self.questions.0.contains_key(&id) {
+        if !self.questions.waiting.contains_key(&id) {
             let Some(first) = first else { return self.batches.push_back(batch) };
             if first > 0 {
                 let messages = batch.messages.drain(..first).collect();
@@ -56,8 +66,8 @@ impl Visit {
         }
         let stake = first.and_then(|_| self.relay.join_round(id));
         stake.iter().for_each(|stake| stake.tell(&self.inbox));
-        let waiting = Waiting { batch, stake, came_ms: now.monotonic_ms };
-        self.questions.0.entry(id).or_default().push_back(waiting);
+        let waiting = Waiting { batch, stake, came_at: self.came_at, came_ms: now.monotonic_ms };
+        self.questions.waiting.entry(id).or_default().push_back(waiting);
     }
 
     /// Lets those pass whose rounds have ended, and says `busy` for those that have waited too long.
@@ -66,11 +76,16 @@ impl Visit {
             it.stake.as_ref().is_none_or(|stake| stake.outcome() == Some(Outcome::Kept))
         };
         let mut late = Vec::new();
-        self.questions.0.retain(|id, line| {
-            while let Some(Waiting { batch, .. }) = line.pop_front_if(is_ready) {
+        self.questions.waiting.retain(|id, line| {
+            while let Some(Waiting { batch, stake, came_at, .. }) = line.pop_front_if(is_ready) {
+                let passed = stake.map(|it| Passed { came_at, is_doubted: it.is_doubted() });
+                self.questions.passed.extend(passed.map(|passed| (*id, passed)));
                 self.batches.push_back(batch);
             }
-            let is_late = line.front().map(|it| it.came_ms + CELL_WAIT_MS <= now.monotonic_ms);
+            let is_late = line.front().map(|Waiting { stake, came_ms, .. }| {
+                stake.as_ref().is_some_and(|it| it.outcome() == Some(Outcome::Unknown))
+                    || came_ms + CELL_WAIT_MS <= now.monotonic_ms
+            });
             late.extend((is_late == Some(true)).then_some(*id));
             is_late == Some(false)
         });

@@ -275,8 +275,10 @@ impl Visit {
         self.used_ms = now.monotonic_ms;
         let takes_backlog = ticket.may(Need::Load) || !relay.gate.is_behind(now.monotonic_ms);
         let busy_before = counters.busy_sent;
-        let served =
-            work(mailbox, &mut Caller { relay, now, inbox, session, counters, takes_backlog });
+        let (passed, opened_at) = (self.questions.last_passed(id), self.opened_at);
+        let caller =
+            &mut Caller { relay, now, inbox, session, counters, takes_backlog, passed, opened_at };
+        let served = work(mailbox, caller);
         match session.is_sending(id) || counters.busy_sent > busy_before {
             true => self.backlogs.insert(id),
             // A note must not cost its journal's photo the way into the line.
@@ -300,7 +302,7 @@ impl Visit {
         match error {
             Error::Disk(DiskError::Damaged(_)) => {
                 held.refuse((session, counters), id, BUSY_MS);
-                return mailbox.forget(relay, now);
+                return mailbox.forget_damaged(relay, now);
             }
             Error::Disk(DiskError::Replaced)
                 if now.monotonic_ms < cause.since_ms + CELL_WAIT_MS =>

@@ -372,7 +372,10 @@ impl<S: Shelf> Store for OpenBin<S> {
         }
         let is_empty = self.leaves.is_empty() && self.head.rows(&[]).next().is_none();
         let pieces = if is_empty { Vec::new() } else { pieces };
-        self.shelf.commit(Some(Change { held_bytes: self.held_bytes, leaves, kept, pieces }))?;
+        // The row is alone in its table, so it never goes to a leaf.
+        let digest = self.head.get(&Bin::DIGEST_KEY).and_then(|row| row.try_into().ok());
+        let held_bytes = self.held_bytes;
+        self.shelf.commit(Some(Change { held_bytes, digest, leaves, kept, pieces }))?;
         if is_empty {
             (self.head, self.layer_bytes) = Default::default();
         }

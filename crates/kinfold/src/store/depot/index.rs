@@ -4,8 +4,9 @@
 //! length as a varint, the [`Header`], and its pieces. Each piece ends in an XXH3 of its own.
 
 use std::collections::{BTreeMap, btree_map};
+use std::num::NonZeroU64;
 
-use kinfold_core::{Bin, JournalId, PeerKey};
+use kinfold_core::{Bin, Indexed, JournalId, PeerKey};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -29,6 +30,9 @@ pub(super) struct Entry {
     /// Its leaves, and then its layers.
     pub pieces: Box<[Piece]>,
     pub layers: u8,
+    /// That of its last commit, if it had one.
+    #[serde(skip)]
+    pub digest: Option<NonZeroU64>,
 }
 
 /// Bytes of the log. Packed, because a relay has millions in memory.
@@ -54,6 +58,8 @@ pub(super) enum Action {
     /// Its piece takes the place of the one at this position. With none, that one was damaged, and
     /// the bin goes.
     Move(u64),
+    /// A commit of a mailbox that has this digest.
+    Digested(Commit, [u8; 8]),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -111,7 +117,27 @@ impl From<Bin> for Name {
     }
 }
 
+impl Action {
+    pub fn commit(&self) -> Option<&Commit> {
+        match self {
+            Self::Commit(commit) | Self::Digested(commit, _) => Some(commit),
+            Self::Forget | Self::Move(_) => None,
+        }
+    }
+
+    fn digest(&self) -> Option<NonZeroU64> {
+        let Self::Digested(_, digest) = self else { return None };
+        NonZeroU64::new(u64::from_le_bytes(*digest))
+    }
+}
+
 impl Entry {
+    /// How the bin with this `name` is listed, if it is a mailbox.
+    pub fn listed(&self, name: Name) -> Option<Indexed> {
+        let digest = self.digest.map(|digest| digest.get().to_le_bytes());
+        (!name.0).then_some(Indexed { id: JournalId(name.1), digest })
+    }
+
     /// Its leaves and its layers.
     pub fn split(&self) -> (&[Piece], &[Piece]) {
         self.pieces.split_at(self.pieces.len() - usize::from(self.layers))
@@ -161,7 +187,9 @@ impl Header {
     pub fn fits(&self, shard: &Shard) -> bool {
         let entry = shard.get(&self.name);
         match &self.action {
-            Action::Commit(commit) => commit.after == entry.map_or(0, |entry| entry.state),
+            Action::Commit(commit) | Action::Digested(commit, _) => {
+                commit.after == entry.map_or(0, |entry| entry.state)
+            }
             Action::Forget => entry.is_some(),
             Action::Move(at) => entry.is_some_and(|it| it.pieces.iter().any(|old| old.at == *at)),
         }
@@ -182,7 +210,7 @@ impl Header {
         };
         let (leaves, layers) = old.map_or((&[][..], &[][..]), Entry::split);
         let entry = match (&self.action, added.split_last()) {
-            (Action::Commit(commit), Some((layer, new_leaves))) => {
+            (Action::Commit(commit) | Action::Digested(commit, _), Some((layer, new_leaves))) => {
                 let mut new_leaves = new_leaves.iter();
                 let leaf = |old: &Option<u32>| {
                     old.map_or_else(|| new_leaves.next(), |old| leaves.get(old as usize))
@@ -194,7 +222,7 @@ impl Header {
                 let kept = &layers[..layers.len().min(commit.kept.into())];
                 let pieces = [listed.as_deref().unwrap_or(leaves), kept, &[*layer]].concat().into();
                 let (held_bytes, layers) = (commit.held_bytes, kept.len() as u8 + 1);
-                Some(Entry { state, held_bytes, pieces, layers })
+                Some(Entry { state, held_bytes, pieces, layers, digest: self.action.digest() })
             }
             (Action::Move(from), Some((new, _))) => old.cloned().map(|mut entry| {
                 entry.pieces.iter_mut().filter(|old| old.at == *from).for_each(|old| *old = *new);

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use kinfold_core::{Bin, DiskError};
 
-use super::index::Commit;
+use super::index::{Action, Commit};
 use super::{Change, OpenBin, Shared, Shelf};
 
 /// The head has at most this many layers, each of which costs a cold mailbox one read. Fewer would
@@ -76,11 +76,17 @@ impl Shelf for Logged {
     }
 
     fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError> {
-        let Some(Change { held_bytes, leaves, kept, pieces }) = change else { return Ok(()) };
+        let Some(Change { held_bytes, digest, leaves, kept, pieces }) = change else {
+            return Ok(());
+        };
         // After a failure the disk has another state than this, so nothing more can be committed.
         let after = std::mem::replace(&mut self.state, u32::MAX);
         let commit = Commit { after, held_bytes, leaves, kept };
-        self.state = self.depot.commit(self.bin, commit, &pieces)?;
+        let action = match digest {
+            Some(digest) => Action::Digested(commit, digest),
+            None => Action::Commit(commit),
+        };
+        self.state = self.depot.commit(self.bin, action, &pieces)?;
         Ok(())
     }
 

@@ -32,17 +32,18 @@ mod snapshot;
 mod stint;
 mod stopped;
 
-use std::ops::Bound;
+use std::ops::{Bound, RangeInclusive};
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
-use kinfold_core::{Bin, Depot, DiskError, JournalId, PeerKey, Stint, Store};
+use kinfold_core::layout::Partition;
+use kinfold_core::{Bin, Depot, DiskError, Indexed, JournalId, Losses, PeerKey, Stint, Store};
 use parking_lot::Mutex;
 
 pub(crate) use self::bin::OpenBin;
 pub(crate) use self::index::Name as BinName;
-use self::index::{Action, CHECKSUM_BYTES, Commit, Entry, Header, Name, Piece, SHARDS, Shard};
+use self::index::{Action, CHECKSUM_BYTES, Entry, Header, Name, Piece, SHARDS, Shard};
 use self::logged::Logged;
 pub use self::opening::open_mailboxes;
 pub(crate) use self::opening::open_noted_mailboxes;
@@ -69,6 +70,9 @@ struct Shared {
     salt: u64,
     held_bytes: AtomicU64,
     mailbox_count: AtomicU64,
+    /// For each partition, the sum of the terms of its mailboxes.
+    sums: Vec<AtomicU64>,
+    losses: Mutex<Losses>,
     purge: Mutex<Purge>,
 }
 
@@ -85,8 +89,9 @@ impl FileDepot {
         let snapshot = Snapshot::read(&folder, &sectors)?;
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
+        let has_unnamed = snapshot.as_ref().is_some_and(|it| it.is_damaged);
         let (salt, shards, saved) = match snapshot {
-            Some(Snapshot { salt, mut shards, saved, is_old }) => {
+            Some(Snapshot { salt, mut shards, saved, is_old, .. }) => {
                 for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
                     replay(segment, saved.start, salt, &mut shards)?;
                 }
@@ -110,7 +115,9 @@ impl FileDepot {
         };
         let (purge, (held_bytes, mailbox_count)) =
             (Purge::open(&log.folder)?.into(), Default::default());
-        let shared = Shared { shards, log, salt, held_bytes, mailbox_count, purge };
+        let sums = Partition::all().map(|_| AtomicU64::default()).collect();
+        let losses = Losses { has_unnamed, ..Losses::default() }.into();
+        let shared = Shared { shards, log, salt, held_bytes, mailbox_count, sums, losses, purge };
         shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
         Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
     }
@@ -179,6 +186,28 @@ impl Depot for FileDepot {
             .find_map(|shard| shard.lock().range(range).next().map(|(name, _)| PeerKey(name.1))))
     }
 
+    fn list(
+        &self,
+        ids: RangeInclusive<JournalId>,
+        visit: &mut dyn FnMut(Indexed),
+    ) -> Result<(), DiskError> {
+        let [first, last] = [ids.start(), ids.end()].map(|id| Name::from(Bin::Mailbox(*id)));
+        for shard in self.shared.shards[..=last.shard()].iter().skip(first.shard()) {
+            let shard = shard.lock();
+            let bins = shard.range(first..).take_while(|(name, _)| **name <= last);
+            bins.filter_map(|(name, entry)| entry.listed(*name)).for_each(&mut *visit);
+        }
+        Ok(())
+    }
+
+    fn partition_sums(&self) -> Result<Vec<u64>, DiskError> {
+        Ok(self.shared.sums.iter().map(|sum| sum.load(Relaxed)).collect())
+    }
+
+    fn take_losses(&self) -> Losses {
+        std::mem::take(&mut self.shared.losses.lock())
+    }
+
     fn mailbox_count(&self) -> Result<u64, DiskError> {
         Ok(self.shared.mailbox_count.load(Relaxed))
     }
@@ -194,9 +223,11 @@ impl Shared {
         let is_there = |piece: &Piece| {
             self.log.find(piece.at).is_some_and(|it| piece.at + u64::from(piece.bytes) <= it.end())
         };
-        shard.retain(|_, entry| entry.pieces.iter().all(is_there));
+        let lost = shard.extract_if(.., |_, entry| !entry.pieces.iter().all(is_there));
+        lost.for_each(|(name, _)| self.note_lost(name));
         self.mailbox_count.fetch_add(shard.keys().filter(|name| !name.0).count() as u64, Relaxed);
-        for entry in shard.values() {
+        for (name, entry) in &*shard {
+            self.add_to_sum(*name, term(*name, Some(entry)));
             entry.pieces.iter().for_each(|piece| self.log.count(piece, 1));
             self.count(0, entry.held_bytes);
         }
@@ -246,8 +277,8 @@ impl Shared {
     }
 
     /// Returns the bin's new state.
-    fn commit(&self, bin: Bin, commit: Commit, pieces: &[Vec<u8>]) -> Result<u32, DiskError> {
-        self.record(bin.into(), Action::Commit(commit), pieces)?.ok_or_else(lost)
+    fn commit(&self, bin: Bin, action: Action, pieces: &[Vec<u8>]) -> Result<u32, DiskError> {
+        self.record(bin.into(), action, pieces)?.ok_or_else(lost)
     }
 
     /// Drops a bin, or with `piece` only if it still has that.
@@ -276,16 +307,20 @@ impl Shared {
             return Ok(None);
         }
         // Cleaning and forgetting go on after a write that finds no room, so they must hear of that at once.
-        let may_wait = matches!(header.action, Action::Commit(_)) && self.log.reserve.is_laid();
+        let may_wait = header.action.commit().is_some() && self.log.reserve.is_laid();
         let at = self
             .log
             .append(&mut record, may_wait, |record, at| Header::sign(record, self.salt ^ at))?;
         // An open bin counts its own changes as it makes them.
-        if pieces.is_empty() && !matches!(header.action, Action::Commit(_)) {
+        if pieces.is_empty() && header.action.commit().is_none() {
             self.count(shard.get(&name).map_or(0, |entry| entry.held_bytes), 0);
         }
-        let bins_before = shard.len() as u64;
+        if pieces.is_empty() && matches!(header.action, Action::Move(_)) {
+            self.note_lost(name);
+        }
+        let (bins_before, term_before) = (shard.len() as u64, term(name, shard.get(&name)));
         let outcome = header.apply(&mut shard, at + start);
+        self.add_to_sum(name, term(name, shard.get(&name)).wrapping_sub(term_before));
         if !name.0 {
             self.mailbox_count.fetch_add((shard.len() as u64).wrapping_sub(bins_before), Relaxed);
         }
@@ -294,10 +329,23 @@ impl Shared {
         Ok(Some(outcome.state))
     }
 
+    fn note_lost(&self, name: Name) {
+        (!name.0).then(|| self.losses.lock().add(JournalId(name.1)));
+    }
+
+    fn add_to_sum(&self, name: Name, term: u64) {
+        self.sums[Partition::of(&name.1).index()].fetch_add(term, Relaxed);
+    }
+
     /// Notes that a bin's rows went from `before` to `after` bytes.
     fn count(&self, before: u64, after: u64) {
         self.held_bytes.fetch_add(after.wrapping_sub(before), Relaxed);
     }
+}
+
+/// What a bin adds to its partition's sum.
+fn term(name: Name, entry: Option<&Entry>) -> u64 {
+    entry.and_then(|entry| entry.listed(name)).map_or(0, Indexed::term)
 }
 
 /// Applies a segment's records from position `from` on. It steps over what a power loss tore and

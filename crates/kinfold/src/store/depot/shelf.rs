@@ -47,6 +47,8 @@ pub(crate) trait Shelf: Send {
 pub(crate) struct Change {
     /// The keys and values of all its rows.
     pub held_bytes: u64,
+    /// Its row under [`Bin::DIGEST_KEY`](kinfold_core::Bin::DIGEST_KEY).
+    pub digest: Option<[u8; 8]>,
     /// If the leaves changed: for each, which of the earlier ones it is, unless it is new. No layer
     /// stays then.
     pub leaves: Option<Vec<Option<u32>>>,

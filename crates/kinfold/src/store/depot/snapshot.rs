@@ -1,8 +1,10 @@
 //! The index as a file, so that a start reads only the end of the log.
 //!
-//! The file is frames: [`MAGIC`], an XXH3 (8 bytes, little-endian), and a [`Frame`] after its length.
+//! The file is frames: [`MAGIC`], an XXH3 (8 bytes, little-endian), and, after their length, a [`Frame`] and the
+//! digests of its entries.
 //! Each frame says all that a start needs, so damage loses only the few bins in the frames that it hits.
 
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 
 use kinfold_core::DiskError;
@@ -19,9 +21,8 @@ use crate::store::sectors::Sectors;
 const FILE: &str = "index";
 const UNFINISHED: &str = "index.unfinished";
 const MAGIC: &[u8; 8] = b"KFDEPOT\n";
-/// The version of the depot's files. Version 1 has the same layout, but a release that knows only that
-/// one would take some of today's rows for damage.
-const FORMAT: u32 = 2;
+/// The version of the depot's files. Versions 1 and 2 have no digests, in frames or in records.
+const FORMAT: u32 = 3;
 const FRAME_BINS_MAX: usize = 64;
 
 #[derive(Serialize, Deserialize)]
@@ -44,6 +45,8 @@ pub(super) struct Snapshot {
     pub saved: Saved,
     /// Whether an earlier release wrote it.
     pub is_old: bool,
+    /// Whether some frames are missing.
+    pub is_damaged: bool,
 }
 
 /// The last snapshot: the position up to which it spares a start the log, and its own length.
@@ -57,20 +60,28 @@ impl Snapshot {
     /// `None` if there is no sound frame.
     pub fn read(folder: &Folder, sectors: &Sectors) -> Result<Option<Self>, DiskError> {
         let bytes = sectors.read_file(&folder.path().join(FILE))?;
-        let (mut snapshot, mut rest) = (None, &bytes[..]);
+        let (mut snapshot, mut rest, mut is_damaged) = (None, &bytes[..], false);
+        let mut last_shard = None;
         while !rest.is_empty() {
-            let Some(frame) = take_frame(&mut rest)? else { continue };
+            let Some(frame) = take_frame(&mut rest)? else {
+                is_damaged = true;
+                continue;
+            };
+            last_shard = Some(frame.shard);
             let Self { shards, .. } = snapshot.get_or_insert_with(|| Self {
                 salt: frame.salt,
                 shards: vec![(Shard::new(), frame.start); SHARDS],
                 saved: Saved { start: frame.start, bytes: bytes.len() as u64 },
                 is_old: frame.format < FORMAT,
+                is_damaged: false,
             });
             let (shard, end) = &mut shards[usize::from(frame.shard)];
             shard.extend(frame.entries);
             *end = frame.end;
         }
-        Ok(snapshot)
+        // Since version 3 the last shard always has a frame, so a file that was cut between two shows that.
+        let is_cut = |it: &Self| !it.is_old && last_shard != Some(u8::MAX);
+        Ok(snapshot.map(|it| Self { is_damaged: is_damaged || is_cut(&it), ..it }))
     }
 
     /// Writes an earlier release's file again, so that this release alone opens the depot. A full disk
@@ -97,13 +108,15 @@ impl Snapshot {
             let shard = shard.lock();
             let (end, mut bins, mut bytes) = (log.end(), shard.iter(), Vec::new());
             // An empty shard needs a frame only if records came since the start. The first two
-            // have one anyway, so that the salt is never lost with a single bit.
-            while bins.len() > 0 || (bytes.is_empty() && (number < 2 || end > saved.start)) {
+            // have one anyway, so that the salt is never lost with a single bit, and so has the last.
+            let is_needed = matches!(number, 0 | 1 | u8::MAX) || end > saved.start;
+            while bins.len() > 0 || (bytes.is_empty() && is_needed) {
                 let entries =
                     bins.by_ref().take(FRAME_BINS_MAX).map(|(name, it)| (*name, it.clone()));
-                let (start, entries) = (saved.start, entries.collect());
-                let frame =
-                    encode(&Frame { format: FORMAT, salt, start, shard: number, end, entries });
+                let (start, entries) = (saved.start, Vec::from_iter(entries));
+                let digests = Vec::from_iter(entries.iter().map(|(_, entry)| entry.digest));
+                let frame = Frame { format: FORMAT, salt, start, shard: number, end, entries };
+                let frame = encode(&(frame, digests));
                 bytes.extend([*MAGIC, xxh3_64(&frame).to_le_bytes()].as_flattened());
                 put_bytes(&mut bytes, &frame);
             }
@@ -118,17 +131,22 @@ impl Snapshot {
     }
 }
 
+fn decode_frame(bytes: &[u8]) -> Option<Frame> {
+    let (mut frame, rest) = postcard::take_from_bytes::<Frame>(bytes).ok()?;
+    if frame.format >= 3 {
+        let digests: Vec<Option<NonZeroU64>> = postcard::from_bytes(rest).ok()?;
+        frame.entries.iter_mut().zip(digests).for_each(|((_, entry), it)| entry.digest = it);
+    }
+    Some(frame)
+}
+
 /// Takes a sound frame off `rest`, or else one byte.
 fn take_frame(rest: &mut &[u8]) -> Result<Option<Frame>, DiskError> {
     let sound = |mut after: &'_ [u8]| {
         let checksum = after.split_off(..8)?;
         let frame =
             take_bytes(&mut after).filter(|frame| checksum == xxh3_64(frame).to_le_bytes())?;
-        Some((
-            postcard::from_bytes::<u32>(frame).ok()?,
-            postcard::from_bytes(frame).ok(),
-            after.len(),
-        ))
+        Some((postcard::from_bytes::<u32>(frame).ok()?, decode_frame(frame), after.len()))
     };
     let (format, frame, left) =
         rest.strip_prefix(MAGIC).and_then(sound).unwrap_or((FORMAT, None, rest.len() - 1));

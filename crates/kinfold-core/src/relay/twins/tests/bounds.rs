@@ -1,6 +1,6 @@
 //! Large uploads, slow twins, full disks and bad frames (rule 9).
 
-use super::super::wire::{Goods, Holds, Offer, TwinMessage};
+use super::super::wire::{End, Goods, Hello, Holds, Offer, TwinMessage, VERSION};
 use super::*;
 use crate::ids::encode;
 use crate::limits::{TWIN_BULK_WINDOW_BYTES, TWIN_FRAME_BYTES_FULL, TWIN_QUEUE_BYTES_MAX};
@@ -68,7 +68,6 @@ fn end_after(trio: &mut Trio, frames: &[Vec<u8>]) -> Option<TwinEnd> {
 
 #[test]
 fn a_link_ends_with_its_cause_unless_it_begins_with_the_twins_greeting() {
-    use super::super::wire::{Hello, VERSION};
     let mut trio = Trio::new();
     let hello = |version, layout, site| {
         encode(&TwinMessage::Hello(Hello { version, layout, site, lane: TwinLane::Rounds }))
@@ -95,7 +94,7 @@ fn a_reply_to_a_round_that_has_yet_to_begin_confirms_nothing() {
     [B, C].into_iter().for_each(|twin| trio.stall(A, twin));
     let phone = trio.give(A, &people, [save(&people, 0, None, 1).0]);
     trio.run(MOMENT_MS);
-    let holds = TwinMessage::Holds(Holds { round: u64::MAX, id: people.id, is_equal: true });
+    let holds = TwinMessage::Holds(Holds { round: u64::MAX, id: people.id, equal: Some(Sure) });
     trio.relay(A).handle_twin_frame(B, TwinLane::Rounds, &encode(&holds)).unwrap();
     trio.run(MOMENT_MS);
     assert!(!trio.is_confirmed(phone));
@@ -118,6 +117,7 @@ fn goods_of_an_unknown_kind_are_never_said_to_be_held() {
     let mut rest = &frame[..];
     assert!(matches!(TwinMessage::take(&mut rest), Some(TwinMessage::Differs { .. })));
     let Some(TwinMessage::Want(want)) = TwinMessage::take(&mut rest) else { panic!("no pull") };
-    let end = Some(super::super::wire::End::Sent { holding: want.holding, shelved: 0 });
+    let end =
+        Some((End::Sent { holding: want.holding, shelved: 0, slip: Default::default() }, Sure));
     assert_eq!(reply(&TwinMessage::Page { id, pull: want.pull, goods, end }), b"");
 }

@@ -13,7 +13,7 @@ impl Trio {
             self.give(site, people, goods);
         }
         self.run(MOMENT_MS);
-        [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| self.link(one, other));
+        [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| self.link_rounds(one, other));
     }
 
     /// Checks that each relay confirms a save and shows the earlier ones, with either twin alone.
@@ -31,7 +31,7 @@ impl Trio {
         }
     }
 
-    fn digests(&mut self, people: &People) -> BTreeSet<crate::wire::Digest> {
+    pub(super) fn digests(&mut self, people: &People) -> BTreeSet<crate::wire::Digest> {
         let now = self.now();
         let digest = |site| {
             let relay = self.relay(site).mailboxes();
@@ -194,7 +194,7 @@ fn a_twin_that_has_missed_many_epochs_gets_their_commits_and_their_shelves() {
     let late = people.receipt(3, 0, 1, &[save(&people, 1, None, 1).1]);
     assert!(trio.upload(A, &people, said([late])));
     assert_eq!(trio.digests(&people).len(), 2);
-    trio.link(B, C);
+    trio.link_rounds(B, C);
     trio.fetch(C, &people);
     assert_eq!(trio.digests(&people).len(), 1);
 }

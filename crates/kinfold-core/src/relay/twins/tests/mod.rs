@@ -1,13 +1,16 @@
 //! Three [`RelayNode`]s on links that a test can stall, and phones that say just what it wants.
 
 mod bounds;
+mod catching_up;
+mod certainty;
 mod comparisons;
 mod rounds;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use super::{Membership, TwinLane};
+use super::Certainty::{self, New, Sure, Unsure};
+use super::{CellFigures, Membership, TwinLane};
 use crate::chain::Beginning;
 use crate::crypto::SigningSecret;
 use crate::fact::FactBody;
@@ -20,7 +23,7 @@ use crate::proposal::Change;
 use crate::relay::{RelayNode, TwinOutput};
 use crate::roster::Epoch;
 use crate::sync::{Gate, Session};
-use crate::wire::{Ask, Awaits, Chunks, Detail, Message, Tips};
+use crate::wire::{Ask, Awaits, Chunks, Detail, Gap, Message, Tips};
 use crate::{Boot, Counters, Head, JournalId, Lane, LinkId, Output, PeerKey, Time};
 
 /// Long enough for any round and comparison, and far shorter than any timeout.
@@ -65,7 +68,10 @@ impl Trio {
         let layout = Arc::new(layout.unwrap());
         let mut trio =
             Self { layout, limits, disks, relays, wires, stalled, carried_bytes, phones, now_ms };
-        Site::ALL.into_iter().for_each(|site| trio.start(site));
+        for site in Site::ALL {
+            trio.open(site, &trio.disks[site.index()]).mailboxes().exempt_disk().unwrap();
+            trio.start(site);
+        }
         trio.run(MOMENT_MS);
         trio
     }
@@ -112,6 +118,20 @@ impl Trio {
         self.phones.iter_mut().for_each(|line| line.is_closed |= line.site == site);
     }
 
+    fn restart(&mut self, site: Site) {
+        self.kill(site);
+        self.start(site);
+    }
+
+    fn figures(&mut self, site: Site) -> CellFigures {
+        let now = self.now();
+        self.relay(site).mailboxes().cell_figures(now).unwrap()
+    }
+
+    fn certainties(&mut self) -> [Certainty; 3] {
+        Site::ALL.map(|site| self.figures(site).certainty)
+    }
+
     fn link(&mut self, one: Site, other: Site) {
         for (from, to, lane) in both_ways(one, other) {
             self.wires.insert((from, to, lane), VecDeque::new());
@@ -132,8 +152,16 @@ impl Trio {
         site.others().into_iter().for_each(|other| self.cut(site, other));
     }
 
+    /// Nobody catches up, since the bulk lanes have no link.
     fn rejoin(&mut self, site: Site) {
-        site.others().into_iter().for_each(|other| self.link(site, other));
+        site.others().into_iter().for_each(|other| self.link_rounds(site, other));
+    }
+
+    fn link_rounds(&mut self, one: Site, other: Site) {
+        self.link(one, other);
+        both_ways(one, other)
+            .filter(|it| it.2 == TwinLane::Bulk)
+            .for_each(|it| self.break_wire(it));
     }
 
     fn stall(&mut self, from: Site, to: Site) {
@@ -261,6 +289,14 @@ impl Trio {
 
     fn is_answered(&self, phone: Phone) -> bool {
         self.has_heard(phone, |it| matches!(it, Message::Done(_)))
+    }
+
+    /// Whether its last answer has said that the mailbox may have lost something.
+    fn is_doubted(&self, phone: Phone) -> bool {
+        let mut heard = self.phones[phone.0].heard.iter().rev();
+        heard.find(|it| matches!(it, Message::Done(_))).expect("it has had no answer");
+        let mut answer = heard.take_while(|it| !matches!(it, Message::Done(_)));
+        answer.any(|it| matches!(it, Message::Refilling(gaps) if gaps.worst == Some(Gap::Lost)))
     }
 
     fn was_shown(&self, phone: Phone, people: &People, head: Head) -> bool {

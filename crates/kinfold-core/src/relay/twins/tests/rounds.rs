@@ -47,8 +47,7 @@ fn goods_that_a_relay_knows_are_confirmed_only_once_a_twin_has_them_too() {
     let (mut trio, head) = (Trio::with(&people), save(&people, 0, None, 1).1);
     trio.isolate(A);
     assert!(!trio.upload(A, &people, [save(&people, 0, None, 1).0]));
-    trio.kill(A);
-    trio.start(A);
+    trio.restart(A);
     [B, C].into_iter().for_each(|twin| trio.stall(A, twin));
     assert!(trio.holds(A, &people, head));
     let phone = trio.give(A, &people, [save(&people, 0, None, 1).0]);
@@ -66,7 +65,7 @@ fn a_round_that_a_broken_link_has_lost_is_repeated_on_the_next() {
     trio.isolate(A);
     let phone = trio.give(A, &people, [save(&people, 0, None, 1).0]);
     trio.run(MOMENT_MS);
-    trio.link(A, B);
+    trio.link_rounds(A, B);
     trio.run(MOMENT_MS);
     assert!(trio.is_confirmed(phone));
 }

@@ -1,0 +1,274 @@
+//! Taking all that a twin's disk has and this one lacks.
+//!
+//! A relay does so with each twin whenever they meet, and each minute in which either has changed. It narrows the
+//! sums that differ down to mailboxes, and pulls those. One such **tour** reads no mailbox that is equal.
+
+use std::collections::BTreeSet;
+
+use super::spans::{Contents, Span};
+use super::wire::TwinMessage;
+use super::{Certainty, State, Twin, TwinEnd, TwinLane, TwinLink, Twins};
+use crate::layout::Site;
+use crate::limits::{TWIN_DAMAGED_MAX, TWIN_TOUR_PULLS_MAX};
+use crate::{DiskError, JournalId, Result, Time};
+
+/// How long after one tour the next begins, and the same if this relay needs it to be sure.
+const REPEAT_MS: u64 = 60_000;
+const RETRY_MS: u64 = 1_000;
+
+/// This relay's tours of one twin's disk.
+#[derive(Default)]
+pub(super) struct CatchingUp {
+    pub tour: Option<Tour>,
+    /// Whether one has ended that counts toward being sure.
+    pub is_done: bool,
+    /// When the last one ended.
+    pub ended_ms: Option<u64>,
+    /// Whether this disk has changed since the last one began, and whether the twin's may have.
+    pub has_changed: bool,
+    pub is_asked_for: bool,
+    pub next_ms: u64,
+}
+
+pub(super) struct Tour {
+    pub number: u64,
+    /// The twin's certainty before it read its first sums. It is the lowest once any mailbox was left out.
+    source: Option<Certainty>,
+    /// The span whose contents are awaited.
+    asked: Option<Span>,
+    /// Spans with the twin's sums of them, the next one last.
+    spans: Vec<(Span, u64)>,
+    /// The mailboxes that differ: those that have yet to be pulled, and those that are being.
+    due: Vec<JournalId>,
+    awaited: BTreeSet<JournalId>,
+    pub pulled: u64,
+}
+
+/// How a pull has ended.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Pulled {
+    All,
+    /// The twin cannot give all that it holds, or this relay cannot take it.
+    Part,
+    /// The same for a cause that passes.
+    Interrupted,
+}
+
+enum Next {
+    Pull(JournalId),
+    Check(u64, Span, u64),
+    Finish,
+}
+
+impl Tour {
+    /// The partitions that differed and that it has yet to finish.
+    pub fn partitions_left(&self) -> usize {
+        let waiting = self.spans.iter().filter(|(span, _)| span.is_partition()).count();
+        let is_amid = self.asked.is_some_and(|it| it != Span::ALL) || waiting < self.spans.len();
+        waiting + usize::from(is_amid || !self.due.is_empty() || !self.awaited.is_empty())
+    }
+
+    /// Notes that a mailbox which it awaits will not be pulled.
+    pub fn leave_out(&mut self, id: JournalId) {
+        self.awaited.remove(&id);
+    }
+
+    fn next(&mut self) -> Option<Next> {
+        if !self.due.is_empty() {
+            let id = self.due.pop_if(|_| self.awaited.len() < TWIN_TOUR_PULLS_MAX)?;
+            self.awaited.insert(id);
+            return Some(Next::Pull(id));
+        }
+        if self.asked.is_some() {
+            return None;
+        }
+        let Some((span, sum)) = self.spans.pop() else {
+            return self.awaited.is_empty().then_some(Next::Finish);
+        };
+        self.asked = Some(span);
+        Some(Next::Check(self.number, span, sum))
+    }
+}
+
+impl Twin {
+    /// When the next tour is due, for a relay with this `own` certainty.
+    pub(super) fn tour_due_ms(&self, own: Certainty) -> Option<u64> {
+        let it = &self.catching_up;
+        let is_needed =
+            own < Certainty::Sure && !it.is_done && own.may_rely_on(self.report.certainty);
+        let is_linked = TwinLane::ALL.into_iter().all(|lane| self.is_greeted(lane));
+        let due_ms = match it.ended_ms {
+            Some(ended_ms) if is_needed => it.next_ms.min(ended_ms + RETRY_MS),
+            _ => it.next_ms,
+        };
+        (it.tour.is_none() && is_linked && (is_needed || it.has_changed || it.is_asked_for))
+            .then_some(due_ms)
+    }
+}
+
+impl State {
+    pub(super) fn begin_due_tours(&mut self, now: Time) {
+        let (number, own) = (self.next_number(), self.disk.certainty);
+        let is_due = |it: &&mut Twin| it.tour_due_ms(own).is_some_and(|at| at <= now.monotonic_ms);
+        for twin in self.twins.values_mut().filter(is_due) {
+            let it = &mut twin.catching_up;
+            let (source, spans, due, awaited, pulled) = Default::default();
+            it.tour =
+                Some(Tour { number, source, asked: Some(Span::ALL), spans, due, awaited, pulled });
+            it.is_asked_for = false;
+            let has_changed = std::mem::take(&mut it.has_changed);
+            twin.send(
+                TwinLane::Bulk,
+                &TwinMessage::Look { tour: number, span: Span::ALL, has_changed },
+            );
+        }
+    }
+
+    /// Notes the end of a pull that began during the tour with this `number`.
+    pub(super) fn note_pulled(
+        &mut self,
+        (site, number): (Site, u64),
+        id: JournalId,
+        pulled: Pulled,
+    ) -> bool {
+        let has_room = self.disk.damaged.len() < TWIN_DAMAGED_MAX / 2;
+        let is_sure = self.disk.certainty == Certainty::Sure;
+        let Some(tour) = self.tour(site, number).filter(|tour| tour.awaited.contains(&id)) else {
+            return false;
+        };
+        tour.awaited.remove(&id);
+        tour.pulled += 1;
+        // One mailbox that cannot be had must not keep all others in doubt.
+        let is_damaged = pulled == Pulled::Part && has_room;
+        if pulled != Pulled::All && !is_damaged {
+            tour.source = Some(Certainty::Damaged);
+        }
+        is_damaged && !is_sure
+    }
+
+    fn tour(&mut self, site: Site, number: u64) -> Option<&mut Tour> {
+        self.twins.get_mut(&site)?.catching_up.tour.as_mut().filter(|it| it.number == number)
+    }
+}
+
+impl TwinLink {
+    pub(super) fn on_look(&self, tour: u64, span: Span, has_changed: bool) -> Result<()> {
+        let Some(twins) = &self.relay.twins else { return Ok(()) };
+        let certainty = || {
+            let disk = &self.relay.reviewed_state(twins).disk;
+            if disk.damaged.is_empty() { disk.certainty } else { Certainty::Damaged }
+        };
+        let before = certainty();
+        let Some(contents) = self.unless_damaged(span.contents(twins.depot.disk()))? else {
+            return Ok(());
+        };
+        let certainty = before.min(certainty());
+        self.with_twin(|twin| twin.catching_up.is_asked_for |= has_changed);
+        self.send(&TwinMessage::Seen { tour, certainty, contents });
+        Ok(())
+    }
+
+    pub(super) fn on_seen(
+        &self,
+        number: u64,
+        certainty: Certainty,
+        contents: Contents,
+    ) -> Result<()> {
+        let Some(twins) = &self.relay.twins else { return Ok(()) };
+        let Some(Some(span)) = self.with_tour(number, |tour| tour.asked) else { return Ok(()) };
+        let Some((spans, due)) = self.unless_damaged(self.sift(twins, span, contents))? else {
+            return Ok(());
+        };
+        self.with_tour(number, |tour| {
+            tour.source = Some(tour.source.map_or(certainty, |it| it.min(certainty)));
+            tour.spans.extend(spans);
+            (tour.due, tour.asked) = (due, None);
+        });
+        Ok(())
+    }
+
+    /// Takes the tour as far as it goes without a word from the twin.
+    pub(super) fn catch_up(&self, now: Time) -> Result<()> {
+        let Some(twins) = &self.relay.twins else { return Ok(()) };
+        while let Some(Some(next)) = self.with_twin(|it| it.catching_up.tour.as_mut()?.next()) {
+            match next {
+                Next::Pull(id) => self.pull(id, super::pulls::Cause::Tour, now)?,
+                // The other twin may have brought it meanwhile.
+                Next::Check(tour, span, theirs) => match self
+                    .unless_damaged(span.sum(twins.depot.disk()))?
+                {
+                    Some(ours) if ours == theirs => _ = self.with_tour(tour, |it| it.asked = None),
+                    _ => {
+                        let look = TwinMessage::Look { tour, span, has_changed: false };
+                        self.with_twin(|twin| twin.send(TwinLane::Bulk, &look));
+                    }
+                },
+                Next::Finish => {
+                    self.finish_tour(now);
+                    self.relay.save_disk_note(twins)?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// The parts of `span` that may differ, and the mailboxes that do.
+    fn sift(&self, twins: &Twins, span: Span, contents: Contents) -> Result<Sifted, DiskError> {
+        let depot = twins.depot.disk();
+        match contents {
+            Contents::Sums(sums) => {
+                (sums.len() != span.parts().count()).then(|| self.close(TwinEnd::Malformed));
+                let mut parts = Vec::from_iter(span.parts().zip(sums));
+                if let Contents::Sums(ours) = span.contents(depot)? {
+                    let mut ours = ours.into_iter();
+                    parts.retain(|(_, theirs)| ours.next() != Some(*theirs));
+                }
+                parts.retain(|(_, theirs)| *theirs != 0);
+                // The two tours begin at opposite ends, so that each twin gives half of what is missing.
+                (self.site == twins.membership.site.others()[0]).then(|| parts.reverse());
+                Ok((parts, Vec::new()))
+            }
+            Contents::Mailboxes(theirs) => {
+                let mut due = Vec::new();
+                for indexed in theirs.into_iter().filter(|it| span.has(it.id)) {
+                    let mut is_equal = false;
+                    depot.list(indexed.id..=indexed.id, &mut |ours| is_equal = ours == indexed)?;
+                    due.extend((!is_equal || indexed.digest.is_none()).then_some(indexed.id));
+                }
+                Ok((Vec::new(), due))
+            }
+        }
+    }
+
+    fn finish_tour(&self, now: Time) {
+        self.with_state(|twins, state| {
+            let own = state.disk.certainty;
+            let it = &mut state.twins.get_mut(&self.site)?.catching_up;
+            let source =
+                it.tour.take_if(|tour| matches!(tour.next(), Some(Next::Finish)))?.source?;
+            it.is_done |= own.may_rely_on(source);
+            it.is_asked_for |= source == Certainty::Damaged;
+            (it.ended_ms, it.next_ms) = (Some(now.monotonic_ms), now.monotonic_ms + REPEAT_MS);
+            if own < Certainty::Sure && state.twins.values().all(|twin| twin.catching_up.is_done) {
+                state.disk.certainty = Certainty::Sure;
+                self.relay.review_twins(twins, state, now);
+                self.relay.answer_doubted_again();
+            }
+            Some(())
+        });
+    }
+
+    fn with_tour<T>(&self, number: u64, work: impl FnOnce(&mut Tour) -> T) -> Option<T> {
+        self.with_state(|_, state| state.tour(self.site, number).map(work))?
+    }
+
+    /// An index that cannot be read ends the link. The damage shows again when its mailbox is used.
+    fn unless_damaged<T>(&self, result: Result<T, DiskError>) -> Result<Option<T>> {
+        match result {
+            Err(DiskError::Damaged(_)) => Ok(None).inspect(|_| self.close(TwinEnd::Unsure)),
+            result => self.relay.commits.watch(result.map(Some).map_err(Into::into)),
+        }
+    }
+}
+
+type Sifted = (Vec<(Span, u64)>, Vec<JournalId>);

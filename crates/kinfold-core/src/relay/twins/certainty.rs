@@ -1,0 +1,221 @@
+//! How far a relay's disk can be trusted to have all that it has confirmed.
+//!
+//! Any disk may have been put back while its relay was down. So a relay starts *unsure*, and is *sure* once it has
+//! caught up with both twins. A disk on which no relay has been sure is *new*, and so is a mailbox that was damaged.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, MutexGuard};
+
+use serde::{Deserialize, Serialize};
+
+use super::{State, TwinEnd, TwinLane, Twins};
+use crate::ids::{decode, encode};
+use crate::limits::TWIN_DAMAGED_MAX;
+use crate::relay::alone::Alone;
+use crate::relay::checkout::{Outcome, Stake, Tick};
+use crate::relay::{Cells, Mailboxes, lock};
+use crate::{JournalId, Result, Time};
+
+/// What a relay of a cell knows of its own disk, or of one mailbox on it. The least comes first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Certainty {
+    /// The mailbox has lost its rows, and has yet to be refilled. A whole disk is never this.
+    Damaged,
+    /// The disk is empty, a copy or damaged, and has yet to be refilled.
+    #[default]
+    New,
+    /// The relay has started, and its disk may be an old one.
+    Unsure,
+    /// It has caught up with both twins since it started.
+    Sure,
+}
+
+/// This relay's own disk.
+#[derive(Default)]
+pub(super) struct Disk {
+    pub certainty: Certainty,
+    pub damaged: BTreeMap<JournalId, Damage>,
+    /// The run of the process, as of the last look. It changes when the machine may have been resumed from a snapshot.
+    run: Option<u64>,
+}
+
+#[derive(Default)]
+pub(super) struct Damage {
+    noted_at: Tick,
+    /// The round that is to refill it.
+    refill: Option<Arc<Stake>>,
+}
+
+/// What a disk keeps of its certainty. Without one, it is new.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(super) struct Note {
+    /// The folder in which a relay has been sure. A copy has another number.
+    folder: u64,
+    damaged: Vec<JournalId>,
+}
+
+/// A question whose round has ended.
+#[derive(Clone, Copy)]
+pub(in crate::relay) struct Passed {
+    pub came_at: Tick,
+    pub is_doubted: bool,
+}
+
+impl Certainty {
+    /// Whether a relay with this certainty has all that was confirmed, once it holds what two such twins do.
+    /// That may have been on only one of them, so a disk that is known to be bad leaves no room for another.
+    pub(super) fn may_rely_on(self, twin: Self) -> bool {
+        twin == Self::Sure || (twin == Self::Unsure && self >= Self::Unsure)
+    }
+}
+
+impl Note {
+    /// One that cannot be read is as good as none.
+    pub fn load(depot: &Alone) -> Option<Self> {
+        decode(&depot.own_note().ok()?).filter(|it: &Self| it.folder == depot.stint().folder)
+    }
+}
+
+impl Disk {
+    pub fn new(note: Option<&Note>) -> Self {
+        let Some(note) = note else { return Self::default() };
+        let damaged = note.damaged.iter().map(|id| (*id, Damage::default())).collect();
+        Self { certainty: Certainty::Unsure, damaged, run: None }
+    }
+
+    pub fn certainty_of(&self, id: JournalId) -> Certainty {
+        if self.damaged.contains_key(&id) { Certainty::Damaged } else { self.certainty }
+    }
+
+    fn note(&self, folder: u64) -> Option<Note> {
+        let damaged = self.damaged.keys().copied().collect();
+        (self.certainty > Certainty::New).then_some(Note { folder, damaged })
+    }
+}
+
+impl State {
+    /// Takes back all that was built on the mailbox's rows.
+    pub(super) fn note_damage(&mut self, id: JournalId, noted_at: Tick) {
+        if self.disk.damaged.len() >= TWIN_DAMAGED_MAX {
+            return self.start_again(Certainty::New, noted_at);
+        }
+        self.disk.damaged.insert(id, Damage { noted_at, refill: None });
+        self.rounds.fail(id);
+        self.twins.values_mut().for_each(|twin| twin.forget_mailbox(id));
+    }
+
+    /// Does as a relay that has just started with at most this `certainty`.
+    fn start_again(&mut self, certainty: Certainty, at: Tick) {
+        self.restarted_at = at;
+        self.disk.certainty = self.disk.certainty.min(certainty);
+        if certainty == Certainty::New {
+            self.disk.damaged.clear();
+        }
+        self.rounds.fail_all();
+        for twin in self.twins.values_mut() {
+            twin.catching_up = Default::default();
+            TwinLane::ALL.into_iter().for_each(|lane| twin.end_link(lane, TwinEnd::Unsure));
+        }
+    }
+}
+
+impl Mailboxes {
+    /// Has the disk of a relay of a cell count as one on which it has been sure, so that it is not new.
+    ///
+    /// That is for the three disks of a new cell, and for those of a cell whose partitions have got new generations.
+    /// On any other disk, it lets a second bad disk go unnoticed.
+    pub fn exempt_disk(&self) -> Result<()> {
+        let Some(twins) = &self.twins else { return Ok(()) };
+        let mut state = self.reviewed_state(twins);
+        state.disk.certainty = state.disk.certainty.max(Certainty::Unsure);
+        drop(state);
+        self.save_disk_note(twins)
+    }
+
+    /// Notes that a mailbox has turned out to be damaged, before it is forgotten.
+    pub(in crate::relay) fn note_damage(&self, id: JournalId) {
+        self.twins.iter().for_each(|twins| twins.state().note_damage(id, self.tick()));
+    }
+
+    /// Whether the answer to a question that has `passed` its round may lack something that was confirmed.
+    pub(in crate::relay) fn doubts(&self, id: JournalId, passed: Passed) -> bool {
+        let Some(twins) = &self.twins else { return false };
+        let state = self.reviewed_state(twins);
+        let damage = state.disk.damaged.get(&id);
+        passed.is_doubted
+            || state.restarted_at > passed.came_at
+            || damage.is_some_and(|it| it.noted_at > passed.came_at)
+    }
+
+    /// Ask it both before and after reading what a twin is told of the mailbox, and tell it the lower.
+    pub(super) fn certainty_of(&self, id: JournalId) -> Certainty {
+        let of = |twins| self.reviewed_state(twins).disk.certainty_of(id);
+        self.twins.as_ref().map(of).unwrap_or_default()
+    }
+
+    /// The state, once it has taken account of what the depot has lost.
+    pub(super) fn reviewed_state<'a>(&self, twins: &'a Twins) -> MutexGuard<'a, State> {
+        let mut state = twins.state();
+        let losses = twins.depot.disk().take_losses();
+        losses.mailboxes.iter().for_each(|id| state.note_damage(*id, self.tick()));
+        if losses.has_unnamed {
+            state.start_again(Certainty::New, self.tick());
+        }
+        state
+    }
+
+    /// A machine that has stood still for long may have been resumed from an old snapshot, with its memory.
+    pub(super) fn notice_resumption(&self, twins: &Twins, now: Time) {
+        let (run, mut state) = (self.resumptions(now), twins.state());
+        if state.disk.run.replace(run).is_some_and(|before| before != run) {
+            state.start_again(Certainty::Unsure, self.tick());
+        }
+    }
+
+    /// Begins a round for each damaged mailbox. If that cannot have brought back all, the guardians must.
+    pub(super) fn refill_damaged(&self, twins: &Twins, now: Time) -> Result<()> {
+        let state = self.reviewed_state(twins);
+        let damaged = state.disk.damaged.iter();
+        let damaged = Vec::from_iter(damaged.map(|(id, it)| (*id, it.noted_at, it.refill.clone())));
+        drop(state);
+        for (id, noted_at, refill) in damaged {
+            let refill = match refill.as_ref().map(|stake| (stake.outcome(), stake.is_doubted())) {
+                Some((None, _)) => continue,
+                Some((Some(Outcome::Kept), is_doubted)) => {
+                    if is_doubted {
+                        self.locked(id, |mailbox| mailbox.open_lost_gap(self, now))?;
+                    }
+                    None
+                }
+                _ => {
+                    self.locked(id, |mailbox| mailbox.read_again(self, now))?;
+                    self.join_round(id)
+                }
+            };
+            let damaged = &mut twins.state().disk.damaged;
+            if damaged.get(&id).is_some_and(|it| it.noted_at == noted_at) {
+                damaged.remove(&id);
+                damaged.extend(refill.map(|it| (id, Damage { noted_at, refill: Some(it) })));
+            }
+        }
+        self.save_disk_note(twins)
+    }
+
+    pub(super) fn is_disk_note_stale(&self, twins: &Twins, state: &State) -> bool {
+        state.disk.note(twins.depot.stint().folder) != state.saved_note
+    }
+
+    pub(super) fn save_disk_note(&self, twins: &Twins) -> Result<()> {
+        let _only = lock(&twins.saving_note);
+        let state = twins.state();
+        if !self.is_disk_note_stale(twins, &state) {
+            return Ok(());
+        }
+        let note = state.disk.note(twins.depot.stint().folder);
+        drop(state);
+        let saved = twins.depot.set_own_note(note.as_ref().map(encode).as_deref());
+        self.commits.watch(saved.map_err(Into::into))?;
+        twins.state().saved_note = note;
+        Ok(())
+    }
+}

@@ -1,0 +1,88 @@
+//! What an operator sees of a relay's part in its cell.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Certainty, TwinLane};
+use crate::Time;
+use crate::layout::Site;
+use crate::relay::Mailboxes;
+
+/// One relay of a cell, at one moment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellFigures {
+    /// Of its disk. One that stays [new](Certainty::New) while a twin is not sure needs the operator.
+    pub certainty: Certainty,
+    /// Whether it sends its phones elsewhere.
+    pub is_cut_off: bool,
+    /// The mailboxes that it has lost, and has yet to refill.
+    pub damaged_mailboxes: u64,
+    /// The mailboxes that wait for a twin's reply.
+    pub waiting_mailboxes: u64,
+    /// Since it started.
+    pub counts: CellCounts,
+    /// Both its twins.
+    pub twins: Vec<TwinFigures>,
+}
+
+/// Each counts one for each mailbox.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CellCounts {
+    /// Its rounds.
+    pub rounds: u64,
+    /// Those that only an unsure pair has ended, so that their answers said `Refilling`.
+    pub doubted_rounds: u64,
+    /// Those that no twin has ended, so that their phones heard `busy`.
+    pub failed_rounds: u64,
+    /// The times that it has pulled from a twin.
+    pub pulls: u64,
+    /// Those that have not brought all.
+    pub failed_pulls: u64,
+}
+
+/// What a relay knows of one twin.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TwinFigures {
+    /// Where it is.
+    pub site: Site,
+    /// What it says of its disk, while both lanes are linked.
+    pub certainty: Option<Certainty>,
+    /// For how long it has had no link, or has owed a reply and said nothing.
+    pub silent_ms: u64,
+    /// What waits to be sent to it.
+    pub queued_bytes: u64,
+    /// The partitions in which this relay has yet to take what the twin holds. Under load a few always differ.
+    pub partitions_behind: u64,
+    /// The mailboxes that it has pulled so far in catching up on those.
+    pub mailboxes_pulled: u64,
+    /// How long ago it last finished catching up with the twin, if it has since it started.
+    pub caught_up_ms_ago: Option<u64>,
+}
+
+impl Mailboxes {
+    /// Unless it is no relay of a cell.
+    pub fn cell_figures(&self, now: Time) -> Option<CellFigures> {
+        let twins = self.twins.as_ref()?;
+        let (state, ago) = (twins.state(), |at_ms| now.monotonic_ms.saturating_sub(at_ms));
+        let figures = state.twins.iter().map(|(site, twin)| {
+            let is_linked = TwinLane::ALL.into_iter().all(|lane| twin.is_greeted(lane));
+            let tour = twin.catching_up.tour.as_ref();
+            TwinFigures {
+                site: *site,
+                certainty: is_linked.then_some(twin.report.certainty),
+                silent_ms: twin.silent_ms.map_or(0, ago),
+                queued_bytes: twin.links.values().map(|outbox| outbox.bytes as u64).sum(),
+                partitions_behind: tour.map_or(0, |tour| tour.partitions_left() as u64),
+                mailboxes_pulled: tour.map_or(0, |tour| tour.pulled),
+                caught_up_ms_ago: twin.catching_up.ended_ms.map(ago),
+            }
+        });
+        Some(CellFigures {
+            certainty: state.disk.certainty,
+            is_cut_off: twins.is_cut_off(now),
+            damaged_mailboxes: state.disk.damaged.len() as u64,
+            waiting_mailboxes: state.rounds.open_count() as u64,
+            counts: state.counts,
+            twins: figures.collect(),
+        })
+    }
+}

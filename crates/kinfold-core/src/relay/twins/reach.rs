@@ -1,0 +1,109 @@
+//! Which twins are in reach. No round waits for this: it only says when to stop waiting.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::wire::{Report, TwinMessage};
+use super::{Certainty, State, Twin, TwinLane, TwinLink, Twins};
+use crate::Time;
+use crate::relay::{CELL_WAIT_MS, Mailboxes, lock};
+
+/// A link whose twin has owed a reply for this long ends, so that it is dialled again.
+const SILENT_MS_MAX: u64 = 10_000;
+/// The same on the bulk lane, where a reply may wait behind a window of pages and reads.
+const BULK_SILENT_MS_MAX: u64 = 60_000;
+
+impl Twin {
+    /// When to end its link on `lane`, unless it speaks.
+    pub(super) fn give_up_ms(&self, lane: TwinLane) -> Option<u64> {
+        let outbox = self.links.get(&lane)?;
+        Some(match lane {
+            TwinLane::Rounds => outbox.opened_ms.max(self.silent_ms?) + SILENT_MS_MAX,
+            TwinLane::Bulk => outbox.quiet_ms? + BULK_SILENT_MS_MAX,
+        })
+    }
+
+    pub(super) fn time_bulk_lane(&mut self, now: Time) {
+        let is_awaited = self.catching_up.tour.is_some()
+            || !self.is_greeted(TwinLane::Bulk)
+            || self.pulls.values().any(|pull| pull.lane == TwinLane::Bulk);
+        if let Some(outbox) = self.links.get_mut(&TwinLane::Bulk) {
+            outbox.quiet_ms = is_awaited.then(|| outbox.quiet_ms.unwrap_or(now.monotonic_ms));
+        }
+    }
+
+    /// When it is out of reach, unless it speaks first.
+    fn out_ms(&self) -> u64 {
+        self.silent_ms.map_or(u64::MAX, |since_ms| since_ms + CELL_WAIT_MS)
+    }
+
+    fn is_sure_and_in_reach(&self) -> bool {
+        !self.is_out && self.report.certainty == Certainty::Sure
+    }
+}
+
+impl State {
+    /// Whether the twins serve as a sure pair, beside which this relay could give only doubted answers.
+    pub(super) fn should_make_way(&self) -> bool {
+        let mut twins = self.twins.values();
+        self.disk.certainty < Certainty::Sure
+            && twins.clone().any(|twin| twin.is_out)
+            && twins.any(|twin| !twin.is_out && twin.report.has_sure_third)
+    }
+}
+
+impl Mailboxes {
+    /// Call it after a twin has spoken or has been given something to reply to, and after any change of certainty.
+    pub(super) fn review_twins(&self, twins: &Twins, state: &mut State, now: Time) {
+        let (mut has_left, mut is_back) = (false, false);
+        for twin in state.twins.values_mut() {
+            let is_awaited = twin.replied < twin.offered || !twin.is_greeted(TwinLane::Rounds);
+            twin.silent_ms = is_awaited.then(|| twin.silent_ms.unwrap_or(now.monotonic_ms));
+            let is_out = twin.out_ms() <= now.monotonic_ms;
+            has_left |= is_out && !twin.is_out;
+            is_back |= twin.is_out && !is_out;
+            twin.is_out = is_out;
+        }
+        let all_out_ms = state.twins.values().map(Twin::out_ms).max().unwrap_or(0);
+        let cut_off_ms = if state.should_make_way() { 0 } else { all_out_ms };
+        if twins.is_cut_off(now) && now.monotonic_ms < cut_off_ms {
+            twins.returns.fetch_add(1, Relaxed);
+        }
+        twins.cut_off_ms.store(cut_off_ms, Relaxed);
+
+        let certainty = state.disk.certainty;
+        let sure_twins = state.twins.values().filter(|it| it.is_sure_and_in_reach()).count();
+        for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
+            let has_sure_third =
+                certainty == Certainty::Sure && sure_twins > twin.is_sure_and_in_reach().into();
+            let report = Report { certainty, has_sure_third };
+            if twin.told.replace(report) != Some(report) {
+                twin.send(TwinLane::Rounds, &TwinMessage::Report(report));
+            }
+            if certainty.min(twin.report.certainty) == Certainty::Sure {
+                twin.fills.clear();
+            }
+        }
+        has_left.then(|| state.settle_all());
+        is_back.then(|| self.answer_doubted_again());
+    }
+
+    /// Has the phones that were given a doubted answer ask again.
+    pub(super) fn answer_doubted_again(&self) {
+        lock(&self.visits).inboxes.values().for_each(|inbox| inbox.prompt_doubted());
+    }
+}
+
+impl TwinLink {
+    pub(super) fn on_report(&self, report: Report, now: Time) {
+        self.with_state(|twins, state| {
+            let twin = state.twins.get_mut(&self.site)?;
+            if std::mem::replace(&mut twin.report, report).certainty < report.certainty {
+                self.relay.answer_doubted_again();
+            }
+            self.relay.review_twins(twins, state, now);
+            state.settle_all();
+            state.begin_due_tours(now);
+            Some(())
+        });
+    }
+}

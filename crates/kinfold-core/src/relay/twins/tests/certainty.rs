@@ -1,0 +1,285 @@
+//! Old, empty and damaged disks (rule 7).
+
+use super::*;
+use crate::wire::Witness;
+
+/// Long enough for a twin that is away to be given up on.
+const OUT_MS: u64 = 2_100;
+
+impl Trio {
+    /// A and B confirm a save that C misses. Then A is down, with the disk that it had before.
+    fn save_that_only_b_has(&mut self, people: &People) -> Head {
+        let (old, (goods, head)) = (self.disks[0].snapshot(), save(people, 0, None, 1));
+        self.isolate(C);
+        assert!(self.upload(A, people, [goods]));
+        self.kill(A);
+        self.disks[0].restore_data(&old);
+        head
+    }
+
+    /// The same, after which B goes down and A comes up.
+    fn unsure_pair(&mut self, people: &People) -> Head {
+        let head = self.save_that_only_b_has(people);
+        self.kill(B);
+        self.start(A);
+        self.run(OUT_MS);
+        head
+    }
+
+    /// A guardian asks on a new link, and says that it has nothing more to give.
+    fn fill(&mut self, site: Site, people: &People, index: usize) -> Phone {
+        let phone = self.ask(site, people, guardian(people, index));
+        self.run(MOMENT_MS);
+        self.say(phone, people.id, [Message::Filled(Witness::Guardian { dealt: 0 })]);
+        self.run(MOMENT_MS);
+        phone
+    }
+
+    fn doubts(&mut self, site: Site, people: &People) -> bool {
+        let phone = self.fetch(site, people);
+        self.is_doubted(phone)
+    }
+
+    /// As when a read of the mailbox fails its checksum.
+    fn damage(&mut self, site: Site, people: &People) {
+        let now = self.now();
+        let read = |_: &mut _, _: &mut _| Err::<(), _>(crate::rows::missing());
+        assert_eq!(self.relay(site).mailboxes().look_into(people.id, now, read), Ok(None));
+    }
+}
+
+fn is_missed(message: &Message) -> bool {
+    matches!(message, Message::Missed)
+}
+
+#[test]
+fn an_old_disk_and_a_twin_that_was_away_give_no_current_answer() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.unsure_pair(&people);
+    let phones = [A, C].map(|site| trio.fetch(site, &people));
+    assert!(phones.iter().all(|phone| trio.is_doubted(*phone)));
+    assert!(trio.upload(C, &people, [save(&people, 1, None, 1).0]), "saves must go on");
+
+    trio.start(B);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+    for phone in phones {
+        assert!(trio.has_heard(phone, is_missed), "it has not been told to ask again");
+        trio.say(phone, people.id, [question()]);
+        trio.run(MOMENT_MS);
+        assert!(!trio.is_doubted(phone) && trio.was_shown(phone, &people, head));
+    }
+}
+
+#[test]
+fn an_unsure_twins_match_does_not_end_a_round_while_the_sure_one_may_reply() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.save_that_only_b_has(&people);
+    trio.start(A);
+    trio.cut(A, B);
+    trio.link_rounds(B, C);
+    trio.stall(B, C);
+    let phone = trio.fetch(C, &people);
+    assert!(!trio.is_answered(phone));
+    trio.stalled.clear();
+    trio.run(MOMENT_MS);
+    assert!(!trio.is_doubted(phone) && trio.was_shown(phone, &people, head));
+}
+
+#[test]
+fn a_twin_that_was_unsure_when_it_compared_is_not_believed_later() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.save_that_only_b_has(&people);
+    trio.start(A);
+    trio.stall(B, A);
+    trio.run(MOMENT_MS);
+    // A matches C's digest, and becomes sure before that reply arrives.
+    trio.stall(A, C);
+    let phone = trio.fetch(C, &people);
+    trio.stalled.retain(|wire| wire.0 != B);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.figures(A).certainty, Sure);
+    trio.stalled.retain(|wire| wire.2 == TwinLane::Bulk);
+    trio.run(MOMENT_MS);
+    assert!(
+        !trio.is_answered(phone) || trio.is_doubted(phone) || trio.was_shown(phone, &people, head)
+    );
+}
+
+#[test]
+fn an_unsure_relay_answers_at_once_what_both_twins_have_checked() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.save_that_only_b_has(&people);
+    trio.start(A);
+    [B, C].into_iter().for_each(|site| trio.restart(site));
+    [A, B].into_iter().for_each(|site| trio.rejoin(site));
+    for site in [A, C] {
+        let phone = trio.fetch(site, &people);
+        assert!(!trio.is_doubted(phone) && trio.was_shown(phone, &people, head));
+    }
+    assert_eq!(trio.certainties(), [Unsure; 3]);
+}
+
+#[test]
+fn a_relay_is_sure_only_once_it_has_caught_up_with_both_twins() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.unsure_pair(&people);
+    assert_eq!(trio.figures(A).certainty, Unsure);
+    trio.start(B);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+    assert!(trio.holds(A, &people, head));
+    trio.kill(B);
+    assert!(!trio.doubts(A, &people));
+}
+
+#[test]
+fn an_unsure_relay_makes_way_for_a_sure_pair_that_it_cannot_join() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.restart(A);
+    trio.cut(A, B);
+    let phone = trio.ask(A, &people, guardian(&people, 0));
+    trio.run(OUT_MS);
+    assert!(trio.has_heard(phone, is_elsewhere) && !trio.is_answered(phone));
+    trio.kill(B);
+    trio.run(OUT_MS);
+    assert!(trio.doubts(A, &people));
+}
+
+#[test]
+fn an_empty_disk_is_refilled_by_two_sure_twins_and_is_then_as_good_as_any() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    assert!(trio.upload(A, &people, [goods]));
+    trio.kill(A);
+    trio.disks[0].wipe();
+    trio.start(A);
+    assert_eq!(trio.figures(A).certainty, New);
+    trio.run(MOMENT_MS);
+    assert!(trio.figures(A).certainty == Sure && trio.holds(A, &people, head));
+    Site::ALL.into_iter().for_each(|site| trio.restart(site));
+    assert_eq!(trio.certainties(), [Unsure; 3]);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+}
+
+#[test]
+fn an_empty_disk_and_one_that_may_be_old_make_nobody_sure() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.save_that_only_b_has(&people);
+    trio.kill(B);
+    trio.disks[1].wipe();
+    [A, B].into_iter().for_each(|site| trio.start(site));
+    trio.run(OUT_MS);
+    assert_eq!(trio.certainties(), [Unsure, New, Sure]);
+    assert!(Site::ALL.into_iter().all(|site| trio.doubts(site, &people)));
+}
+
+#[test]
+fn a_machine_that_has_stood_still_is_unsure_again() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.kill(B);
+    let now = trio.now();
+    trio.relay(A).mailboxes().expect_within(1_000, now);
+    trio.now_ms += 60_000;
+    trio.run(MOMENT_MS);
+    trio.link(A, C);
+    trio.run(OUT_MS);
+    assert!(trio.figures(A).certainty == Unsure && trio.doubts(C, &people));
+}
+
+#[test]
+fn a_quorum_of_guardians_ends_the_doubt_through_either_relay_of_the_pair() {
+    let (people, others) = (People::new(1), People::new(2));
+    let mut trio = Trio::with(&people);
+    trio.found(&others);
+    trio.unsure_pair(&people);
+    let phones = [(A, 0), (A, 0), (C, 1)].map(|(site, index)| trio.fill(site, &people, index));
+    assert!(trio.doubts(A, &people) && trio.doubts(C, &people));
+    assert!(!phones.iter().any(|phone| trio.has_heard(*phone, is_missed)));
+    trio.fill(A, &people, 2);
+    assert!(!trio.doubts(A, &people) && !trio.doubts(C, &people) && trio.doubts(A, &others));
+    for phone in phones {
+        let ends_gap =
+            |it: &Message| matches!(it, Message::Refilling(gaps) if gaps.worst.is_none());
+        assert!(trio.has_heard(phone, is_missed) && !trio.has_heard(phone, ends_gap));
+    }
+
+    trio.restart(A);
+    trio.run(OUT_MS);
+    assert!(trio.doubts(C, &people), "the word was given for the disk that A had before");
+}
+
+#[test]
+fn a_guardians_word_does_not_count_on_a_link_that_is_older_than_the_twins_start() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.unsure_pair(&people);
+    let old = trio.ask(C, &people, guardian(&people, 0));
+    trio.run(MOMENT_MS);
+    trio.restart(A);
+    trio.run(OUT_MS);
+    (1..3).for_each(|index| _ = trio.fill(C, &people, index));
+    trio.say(old, people.id, [Message::Filled(Witness::Guardian { dealt: 0 })]);
+    trio.run(MOMENT_MS);
+    assert!(trio.phones[old.0].is_closed && trio.doubts(C, &people));
+    trio.fill(C, &people, 0);
+    assert!(!trio.doubts(C, &people));
+}
+
+#[test]
+fn a_damaged_mailbox_counts_for_nothing_until_both_twins_have_refilled_it() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.isolate(C);
+    assert!(trio.upload(A, &people, [goods]));
+    trio.damage(A, &people);
+    trio.rejoin(C);
+    [A, C].into_iter().for_each(|site| trio.stall(B, site));
+    let phones = [A, C].map(|site| trio.fetch(site, &people));
+    assert!(!phones.iter().any(|phone| trio.is_answered(*phone)));
+    trio.stalled.clear();
+    trio.run(MOMENT_MS);
+    for phone in phones {
+        let heard = &trio.phones[phone.0].heard;
+        assert!(!trio.is_doubted(phone) && trio.was_shown(phone, &people, head), "{heard:?}");
+    }
+    trio.run(OUT_MS);
+    assert_eq!(trio.figures(A).damaged_mailboxes, 0);
+    trio.kill(B);
+    assert!(!trio.doubts(A, &people));
+}
+
+#[test]
+fn a_damaged_mailbox_that_a_twin_cannot_refill_has_a_gap_even_after_a_restart() {
+    for is_twin_damaged in [false, true] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        trio.isolate(C);
+        assert!(trio.upload(A, &people, [save(&people, 0, None, 1).0]));
+        trio.isolate(A);
+        trio.damage(A, &people);
+        is_twin_damaged.then(|| trio.damage(B, &people));
+        trio.run(OUT_MS);
+        trio.restart(A);
+        assert_eq!(trio.figures(A).damaged_mailboxes, 1);
+        match is_twin_damaged {
+            true => trio.link(B, C),
+            false => trio.kill(B),
+        }
+        trio.run(3 * OUT_MS);
+        assert_eq!(trio.figures(A).damaged_mailboxes, 0);
+        (!is_twin_damaged).then(|| trio.start(B));
+        trio.run(3 * OUT_MS);
+        assert_eq!(trio.certainties(), [Sure; 3]);
+        assert!(trio.doubts(A, &people), "{is_twin_damaged}");
+    }
+}
