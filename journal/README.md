@@ -103,6 +103,8 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Large values in a bucket](large-values-in-a-bucket.md)
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
+- [Rounds: three relays that replicate by union](rounds.md)
+- [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [What twins exchange besides goods](the-slip.md)
 - [Moving partitions, and putting them back](moving-partitions.md)
