@@ -34,9 +34,9 @@ fn init_makes_again_what_is_missing_and_keeps_every_key() {
     let (folder, description) = (tempfile::tempdir().unwrap(), description());
     let layout = description.init(folder.path()).unwrap();
     let whole = files(folder.path());
-    assert_eq!(whole.len(), 2 + 3 * 4);
+    assert_eq!(whole.len(), 2 + 3 * 5);
     for (path, bytes) in &whole {
-        let is_key = path.extension().unwrap() == "key";
+        let is_key = path.extension().is_some_and(|it| it == "key");
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0, is_key);
         fs::remove_file(path).unwrap();
         let again = description.init(folder.path());
@@ -44,8 +44,8 @@ fn init_makes_again_what_is_missing_and_keeps_every_key() {
             assert!(again.unwrap_err().to_string().contains("put it back"));
         } else {
             assert_eq!(again.unwrap(), layout);
-            // A relay's own key may have moved to its machine.
-            assert_eq!(path.exists(), !path.ends_with("own.key"));
+            // A relay's own key may have moved to its machine, and its cell may be in use.
+            assert_eq!(path.exists(), !path.ends_with("own.key") && !path.ends_with("new-cell"));
         }
         if !path.exists() {
             fs::write(path, bytes).unwrap();
