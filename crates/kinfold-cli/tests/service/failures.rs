@@ -57,15 +57,15 @@ fn a_site_goes_silent_and_wakes_as_an_old_primary() {
 fn a_site_that_is_cut_off_never_says_caught_up() {
     let rig = Rig::start(Plan::new(1, 12));
     let (mut drill, site) = (Drill::start(&rig), rig.primary(0).unwrap());
-    let captive = witness_through(&rig, &[site]);
+    let captive = Witness::through(&rig, &[site]);
     drill.survive("the primary's site is cut off", |_| {
         rig.set_site(site, State::Cut).unwrap();
         std::thread::scope(|scope| {
-            scope.spawn(|| assert_busy(&captive));
+            scope.spawn(|| captive.assert_busy());
             fail_over(&rig, site, State::Cut);
         });
     });
-    assert_busy(&captive);
+    captive.assert_busy();
     drill.survive("the cut heals", |_| bring_back(&rig, &[site]));
     captive.catch_up(OWNER);
     drill.finish();
@@ -76,12 +76,12 @@ fn a_site_that_is_cut_off_never_says_caught_up() {
 fn with_two_sites_lost_the_third_says_busy() {
     let rig = Rig::start(Plan::new(1, 3));
     let (mut drill, left) = (Drill::start(&rig), rig.primary(0).unwrap());
-    let (witness, lost) = (witness_through(&rig, &[0, 1, 2]), others(left));
+    let (witness, lost) = (Witness::through(&rig, &[0, 1, 2]), others(left));
     drill.survive("two sites are lost for a while", |_| {
         lost.iter().for_each(|site| rig.set_site(*site, State::Down).unwrap());
-        assert_busy(&witness);
+        witness.assert_busy();
         until("the last primary to step down", || rig.primary(0).err());
-        assert_busy(&witness);
+        witness.assert_busy();
         rig.set_site(lost[0], State::Up).unwrap();
     });
     drill.finish();
@@ -91,13 +91,13 @@ fn with_two_sites_lost_the_third_says_busy() {
 #[ignore = "needs ./test-service"]
 fn all_sites_stop_and_phones_return_to_cold_servers() {
     let rig = Rig::start(Plan::new(1, 3));
-    let (mut drill, witness) = (Drill::start(&rig), witness_through(&rig, &[0, 1, 2]));
+    let (mut drill, witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
     drill.survive("all sites stop, and the relays start first", |_| {
         rig.set(&rig.servers(|it| it.site().is_some()), State::Down).unwrap();
-        assert_busy(&witness);
+        witness.assert_busy();
         rig.set(&relays(0..3), State::Up).unwrap();
         until("a relay to answer", || rig.ask_relay(0, "metrics").ok());
-        assert_busy(&witness);
+        witness.assert_busy();
         bring_back(&rig, &[0, 1, 2]);
     });
     drill.finish();
@@ -108,7 +108,7 @@ fn all_sites_stop_and_phones_return_to_cold_servers() {
 fn a_commit_whose_outcome_is_unknown_confirms_nothing() {
     let rig = Rig::start(Plan::new(1, 3));
     let (mut drill, site) = (Drill::start(&rig), rig.primary(0).unwrap());
-    let mut witness = witness_through(&rig, &[0, 1, 2]);
+    let mut witness = Witness::through(&rig, &[0, 1, 2]);
     let standbys = others(site).map(|site| Server::Copy { cell: 0, site });
     // A commit that stops waiting for its standbys shows on the primary alone. After a cancel,
     // PostgreSQL even reports it as done.
@@ -118,7 +118,7 @@ fn a_commit_whose_outcome_is_unknown_confirms_nothing() {
             rig.set(&standbys, State::Silent).unwrap();
             until("a commit to wait", || rig.sql(0, &sql).ok().filter(|it| it.contains('t')));
             std::thread::scope(|scope| {
-                let wakes = scope.spawn(|| assert_busy(&witness));
+                let wakes = scope.spawn(|| witness.assert_busy());
                 until("the wakes", || rig.sql(0, &sql).ok().filter(|_| wakes.is_finished()));
             });
             rig.set(&standbys, State::Up).and_then(|()| rig.await_copies(0)).unwrap();
@@ -133,7 +133,7 @@ fn a_commit_whose_outcome_is_unknown_confirms_nothing() {
 #[ignore = "needs ./test-service"]
 fn relays_are_killed_added_and_destroyed_and_the_bucket_fails() {
     let rig = Rig::start(Plan::new(1, 3));
-    let (mut drill, mut witness) = (Drill::start(&rig), witness_through(&rig, &[0, 1, 2]));
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
     drill.survive("a relay is killed", |_| rig.set(&relays(0..1), State::Down).unwrap());
     drill.survive("3 relays become 32", |_| rig.set_relays(32).unwrap());
 
@@ -201,7 +201,7 @@ fn every_mailbox_moves_to_another_cell() {
 #[ignore = "needs ./test-service"]
 fn one_copy_or_all_are_put_back() {
     let rig = Rig::start(Plan::new(1, 3));
-    let (mut drill, mut witness) = (Drill::start(&rig), witness_through(&rig, &[0, 1, 2]));
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
     let copies = rig.servers(|it| matches!(it, Server::Copy { .. }));
     let old = Server::Copy { cell: 0, site: others(rig.primary(0).unwrap())[0] };
     let backup = rig.dir.path().join("backup");
@@ -239,16 +239,6 @@ fn one_copy_or_all_are_put_back() {
     drill.finish();
 }
 
-/// Neither a phone with a new save nor one with nothing to send may catch up.
-fn assert_busy(witness: &Witness) {
-    witness.phones.run(OWNER, &["put", "unconfirmed", "value"]).unwrap();
-    std::thread::scope(|scope| {
-        for phone in [OWNER, READER] {
-            scope.spawn(move || assert_eq!(witness.wake(phone)["caught_up"], false, "{phone}"));
-        }
-    });
-}
-
 /// Returns once another copy commits, and so shows the databases' own part of the pause.
 fn fail_over(rig: &Rig, site: usize, state: State) {
     rig.set_site(site, state).unwrap();
@@ -258,10 +248,6 @@ fn fail_over(rig: &Rig, site: usize, state: State) {
 fn bring_back(rig: &Rig, sites: &[usize]) {
     sites.iter().for_each(|site| rig.set_site(*site, State::Up).unwrap());
     rig.await_copies(0).unwrap();
-}
-
-fn witness_through(rig: &Rig, sites: &[usize]) -> Witness {
-    Witness::found(&rig.dir.path().join("witness"), rig.contact_through(sites).unwrap())
 }
 
 fn others(site: usize) -> [usize; 2] {

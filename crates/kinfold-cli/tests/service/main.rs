@@ -1,4 +1,4 @@
-//! The service on its real programs. `./test-service` installs those, and runs these tests.
+//! A service on real processes. The tests that need PostgreSQL are ignored: `./test-service` installs it and runs them.
 
 #![cfg(test)]
 
@@ -18,5 +18,6 @@ mod pushes;
 mod releases;
 mod store;
 mod support;
+mod twins;
 mod upgrades;
 mod witness;

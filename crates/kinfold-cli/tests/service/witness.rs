@@ -8,7 +8,7 @@ use kinfold_cli::Kind;
 use kinfold_cli::cluster::{Cluster, Lifetime, OWNER};
 use serde_json::Value;
 
-use crate::support::{PROGRAM, until};
+use crate::support::{PROGRAM, Rig, until};
 
 /// Her other device, which only reads.
 pub const READER: &str = "tablet";
@@ -29,6 +29,21 @@ impl Witness {
         phones.until(READER, &["get", "note"], |_| true).unwrap();
         phones.kill_all().unwrap();
         Self { phones, confirmed: Vec::new() }
+    }
+
+    /// One whose phones reach only these sites.
+    pub fn through(rig: &Rig, sites: &[usize]) -> Self {
+        Self::found(&rig.dir.path().join("witness"), rig.contact_through(sites).unwrap())
+    }
+
+    /// Neither a phone with a new save nor one with nothing to send may catch up.
+    pub fn assert_busy(&self) {
+        self.phones.run(OWNER, &["put", "unconfirmed", "value"]).unwrap();
+        std::thread::scope(|scope| {
+            for phone in [OWNER, READER] {
+                scope.spawn(move || assert_eq!(self.wake(phone)["caught_up"], false, "{phone}"));
+            }
+        });
     }
 
     /// Saves new bytes, and wakes until the service has confirmed them. Returns the bytes sent.

@@ -9,7 +9,7 @@ use crate::history::Event;
 use crate::relaying::{Keeping, Relaying, SITES};
 use crate::script::{RelayState, Script, SiteState};
 use crate::sites::network::Network;
-use crate::sites::{Plan, Server, Service, State};
+use crate::sites::{Plan, Server, Service, State, Store};
 
 pub trait Servers {
     /// The relays, as phones are told of them.
@@ -37,7 +37,7 @@ pub fn start(
             let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
             return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
         }
-        Keeping::Cells(_) => anyhow::bail!("cells of twins cannot be run yet; add `--postgres`"),
+        Keeping::Cells(cells) => Plan::of_twins(cells.into(), relays),
         Keeping::Postgres(cells) => Plan::new(cells.into(), relays),
     };
     if let Some(mail) = mail {
@@ -62,14 +62,16 @@ impl Servers for Sites {
         self.service.start_meters()
     }
 
-    /// A service's relay keeps nothing, so a wipe only restarts it.
+    /// On PostgreSQL a relay keeps nothing, so a wipe only restarts it.
     fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()> {
         let is_meant = |index| only.is_none_or(|only| only == index);
         for (site, running) in self.running.into_iter().enumerate() {
             let relays = self.service.servers(|it| {
                 it.site() == Some(site) && matches!(it, Server::Relay(index) if is_meant(index))
             });
-            if state != RelayState::Up {
+            if state == RelayState::Wipe && self.service.store() == Store::Twins {
+                self.service.empty(&relays)?;
+            } else if state != RelayState::Up {
                 self.service.set(&relays, State::Down)?;
             }
             if state != RelayState::Down {
@@ -83,11 +85,12 @@ impl Servers for Sites {
         let Self { service, running } = self;
         running[site] = match state {
             SiteState::Down => return service.set_site(site, State::Down),
-            SiteState::Snapshot => return Ok(()),
+            SiteState::Snapshot => return service.snapshot_site(site),
             SiteState::Cut if running[site] == State::Silent => State::Silent,
             SiteState::Cut => State::Cut,
             SiteState::Silent => State::Silent,
-            SiteState::Up | SiteState::PutBack => State::Up,
+            SiteState::Up => State::Up,
+            SiteState::PutBack => service.put_site_back(site).map(|()| State::Up)?,
             SiteState::Empty => service.empty_site(site).map(|()| State::Up)?,
         };
         let will_run = |server| running[site] == State::Up || service.state(server) != State::Down;

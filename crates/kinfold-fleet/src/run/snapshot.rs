@@ -7,13 +7,13 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use walkdir::WalkDir;
 
 use super::folder::remove;
 
 /// What a server has printed. It is not put back.
-const LOG: &str = "log";
+pub const LOG: &str = "log";
 
 /// The newest copy of one folder. Its server must be frozen or dead during each call.
 pub struct Snapshot {
@@ -40,6 +40,7 @@ impl Snapshot {
     }
 
     pub fn put_back(&self) -> anyhow::Result<()> {
+        ensure!(!self.paths.is_empty(), "there is no snapshot of {:?}", self.folder);
         for path in self.list()?.iter().rev() {
             if path.is_file() {
                 fs::remove_file(path)?;

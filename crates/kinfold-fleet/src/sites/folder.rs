@@ -13,6 +13,8 @@ use crate::lock::Lock;
 
 /// It holds passwords, so the folder is for its owner alone.
 const MEMORY: &str = "service.json";
+/// `kinfold service init` locks the folder itself.
+const LOCK: &str = "service.lock";
 
 /// A folder that this service alone uses.
 pub struct Folder {
@@ -31,7 +33,7 @@ impl Folder {
     pub fn claim(path: &Path) -> anyhow::Result<Self> {
         let made = DirBuilder::new().recursive(true).mode(0o700).create(path);
         let path = made.and_then(|()| path.canonicalize()).with_context(|| format!("{path:?}"))?;
-        let lock = File::open(&path)?;
+        let lock = File::create(path.join(LOCK))?;
         let lock = Lock::take(lock).with_context(|| format!("a service is running in {path:?}"))?;
         Ok(Self { path, _lock: lock })
     }
@@ -47,6 +49,10 @@ impl Folder {
         let file = tempfile::NamedTempFile::new_in(&self.path)?;
         serde_json::to_writer_pretty(&file, memory)?;
         Ok(file.persist(self.path.join(MEMORY))?.sync_all()?)
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     pub fn of(&self, server: Server) -> PathBuf {

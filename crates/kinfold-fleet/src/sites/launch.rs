@@ -14,9 +14,12 @@ use super::recipe::Recipe;
 use super::relay::{self, Routes};
 use super::secrets::Secrets;
 use super::warden::{Order, Warden};
-use super::{Layout, Plan, Port, Server, Service, Slot, State, etcd, postgres, programs, seaweed};
+use super::{
+    Layout, Plan, Port, Server, Service, Slot, State, Store, etcd, postgres, programs, seaweed,
+};
 use crate::relaying::SITES;
 use crate::run::folder::remove;
+use crate::run::snapshot::Snapshot;
 
 /// How long a server may take to be ready before it counts as stuck.
 const PATIENCE: Duration = Duration::from_secs(240);
@@ -30,12 +33,16 @@ impl Service {
     /// Starts a service in `dir`, or the one that is there again, and waits until all of it is ready.
     /// `kinfold` is the program.
     pub fn start(kinfold: &Path, dir: &Path, plan: Plan) -> anyhow::Result<Self> {
-        programs::check(plan.bucket)?;
+        match plan.store {
+            Store::Twins => ensure!(!plan.bucket, "twins on one machine cannot have a bucket"),
+            Store::Postgres => programs::check(plan.bucket)?,
+        }
         crate::run::raise_file_limit()?;
         let (folder, network) = (Folder::claim(dir)?, Network::new()?);
         let Memory { layout, secrets } = settle(&folder, &network)?;
         let service = Self {
             kinfold: std::path::absolute(kinfold)?,
+            store: plan.store,
             layout: layout.clone(),
             secrets,
             relay_settings: plan.relay_settings,
@@ -43,6 +50,9 @@ impl Service {
             network,
             folder,
         };
+        if plan.store == Store::Twins {
+            return service.start_twins(plan.cells, plan.relays).map(|()| service);
+        }
         for site in 0..SITES {
             let recipe = etcd::recipe(&layout, &service.secrets, site, false);
             service.add(Server::Etcd(site), recipe, &[layout.etcd_peers(site)])?;
@@ -126,13 +136,16 @@ impl Service {
         relay::operate(&self.kinfold, &self.relay_settings(0)?, words)
     }
 
-    /// Kills a site, and starts it again with empty disks. It then refills from the others, which
-    /// [`Service::await_copies`] waits for. Both of them must be up.
+    /// Kills a site, and starts it again with empty disks. It then refills from the others. On PostgreSQL
+    /// both of them must be up, and [`Service::await_copies`] waits for that.
     pub fn empty_site(&self, site: usize) -> anyhow::Result<()> {
+        let servers = self.servers(|server| server.site() == Some(site));
+        if self.store == Store::Twins {
+            return self.empty(&servers).and_then(|()| self.set(&servers, State::Up));
+        }
         let others = self.servers(|it| matches!(it, Server::Etcd(other) if other != site));
         let can_refill = others.iter().all(|it| self.network.state(*it) == State::Up);
         ensure!(can_refill, "a site can be emptied only while both of the others are up");
-        let servers = self.servers(|server| server.site() == Some(site));
         self.set(&servers, State::Down)?;
         servers.iter().try_for_each(|server| remove(&self.folder(*server)))?;
         let asked = (site + 1) % SITES;
@@ -166,10 +179,11 @@ impl Service {
     }
 
     /// Adds a server that is down, with a gate for each port that its peers dial.
-    fn add(&self, server: Server, recipe: Recipe, ports: &[Port]) -> anyhow::Result<()> {
+    pub(super) fn add(&self, server: Server, recipe: Recipe, ports: &[Port]) -> anyhow::Result<()> {
         let warden = Warden::spawn(&self.kinfold)?;
         self.network.add(server, warden.id());
-        let slot = Slot { warden, recipe, routes: Routes::default(), has_run: false };
+        let (routes, snapshot) = (Routes::default(), Snapshot::of(self.folder(server)));
+        let slot = Slot { warden, recipe, routes, has_run: false, snapshot };
         self.slots.lock().insert(server, slot);
         for port in ports {
             self.network.lead(self.network.open(port.outer, Dialler::Peers)?, server, port.inner);

@@ -139,7 +139,12 @@ impl Layout {
         self.port(Server::Relay(index), 1, 7700 + index / SITES).inner
     }
 
-    /// A server's first or second port. In a site that has one address, that is `port`.
+    /// Where a relay meets its twins.
+    pub fn twins(&self, index: usize) -> Port {
+        self.port(Server::Relay(index), 2, 7800 + 2 * (index / SITES))
+    }
+
+    /// A server's first, second or third port. In a site that has one address, that is `port`.
     fn port(&self, server: Server, nth: u16, port: usize) -> Port {
         if let Some(listed) = self.listed.get(&server) {
             let address = (listed.ip(), listed.port() + nth).into();

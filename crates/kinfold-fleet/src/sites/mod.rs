@@ -1,17 +1,19 @@
 //! A service in three sites, on one machine and on its real programs.
 //!
-//! Each site has an etcd, a copy of each cell, and some relays behind one **door**, its load
-//! balancer. The S3 server is in no site. `kinfold up`, `fleet run` and the tests all start it here.
+//! Each site has some relays behind one **door**, its load balancer. They are twins, or share PostgreSQL: then
+//! the site also has an etcd and a copy of each cell. The S3 server is in no site. `fleet run` and the tests start it here.
 //!
 //! | Part | Job |
 //! | --- | --- |
 //! | `layout` | Names the servers, and gives each its addresses. |
+//! | `cells` | Lays twins out, and empties, copies and puts back their disks. |
 //! | `etcd`, `postgres`, `seaweed`, `relay` | Turn a layout into each server's `recipe`. They assume no loopback. |
 //! | `warden` | Runs, freezes, kills and measures one server. |
 //! | `network` | Carries or loses the packets between them. |
 //! | `launch` | Starts them in order. |
 //! | `lone` | Runs just one of them, for a fleet on many machines. |
 
+mod cells;
 pub(crate) mod command;
 mod etcd;
 pub(crate) mod family;
@@ -47,19 +49,31 @@ use self::relay::Routes;
 pub(crate) use self::secrets::Secrets;
 use self::warden::{Order, Warden};
 use crate::relaying::SITES;
+use crate::run::snapshot::Snapshot;
 use crate::run::usage::Usage;
 
 /// What a service consists of.
 #[derive(Clone, Debug)]
 pub struct Plan {
-    /// The parts of its store.
+    /// How many cells it has.
     pub cells: usize,
+    /// What keeps them.
+    pub store: Store,
     /// Its relays. With none, the databases are left empty.
     pub relays: usize,
     /// Whether it has an S3 server. Without one, large values stay in the cells.
     pub bucket: bool,
     /// Added to each relay's settings.
     pub relay_settings: toml::Table,
+}
+
+/// What keeps a service's cells.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Store {
+    /// The relays' own disks.
+    Twins,
+    /// PostgreSQL, under Patroni and etcd.
+    Postgres,
 }
 
 /// How a server is.
@@ -78,6 +92,7 @@ pub enum State {
 /// A running service. All its processes end when it is dropped, or when this process dies.
 pub struct Service {
     kinfold: PathBuf,
+    store: Store,
     layout: Layout,
     secrets: Secrets,
     relay_settings: toml::Table,
@@ -93,12 +108,24 @@ struct Slot {
     /// Only a relay has any.
     routes: Routes,
     has_run: bool,
+    snapshot: Snapshot,
 }
 
 impl Plan {
-    /// With a bucket, and the relays' usual settings.
+    /// Twins with no bucket, and the relays' usual settings.
+    pub fn of_twins(cells: usize, relays: usize) -> Self {
+        Self { store: Store::Twins, bucket: false, ..Self::new(cells, relays) }
+    }
+
+    /// On PostgreSQL, with a bucket and those settings.
     pub fn new(cells: usize, relays: usize) -> Self {
-        Self { cells, relays, bucket: true, relay_settings: toml::Table::new() }
+        Self {
+            cells,
+            store: Store::Postgres,
+            relays,
+            bucket: true,
+            relay_settings: toml::Table::new(),
+        }
     }
 }
 
@@ -120,6 +147,11 @@ impl Service {
         let key = PeerKey(kinfold::open_key_file(&self.folder.key_file())?.public());
         let address = sites.iter().map(|site| self.layout.door(*site)).join("+");
         Ok(Contact { key, address: Some(address) })
+    }
+
+    /// What keeps its cells.
+    pub fn store(&self) -> Store {
+        self.store
     }
 
     /// Where its servers listen.

@@ -5,7 +5,7 @@
 //! drops whatever comes for them, unanswered, so keepalives and retransmissions fail as on a cut
 //! cable. That needs no right, and touches no socket but the gate's own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{Shutdown, SocketAddr};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -36,7 +36,7 @@ const HEAL_POLL: (Duration, usize) = (Duration::from_millis(500), 240);
 pub enum Dialler {
     Phones,
     Server(Server),
-    /// Any etcd or copy. Which one is looked up for each connection.
+    /// Any etcd, copy or twin. Which one is looked up for each connection.
     Peers,
 }
 
@@ -63,6 +63,8 @@ struct Shared {
 #[derive(Default)]
 struct Map {
     servers: BTreeMap<Server, Place>,
+    /// The packets that the first sends to the second are lost.
+    parted: BTreeSet<(Server, Server)>,
     gates: Vec<Arc<Gate>>,
     flows: Vec<Weak<Flow>>,
 }
@@ -139,6 +141,15 @@ impl Network {
         flows.try_for_each(|flow| map.apply(&flow).map(drop))
     }
 
+    /// Has the packets that one server sends to another lost, or ends that.
+    pub fn set_parted(&self, from: Server, to: Server, is_parted: bool) -> io::Result<()> {
+        let mut map = self.shared.map.lock();
+        map.parted.remove(&(from, to));
+        map.parted.extend(is_parted.then_some((from, to)));
+        drop(map);
+        self.set(&[], State::Up)
+    }
+
     /// The bytes that a server has sent. Those of an etcd or a copy are only its answers, which
     /// include the log that it streams to the others.
     pub fn sent_bytes(&self, server: Server) -> u64 {
@@ -185,7 +196,7 @@ impl Shared {
         }
     }
 
-    /// The etcd or copy that has dialled. Other connections must not wait for this search.
+    /// The server that has dialled. Other connections must not wait for this search.
     async fn trace(&self, near: &TcpStream) -> Option<Server> {
         let (SocketAddr::V4(from), SocketAddr::V4(to)) =
             (near.peer_addr().ok()?, near.local_addr().ok()?)
@@ -195,10 +206,8 @@ impl Shared {
         let inode = family::socket_inode(from, to).ok()?;
         let wardens =
             self.map.lock().servers.iter().map(|(it, place)| (*it, place.warden)).collect_vec();
-        let search = move || {
-            let mut peers = wardens.into_iter().filter(|it| !matches!(it.0, Server::Relay(_)));
-            Some(peers.find(|(_, warden)| family::holds_socket(*warden, inode))?.0)
-        };
+        let search =
+            move || Some(wardens.into_iter().find(|it| family::holds_socket(it.1, inode))?.0);
         tokio::task::spawn_blocking(search).await.ok()?
     }
 
@@ -266,14 +275,20 @@ impl Map {
 
     /// Makes a connection lose or carry its packets. Returns whether it loses them.
     fn apply(&self, flow: &Flow) -> io::Result<bool> {
-        let parted = self.parts(flow.dialler, flow.target);
-        for socket in flow.sockets() {
+        let one_way = match flow.dialler {
+            Dialler::Server(dialler) => [(dialler, flow.target), (flow.target, dialler)]
+                .map(|way| self.parted.contains(&way)),
+            _ => [false; 2],
+        };
+        let both_ways = self.parts(flow.dialler, flow.target);
+        let parted = both_ways || one_way.contains(&true);
+        for (socket, is_lost) in flow.sockets().zip(one_way) {
             // An end that gave up during a cut is found out after it.
             match parted {
                 true => socket.set_keepalive(false),
                 false => socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE)),
             }?;
-            deafen(socket, parted)?;
+            deafen(socket, both_ways || is_lost)?;
         }
         Ok(parted)
     }

@@ -62,9 +62,7 @@ pub fn recipe(common: &Common, index: usize, routes: &Routes) -> anyhow::Result<
     let mut settings = toml::Table::try_from(settings)?;
     crate::generate::merge(&mut settings, extra.clone());
     files.push((SETTINGS, settings.to_string()));
-    let mut recipe = Recipe::new(&format!("relay --config {SETTINGS}"), files);
-    recipe.words.insert(0, kinfold.display().to_string());
-    Ok(Recipe { keeps_root: true, ..recipe })
+    Ok(Recipe::of_relay(kinfold, files))
 }
 
 /// Runs `kinfold service WORDS` with a relay's settings, and returns what it printed.

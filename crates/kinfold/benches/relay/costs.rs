@@ -1,10 +1,9 @@
 //! The CPU of all servers together, for a returning guardian and for a save.
 //!
 //! They are two relays of one core each. With the path of the `kinfold` program they are a service of one cell and
-//! three relays, which needs the programs of `./test-service` on PATH.
+//! three relays. With `postgres` after that, it needs the programs of `./test-service` on PATH.
 
 use std::ops::Range;
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use kinfold::Contact;
@@ -13,7 +12,7 @@ use tokio::task::JoinSet;
 
 use super::Bench;
 use super::load::{in_parallel, make};
-use super::servers::Servers;
+use super::servers::{Program, Servers};
 use crate::size::size;
 
 pub const RETURNERS: usize = size(1_500, 5);
@@ -34,7 +33,7 @@ const UPLOAD_FACTS: usize = 5;
 type Wake = (Duration, Vec<Call>);
 
 impl Bench {
-    pub fn cost_of_guardians(&self, count: usize, program: Option<&Path>) {
+    pub fn cost_of_guardians(&self, count: usize, program: Program) {
         let (mut servers, mut bands) =
             self.prepare(program, count / GUARDIANS, |relay, bands| self.fall_behind(relay, bands));
         let mailboxes = servers.contacts().len();
@@ -53,7 +52,7 @@ impl Bench {
 
     /// A save's cost includes its share of its device's wake, and of the wakes in which five guardians fetch it.
     /// No journal is used twice, so none is in a cache when its phone wakes.
-    pub fn cost_of_saves(&self, per_s: usize, program: Option<&Path>) {
+    pub fn cost_of_saves(&self, per_s: usize, program: Program) {
         let devices = per_s * TRIAL_S / WAKE_SAVES.iter().sum::<usize>() * WAKE_SAVES.len();
         let saves: usize = WAKE_SAVES.iter().cycle().take(devices).sum();
         let guardians = saves * GUARDIANS / (JOURNALS * NEW_UPLOADS * UPLOAD_FACTS);
@@ -90,9 +89,9 @@ impl Bench {
     }
 
     /// Founds `count` bands in each mailbox, has `fill` give them their past, and starts the relays afresh.
-    fn prepare(
+    pub(super) fn prepare(
         &self,
-        program: Option<&Path>,
+        program: Program,
         count: usize,
         fill: impl Fn(&Contact, &mut [Band]) + Sync,
     ) -> (Servers, Vec<Band>) {

@@ -4,8 +4,9 @@
 //!     cargo bench -p kinfold --bench relay -- cores [CORES]
 //!     cargo bench -p kinfold --bench relay -- overload [GUARDIANS_A_SECOND...]
 //!     cargo bench -p kinfold --bench relay -- slow [PHONES]
-//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM]]
-//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM]]
+//!     cargo bench -p kinfold --bench relay -- guardians [COUNT [PROGRAM [postgres]]]
+//!     cargo bench -p kinfold --bench relay -- saves [SAVES_A_SECOND [PROGRAM [postgres]]]
+//!     cargo bench -p kinfold --bench relay -- pauses SECONDS PROGRAM [postgres]
 //!
 //! Each guardian makes a new TLS connection, fetches 30 journals with 5,400 facts in all, checks
 //! them, and gives 30 receipts, which the relay must store. One journal in ten has 11 times the facts
@@ -20,6 +21,7 @@ mod load;
 #[allow(dead_code, unused_imports)]
 mod net;
 mod overload;
+mod pauses;
 #[allow(dead_code)]
 #[path = "../network/process.rs"]
 mod process;
@@ -39,6 +41,7 @@ use kinfold::Contact;
 use kinfold::limits::Limits;
 use kinfold::puppets::{Band, Call, GUARDIANS, JOURNALS};
 use kinfold_fleet::ports::Ports;
+use kinfold_fleet::sites::Store;
 use rustix::fs::{Advice, fadvise};
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 
@@ -88,7 +91,9 @@ fn main() {
     pin(&cores[RELAY_CORES_MAX..]);
     let folder = tempfile::tempdir().unwrap();
     let bench = Bench { home: folder.path().into(), cores, load: Load::new() };
-    let program = arguments.get(2).map(Path::new);
+    let is_postgres = arguments.get(3).is_some_and(|word| word == "postgres");
+    let store = if is_postgres { Store::Postgres } else { Store::Twins };
+    let program = arguments.get(2).map(|path| (Path::new(path), store));
     let number = |word: &String| word.parse().expect("a number");
     let count_or = |usual| arguments.get(1).map_or(usual, number);
     match arguments.first().map(String::as_str) {
@@ -97,6 +102,7 @@ fn main() {
         Some("slow") => bench.slow_readers(count_or(slow::PHONES)),
         Some("guardians") => bench.cost_of_guardians(count_or(costs::RETURNERS), program),
         Some("saves") => bench.cost_of_saves(count_or(costs::PEAK_SAVES_PER_S), program),
+        Some("pauses") => bench.pauses(count_or(0), program),
         _ => bench.run(arguments.first().map_or(100, number)),
     }
 }

@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use kinfold::Contact;
-use kinfold_fleet::sites::{self, Plan, Service, State};
+use kinfold_fleet::sites::{self, Plan, Service, State, Store};
 
 use super::load::below;
 use super::{Bench, RELAY_CORES_MAX, Server};
@@ -13,6 +13,9 @@ use super::{Bench, RELAY_CORES_MAX, Server};
 const SERVICE_RELAYS: usize = 3;
 /// Three larger caches would hold all that the benchmark stores.
 const SERVICE_CACHE_BYTES: i64 = 64 << 20;
+
+/// The `kinfold` program that runs a service, and what keeps its cell.
+pub type Program<'a> = Option<(&'a Path, Store)>;
 
 pub enum Servers {
     Folders(Vec<Server>),
@@ -25,22 +28,22 @@ pub struct Used {
     relays_s: f64,
     /// Each copy's PostgreSQL and Patroni, the primary first.
     copies_s: Vec<f64>,
-    /// To the folders, or to the primary's log.
+    /// To the folders, or to the primary's log. Twins count neither these nor the commits.
     written_bytes: u64,
     commits: u64,
 }
 
 impl Servers {
     /// With the `kinfold` program it is a service. A relative path starts from the workspace.
-    pub fn start(bench: &Bench, program: Option<&Path>) -> Self {
-        let Some(program) = program else {
+    pub fn start(bench: &Bench, program: Program) -> Self {
+        let Some((program, store)) = program else {
             let start = |name| bench.start_in(bench.home.join(name), true, 1);
             return Self::Folders(["first", "second"].map(start).into());
         };
         // Under root, the databases run as another user.
         set_permissions(&bench.home, Permissions::from_mode(0o711)).unwrap();
         let program = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(program);
-        let mut plan = Plan { bucket: false, ..Plan::new(1, SERVICE_RELAYS) };
+        let mut plan = Plan { bucket: false, store, ..Plan::new(1, SERVICE_RELAYS) };
         plan.relay_settings.insert("cache_bytes".into(), SERVICE_CACHE_BYTES.into());
         let start = || Service::start(&program, &bench.home.join("service"), plan);
         Self::Service(bench.on_cores(RELAY_CORES_MAX, start).unwrap().into())
@@ -67,8 +70,11 @@ impl Servers {
         };
         let relays = service.servers(|it| matches!(it, sites::Server::Relay(_)));
         service.set(&relays, State::Down).unwrap();
-        service.sql(0, "vacuum; checkpoint").unwrap();
-        service.set_relays(SERVICE_RELAYS).unwrap();
+        if service.store() == Store::Postgres {
+            service.sql(0, "vacuum; checkpoint").unwrap();
+        }
+        service.set(&relays, State::Up).unwrap();
+        (0..SERVICE_RELAYS).for_each(|relay| service.await_relay(relay).unwrap());
         self
     }
 
@@ -90,6 +96,9 @@ impl Servers {
                         sites::Server::Copy { .. } => used.copies_s.push(usage.cpu_seconds),
                         _ => {}
                     }
+                }
+                if service.store() == Store::Twins {
+                    return used;
                 }
                 let number = |sql| service.sql(0, sql).unwrap().parse().unwrap();
                 used.written_bytes = number("select pg_current_wal_lsn() - '0/0'");

@@ -4,7 +4,7 @@
 //!
 //! | A relay | Is wrong unless |
 //! | --- | --- |
-//! | Confirms a frame, with no word against its goods | Two sites have synced them, or they are not genuine |
+//! | Confirms a frame, with no word against its goods | Two sites have synced them, or a mailbox would refuse them |
 //! | Sends goods, or a digest that covers them | Two sites have synced them |
 //! | Ends an answer with a digest | That covers all that was confirmed or shown before the question came |
 //!
@@ -204,7 +204,10 @@ impl Audit {
         let is_confirmed = |(end, ..): &mut (u64, _, _)| *end <= u64::from(header.received_bytes);
         for (_, id, item) in link.uploads.extract_if(.., is_confirmed) {
             self.counts.confirmed += 1;
-            self.record(id).tell("confirmed an upload", item, now)?;
+            let record = self.record(id);
+            if record.copies.is_safe(item) || !record.copies.items[item].was_refused {
+                record.tell("confirmed an upload", item, now)?;
+            }
         }
         Ok(())
     }
@@ -273,9 +276,9 @@ impl Audit {
 impl Record {
     fn tell(&mut self, deed: &str, item: ItemId, now: Tick) -> Result<(), String> {
         self.copies.items[item].told.get_or_insert(now);
-        match self.copies.items[item].sites.len() {
-            2.. => Ok(()),
-            _ => Err(format!("it has {deed} {}", self.copies.describe(item))),
+        match self.copies.is_safe(item) {
+            true => Ok(()),
+            false => Err(format!("it has {deed} {}", self.copies.describe(item))),
         }
     }
 
@@ -283,7 +286,7 @@ impl Record {
         let items = self.copies.items.iter().enumerate();
         let untold = items.filter(|(_, item)| item.told.is_none());
         let Some(state) = self.copies.state_of(digest) else {
-            let lone = untold.filter(|(_, item)| item.sites.len() < 2).map(|(id, _)| id);
+            let lone = untold.map(|(id, _)| id).filter(|id| !self.copies.is_safe(*id));
             self.unsynced.push((digest, lone.collect()));
             return Ok(());
         };

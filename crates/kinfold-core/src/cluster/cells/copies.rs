@@ -30,6 +30,8 @@ pub(super) struct Item {
     bytes: Vec<u8>,
     /// The sites that have ever synced it.
     pub sites: BTreeSet<usize>,
+    /// Whether any mailbox would ever have refused it.
+    pub was_refused: bool,
     /// When a phone was first told that it is kept, or shown it.
     pub told: Option<Tick>,
     /// When a disk that had it was last found without it.
@@ -38,12 +40,20 @@ pub(super) struct Item {
     was_new: bool,
 }
 
-/// Which items a mailbox holds. It also counts as holding what it would refuse or has replaced.
+/// Which items a mailbox holds. It also counts as holding what it has replaced.
 #[derive(Clone, Default)]
 pub(super) struct State {
     /// It was compared with this many items.
     known: usize,
-    lacks: BTreeSet<ItemId>,
+    absent: BTreeMap<ItemId, Absence>,
+}
+
+/// What a mailbox would do with an item that it does not hold.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Absence {
+    /// Store it, at least once it has what comes before it.
+    Lacked,
+    Refused,
 }
 
 /// A disk's mailbox when it was last read.
@@ -71,20 +81,14 @@ impl Copies {
         let new = self.items.len();
         let item = *self.ids.entry(Hash::of("kinfold audited goods", &bytes)).or_insert(new);
         if item == new {
-            let sites = (0..SITES).filter(|site| self.holds(*site, &bytes));
-            let sites = BTreeSet::from_iter(sites);
-            for (site, Seen { state, digest, .. }) in self.seen.iter_mut().enumerate() {
-                state.known += 1;
-                state.lacks.extend((!sites.contains(&site)).then_some(item));
-                self.states.insert(*digest, state.clone());
+            let (sites, was_refused, told, lost) = Default::default();
+            self.items.push(Item { bytes, sites, was_refused, told, lost, was_new: false });
+            for site in 0..SITES {
+                self.seen[site].state.known += 1;
+                self.look_for(item, site);
+                self.states.insert(self.seen[site].digest, self.seen[site].state.clone());
             }
-            self.items.push(Item {
-                bytes,
-                was_new: sites.is_empty(),
-                sites,
-                told: None,
-                lost: None,
-            });
+            self.items[item].was_new = self.items[item].sites.is_empty();
         }
         item
     }
@@ -103,18 +107,15 @@ impl Copies {
             return;
         }
         seen.counts = counts;
-        let lacked = std::mem::take(&mut seen.state.lacks);
+        let absent = std::mem::take(&mut seen.state.absent);
         let doubted = match has_started || has_shrunk {
-            true => (0..self.items.len()).collect(),
-            false => lacked.clone(),
+            true => Vec::from_iter(0..self.items.len()),
+            false => absent.keys().copied().collect(),
         };
         for item in doubted {
-            if self.holds(site, &self.items[item].bytes) {
-                self.items[item].sites.insert(site);
-            } else {
-                self.seen[site].state.lacks.insert(item);
-                self.items[item].lost =
-                    self.items[item].lost.max(Some(now).filter(|_| !lacked.contains(&item)));
+            self.look_for(item, site);
+            if !self.seen[site].state.has(item) && !absent.contains_key(&item) {
+                self.items[item].lost = Some(now);
             }
         }
         self.states.insert(digest, self.seen[site].state.clone());
@@ -122,7 +123,7 @@ impl Copies {
 
     /// Whether a site has yet to sync some item.
     pub fn is_behind(&self, site: usize) -> bool {
-        !self.seen[site].state.lacks.is_empty()
+        !self.seen[site].state.absent.is_empty()
     }
 
     /// What a site has synced.
@@ -137,7 +138,16 @@ impl Copies {
 
     /// Whether `state` surely lacks `item`.
     pub fn lacks(&self, state: &State, item: ItemId) -> bool {
-        state.lacks.contains(&item) || (item >= state.known && self.items[item].was_new)
+        state.absent.get(&item) == Some(&Absence::Lacked)
+            || (item >= state.known && self.items[item].was_new)
+    }
+
+    /// Whether two sites have synced `item`, or one has and another refuses it, as it does a liar's rival.
+    pub fn is_safe(&self, item: ItemId) -> bool {
+        let sites = &self.items[item].sites;
+        let refuses =
+            |site: usize| self.seen[site].state.absent.get(&item) == Some(&Absence::Refused);
+        !sites.is_empty() && (0..SITES).filter(|it| sites.contains(it) || refuses(*it)).count() >= 2
     }
 
     /// Whether any disk has `item` now.
@@ -160,19 +170,27 @@ impl Copies {
         format!("which the sites {sites:?} have synced: {goods:.200}")
     }
 
-    fn holds(&self, site: usize, goods: &[u8]) -> bool {
-        open(&self.seen[site].rows, self.id).is_some_and(|mailbox| {
-            talk::offer(mailbox, goods).is_none_or(|it| {
-                !(it.has_stored || it.has_missed || it.is_short_of_room) && it.early.is_empty()
-            })
-        })
+    fn look_for(&mut self, id: ItemId, site: usize) {
+        let (item, seen) = (&mut self.items[id], &mut self.seen[site]);
+        let taken = open(&seen.rows, self.id).map(|mailbox| talk::offer(mailbox, &item.bytes));
+        let absence = match taken {
+            None => Absence::Lacked,
+            Some(Some(it)) if it.has_stored || it.has_missed || it.is_short_of_room => {
+                Absence::Lacked
+            }
+            Some(Some(it)) if !it.early.is_empty() => Absence::Lacked,
+            Some(Some(it)) if it.refused > 0 => Absence::Refused,
+            Some(_) => return item.sites.extend([site]),
+        };
+        item.was_refused |= absence == Absence::Refused;
+        seen.state.absent.insert(id, absence);
     }
 }
 
 impl State {
     /// Whether it surely has `item`.
     pub fn has(&self, item: ItemId) -> bool {
-        item < self.known && !self.lacks.contains(&item)
+        item < self.known && !self.absent.contains_key(&item)
     }
 }
 

@@ -1,0 +1,111 @@
+//! Each failure that a cell of twins must survive, under load. `Drill` says what is checked in all of them.
+//!
+//! No test fails for being slow. With `--nocapture`, each prints how long notes had to wait.
+
+use std::time::Duration;
+
+use kinfold_cli::cluster::OWNER;
+use kinfold_fleet::sites::{Plan, Server, State};
+
+use crate::drill::Drill;
+use crate::support::Rig;
+use crate::witness::Witness;
+
+fn cell() -> Rig {
+    Rig::start(Plan::of_twins(1, 3))
+}
+
+/// Returns once all three are healthy, so that another may fail.
+fn bring_back(rig: &Rig) {
+    (0..3).for_each(|site| rig.set_site(site, State::Up).unwrap());
+    (0..3).for_each(|relay| rig.await_relay(relay).unwrap());
+}
+
+#[test]
+fn each_site_dies_in_turn() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    for site in 0..3 {
+        drill.survive("a site dies", |_| rig.set_site(site, State::Down).unwrap());
+        bring_back(&rig);
+    }
+    drill.finish();
+}
+
+#[test]
+fn a_site_freezes_and_wakes() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    drill.survive("a site freezes", |_| rig.set_site(0, State::Silent).unwrap());
+    drill.survive("it wakes", |_| bring_back(&rig));
+    drill.finish();
+}
+
+#[test]
+fn a_site_that_is_cut_off_never_says_caught_up() {
+    let rig = cell();
+    let (mut drill, captive) = (Drill::start(&rig), Witness::through(&rig, &[1]));
+    drill.survive("a site is cut off", |_| {
+        rig.set_site(1, State::Cut).unwrap();
+        captive.assert_busy();
+    });
+    drill.survive("the cut heals", |_| bring_back(&rig));
+    captive.catch_up(OWNER);
+    drill.finish();
+}
+
+#[test]
+fn a_twin_is_slow() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    std::thread::scope(|scope| {
+        let drilling = scope.spawn(|| {
+            drill.survive("a twin runs for a tenth of the time", |_| {});
+            drill
+        });
+        while !drilling.is_finished() {
+            for (state, ms) in [(State::Silent, 450), (State::Up, 50)] {
+                rig.set_site(2, state).unwrap();
+                std::thread::sleep(Duration::from_millis(ms));
+            }
+        }
+        drilling.join().unwrap().finish();
+    });
+}
+
+#[test]
+fn twins_whose_link_fails_one_way_go_on_through_the_third() {
+    let rig = cell();
+    let (mut drill, mut captive) = (Drill::start(&rig), Witness::through(&rig, &[0, 1]));
+    drill.survive("one twin does not hear another", |_| {
+        rig.set_parted(Server::Relay(0), Server::Relay(1), true).unwrap();
+        for _ in 0..4 {
+            captive.upload("note", 100);
+            captive.find_uploads();
+        }
+    });
+    drill.finish();
+}
+
+#[test]
+fn with_two_sites_lost_the_third_confirms_nothing() {
+    let rig = cell();
+    let (mut drill, witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    drill.survive("two sites are lost for a while", |_| {
+        [0, 2].into_iter().for_each(|site| rig.set_site(site, State::Down).unwrap());
+        witness.assert_busy();
+        bring_back(&rig);
+    });
+    drill.finish();
+}
+
+#[test]
+fn all_three_restart() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    drill.survive("all three are killed and start again", |_| {
+        rig.set(&rig.servers(|_| true), State::Down).unwrap();
+        bring_back(&rig);
+    });
+    drill.finish();
+}

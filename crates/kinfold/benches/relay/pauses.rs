@@ -1,0 +1,100 @@
+//! How long confirmations pause when a site of a service dies, freezes or is cut off.
+//!
+//! Each phone connects, uploads one save, waits until that is confirmed, and begins again.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use kinfold::Contact;
+use kinfold::puppets::{Band, JOURNALS};
+use kinfold_fleet::relaying::SITES;
+use kinfold_fleet::sites::{Service, State, Store};
+
+use super::Bench;
+use super::servers::{Program, Servers};
+
+/// Half of them reach only the two other sites, and half may dial the lost one first.
+const PHONES: usize = 24;
+const PACE: Duration = Duration::from_millis(50);
+const LEAD_IN: Duration = Duration::from_secs(2);
+
+/// When a save began, and when it was confirmed.
+type Save = [Instant; 2];
+
+impl Bench {
+    /// Each fault lasts for `seconds`. On PostgreSQL it strikes the primary's site.
+    pub fn pauses(&self, seconds: usize, program: Program) {
+        let (Servers::Service(service), mut bands) = self.prepare(program, PHONES, |_, _| {})
+        else {
+            panic!("give the path of the `kinfold` program");
+        };
+        println!(
+            "site     saves  longest pause ms  elsewhere: p50 ms  p99 ms  any site: p50 ms  p99 ms"
+        );
+        for (turn, state) in
+            [State::Up, State::Down, State::Silent, State::Cut].into_iter().enumerate()
+        {
+            let lost = match service.store() {
+                Store::Twins => turn % SITES,
+                Store::Postgres => service.primary(0).unwrap(),
+            };
+            let (struck, saves) = self.strike(&service, (lost, state), seconds, &mut bands);
+            let (elsewhere, anywhere) = saves.split_at(PHONES / 2);
+            let [elsewhere, anywhere] = [elsewhere, anywhere].map(|saves| {
+                saves.concat().into_iter().filter(|[_, end]| *end >= struck).collect_vec()
+            });
+            let ends = elsewhere.iter().map(|[_, end]| *end).chain([struck]).sorted();
+            let pause = ends.tuple_windows().map(|(last, next)| next - last).max().unwrap();
+            let [[p50, p99], [any_p50, any_p99]] = [&elsewhere, &anywhere].map(|saves| {
+                let waits = saves.iter().map(|[start, end]| *end - *start).sorted().collect_vec();
+                [50, 99].map(|share| waits[waits.len() * share / 100].as_millis())
+            });
+            let (count, state) = (elsewhere.len() + anywhere.len(), format!("{state:?}"));
+            let pause = pause.as_millis();
+            println!("{state:6} {count:7} {pause:17} {p50:18} {p99:7} {any_p50:17} {any_p99:7}");
+        }
+    }
+
+    /// Returns when the fault began, and each phone's saves.
+    fn strike(
+        &self,
+        service: &Service,
+        (lost, state): (usize, State),
+        seconds: usize,
+        bands: &mut [Band],
+    ) -> (Instant, Vec<Vec<Save>>) {
+        let is_over = &AtomicBool::new(false);
+        let save = |band: &mut Band, contact: Contact| {
+            let turns = (0..JOURNALS).cycle().take_while(|_| !is_over.load(Relaxed));
+            let save = |turn| {
+                std::thread::sleep(PACE);
+                let (call, start) = (band.save(|journal| (journal == turn).into()), Instant::now());
+                [start, start + self.load.make(&contact, call)]
+            };
+            turns.map(save).collect()
+        };
+        std::thread::scope(|scope| {
+            let phones = bands.iter_mut().enumerate().map(|(phone, band)| {
+                let contact = match phone < PHONES / 2 {
+                    true => service.contact_through(&[(lost + 1 + phone % 2) % SITES]),
+                    false => service.contact(),
+                };
+                scope.spawn(move || save(band, contact.unwrap()))
+            });
+            let phones = phones.collect_vec();
+            std::thread::sleep(LEAD_IN);
+            let struck = Instant::now();
+            service.set_site(lost, state).unwrap();
+            std::thread::sleep(Duration::from_secs(seconds as u64));
+            is_over.store(true, Relaxed);
+            let saves = phones.into_iter().map(|phone| phone.join().unwrap()).collect();
+            service.set_site(lost, State::Up).unwrap();
+            if service.store() == Store::Postgres {
+                service.await_copies(0).unwrap();
+            }
+            (0..SITES).for_each(|relay| service.await_relay(relay).unwrap());
+            (struck, saves)
+        })
+    }
+}
