@@ -190,6 +190,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A save does not descend from doubted facts](doubted-facts.md)
 - [Guardians vouch for the mailboxes that a look-up trusts](guardians-vouch.md)
 - [A look-up says "as of", and nothing waits for the home](as-of.md)
+- [A phone remembers what each mailbox has had](heads-with-a-stamp.md)
 - [Room for each device](room-for-each-device.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
 - [Who becomes a cell's primary](who-becomes-primary.md)

@@ -190,6 +190,8 @@ pub const OPERATIONS_MAX: usize = 16;
 pub const GENERATION_OPERATIONS_MIN: u64 = 16;
 /// How long a guardian waits for a mailbox that does not answer.
 pub const MAILBOX_PATIENCE_S: u64 = 7 * 24 * 3600;
+/// The most pending heads that a phone remembers a mailbox to have held. The loss of a further one goes unnoticed.
+pub const HAD_HEADS_MAX: usize = 16;
 /// A mailbox asks a guardian for its word again once the last is this old.
 pub const WORD_EVERY_S: u64 = 24 * 3600;
 /// A look-up leaves out a word that is dated further than this beyond its own clock.

@@ -137,6 +137,7 @@ pub fn each_message() -> Vec<Message> {
         Message::WordWanted(WordWanted { wall_s: 1_800_086_400, held: Some(dated) }),
         Message::Word(Word { guardian: AUTHOR, epoch: 2, dated, signature: Signature::NONE }),
         Message::Dropping,
+        Message::Had(crate::wire::Had { seen: STAMP, chain: 3, heads: vec![HEAD] }),
     ]
 }
 

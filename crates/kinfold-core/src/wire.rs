@@ -180,6 +180,8 @@ pub(crate) enum Message {
     Word(Word),
     /// From a mailbox, before its answer to a look-up: an open proposal would drop a device's key.
     Dropping,
+    /// To a mailbox, before a gift: it seems to lack some of this, which it has shown or confirmed.
+    Had(Had),
 }
 
 /// The least goes first.
@@ -207,6 +209,14 @@ pub(crate) struct Stamp {
     pub generation: Generation,
     /// How often the mailbox has stored something in this generation.
     pub version: u64,
+}
+
+/// What a mailbox held when it had the stamp `seen`. Acknowledged facts are left out, since [`Message::Outdated`] is for those.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Had {
+    pub seen: Stamp,
+    pub chain: u64,
+    pub heads: Vec<Head>,
 }
 
 /// A mailbox draws a new one whenever it is founded or lost.
@@ -441,6 +451,7 @@ impl Message {
                 | Self::WordWanted(_)
                 | Self::Word(_)
                 | Self::Dropping
+                | Self::Had(_)
         )
     }
 
@@ -457,6 +468,7 @@ impl Message {
         match self {
             Self::Run(run) => run.is_well_formed() && run.is_whole(),
             Self::Wanted(stretches) => stretches.len() <= HEADS_MAX,
+            Self::Had(had) => had.heads.len() <= HEADS_MAX,
             Self::Lacks { lacks, .. } => lacks.len() <= ITEMS_MAX,
             Self::Has(holding) => holding.heads.len() <= HEADS_MAX,
             Self::Forgotten(heads) | Self::Outdated(heads) => heads.len() <= HEADS_MAX,

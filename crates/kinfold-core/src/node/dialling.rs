@@ -22,7 +22,8 @@ impl Node {
         let (metered, hurry) = (self.net.metered, self.net.hurry);
         let gate = Arc::new(Gate::new(&self.home.config.limits));
         let stamps = std::mem::take(&mut self.net.stamps);
-        self.net = Net { stamps, online, metered, hurry, gate, ..Net::default() };
+        let had = std::mem::take(&mut self.net.had);
+        self.net = Net { stamps, had, online, metered, hurry, gate, ..Net::default() };
         self.home.timers = Timers::default();
         self.home.outputs.clear();
         self.set_upkeep(online);

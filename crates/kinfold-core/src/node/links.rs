@@ -32,6 +32,7 @@ impl Node {
         let batches = self.net.put_off.sort(link, batches, frame.len());
         self.handle_batches(batches, Some(link))?;
         self.net.note_leaving(&mut self.home, link);
+        self.net.note_confirmed(&self.home, link);
         Ok(())
     }
 
@@ -129,6 +130,7 @@ impl Node {
                 node.net.ask_due(&mut node.home, journal)?;
                 node.net.review_pace(&mut node.home, id);
                 node.net.review_withdrawn(&mut node.home, journal)?;
+                node.net.note_level_mailboxes(&mut node.home, journal)?;
                 node.net.witness_refills(&mut node.home, journal)?;
                 node.net.note_silent_holders(&mut node.home, journal)?;
                 node.net.review_drained(&mut node.home, id);

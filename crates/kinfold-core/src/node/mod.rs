@@ -154,6 +154,12 @@ impl Node {
     /// Makes everything durable, for a clean shutdown.
     pub fn close(mut self) -> Result<()> {
         self.seal_own()?;
+        if let Some(id) = self.home.own_journal().filter(|id| self.net.has_unsaved_had(*id))
+            && self.home.check_not_moving().is_ok()
+        {
+            self.home.rows.dirty = Dirty::Yes;
+            self.with(id, |_, _| Ok(()))?;
+        }
         self.commit()
     }
 

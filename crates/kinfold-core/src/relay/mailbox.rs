@@ -1,5 +1,6 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
+mod had;
 mod keeping;
 mod slipping;
 mod telling;
@@ -170,6 +171,7 @@ impl Mailbox {
                 match message {
                     Message::Ask(ask) => mailbox.answer(replica, caller, *ask)?,
                     Message::Outdated(heads) => mailbox.on_outdated(replica, caller, &heads)?,
+                    Message::Had(had) => mailbox.on_had(replica, caller, had)?,
                     Message::Filled(witness) => {
                         mailbox.count_filler(&replica.journal, caller, witness);
                         mailbox.on_filled(replica, caller, witness)?

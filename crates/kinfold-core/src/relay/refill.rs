@@ -182,6 +182,11 @@ impl Gaps {
         Ok(self.lineage.accounts_for(seen) || archive::accounts_for(rows, seen)?)
     }
 
+    /// Whether the mailbox takes itself to have all that it had at `seen`, with no refill since.
+    pub fn claims(&self, seen: Stamp) -> bool {
+        self.lineage.claims(seen)
+    }
+
     /// Notes that `phone` is given the present stamp.
     pub fn note_given(&self, rows: &mut Rows, phone: PeerKey) -> Result<()> {
         Given::load(rows)?.map_or(Ok(()), |given| given.note(rows, phone, self.stamp()))

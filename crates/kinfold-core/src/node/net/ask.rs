@@ -123,6 +123,7 @@ impl Net {
         if self.channel(journal.id, link).and_then(Channel::question).is_none() {
             return Ok(());
         }
+        self.check_facts_had(home, journal, link, &has)?;
         let lacking = journal.not_held(&mut home.rows, &has.heads)?;
         self.note_lacking(journal.id, link, lacking);
         self.mark_fetched(home, journal.id, link);
@@ -152,6 +153,7 @@ impl Net {
         let Some(State::Fetching(question)) = self.end_question(home, id, link) else {
             return Ok(());
         };
+        self.check_commits_had(home, journal, link, done.chain)?;
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
         let mut lacking = journal.not_held(&mut home.rows, has)?;
         // This phone's own want of room is reported once, and not for each peer. An orphan that did

@@ -17,7 +17,7 @@ use crate::{Cause, Hash, JournalId, Lane, LinkId, PeerKey, Result};
 const RESENDS_MAX: u32 = 40;
 
 impl Net {
-    /// Sends a mailbox this device's saves that no guardian is known to hold, before it asks. So an
+    /// Sends a mailbox this device's saves that neither it nor a guardian is known to hold, before it asks. So an
     /// upload costs no round trip of its own.
     pub(super) fn give_pending(
         &mut self,
@@ -25,7 +25,7 @@ impl Net {
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
-        let mut theirs = Cut::default();
+        let mut theirs = self.facts_had(home, journal, link)?;
         for (tip, branch) in journal.branches() {
             let vouched = journal.root.covers.iter().chain([&journal.root.settled]);
             let seq = vouched.map(|cut| cut.get(tip.branch)).max().unwrap_or(0);

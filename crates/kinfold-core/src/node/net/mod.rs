@@ -15,6 +15,7 @@ mod downloads;
 pub(super) mod errands;
 pub(super) mod evidence;
 mod give;
+mod had;
 mod homes;
 mod lacked;
 pub(super) mod link;
@@ -73,6 +74,7 @@ pub(super) struct Net {
     pub channels: usize,
     pub put_off: awaited::PutOff,
     pub stamps: stamps::Unsaved,
+    pub had: had::Unsaved,
 }
 
 #[derive(Default)]

@@ -9,7 +9,7 @@ use super::Net;
 use crate::journal::Journal;
 use crate::node::Home;
 use crate::rows::{Dirty, RowKey, Table};
-use crate::wire::Stamp;
+use crate::wire::{Had, Stamp};
 use crate::{JournalId, LinkId, PeerKey, Result};
 
 /// Those that are not in their rows yet.
@@ -45,20 +45,27 @@ impl Net {
         let (id, dirty) = (journal.id, home.rows.dirty);
         if dirty > Dirty::No && journal.root.chain > 0 && self.has_part(home, id) {
             let of_journal = (id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32]));
-            for ((_, relay), stamp) in self.stamps.extract_if(of_journal, |_, _| true) {
+            for ((_, relay), stamp) in self.stamps.extract_if(of_journal.clone(), |_, _| true) {
                 home.rows.put(&row(journal, relay), &stamp)?;
+            }
+            for ((_, relay), had) in self.had.extract_if(of_journal, |_, _| true) {
+                let row = super::had::row(journal, relay);
+                match had == Had::default() {
+                    true => home.rows.delete(&row)?,
+                    false => home.rows.put(&row, &had)?,
+                }
             }
             home.rows.dirty = dirty;
         }
         Ok(())
     }
 
-    fn stamper(&mut self, journal: &Journal, link: LinkId) -> Option<PeerKey> {
+    pub(super) fn stamper(&mut self, journal: &Journal, link: LinkId) -> Option<PeerKey> {
         let channel = self.channel(journal.id, link)?;
         (channel.is_mailbox && journal.root.chain > 0).then_some(channel.reader.peer)
     }
 }
 
-fn row(journal: &Journal, relay: PeerKey) -> RowKey {
+pub(super) fn row(journal: &Journal, relay: PeerKey) -> RowKey {
     journal.key(Table::Stamps).bytes(&relay.0[..8])
 }

@@ -36,7 +36,7 @@ impl<'a> InCell<'a> {
     }
 
     /// The slip under the present layout. A new generation opens its gap without a write.
-    fn slip(self, id: JournalId, rows: &mut Rows) -> Result<Slip> {
+    pub(super) fn slip(self, id: JournalId, rows: &mut Rows) -> Result<Slip> {
         let mut slip = Slip::load(rows)?;
         slip.gaps.enter(self.generation_of(id));
         Ok(slip)

@@ -39,6 +39,11 @@ impl Lineage {
         self.known().any(|it| it.generation == seen.generation && seen.version <= it.version)
     }
 
+    /// Whether it takes itself to have all that it had at `seen`, with no refill since.
+    pub fn claims(&self, seen: Stamp) -> bool {
+        self.accounts_for(seen) && !self.accounts_for(Stamp { version: !0, ..seen })
+    }
+
     /// The last stamp of each generation.
     pub fn known(&self) -> impl Iterator<Item = &Stamp> {
         self.former.iter().chain([&self.stamp])

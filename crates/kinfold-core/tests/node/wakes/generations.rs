@@ -87,12 +87,11 @@ fn so_it_does_if_the_relay_is_resumed_with_its_memory_and_its_clocks() {
 }
 
 #[test]
-#[should_panic(expected = "goes unnoticed")]
-fn known_issue_a_phone_notices_a_resumed_relay_that_has_restarted_since() {
+fn a_phone_notices_a_resumed_relay_that_has_restarted_since() {
     let mut world = with_a_resumed_relay();
     world.pass(1);
     world.restart(RELAY);
-    assert_ne!(sync(&mut world, SECOND), [], "it goes unnoticed");
+    assert_eq!(sync(&mut world, SECOND), LOST, "it goes unnoticed");
 }
 
 #[test]
@@ -124,8 +123,7 @@ fn nor_do_failovers() {
 }
 
 #[test]
-#[should_panic(expected = "goes unnoticed")]
-fn known_issue_a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its_clocks() {
+fn a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its_clocks() {
     let (mut world, service) = founded(1);
     world.only(&[]);
     let snapshot = service.back_up();
@@ -139,6 +137,89 @@ fn known_issue_a_phone_notices_a_service_that_is_resumed_with_its_memory_and_its
         assert_eq!(sync(&mut world, OWNER), []);
     }
     assert_eq!(sync(&mut world, SECOND), LOST, "it goes unnoticed");
+}
+
+/// The service goes back past `step`, and then counts as far again, so only what `phone` has seen can show it.
+fn assert_notices(phone: usize, step: impl Fn(&mut World)) {
+    for is_resumed in [false, true] {
+        let (mut world, service) = founded(1);
+        world.only(&[]);
+        let snapshot = service.back_up();
+        step(&mut world);
+        world.only(&[]);
+        is_resumed.then(|| service.resume(&snapshot));
+        (RELAY..world.peers.len()).for_each(|relay| world.restart(relay));
+        for byte in 0..40 {
+            world.put(OWNER, "note", &[byte]);
+            assert_eq!(sync(&mut world, OWNER), []);
+        }
+        assert_eq!(sync(&mut world, phone), LOST[..usize::from(is_resumed)]);
+        world.wake(&[SECOND, 2, 3, 4]);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, SECOND), [], "one refill is enough");
+    }
+}
+
+#[test]
+fn so_does_one_whose_save_was_only_pushed_and_confirmed() {
+    assert_notices(SECOND, |world| {
+        world.only(&[SECOND]);
+        world.put(SECOND, "other", b"pending");
+        world.run();
+    });
+}
+
+#[test]
+fn so_does_a_guardian_that_has_fetched_a_pending_save_and_restarted() {
+    assert_notices(2, |world| {
+        world.put(SECOND, "other", b"pending");
+        world.wake(&[SECOND, 2]);
+        world.only(&[]);
+        world.restart(2);
+    });
+}
+
+#[test]
+fn so_does_one_that_has_seen_a_commit() {
+    assert_notices(2, |world| {
+        world.only(&[SECOND, 2, 3, 4]);
+        world.propose(SECOND, Operation::Rotate);
+        world.run_for(60_000);
+    });
+}
+
+#[test]
+fn so_does_a_device_that_was_closed_after_its_upload() {
+    assert_notices(SECOND, |world| {
+        world.put(SECOND, "other", b"pending");
+        assert_eq!(sync(world, SECOND), []);
+        world.only(&[]);
+        world.peers[SECOND].node.take().unwrap().close().unwrap();
+        world.restart(SECOND);
+    });
+}
+
+#[test]
+fn a_phone_notices_a_whole_cell_that_is_put_back_unannounced() {
+    for is_put_back in [false, true] {
+        let mut world = crate::cells::founded();
+        world.only(&[]);
+        let disks = crate::cells::TWINS.map(|twin| (twin, world.peers[twin].disk.snapshot()));
+        world.put(SECOND, "other", b"pending");
+        assert_eq!(sync(&mut world, SECOND), []);
+        world.only(&[]);
+        for (twin, disk) in disks.iter().filter(|_| is_put_back) {
+            world.peers[*twin].disk.restore_blocks(disk);
+        }
+        disks.iter().for_each(|(twin, _)| world.restart(*twin));
+        world.run_for(120_000);
+        assert_eq!(sync(&mut world, OWNER), []);
+        let causes = Vec::from_iter(sync(&mut world, SECOND).into_iter().map(|it| it.0));
+        assert_eq!(causes, [Cause::Refilling][..usize::from(is_put_back)]);
+        world.wake(&[2, 3, 4]);
+        world.only(&[]);
+        assert_eq!(sync(&mut world, SECOND), []);
+    }
 }
 
 #[test]

@@ -43,6 +43,7 @@ impl Net {
         let digest = journal.digest();
         let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
         channels.for_each(|channel| channel.note_own(digest));
+        self.note_level_mailboxes(home, journal)?;
         self.stirred.insert(id);
         Ok(notices)
     }
@@ -69,6 +70,7 @@ impl Net {
             Message::Holds(digest) => self.on_holds(home, journal, link, digest),
             Message::Has(has) => self.on_has(home, journal, link, has)?,
             Message::Lacks { salt, chain, lacks } => {
+                self.check_commits_had(home, journal, link, chain)?;
                 self.on_lacks(home, journal, link, salt, (chain, &lacks))?
             }
             Message::Done(done) => {

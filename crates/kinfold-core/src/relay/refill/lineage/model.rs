@@ -12,6 +12,8 @@ enum Without {
     Generation,
     StoresWord,
     FormerGenerations,
+    /// A store that is resumed with its memory goes on in its run. Only this rule does without the phones' heads.
+    RunsAndHeads,
     Runs,
 }
 
@@ -52,7 +54,7 @@ enum Step {
 
 impl Without {
     fn run(self, state: &State) -> u64 {
-        if self == Self::Runs { 0 } else { state.faults.into() }
+        if matches!(self, Self::Runs | Self::RunsAndHeads) { 0 } else { state.faults.into() }
     }
 
     fn lose(self, state: &mut State, seen: Option<Stamp>) {
@@ -66,10 +68,13 @@ impl Without {
     }
 
     fn ask(self, state: &mut State, phone: usize) {
-        if let Some((seen, _)) = state.seen[phone] {
+        if let Some((seen, had)) = state.seen[phone] {
             let is_same = seen.generation == state.mailbox.lineage.stamp.generation;
             let skips = self == if is_same { Self::Version } else { Self::Generation };
-            if !skips && !state.mailbox.lineage.accounts_for(seen) {
+            let Mailbox { lineage, saves, .. } = &state.mailbox;
+            let lacks_head =
+                self != Self::RunsAndHeads && lineage.claims(seen) && had & !saves != 0;
+            if lacks_head || (!skips && !lineage.accounts_for(seen)) {
                 state.has_refilled_in_vain |= state.covered[phone] || !state.was_put_back;
                 self.lose(state, Some(seen));
             }
@@ -155,8 +160,14 @@ fn a_mailbox_that_went_back_is_not_current_for_a_phone_that_has_seen_more() {
 }
 
 #[test]
+fn nor_is_one_that_is_resumed_in_its_run() {
+    assert_eq!(broken(Without::Runs), [""; 0]);
+}
+
+#[test]
 fn each_condition_is_needed() {
-    for rule in [Without::Version, Without::Generation, Without::StoresWord, Without::Runs] {
+    for rule in [Without::Version, Without::Generation, Without::StoresWord, Without::RunsAndHeads]
+    {
         assert_eq!(broken(rule), ["no phone is misled"]);
     }
     assert_eq!(broken(Without::FormerGenerations), ["one refill is enough"]);
