@@ -35,6 +35,10 @@ pub struct Question {
     pub devices: Vec<DeviceNote>,
     /// When one of the owner's devices last made its daily challenge, in seconds since 1970.
     pub owner_active_s: Option<u64>,
+    /// This guardian's yes to a recovery has lapsed, since two waiting periods have passed in which no mailbox showed
+    /// the request. Say that the owner may never have seen it. After a second yes, the wait runs regardless.
+    #[uniffi(default = false)]
+    pub may_be_unseen: bool,
 }
 
 /// What a guardian should know about one of the owner's devices before it says yes.
@@ -149,6 +153,7 @@ impl From<kinfold::Question> for Question {
             objections: question.objections,
             devices: question.devices,
             owner_active_s: question.owner_active_s,
+            may_be_unseen: question.may_be_unseen,
         }
     }
 }

@@ -135,6 +135,9 @@ fn describe(question: &Question, all: &[Question], about_me: bool) -> Vec<String
         lines.push(format!("  owner active  {}", when(question.owner_active_s)));
         lines.push(format!("  your answer   {}", answer(question.answer)));
     }
+    if question.may_be_unseen {
+        lines.push("  UNSEEN        the owner may never have seen this: call them before you say yes again".into());
+    }
     lines.extend(question.rivals.iter().map(|rival| {
         match all.iter().find(|other| other.id == *rival) {
             Some(other) => format!("  RIVAL         \"{}\", code {}", other.asker, other.code),

@@ -202,6 +202,10 @@ pub struct Question {
     pub devices: Vec<DeviceNote>,
     /// When one of the owner's devices last challenged its guardians, as each does once a day.
     pub owner_active_s: Option<u64>,
+    /// This guardian's yes to a recovery has lapsed, since two waiting periods have passed in which no mailbox showed
+    /// the request. Say that the owner may never have seen it. After a second yes, the wait runs regardless.
+    #[serde(default)]
+    pub may_be_unseen: bool,
 }
 
 /// What a guardian should know about one of the owner's devices before it says yes.

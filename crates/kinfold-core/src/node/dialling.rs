@@ -24,6 +24,7 @@ impl Node {
         let stamps = std::mem::take(&mut self.net.stamps);
         let had = std::mem::take(&mut self.net.had);
         self.net = Net { stamps, had, online, metered, hurry, gate, ..Net::default() };
+        self.net.online_since_ms = self.home.now.monotonic_ms;
         self.home.timers = Timers::default();
         self.home.outputs.clear();
         self.set_upkeep(online);

@@ -142,6 +142,8 @@ impl Node {
                 (proposal.question_id(), self.describe_devices(journal, &proposal)?);
             let ends_waits = proposal.question().is_none();
             let answer = self.answer_given(journal, &proposal)?;
+            let may_be_unseen =
+                proposal.change().is_none() && self.home.is_asked_again(journal, id)?;
             let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
                 Motion::Recover(request) => {
@@ -182,6 +184,7 @@ impl Node {
                 objections: objecting.into_iter().collect(),
                 devices,
                 owner_active_s: journal.root.owner_active_s,
+                may_be_unseen,
             });
         }
         Ok(questions)

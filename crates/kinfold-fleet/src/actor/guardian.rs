@@ -73,7 +73,12 @@ impl Approvals {
             let open = questions.filter(|question| question.answer == Answer::Open);
             // Nobody says yes to the end of a wait without having spoken to the owner.
             let changes = open.filter(|it| {
-                !matches!(it.subject, Subject::Recovery | Subject::Release { .. } | Subject::End)
+                // A recovery is asked about again only of one who has said yes to it.
+                it.may_be_unseen
+                    || !matches!(
+                        it.subject,
+                        Subject::Recovery | Subject::Release { .. } | Subject::End
+                    )
             });
             yeses.extend(changes.map(|question| (question.journal, question.id)));
         }

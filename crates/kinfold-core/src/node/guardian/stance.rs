@@ -5,11 +5,14 @@ use crate::limits::MAILBOX_PATIENCE_S;
 use crate::node::Guardian;
 use crate::node::home::heard::{LOOK_EVERY_S, Want};
 use crate::node::home::record::Notice;
-use crate::node::home::stance_holders::Reach;
+use crate::node::home::stance_holders::Stage;
 use crate::node::questions::UNTIMED;
 use crate::proposal::Motion;
 use crate::statement::{Body, Stance};
-use crate::{Answer, Hash, JournalId, Result};
+use crate::{Answer, Event, Hash, JournalId, Result};
+
+/// A phone that stays online looks at least this often in one wait.
+const LOOKS_MIN: u64 = 4;
 
 impl Guardian<'_> {
     /// Publishes this guardian's stance if it has changed.
@@ -104,31 +107,35 @@ impl Guardian<'_> {
             if !self.home.held_back(journal).contains(&id) {
                 continue;
             }
-            let reach = self.home.with_stance_holders(journal, id, |it| it.reach_since(since_s))?;
-            // A peer answers before it is given the stance.
-            self.heard.has_shared_peer &= reach.is_some_and(|it| it < Reach::Spare);
-            if answer == Answer::Waiting(UNTIMED) && reach.is_some() {
+            if answer == Answer::Waiting(UNTIMED)
+                && self.home.with_stance_holders(journal, id, |it| it.is_shown_since(since_s))?
+            {
                 self.home.with_stance_holders(journal, id, |it| it.begin(now_s))?;
                 let timed = Answer::Waiting(self.home.end_of_wait(wait_s).min(UNTIMED - 1));
                 self.home.keeper.guardian_mut(journal.id)?.answer_request(&request, timed)?;
                 self.home.due.insert(journal.id);
             }
         }
-        self.wait_to_be_heard(journal.id).map(drop)
+        Ok(())
     }
 
     /// What becomes of a yes that was to be held back `until_s`, given how long peers have shown its request.
     fn count_wait(&mut self, journal: &Journal, request: Hash, until_s: u64) -> Result<Answer> {
         let (wait_s, now_s) = (journal.epoch.circle.wait_s, self.home.steady_s());
         let has_heard_all = !(self.heard.put_off_vote(self.home) || self.heard.is_fetching);
-        let (counted_s, left_s) = self
-            .home
-            .with_stance_holders(journal, request, |it| it.count(wait_s, has_heard_all, now_s))?;
+        let ((counted_s, left_s), looked_s, stage) =
+            self.home.with_stance_holders(journal, request, |it| {
+                (it.count(wait_s, has_heard_all, now_s), it.looked_s(), it.stage)
+            })?;
+        if stage == Stage::AskedAgain {
+            self.home.emit(Event::Asked(journal.id));
+            return Ok(Answer::Open);
+        }
         // 0.5.0 may have timed it by a wall clock that was far ahead.
         let latest_s = self.home.end_of_wait(wait_s).min(UNTIMED - 1);
         let until_s = until_s.max(counted_s.saturating_add(left_s)).min(latest_s);
         // A break costs all the time since the last look.
-        self.heard.wait_until(self.home, counted_s + LOOK_EVERY_S);
+        self.heard.wait_until(self.home, looked_s + (wait_s / LOOKS_MIN).clamp(1, LOOK_EVERY_S));
         let is_over = self.heard.wait_until(self.home, until_s) && left_s == 0;
         Ok(if is_over { Answer::Approved } else { Answer::Waiting(until_s) })
     }

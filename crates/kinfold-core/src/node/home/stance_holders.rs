@@ -1,7 +1,8 @@
 //! For how long peers have held a request that this guardian's stance passes on (R12).
 //!
-//! The waiting period is the owner's time to object. So the time between two looks counts only if one
-//! peer held the request at both, and shows no sign of having been down or lost it in between.
+//! The waiting period is the owner's time to object. So the time between two looks counts only if a mailbox of the
+//! home, or one of her devices, attests it: it held the request at both, in one generation, and has answered
+//! whenever this guardian tried it in between. All other time is lost, and lost waits need a second yes.
 
 #[cfg(test)]
 mod model;
@@ -12,20 +13,22 @@ use serde::{Deserialize, Serialize};
 
 use super::Home;
 use crate::journal::Journal;
-use crate::rows::Table;
+use crate::rows::{RowKey, Table};
 use crate::{Answer, Hash, PeerKey, Result};
 
-/// How many whole waits may be lost, so that mailboxes which always forget or restart block no recovery.
+/// After this many whole waits are lost, the guardian's person is asked again.
 const LOST_WAITS_MAX: u64 = 2;
 /// The most peers that are noted.
 const PEERS_MAX: usize = 8;
 
-/// Where a request is. The owner's devices look in this order.
+/// Who shows a request, the best first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::node) enum Reach {
     Home,
-    Member,
-    Spare,
+    /// One of the owner's.
+    Device,
+    /// A peer that the owner need never dial. It attests nothing, and shows only that time passes.
+    Other,
 }
 
 /// A peer's answer, which shows that it holds the request.
@@ -42,24 +45,40 @@ struct Holding {
     /// The first look since which the peer has had no break.
     since_s: u64,
     last: Look,
+    /// Since when this guardian has tried to reach it in vain. That is stored before the try, which may never end.
+    tried_s: Option<u64>,
+}
+
+/// What a yes rests on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(in crate::node) enum Stage {
+    /// Only attested time counts.
+    #[default]
+    FirstYes,
+    /// Too much was lost, so the person is told that the owner may never have seen the request.
+    AskedAgain,
+    /// The person has said yes all the same. All time counts, so bad relays block no recovery.
+    SecondYes,
 }
 
 /// What peers have shown of one request. All times are steady ones.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(in crate::node) struct StanceHolders {
     holders: BTreeMap<PeerKey, Holding>,
-    /// The time before this has been counted as shown or as lost.
+    pub stage: Stage,
+    /// The time before this has been counted if it was attested.
     counted_s: Option<u64>,
     shown_s: u64,
-    /// A break adds at most one wait, however long it was.
-    lost_s: u64,
+    /// The last look at any peer, and the time up to it. Each step adds at most one wait, however long it was.
+    looked_s: u64,
+    passed_s: u64,
 }
 
 impl StanceHolders {
     pub fn note(&mut self, peer: PeerKey, last: Look) {
         let before = self.holders.get(&peer).filter(|it| it.last.mark == last.mark);
         let since_s = before.map_or(last.at_s, |it| it.since_s);
-        self.holders.insert(peer, Holding { since_s, last });
+        self.holders.insert(peer, Holding { since_s, last, tried_s: None });
         let worst =
             self.holders.iter().max_by_key(|(_, it)| (it.last.reach > Reach::Home, !it.last.at_s));
         if let Some((&worst, _)) = worst.filter(|_| self.holders.len() > PEERS_MAX) {
@@ -72,47 +91,85 @@ impl StanceHolders {
         self.holders.remove(&peer);
     }
 
-    /// The best place in which it has been seen from `since_s` on.
-    pub fn reach_since(&self, since_s: u64) -> Option<Reach> {
-        let looks = self.holders.values().map(|it| it.last);
-        looks.filter(|it| it.at_s >= since_s).map(|it| it.reach).min()
+    /// The guardian is trying to reach `peer`. It is a break if an earlier try is still unanswered.
+    pub fn note_try(&mut self, peer: PeerKey, now_s: u64, patience_s: u64) {
+        self.end_patience(peer, now_s, patience_s);
+        self.holders.entry(peer).and_modify(|it| _ = it.tried_s.get_or_insert(now_s));
     }
 
-    /// Counts from nothing.
+    /// `peer` has answered. It is a break if that has taken too long.
+    pub fn note_answer(&mut self, peer: PeerKey, now_s: u64, patience_s: u64) {
+        self.end_patience(peer, now_s, patience_s);
+        self.holders.entry(peer).and_modify(|it| it.tried_s = None);
+    }
+
+    /// Whether any peer has shown it from `since_s` on.
+    pub fn is_shown_since(&self, since_s: u64) -> bool {
+        self.holders.values().any(|it| it.last.at_s >= since_s)
+    }
+
+    /// Counts from nothing, after a yes.
     pub fn begin(&mut self, now_s: u64) {
-        (self.counted_s, self.shown_s, self.lost_s) = (Some(now_s), 0, 0);
+        let stage =
+            if self.stage == Stage::AskedAgain { Stage::SecondYes } else { Stage::FirstYes };
+        let holders = std::mem::take(&mut self.holders);
+        *self = Self {
+            holders,
+            stage,
+            counted_s: Some(now_s),
+            shown_s: 0,
+            looked_s: now_s,
+            passed_s: 0,
+        };
     }
 
-    /// Counts up to the last look. Returns its time, and how much of `wait_s` was left then. Until the
-    /// phone `has_heard_all` mailboxes, one of them may yet show more than the others.
+    /// Counts up to the last look. Returns the time up to which it has counted, and how much of `wait_s` was left
+    /// then. Until the phone `has_heard_all` mailboxes, one of them may yet show more than the others.
     pub fn count(&mut self, wait_s: u64, has_heard_all: bool, now_s: u64) -> (u64, u64) {
-        let mut counted_s = *self.counted_s.get_or_insert(now_s);
-        let reach = if has_heard_all { self.reach_since(counted_s + 1) } else { Some(Reach::Home) };
-        let fresh = self.holders.values().filter(|it| it.last.at_s > counted_s);
+        if self.counted_s.is_none() {
+            self.begin(now_s);
+        }
+        let mut counted_s = self.counted_s.unwrap_or(now_s);
+        let looked_s =
+            self.holders.values().fold(self.looked_s, |last_s, it| last_s.max(it.last.at_s));
+        self.passed_s += (looked_s - std::mem::replace(&mut self.looked_s, looked_s)).min(wait_s);
+        if self.stage == Stage::SecondYes {
+            return (looked_s, wait_s.saturating_sub(self.passed_s));
+        }
+        let fresh = self
+            .holders
+            .values()
+            .filter(|it| it.last.reach < Reach::Other && it.last.at_s > counted_s);
         let best = fresh
-            .filter(|it| Some(it.last.reach) == reach)
             .map(|it| (it.since_s.max(counted_s), it.last.at_s))
             .min_by_key(|(from_s, to_s)| (*from_s, !to_s));
         if let Some((from_s, to_s)) = best.filter(|it| has_heard_all || it.0 == counted_s) {
-            match self.lost_s < LOST_WAITS_MAX.saturating_mul(wait_s) {
-                true => self.lost_s += (from_s - counted_s).min(wait_s),
-                false => self.shown_s += from_s - counted_s,
-            }
             self.shown_s += to_s.saturating_sub(from_s);
             counted_s = to_s;
         }
         self.counted_s = Some(counted_s);
-        (counted_s, wait_s.saturating_sub(self.shown_s))
+        let (left_s, lost_s) =
+            (wait_s.saturating_sub(self.shown_s), self.passed_s.saturating_sub(self.shown_s));
+        if has_heard_all && left_s > 0 && lost_s >= LOST_WAITS_MAX.saturating_mul(wait_s) {
+            self.stage = Stage::AskedAgain;
+        }
+        (counted_s, left_s)
+    }
+
+    /// When any peer last showed it, as of the last count.
+    pub fn looked_s(&self) -> u64 {
+        self.looked_s
+    }
+
+    fn end_patience(&mut self, peer: PeerKey, now_s: u64, patience_s: u64) {
+        let tried_s = self.holders.get(&peer).and_then(|it| it.tried_s);
+        if tried_s.is_some_and(|tried_s| now_s.saturating_sub(tried_s) > patience_s) {
+            self.note_break(peer);
+        }
     }
 }
 
 impl Home {
-    /// Whether this guardian has waited so long for a peer that the owner dials, that a spare will do.
-    pub fn is_out_of_patience(&self, journal: &Journal) -> Result<bool> {
-        let until_s = self.keeper.record(journal.id)?.guardian.unheard_until_s;
-        Ok(until_s.is_some_and(|it| it <= self.steady_s()))
-    }
-
     /// The requests of this generation to which this guardian holds back a yes.
     pub fn held_back(&self, journal: &Journal) -> Vec<Hash> {
         let record = self.keeper.records().get(&journal.id);
@@ -131,18 +188,27 @@ impl Home {
         request: Hash,
         change: impl FnOnce(&mut StanceHolders) -> T,
     ) -> Result<T> {
-        // Steady time is one phone's own.
-        let row = journal.key(Table::StanceHolders).bytes(&self.keeper.phone().public()[..8]);
+        let row = self.stance_holders_row(journal);
         let mut all: BTreeMap<Hash, StanceHolders> = self.rows.get(&row)?.unwrap_or_default();
         let holders = all.entry(request).or_default();
         let before = holders.clone();
         let result = change(holders);
         if *holders != before {
-            let held_back = self.held_back(journal);
-            all.retain(|request, _| held_back.contains(request));
+            let known = &self.keeper.record(journal.id)?.guardian.requests;
+            all.retain(|request, _| known.iter().any(|(it, _)| it.id() == *request));
             self.rows.put(&row, &all)?;
             self.due.insert(journal.id);
         }
         Ok(result)
+    }
+
+    /// Whether the wait of this guardian's yes to `request` was lost, so that its person is asked again.
+    pub fn is_asked_again(&mut self, journal: &Journal, request: Hash) -> Result<bool> {
+        self.with_stance_holders(journal, request, |it| it.stage == Stage::AskedAgain)
+    }
+
+    /// Steady time is one phone's own. The key before this one has what 0.9.0 counted, which nobody had to attest.
+    fn stance_holders_row(&self, journal: &Journal) -> RowKey {
+        journal.key(Table::StanceHolders).bytes(&self.keeper.phone().public()[..8]).next()
     }
 }

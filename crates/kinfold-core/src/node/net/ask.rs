@@ -292,7 +292,7 @@ impl Net {
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
-        (channel.contest, channel.owes_question) = (None, false);
+        (channel.contest, channel.owes_question, channel.has_spoken) = (None, false, false);
         (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
         let mut detail = None;
         if !(is_check || (is_new && !channel.is_live)) {

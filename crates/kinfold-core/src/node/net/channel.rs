@@ -62,6 +62,8 @@ pub(in crate::node) struct Channel {
     pub is_outdated: bool,
     /// The peer is a mailbox with something to say that no digest shows, so only a question ends what is due.
     pub owes_question: bool,
+    /// It has said more than `busy` since this phone last asked.
+    pub has_spoken: bool,
     /// Its last answer brought nothing.
     pub was_vain: bool,
     /// The last chunks that it has sent, in its present answer or unasked.
@@ -188,6 +190,7 @@ impl Channel {
             has_pushed: false,
             is_outdated: false,
             owes_question: false,
+            has_spoken: false,
             was_vain: false,
             brought: None,
             effort: Effort::default(),

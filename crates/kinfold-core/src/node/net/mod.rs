@@ -58,6 +58,8 @@ pub(super) struct Net {
     pub has_pending: bool,
     /// When a wake last began while the phone was online already.
     pub wake_began_ms: Option<u64>,
+    /// When the phone last went online.
+    pub online_since_ms: u64,
     pub gate: Arc<Gate>,
     pub links: BTreeMap<LinkId, Link>,
     pub topics: BTreeMap<JournalId, Topic>,

@@ -66,13 +66,26 @@ fn the_wait_begins_again_if_all_mailboxes_have_lost_the_request() {
     }
 }
 
+fn is_asked_again(world: &mut World) -> bool {
+    YES.into_iter().all(|guardian| {
+        let asked = world.call(guardian, Node::questions).unwrap().remove(0);
+        asked.may_be_unseen && asked.answer == Answer::Open
+    })
+}
+
 #[test]
 fn a_mailbox_that_always_forgets_blocks_no_recovery() {
     let mut world = with_three_yeses(1);
     assert!(!has_won(&mut world, 0));
-    for wins in [false, false, true] {
+    for asks_again in [false, true] {
         wipe(&mut world, &[0]);
-        assert_eq!(has_won(&mut world, 2), wins);
+        assert!(!has_won(&mut world, 2));
+        assert_eq!(is_asked_again(&mut world), asks_again);
+    }
+    world.approve_all(&YES);
+    for (days, wins) in [(0, false), (1, false), (1, true)] {
+        wipe(&mut world, &[0]);
+        assert_eq!(has_won(&mut world, days), wins);
     }
 }
 
@@ -191,19 +204,67 @@ fn a_yes_can_be_withdrawn_for_as_long_as_the_phone_holds_it_back() {
 }
 
 #[test]
-#[should_panic(expected = "the owner never saw it")]
-fn known_issue_a_wait_outlasts_three_wipes_that_each_hide_the_request_for_all_of_it() {
+fn a_wait_outlasts_any_number_of_wipes_that_each_hide_the_request_for_all_of_it() {
     let mut world = with_three_yeses(1);
     assert!(!has_won(&mut world, 0));
-    for _ in 0..3 {
+    for _ in 0..6 {
         wipe(&mut world, &[0]);
         assert!(!has_won(&mut world, 2), "the owner never saw it");
     }
+    assert!(is_asked_again(&mut world));
 }
 
 #[test]
+fn a_wait_stands_still_after_a_wake_that_ends_before_any_dial_has_failed() {
+    assert_waits_again(1, |world| {
+        pass_days(world, 2, &[]);
+        for guardian in YES {
+            world.set_online(guardian, true);
+            world.hold_frames(RELAY);
+            world.run_for(100);
+            world.vanish(guardian);
+            world.take_frames();
+            world.release_frames();
+        }
+        world.pass(60);
+    });
+}
+
+#[test]
+fn guardians_attest_no_wait_to_each_other_but_a_second_yes_needs_no_relay() {
+    let mut world = with_three_yeses(1);
+    world.set_online(RELAY, false);
+    let has_won = |world: &mut World| {
+        world.only(&[]);
+        world.pass(2 * 24 * 3600);
+        world.only(&YES);
+        world.run_for(120_000);
+        world.status(2).epoch == Some(1)
+    };
+    assert!(!(0..4).any(|_| has_won(&mut world)), "the owner never saw it");
+    assert!(is_asked_again(&mut world));
+    world.approve_all(&YES);
+    world.run_for(120_000);
+    assert!(world.status(2).epoch == Some(0) && has_won(&mut world));
+}
+
+#[test]
+fn the_owners_own_device_attests_a_wait() {
+    let mut world = with_three_yeses(1);
+    world.set_online(RELAY, false);
+    for epoch in [0, 1] {
+        world.only(&[OWNER, 2, 3, 4]);
+        world.run_for(120_000);
+        assert_eq!(world.status(2).epoch, Some(epoch));
+        world.only(&[]);
+        world.pass(2 * 24 * 3600);
+    }
+}
+
+/// A limit of trust: everybody holds the same as after two quiet days.
+#[test]
 #[should_panic(expected = "the owner never saw it")]
-fn known_issue_a_wait_stands_still_while_the_only_relay_is_cut_off_unnoticed() {
+fn limit_a_wait_stands_still_while_the_only_relay_is_cut_off_unnoticed() {
     let mut world = with_three_yeses(1);
     assert!(!has_won(&mut world, 0));
     world.only(&[]);

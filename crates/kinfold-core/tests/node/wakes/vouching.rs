@@ -319,13 +319,13 @@ fn the_relays_of_the_guardian_that_gave_a_link_do_not_become_the_shared_ones() {
 }
 
 #[test]
-fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
+fn a_recoverys_wait_runs_at_a_guardians_own_relay_only_after_a_second_yes() {
     const DAY_S: u64 = 24 * 3600;
     // The third guardian is handed the request only by the other two.
     for (comes_back, days) in [(true, &[3, 3][..]), (false, &[3, 5, 3])] {
         let (mut world, new) = (with_another_app(&[2, 3, 4, SPARE[0]], 2 * DAY_S), SPARE[0]);
         let awake = [2, 3, 4, new];
-        // An earlier outage uses up no patience.
+        // An earlier outage loses no wait.
         set_shared_online(&mut world, false);
         world.wake(&awake);
         world.only(&[]);
@@ -343,12 +343,20 @@ fn a_recoverys_wait_begins_at_a_guardians_own_relay_only_after_a_week() {
             awake.into_iter().for_each(|phone| world.set_online(phone, true));
             world.run_for(60_000);
         }
+        if !comes_back {
+            assert!(world.call(2, Node::questions).unwrap()[0].may_be_unseen);
+            world.approve_all(&[2, 3, 4]);
+            world.run_for(60_000);
+            assert!(!world.done(new, recovery));
+            world.pass_a_week();
+            world.run_for(60_000);
+        }
         assert!(world.done(new, recovery));
     }
 }
 
 #[test]
-fn nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too() {
+fn nor_does_it_run_there_if_that_guardian_has_one_of_the_owners_relays_too() {
     let mut world = World::unfounded(3, |_| {});
     for phone in 0..PHONES {
         let config = &mut world.peers[phone].config;
@@ -363,7 +371,8 @@ fn nor_does_it_begin_there_if_that_guardian_has_one_of_the_owners_relays_too() {
     world.recover(SPARE[0], &[2]);
     world.only(&[2]);
     world.run_for(7_200_000);
-    assert!(matches!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Waiting(_)));
+    assert_ne!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Approved);
+    world.approve_all(&[2]);
     world.set_online(RELAY, true);
     world.run_for(7_200_000);
     assert_eq!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Approved);

@@ -1,25 +1,38 @@
-//! Every short history of a mailbox and another peer that go down, are wiped and are refilled, with the production count.
+//! Every short history of a mailbox and another peer that go down, are cut off, are wiped and are refilled, with the
+//! production count.
 
 use super::*;
 
-const WAIT_S: u64 = 2;
+const WAIT_S: u64 = 1;
 const STEPS: usize = 7;
 
+/// The whole rule, or what is changed in it. 0.9.0 had the last three.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Rule {
+    #[default]
+    Whole,
+    IgnoresGenerations,
+    ForgetsFailedWakes,
+    AnyMemberAttests,
+    NeedsNoSecondYes,
+}
+
 #[derive(Clone, Copy, Default)]
-struct Mailbox {
+struct Peer {
     is_down: bool,
     holds: bool,
     generation: u64,
 }
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 struct State {
+    rule: Rule,
     now_s: u64,
     /// For how long the owner really could fetch the request.
     visible_s: u64,
-    mailboxes: [Mailbox; 2],
-    /// What the second is, unless it is a mailbox of the home.
-    other: Option<Reach>,
+    peers: [Peer; 2],
+    /// What the second is. The first is a mailbox of the home.
+    other: Reach,
     holders: StanceHolders,
 }
 
@@ -30,68 +43,114 @@ impl State {
         next
     }
 
-    /// Whether some history counts more than was visible, before two whole waits have been hidden.
-    fn overcounts(&self, steps: usize, uses_marks: bool) -> bool {
-        if self.holders.shown_s > self.visible_s {
-            return self.now_s - self.visible_s <= LOST_WAITS_MAX * WAIT_S;
+    fn count(&mut self, has_heard_all: bool) -> u64 {
+        let (_, left_s) = self.holders.count(WAIT_S, has_heard_all, self.now_s);
+        if self.rule == Rule::NeedsNoSecondYes && self.holders.stage == Stage::AskedAgain {
+            self.holders.begin(self.now_s);
         }
-        steps > 0 && self.next(uses_marks).iter().any(|it| it.overcounts(steps - 1, uses_marks))
+        left_s
     }
 
-    fn always_ends(&self, steps: usize) -> bool {
-        let mut holders = self.holders.clone();
-        let lefts = [1, 1 + WAIT_S].map(|after_s| {
-            let (mark, at_s) = (self.mailboxes[0].generation, self.now_s + after_s);
-            holders.note(PeerKey([0; 32]), Look { reach: Reach::Home, mark, at_s });
-            holders.count(WAIT_S, true, at_s).1
+    /// Whether some history ends the wait, with no second yes, before the owner has had all of it.
+    fn ends_early(&self, steps: usize) -> bool {
+        (self.clone().count(true) == 0 && self.visible_s < WAIT_S)
+            || (steps > 0 && self.next().iter().any(|it| it.ends_early(steps - 1)))
+    }
+
+    /// Whether the wait ends after any history, if the person says yes again and a peer in `reach` goes on answering.
+    fn always_ends(&self, steps: usize, reach: Reach) -> bool {
+        let mut it = self.clone();
+        let ends = (0..5).any(|_| {
+            if it.holders.stage == Stage::AskedAgain {
+                it.holders.begin(it.now_s);
+            }
+            it.now_s += WAIT_S;
+            // A mailbox of the home needs no luck, and any other peer not even its memory.
+            let mark = if reach == Reach::Home { 0 } else { it.now_s };
+            it.holders.note(PeerKey([9; 32]), Look { reach, mark, at_s: it.now_s });
+            it.count(true) == 0
         });
-        lefts[1] == 0 && (steps == 0 || self.next(true).iter().all(|it| it.always_ends(steps - 1)))
+        ends && (steps == 0 || self.next().iter().all(|it| it.always_ends(steps - 1, reach)))
     }
 
-    fn next(&self, uses_marks: bool) -> Vec<Self> {
-        let is_visible = self.mailboxes.iter().any(|it| it.holds && !it.is_down);
-        let mut next = vec![self.after(|it| {
-            (it.now_s, it.visible_s) = (it.now_s + 1, it.visible_s + u64::from(is_visible));
-        })];
-        next.extend(
-            [false, true].map(|all| self.after(|it| _ = it.holders.count(WAIT_S, all, it.now_s))),
-        );
-        for (at, old) in self.mailboxes.into_iter().enumerate() {
+    fn look(&mut self, at: usize) {
+        let (key, peer) = (PeerKey([at as u8; 32]), self.peers[at]);
+        let mark = if self.rule == Rule::IgnoresGenerations { 0 } else { peer.generation };
+        let reach = match [Reach::Home, self.other][at] {
+            Reach::Other if self.rule == Rule::AnyMemberAttests => Reach::Device,
+            reach => reach,
+        };
+        self.holders.note_answer(key, self.now_s, 0);
+        self.holders.note(key, Look { reach, mark, at_s: self.now_s });
+    }
+
+    /// A second passes. If the mailboxes are cut off, which they do not know, the guardian wakes once and is killed.
+    fn pass(&mut self, is_cut_off: bool) {
+        for (at, reach) in [Reach::Home, self.other].into_iter().enumerate() {
+            let is_silent = is_cut_off && reach == Reach::Home;
+            if is_silent && self.rule != Rule::ForgetsFailedWakes {
+                self.holders.note_try(PeerKey([at as u8; 32]), self.now_s, 0);
+            }
+        }
+        let shows = |(peer, reach): (&Peer, Reach)| {
+            peer.holds
+                && !peer.is_down
+                && (reach == Reach::Device || (reach == Reach::Home && !is_cut_off))
+        };
+        self.visible_s += u64::from(self.peers.iter().zip([Reach::Home, self.other]).any(shows));
+        self.now_s += 1;
+    }
+
+    fn next(&self) -> Vec<Self> {
+        let mut next =
+            Vec::from([false, true].map(|is_cut_off| self.after(|it| it.pass(is_cut_off))));
+        next.push(self.after(|it| _ = it.count(false)));
+        for (at, old) in self.peers.into_iter().enumerate() {
             let generation = old.generation + 1;
-            let wiped = Mailbox { holds: false, generation, ..old };
-            let switched = Mailbox { is_down: !old.is_down, generation, ..old };
-            let other = if old.holds { wiped } else { Mailbox { holds: true, ..old } };
-            next.extend([switched, other].map(|new| self.after(|it| it.mailboxes[at] = new)));
+            let switched = Peer { is_down: !old.is_down, generation, ..old };
+            let other = Peer {
+                holds: !old.holds,
+                generation: old.generation + u64::from(old.holds),
+                ..old
+            };
+            next.extend([switched, other].map(|new| self.after(|it| it.peers[at] = new)));
             if old.holds && !old.is_down {
-                let mark = if uses_marks { old.generation } else { 0 };
-                let reach = self.other.filter(|_| at == 1).unwrap_or(Reach::Home);
-                let look = Look { reach, mark, at_s: self.now_s };
-                next.push(self.after(|it| it.holders.note(PeerKey([at as u8; 32]), look)));
+                next.push(self.after(|it| it.look(at)));
+                next.push(self.after(|it| {
+                    it.look(at);
+                    it.count(true);
+                }));
             }
         }
         next
     }
 }
 
-fn starts() -> impl Iterator<Item = State> {
-    [None, Some(Reach::Member), Some(Reach::Spare)].into_iter().map(|other| {
-        let mailboxes =
-            [true, other.is_some()].map(|holds| Mailbox { holds, ..Mailbox::default() });
-        State { mailboxes, other, ..State::default() }
+fn starts(rule: Rule) -> impl Iterator<Item = State> {
+    [Reach::Home, Reach::Device, Reach::Other].into_iter().map(move |other| {
+        let peers = [true, other != Reach::Home].map(|holds| Peer { holds, ..Peer::default() });
+        let mut holders = StanceHolders::default();
+        holders.begin(0);
+        State { rule, now_s: 0, visible_s: 0, peers, other, holders }
     })
 }
 
 #[test]
-fn a_wait_counts_no_second_in_which_no_mailbox_showed_the_request() {
-    assert!(!starts().any(|it| it.overcounts(STEPS, true)));
+fn no_wait_ends_on_one_yes_before_the_owner_could_see_the_request_for_all_of_it() {
+    assert!(!starts(Rule::Whole).any(|it| it.ends_early(STEPS - 1)));
 }
 
 #[test]
-fn after_any_history_a_mailbox_that_shows_the_request_for_a_whole_wait_ends_it() {
-    assert!(starts().all(|it| it.always_ends(STEPS - 1)));
+fn after_any_history_a_wait_ends_while_any_peer_shows_the_request() {
+    for reach in [Reach::Home, Reach::Other] {
+        assert!(starts(Rule::Whole).all(|it| it.always_ends(STEPS - 2, reach)));
+    }
 }
 
 #[test]
-fn two_looks_alone_would_count_the_time_between_a_wipe_and_a_refill() {
-    assert!(State::default().after(|it| it.mailboxes[0].holds = true).overcounts(STEPS, false));
+fn each_change_to_the_rule_ends_a_wait_early() {
+    use Rule::*;
+    for rule in [IgnoresGenerations, ForgetsFailedWakes, AnyMemberAttests, NeedsNoSecondYes] {
+        assert!((1..=STEPS).any(|steps| starts(rule).any(|it| it.ends_early(steps))));
+    }
 }

@@ -6,7 +6,10 @@ use crate::node::home::stance_holders::{Look, Reach};
 use crate::node::net::Net;
 use crate::statement::{Body, Kind, Slot};
 use crate::wire::Message;
-use crate::{Cause, LinkId, Result};
+use crate::{LinkId, Result};
+
+/// A mailbox that leaves a guardian unanswered for a quarter of the wait, within these bounds, has had a break.
+const PATIENCE_S: [u64; 2] = [5, 30];
 
 impl Net {
     pub(in crate::node) fn on_takes_warnings(&mut self, link: LinkId) {
@@ -22,6 +25,18 @@ impl Net {
         message: &Message,
     ) -> Result<()> {
         let held_back = home.held_back(journal);
+        let patience_s = self.patience_s(home, journal);
+        let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
+        if !matches!(message, Message::Busy { .. })
+            && !std::mem::replace(&mut channel.has_spoken, true)
+        {
+            let (peer, now_s) = (channel.reader.peer, home.steady_s());
+            for request in &held_back {
+                home.with_stance_holders(journal, *request, |it| {
+                    it.note_answer(peer, now_s, patience_s)
+                })?;
+            }
+        }
         if held_back.is_empty() {
             return Ok(());
         }
@@ -51,12 +66,10 @@ impl Net {
         };
         let reach = if home.home_of(journal.id).any(|mailbox| mailbox == peer) {
             Reach::Home
-        } else if journal.epoch.seats().any(|(_, seat)| seat.phone() == peer) {
-            Reach::Member
-        } else if home.is_out_of_patience(journal)? {
-            Reach::Spare
+        } else if journal.epoch.devices.iter().any(|it| it.seat.phone() == peer) {
+            Reach::Device
         } else {
-            return Ok(());
+            Reach::Other
         };
         // Within one generation a mailbox loses nothing, so all it can lack is a newer stance.
         let stamp = self.last_stamp(home, journal, link)?;
@@ -80,23 +93,33 @@ impl Net {
         Ok(())
     }
 
-    /// Notes each mailbox that two dials have failed to reach. It may never know that it was cut off.
+    /// Notes each mailbox of the home whose answer this phone awaits. One that is cut off may never know that.
     pub(in crate::node) fn note_silent_holders(
         &self,
         home: &mut Home,
         journal: &Journal,
     ) -> Result<()> {
+        let Some(topic) = self.topics.get(&journal.id) else { return Ok(()) };
+        let (now_s, patience_s) = (home.steady_s(), self.patience_s(home, journal));
+        let has_spoken =
+            |key| topic.channels.iter().any(|it| it.reader.peer == key && it.has_spoken);
         for request in home.held_back(journal) {
-            for mailbox in Vec::from_iter(home.home_of(journal.id)) {
-                if let Some(peer) = self.peers.get(&mailbox)
-                    && self.channels_of(journal.id).all(|it| it.reader.peer != mailbox)
-                    && peer.evidence.failures >= 2
-                    && peer.evidence.fault != Some(Cause::Busy)
-                {
-                    home.with_stance_holders(journal, request, |it| it.note_break(mailbox))?;
-                }
+            let silent =
+                home.home_of(journal.id).filter(|it| topic.wanted.contains(it) && !has_spoken(*it));
+            for mailbox in Vec::from_iter(silent) {
+                home.with_stance_holders(journal, request, |it| {
+                    it.note_try(mailbox, now_s, patience_s)
+                })?;
             }
         }
         Ok(())
+    }
+
+    /// How old a try may be when its answer comes. One from an earlier wake has had none.
+    fn patience_s(&self, home: &Home, journal: &Journal) -> u64 {
+        let awake_ms = home.now.monotonic_ms.saturating_sub(self.online_since_ms);
+        (journal.epoch.circle.wait_s / 4)
+            .clamp(PATIENCE_S[0], PATIENCE_S[1])
+            .min(awake_ms.div_ceil(1000))
     }
 }
