@@ -32,11 +32,10 @@ async fn what_one_relay_confirms_is_served_by_the_others_once_it_is_gone() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "a large value does not get through yet"]
 async fn a_twin_that_takes_no_bytes_holds_up_nobody_and_is_dialled_again() {
     let mut service = Service::start(1, 3).await;
     service.phones.contacts = vec![service.contact(&[0])];
-    let (ann, ..) = service.phones.family().await;
+    let (ann, _guardians, _) = service.phones.family().await;
     service.gates[2].set(Flow::Stopped);
     // More than the sockets to that twin hold.
     save(&ann, "photo", &vec![7; 24 << 20]).await;

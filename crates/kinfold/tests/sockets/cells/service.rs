@@ -1,11 +1,11 @@
 //! A service on loopback, with a gate before each relay's port for other relays.
 
-use std::net::{Ipv4Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use kinfold::cells::{Description, LocalRelay, Operator, TwinStatus};
 use kinfold::{Contact, Relay, RelayOptions};
+use kinfold_fleet::ports::Ports;
 use tokio::io::copy_bidirectional;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
@@ -134,12 +134,7 @@ impl Gate {
     }
 }
 
-/// Each process has a loopback address of its own, so a port stays free while its relay is down.
+/// It stays free while its relay is down.
 pub fn own_address() -> SocketAddr {
-    static NEXT: AtomicU16 = AtomicU16::new(12_000);
-    let [_, high, middle, low] = std::process::id().to_be_bytes();
-    let is_whole_range = cfg!(target_os = "linux");
-    let host =
-        if is_whole_range { [127, high | 0x80, middle, low].into() } else { Ipv4Addr::LOCALHOST };
-    (host, NEXT.fetch_add(1, Relaxed)).into()
+    Ports::claim_for_good().unwrap()
 }
