@@ -212,3 +212,80 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: "Providers take under 80% of the pushes." }
+  - name: a site is cut off, and then a cell is lost
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_cells_unserved{instance="a"}', values: 0 4x30 }
+      - { series: 'kinfold_cells_unserved{instance="b"}', values: 0x19 1x10 }
+      - { series: 'kinfold_twin_up{instance="b",twin="a0"}', values: 1 0x30 }
+      - { series: 'kinfold_trunk_up{instance="b",trunk="a0"}', values: 1 0x30 }
+    alert_rule_test:
+      - { alertname: KinfoldCellLost, eval_time: 15m, exp_alerts: [] }
+      - alertname: KinfoldCellLost
+        eval_time: 23m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "No relay reaches every cell." }
+      - { alertname: KinfoldTwinMissing, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldTwinMissing
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { twin: a0, severity: ticket }
+            exp_annotations: { summary: "Relay a0 does not work with both its twins." }
+      - { alertname: KinfoldTrunkDown, eval_time: 15m, exp_alerts: [] }
+  - name: a firewall parts two cells, and a relay keeps its layout
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_twin_up{instance="b",twin="a0"}', values: 1x30 }
+      - { series: 'kinfold_trunk_up{instance="b",trunk="a1"}', values: 1 0x30 }
+      - { series: 'kinfold_layout_number{instance="a"}', values: 1x30 }
+      - { series: 'kinfold_layout_number{instance="b"}', values: 1 2x30 }
+    alert_rule_test:
+      - alertname: KinfoldTrunkDown
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { trunk: a1, severity: ticket }
+            exp_annotations: { summary: "Some relay cannot forward to or from a1." }
+      - { alertname: KinfoldLayoutsDiffer, eval_time: 10m, exp_alerts: [] }
+      - alertname: KinfoldLayoutsDiffer
+        eval_time: 20m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Relay a has an old layout." }
+  - name: a relay restarts while a site is away
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_disk_sure{instance="a"}', values: 1 0x40 }
+      - { series: 'kinfold_rounds_doubted_total{instance="a"}', values: 0+9x40 }
+    alert_rule_test:
+      - { alertname: KinfoldAnswersDoubted, eval_time: 5m, exp_alerts: [] }
+      - alertname: KinfoldAnswersDoubted
+        eval_time: 15m
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "A cell has no two relays that have caught up, so phones' wakes fail." }
+      - { alertname: KinfoldRelayBehind, eval_time: 25m, exp_alerts: [] }
+      - alertname: KinfoldRelayBehind
+        eval_time: 35m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Relay a has not caught up with its twins." }
+  - name: a cell that is nearly empty grows fast, and one that is half full does not
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_held_bytes{instance="a"}', values: 0+1x200 }
+      - { series: 'kinfold_held_bytes{instance="b"}', values: 5000x200 }
+      - { series: 'kinfold_held_max_bytes{instance="a"}', values: 10000x200 }
+      - { series: 'kinfold_held_max_bytes{instance="b"}', values: 10000x200 }
+      - { series: 'kinfold_disk_sure{instance="a"}', values: 1x200 }
+      - { series: 'kinfold_disk_sure{instance="b"}', values: 1x200 }
+      - { series: 'kinfold_layout_number{instance="a"}', values: 1x200 }
+      - { series: 'kinfold_layout_number{instance="b"}', values: 1x200 }
+    alert_rule_test:
+      - { alertname: KinfoldCellFilling, eval_time: 60m, exp_alerts: [] }
+      - alertname: KinfoldCellFilling
+        eval_time: 130m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "The cell of a is 70% full, or will be full within 30 days." }
+      - { alertname: KinfoldStoreFilling, eval_time: 130m, exp_alerts: [] }

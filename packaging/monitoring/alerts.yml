@@ -24,7 +24,7 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Relay {{ $labels.instance }} answers, but cannot take saves." }
       - alert: KinfoldStoreFilling
-        expr: max(kinfold_held_bytes / kinfold_held_max_bytes) > 0.45
+        expr: max(kinfold_held_bytes / kinfold_held_max_bytes unless kinfold_layout_number) > 0.45
         for: 30m
         labels: { severity: ticket }
         annotations: { summary: "Mailboxes are near or past the half of total_bytes_max at which relays forget." }
@@ -57,6 +57,47 @@ groups:
         labels: { severity: ticket }
         annotations: { summary: "Over 10% of journals have a save that has waited a day for its quorum." }
   - name: kinfold-cells
+    rules:
+      - alert: KinfoldCellLost
+        expr: min(kinfold_cells_unserved) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations: { summary: "No relay reaches every cell." }
+      - alert: KinfoldAnswersDoubted
+        expr: sum(rate(kinfold_rounds_doubted_total[5m])) > 0
+        for: 10m
+        labels: { severity: page }
+        annotations: { summary: "A cell has no two relays that have caught up, so phones' wakes fail." }
+      - alert: KinfoldTwinMissing
+        expr: min by (twin) (kinfold_twin_up) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.twin }} does not work with both its twins." }
+      - alert: KinfoldTrunkDown
+        expr: min by (trunk) (kinfold_trunk_up) == 0 and on () min(kinfold_twin_up) == 1
+        for: 10m
+        labels: { severity: ticket }
+        annotations: { summary: "Some relay cannot forward to or from {{ $labels.trunk }}." }
+      - alert: KinfoldRelayBehind
+        expr: kinfold_disk_sure == 0 or kinfold_mailboxes_damaged > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} has not caught up with its twins." }
+      - alert: KinfoldLayoutsDiffer
+        expr: kinfold_layout_number < scalar(max(kinfold_layout_number))
+        for: 15m
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} has an old layout." }
+      # A cell drops nothing to make room, and moving partitions out of it takes days.
+      - alert: KinfoldCellFilling
+        expr: >-
+          (kinfold_held_bytes / kinfold_held_max_bytes > 0.7
+          or predict_linear(kinfold_held_bytes[1d], 30 * 86400) / kinfold_held_max_bytes > 1)
+          and kinfold_disk_sure == 1
+        for: 2h
+        labels: { severity: ticket }
+        annotations: { summary: "The cell of {{ $labels.instance }} is 70% full, or will be full within 30 days." }
+  - name: kinfold-postgres
     rules:
       - alert: KinfoldCellDown
         expr: max by (cell) (kinfold_cell_up) == 0

@@ -180,6 +180,11 @@ pub const PUSH_ASKER_QUESTIONS_MAX: usize = 4;
 pub const PUSH_JOURNAL_QUESTIONS_MAX: usize = 2;
 /// A service divides its mailboxes into this many partitions, by the first ten bits of their ids.
 pub const PARTITIONS: usize = 1024;
+/// What a relay may have forwarded on one leg that its visit has yet to take, and one frame more. At it, the phone's
+/// further frames wait in its socket.
+pub const LEG_WINDOW_BYTES: u64 = 256 << 10;
+/// The forwarded frames that a phone may leave unconfirmed, 24 bytes each. With more, its link ends.
+pub const FRONT_FRAMES_MAX: usize = 1 << 16;
 /// The most relays in a service's layout, which then takes about 300 KiB. One with more is refused.
 pub const LAYOUT_RELAYS_MAX: usize = 1024;
 /// The longest name of a relay or a site in a layout. A longer one is refused.

@@ -397,10 +397,9 @@ impl Header {
         frame
     }
 
-    /// A frame's header and messages, unless it is of another version or malformed.
-    pub fn split(frame: &[u8]) -> Option<(Self, Vec<Message>)> {
-        let (&[WIRE_VERSION, awaits, a, b, c, d, e, f], mut rest) = frame.split_first_chunk()?
-        else {
+    /// A frame's header and the bytes of its messages, unless it is of another version.
+    pub fn read(frame: &[u8]) -> Option<(Self, &[u8])> {
+        let (&[WIRE_VERSION, awaits, a, b, c, d, e, f], rest) = frame.split_first_chunk()? else {
             return None;
         };
         let header = Self {
@@ -408,6 +407,12 @@ impl Header {
             received_bytes: u32::from_le_bytes([a, b, c, d]),
             credit_kib: u16::from_le_bytes([e, f]),
         };
+        Some((header, rest))
+    }
+
+    /// A frame's header and messages, unless it is of another version or malformed.
+    pub fn split(frame: &[u8]) -> Option<(Self, Vec<Message>)> {
+        let (header, mut rest) = Self::read(frame)?;
         let mut messages = Vec::new();
         for _ in 0..FRAME_MESSAGES_MAX {
             if rest.is_empty() {

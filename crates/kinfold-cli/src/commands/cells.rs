@@ -5,6 +5,7 @@ use std::path::Path;
 use itertools::Itertools;
 use kinfold::cells::{Description, Operator, RelayReport, RelayStatus, SETTINGS};
 use kinfold::layout::Layout;
+use kinfold::{Cell, CellFigures, Certainty};
 use serde_json::json;
 
 use crate::failure::{About, Kind, Result};
@@ -51,14 +52,46 @@ pub async fn status(operator: &Operator) -> Report {
     report
 }
 
-/// A cell confirms while any two of its relays work together.
+/// A cell confirms while any two of its relays work together, and its answers are current while two sure ones do.
 fn verdict(relays: &[&RelayReport]) -> &'static str {
-    let twins = relays.iter().flat_map(|relay| &relay.status).flat_map(|status| &status.twins);
-    match twins.filter(|twin| twin.fault.is_none()).count() {
-        6 => "is whole:",
-        0 => "confirms nothing, as far as its relays answer:",
+    let is_sure = |relay: &RelayReport| {
+        let cell = relay.status.as_ref().and_then(|status| status.cell.as_ref());
+        cell.is_some_and(|it| it.certainty == Certainty::Sure)
+    };
+    let works_with = |one: &RelayReport, other: &RelayReport| {
+        let mut twins = one.status.iter().flat_map(|status| &status.twins);
+        twins.any(|twin| twin.name == other.name && twin.fault.is_none())
+    };
+    let pairs = relays.iter().tuple_combinations();
+    let pairs = Vec::from_iter(pairs.filter(|(a, b)| works_with(a, b) || works_with(b, a)));
+    match (pairs.len(), pairs.iter().filter(|(a, b)| is_sure(a) && is_sure(b)).count()) {
+        (0, _) => "confirms nothing, as far as its relays answer:",
+        (3, 3) => "is whole:",
+        (3, _) => "confirms, and is catching up:",
+        (_, 0) => {
+            "confirms, but wakes fail until guardians fill its mailboxes or all three are back:"
+        }
         _ => "confirms, but is not whole:",
     }
+}
+
+/// How far a relay is behind its twins.
+fn catching_up_lines(cell: Cell, figures: &CellFigures, layout: &Layout) -> Vec<String> {
+    let mut lines = Vec::from_iter(match figures.certainty {
+        Certainty::Sure => None,
+        Certainty::Unsure => Some("It has not caught up with both twins since it started.".into()),
+        _ => Some("Its disk is new, and two twins that have caught up must fill it.".into()),
+    });
+    if let count @ 1.. = figures.damaged_mailboxes {
+        lines.push(format!("Damaged mailboxes that its twins have yet to refill: {count}."));
+    }
+    for twin in figures.twins.iter().filter(|twin| twin.partitions_behind > 0) {
+        let name = layout.relay_of(cell, twin.site).map_or("", |post| &post.name);
+        let (behind, pulled) = (twin.partitions_behind as usize, twin.mailboxes_pulled);
+        let behind = counted(behind, "partition");
+        lines.push(format!("Behind {name} in {behind}. Mailboxes taken so far: {pulled}."));
+    }
+    lines
 }
 
 fn relay_lines(relay: &RelayReport, layout: &Layout) -> Vec<String> {
@@ -79,6 +112,9 @@ fn relay_lines(relay: &RelayReport, layout: &Layout) -> Vec<String> {
     if status.release != env!("CARGO_PKG_VERSION") {
         lines.push(format!("    It runs release {}.", status.release));
     }
+    if let Some((cell, figures)) = relay.cell.zip(status.cell.as_ref()) {
+        lines.extend(catching_up_lines(cell, figures, layout).iter().map(|it| format!("    {it}")));
+    }
     lines.extend(status.unhealthy.iter().map(|why| format!("    It is not healthy: {why}")));
     for twin in &status.twins {
         let (name, seconds) = (&twin.name, twin.fault_s);
@@ -86,5 +122,10 @@ fn relay_lines(relay: &RelayReport, layout: &Layout) -> Vec<String> {
             twin.fault.iter().map(|why| format!("    Without {name} for {seconds} s: {why}")),
         );
     }
+    // A twin that is away has its line already.
+    let is_told = |name: &str| status.twins.iter().any(|it| it.name == name && it.fault.is_some());
+    let trunks = status.trunks.iter().filter(|it| it.fault.is_some() && !is_told(&it.name));
+    let names = trunks.map(|trunk| &trunk.name).join(", ");
+    lines.extend((!names.is_empty()).then(|| format!("    It cannot forward to or from {names}.")));
     lines
 }

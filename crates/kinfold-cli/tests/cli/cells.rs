@@ -28,7 +28,8 @@ fn up_starts_a_cell_that_goes_on_without_a_site() {
     let status = || run("service status --config local/service.toml");
     assert!(run("up local --cells 1").contains("three sites with 1 cell and 3 relays"));
     run("--home local/ann put note hello --wait --timeout 120");
-    assert!(status().starts_with("Cell 0, with 1024 partitions, is whole:\n  relay-0 in site a"));
+    let is_whole = || status().starts_with("Cell 0, with 1024 partitions, is whole:\n  relay-0 in");
+    assert!((0..1000).any(|_| is_whole()), "{}", status());
 
     let pid = fs::read_to_string(dir.path().join("local/kinfold-pids/relay-1")).unwrap();
     succeed(Command::new("kill").args(["-KILL", pid.trim()]));
@@ -40,6 +41,16 @@ fn up_starts_a_cell_that_goes_on_without_a_site() {
     assert!(status().contains("confirms nothing"));
     assert!(run("up local").contains("three sites with 1 cell and 3 relays"));
     run("--home local/ann put third time --wait --timeout 120");
+}
+
+#[test]
+fn up_starts_many_cells_and_relays_that_only_forward() {
+    let dir = tempfile::tempdir().unwrap();
+    let (_running, run) = (Running(dir.path()), |line| succeed(&mut kinfold(dir.path(), line)));
+    assert!(run("up local --cells 2 --relays 7").contains("three sites with 2 cells and 7 relays"));
+    run("--home local/ann put note hello --wait --timeout 120");
+    let said = run("service status --config local/relay-6/relay.toml");
+    assert!(said.contains("Cell 1, with 512 partitions") && said.contains("forward:\n  relay-6"));
 }
 
 #[test]

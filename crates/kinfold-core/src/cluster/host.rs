@@ -1,15 +1,16 @@
 //! One phone or relay of a cluster: its disk, its clocks, and its node while that is open.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use super::service::Audit;
-use super::{Arrival, MILLISECOND_US, SECOND_US, Service};
-use crate::layout::Site;
+use super::{Arrival, MILLISECOND_US, SECOND_US, Service, Tie};
+use crate::layout::{Layout, Post};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::{
     Boot, Config, Contact, Counters, DiskError, Endpoint, Event, LinkId, Membership, Node, PeerKey,
-    PushBudget, RelayNode, Result, Time, Turns, TwinLane,
+    PushBudget, RelayNode, Result, Time, Turns,
 };
 
 /// A host's place in its cluster.
@@ -34,6 +35,8 @@ pub struct Host {
     pub site: Option<usize>,
     /// A relay's place in a cell.
     pub membership: Option<Membership>,
+    /// Its place in its service's layout. With one, it forwards.
+    pub post: Option<(Arc<Layout>, Post)>,
     /// The relay of a service that a phone tries first. Without one it picks at random.
     pub prefers: Option<HostId>,
     /// With one, a relay asks for pushes.
@@ -64,7 +67,7 @@ pub struct Host {
     pub failures: Vec<DiskError>,
     pub(super) is_relay: bool,
     pub(super) audit: Audit,
-    pub(super) twin_links: BTreeMap<(Site, TwinLane), LinkId>,
+    pub(super) twin_links: BTreeMap<Tie, LinkId>,
     openings: u32,
     has_been_in_cell: bool,
     /// Until when a phone tries each of these relays last.
@@ -140,10 +143,10 @@ impl Host {
                 self.openings += 1;
                 relay.wake_phones(budget, Turns::of(self.key, &config.relays), self.openings);
             }
-            if let Some(bucket) = &self.bucket {
-                relay
-                    .mailboxes()
-                    .use_bucket(std::sync::Arc::new(bucket.clone()), bucket.state().keep);
+            self.post.clone().into_iter().for_each(|(layout, own)| relay.forward(layout, own));
+            let holds_mailboxes = self.post.as_ref().is_none_or(|(_, own)| own.cell.is_some());
+            if let Some(bucket) = self.bucket.as_ref().filter(|_| holds_mailboxes) {
+                relay.mailboxes().use_bucket(Arc::new(bucket.clone()), bucket.state().keep);
             }
             self.relay = Some(Box::new(relay));
         } else {

@@ -18,7 +18,7 @@ use std::collections::BTreeMap;
 
 pub use self::agenda::{Agenda, MILLISECOND_US, SECOND_US};
 pub use self::bucket::{BucketState, MemoryBucket};
-pub use self::cells::{Audited, Compared};
+pub use self::cells::{Audited, Compared, Tie};
 pub use self::host::{Host, HostId};
 use self::network::Network;
 pub use self::network::{Arrival, address};
@@ -199,7 +199,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         if let Some(relay) = &mut host.relay {
             self.network.links_of(id).into_iter().for_each(|link| relay.link_down(link));
             let twins = std::mem::take(&mut host.twin_links).into_keys();
-            twins.for_each(|(site, lane)| relay.twin_down(site, lane));
+            twins.for_each(|tie| drop(tie.hand(relay, None)));
         }
         self.network.detach(id, reset);
         (host.online, host.turn_us) = (false, None);

@@ -7,9 +7,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::agenda::{Agenda, MILLISECOND_US};
-use super::{HostId, Weather};
-use crate::layout::Site;
-use crate::{Contact, JournalId, LinkId, PeerKey, TwinLane};
+use super::{HostId, Tie, Weather};
+use crate::{Contact, JournalId, LinkId, PeerKey};
 
 /// What a length prefix, TLS, TCP and IP add to a frame.
 const FRAME_OVERHEAD_BYTES: usize = 78;
@@ -28,8 +27,8 @@ pub enum Arrival {
     Frame(LinkId, Vec<u8>),
     /// Some relay of its service has committed these heads.
     News(Vec<(JournalId, u64)>),
-    /// It has a link to its twin in this site.
-    TwinUp(LinkId, Site, TwinLane),
+    /// It has a link to another relay of its service.
+    TwinUp(LinkId, Tie),
     /// It dials the twins to which it has no link.
     Redial,
     /// A timer of its own.

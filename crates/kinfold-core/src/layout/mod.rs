@@ -66,6 +66,18 @@ pub struct Post {
     pub address: String,
 }
 
+impl Post {
+    /// Whether the two forward to each other, or one to the other.
+    pub fn shares_trunk(&self, other: &Self) -> bool {
+        self.key != other.key && self.cell.or(other.cell).is_some()
+    }
+
+    /// Whether this is the one that makes the connections between the two.
+    pub fn dials(&self, other: &Self) -> bool {
+        (self.site, &self.name) < (other.site, &other.name)
+    }
+}
+
 /// A plan that is sound, and that its service's key has signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Signed", into = "Signed")]

@@ -42,7 +42,9 @@ const AHEAD_US_MAX: u64 = 40_000_000;
 /// What a phone tells a relay before the handshake. A relay with a crowd takes the lowest.
 ///
 /// It is the same for all relays in one wake, and says nothing about who the phone is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
 pub struct DialRank(pub u8);
 
 impl DialRank {

@@ -14,6 +14,7 @@ mod commits;
 mod copies;
 mod depot;
 mod forgetting;
+mod forwarding;
 mod held;
 mod idle;
 mod import;
@@ -51,6 +52,9 @@ pub use self::cells::{
 pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
+pub use self::forwarding::{
+    Call, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd, TrunkOutput,
+};
 pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
 pub use self::line::DialRank;
@@ -276,6 +280,10 @@ impl Mailboxes {
         self.depot.is_cut_off() || self.twins.as_ref().is_some_and(|twins| twins.is_cut_off(now))
     }
 
+    fn is_leaving(&self) -> bool {
+        self.is_leaving.load(Relaxed)
+    }
+
     fn tick(&self) -> checkout::Tick {
         self.ticks.fetch_add(1, SeqCst) + 1
     }
@@ -293,29 +301,6 @@ impl Mailboxes {
         if self.is_disk_full() { held_bytes.max(self.limits.total_bytes_max) } else { held_bytes }
     }
 
-    /// Gives a new link its number, unless there are too many and none is idle.
-    fn enter(&self, peer: PeerKey, inbox: &Arc<Inbox>, now_ms: u64) -> Option<u64> {
-        let mut visits = lock(&self.visits);
-        if visits.inboxes.len() >= self.limits.links_max && !visits.make_room(now_ms) {
-            return None;
-        }
-        visits.numbered += 1;
-        let number = visits.numbered;
-        visits.inboxes.insert(number, inbox.clone());
-        if let Some(older) = visits.newest.insert(peer, number) {
-            visits.inboxes.get(&older).inspect(|it| it.note_redial(now_ms));
-        }
-        Some(number)
-    }
-
-    fn leave(&self, peer: PeerKey, number: u64) {
-        let mut visits = lock(&self.visits);
-        visits.inboxes.remove(&number);
-        if visits.newest.get(&peer) == Some(&number) {
-            visits.newest.remove(&peer);
-        }
-    }
-
     /// Counts one more channel, unless there are too many. Then an idle link ends, for the next try.
     fn take_channel(&self, now_ms: u64) -> bool {
         let next = |count| (count < self.limits.channels_max).then_some(count + 1);
@@ -328,6 +313,32 @@ impl Mailboxes {
 }
 
 impl Visits {
+    /// Gives a new link its number, unless there are too many and none is idle.
+    fn enter(
+        &mut self,
+        peer: PeerKey,
+        inbox: &Arc<Inbox>,
+        most: usize,
+        now_ms: u64,
+    ) -> Option<u64> {
+        if self.inboxes.len() >= most && !self.make_room(now_ms) {
+            return None;
+        }
+        self.numbered += 1;
+        self.inboxes.insert(self.numbered, inbox.clone());
+        if let Some(older) = self.newest.insert(peer, self.numbered) {
+            self.inboxes.get(&older).inspect(|it| it.note_redial(now_ms));
+        }
+        Some(self.numbered)
+    }
+
+    fn leave(&mut self, peer: PeerKey, number: u64) {
+        self.inboxes.remove(&number);
+        if self.newest.get(&peer) == Some(&number) {
+            self.newest.remove(&peer);
+        }
+    }
+
     /// Ends one link that has long had nothing to do, if it finds one. Otherwise the peers that came
     /// first, and those that vanished, would keep the rest out for good.
     fn make_room(&mut self, now_ms: u64) -> bool {

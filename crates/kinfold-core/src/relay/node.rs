@@ -5,12 +5,14 @@ use std::sync::{Arc, Mutex};
 use std::task::{Wake, Waker};
 
 use super::commits::Round;
+use super::forwarding::{Exchange, LegEvent};
 use super::mailbox::Replica;
 use super::{
-    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Mailboxes, Membership, PushBudget, PushFate,
-    PushWays, StoreDepot, TEND_MS, Turns, TwinLane, TwinLink, Visit, Waking, lock,
+    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Dialler, Forwarder, Mailboxes, Membership,
+    PushBudget, PushFate, PushWays, StoreDepot, TEND_MS, TrunkOutput, Turns, TwinLane, TwinLink,
+    Visit, Waking, lock,
 };
-use crate::layout::Site;
+use crate::layout::{Layout, Post, Site};
 use crate::limits::Limits;
 use crate::timers::Timers;
 use crate::{Counters, FactId, Hash, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
@@ -34,6 +36,8 @@ pub struct RelayNode {
     /// The commits that are on their way.
     rounds: BTreeMap<Cell, Round>,
     twin_links: BTreeMap<(Site, TwinLane), TwinLink>,
+    /// If it forwards, its phones' links end here, and its visits are on legs.
+    exchange: Option<Exchange>,
     now: Time,
     waking: Option<(Arc<Waking>, Turns)>,
     /// The key of a replaced relay, if that is the one that phones dial it by.
@@ -59,9 +63,9 @@ enum Timer {
     End(Cell),
 }
 
-struct Alarm {
-    link: LinkId,
-    ready: Arc<Mutex<BTreeSet<LinkId>>>,
+pub(super) struct Alarm {
+    pub link: LinkId,
+    pub ready: Arc<Mutex<BTreeSet<LinkId>>>,
 }
 
 impl Wake for Alarm {
@@ -95,9 +99,21 @@ impl RelayNode {
 
     /// The same on any depot.
     pub fn of(mailboxes: Arc<Mailboxes>, now: Time) -> Self {
-        let (visits, ready, parted, timers, rounds, twin_links, waking, old_key) =
+        let (visits, ready, parted, timers, rounds, twin_links, exchange, waking, old_key) =
             Default::default();
-        Self { mailboxes, visits, ready, parted, timers, rounds, twin_links, now, waking, old_key }
+        Self {
+            mailboxes,
+            visits,
+            ready,
+            parted,
+            timers,
+            rounds,
+            twin_links,
+            exchange,
+            now,
+            waking,
+            old_key,
+        }
     }
 
     /// Has it ask for pushes, with [`Output::UrgentMail`]. Call it before the first link, with another
@@ -108,6 +124,19 @@ impl RelayNode {
         let waking = Waking::new(budget, ways, u32::from_le_bytes(seed.as_chunks().0[0]));
         self.mailboxes.wake_phones(waking.clone());
         self.waking = Some((waking, turns));
+    }
+
+    /// Has it forward, as the relay at `own`. Call it before the first link. It then needs a trunk to each relay
+    /// for which [`Post::shares_trunk`] holds.
+    pub fn forward(&mut self, layout: Arc<Layout>, own: Post) {
+        let links_max = self.mailboxes.limits.links_max;
+        self.exchange =
+            Some(Exchange::new(Forwarder::new(&self.mailboxes, layout, own, links_max)));
+    }
+
+    /// Unless it does not forward.
+    pub fn forwarder(&self) -> Option<&Forwarder> {
+        self.exchange.as_ref().map(|exchange| &*exchange.forwarder)
     }
 
     /// What all its links share.
@@ -122,28 +151,46 @@ impl RelayNode {
 
     /// Takes a link, once its peer has proved `peer`.
     pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
-        let waker = Waker::from(Arc::new(Alarm { link, ready: self.ready.clone() }));
-        waker.wake_by_ref();
-        let visit = Visit::new(&self.mailboxes, (peer, DialRank(0)), Some(waker), self.now);
-        self.visits.insert(link, visit.under_old_key(self.old_key));
+        let dialler = Dialler { peer, rank: DialRank(0), old_key: self.old_key };
+        match &mut self.exchange {
+            Some(exchange) => exchange.link_up(link, dialler, self.now),
+            None => self.begin_visit(link, dialler),
+        }
     }
 
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
-        if self.visits.get(&link).is_some_and(Visit::may_take_again) {
-            self.parted.insert(link);
-        } else {
-            self.visits.remove(&link);
-            self.timers.cancel(Timer::Link(link));
+        match &mut self.exchange {
+            Some(exchange) => exchange.link_down(link),
+            None => self.end_visit(link),
         }
     }
 
     /// Takes one frame. A malformed one ends the link.
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8]) -> Result<()> {
-        let Some(visit) = self.visits.get_mut(&link) else { return Ok(()) };
-        lock(&self.ready).insert(link);
-        visit.receive(frame, self.now);
-        Self::work(visit, self.now)
+        let Some(exchange) = &mut self.exchange else { return self.hand_to_visit(link, frame) };
+        exchange.handle_frame(link, frame, self.now);
+        Ok(())
+    }
+
+    /// Takes a trunk to the relay whose own key is `far`, in place of any earlier one.
+    pub fn trunk_up(&mut self, far: PeerKey) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.trunk_up(far));
+    }
+
+    /// Forgets such a trunk that has ended.
+    pub fn trunk_down(&mut self, far: PeerKey) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.trunk_down(far));
+    }
+
+    /// Takes one frame of such a trunk.
+    pub fn handle_trunk_frame(&mut self, far: PeerKey, frame: &[u8]) {
+        self.exchange.iter_mut().for_each(|exchange| exchange.handle_trunk_frame(far, frame));
+    }
+
+    /// What has to be done with its trunks. Call it after each flush.
+    pub fn take_trunk_outputs(&mut self) -> Vec<TrunkOutput> {
+        self.exchange.as_mut().map(|it| it.take_trunk_outputs(self.now)).unwrap_or_default()
     }
 
     /// Takes a link to the twin in `site`, in place of any earlier one on that lane.
@@ -188,23 +235,9 @@ impl RelayNode {
         }
         while self.mailboxes.run_haul(&|| now)? {}
         self.mailboxes.patrol(&|| now)?;
-        while let Some(link) = { lock(&self.ready).pop_first() } {
-            let Some(visit) = self.visits.get_mut(&link) else { continue };
-            Self::work(visit, now)?;
-            let has_parted = self.parted.remove(&link);
-            let frames = visit.take_frames(now).into_iter().filter(|_| !has_parted);
-            outputs.extend(frames.map(|frame| Output::Send(link, frame)));
-            self.timers.cancel(Timer::Link(link));
-            if visit.is_over() {
-                self.visits.remove(&link);
-                outputs.push(Output::Close(link));
-            } else if let Some(at_ms) = visit.next_timer() {
-                self.timers.arm(Timer::Link(link), at_ms);
-            }
-            if has_parted {
-                self.link_down(link);
-            }
-            self.commit_due_cells()?;
+        match self.exchange.is_some() {
+            true => self.serve_legs(&mut outputs)?,
+            false => self.serve_visits(&mut outputs)?,
         }
         if self.mailboxes.twins.is_some() {
             self.commit_due_cells()?;
@@ -227,9 +260,14 @@ impl RelayNode {
 
     /// The monotonic time at which to flush again.
     pub fn next_timer(&self) -> Option<u64> {
-        let now_ms = (!lock(&self.ready).is_empty()).then_some(self.now.monotonic_ms);
+        let exchange = self.exchange.as_ref();
+        let is_due = !lock(&self.ready).is_empty() || exchange.is_some_and(Exchange::is_due);
+        let now_ms = is_due.then_some(self.now.monotonic_ms);
         let push_ms = self.waking.as_ref().and_then(|(waking, _)| waking.next_ms());
-        [now_ms, self.timers.next(), push_ms].into_iter().flatten().min()
+        [now_ms, self.timers.next(), push_ms, exchange.and_then(Exchange::next_timer)]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// The facts that it holds of journal `id`. If reading them meets damage, it fails, and the
@@ -253,6 +291,76 @@ impl RelayNode {
     /// Has it tended once it can have noticed a change in its store. A real relay is tended all the time.
     pub(crate) fn note_store_change(&mut self) {
         self.timers.set(Timer::Tend, Some(self.now.monotonic_ms + CELL_WAIT_MS));
+    }
+
+    fn begin_visit(&mut self, link: LinkId, Dialler { peer, rank, old_key }: Dialler) {
+        let waker = Waker::from(Arc::new(Alarm { link, ready: self.ready.clone() }));
+        waker.wake_by_ref();
+        let visit = Visit::new(&self.mailboxes, (peer, rank), Some(waker), self.now);
+        self.visits.insert(link, visit.under_old_key(old_key));
+    }
+
+    fn end_visit(&mut self, link: LinkId) {
+        if self.visits.get(&link).is_some_and(Visit::may_take_again) {
+            self.parted.insert(link);
+        } else {
+            self.visits.remove(&link);
+            self.timers.cancel(Timer::Link(link));
+        }
+    }
+
+    fn hand_to_visit(&mut self, link: LinkId, frame: &[u8]) -> Result<()> {
+        let Some(visit) = self.visits.get_mut(&link) else { return Ok(()) };
+        lock(&self.ready).insert(link);
+        visit.receive(frame, self.now);
+        Self::work(visit, self.now)
+    }
+
+    fn serve_visits(&mut self, outputs: &mut Vec<Output>) -> Result<()> {
+        let now = self.now;
+        while let Some(link) = { lock(&self.ready).pop_first() } {
+            let Some(visit) = self.visits.get_mut(&link) else { continue };
+            Self::work(visit, now)?;
+            let has_parted = self.parted.remove(&link);
+            let frames = visit.take_frames(now).into_iter().filter(|_| !has_parted);
+            outputs.extend(frames.map(|frame| Output::Send(link, frame)));
+            self.timers.cancel(Timer::Link(link));
+            if visit.is_over() {
+                self.visits.remove(&link);
+                outputs.push(Output::Close(link));
+            } else if let Some(at_ms) = visit.next_timer() {
+                self.timers.arm(Timer::Link(link), at_ms);
+            }
+            if has_parted {
+                self.end_visit(link);
+            }
+            self.commit_due_cells()?;
+        }
+        Ok(())
+    }
+
+    /// Lets fronts and visits take turns until neither has more for the other.
+    fn serve_legs(&mut self, outputs: &mut Vec<Output>) -> Result<()> {
+        while let Some(exchange) = &mut self.exchange {
+            for (leg, event) in exchange.step(outputs, self.now)? {
+                match event {
+                    LegEvent::Up(dialler) => self.begin_visit(leg, dialler),
+                    LegEvent::Frame(frame) if frame.is_empty() => {
+                        self.visits.entry(leg).and_modify(|it| it.note_arriving(0, self.now));
+                    }
+                    LegEvent::Frame(frame) => self.hand_to_visit(leg, &frame)?,
+                    LegEvent::Down => self.end_visit(leg),
+                }
+            }
+            let mut said = Vec::new();
+            self.serve_visits(&mut said)?;
+            let Some(exchange) = &mut self.exchange else { break };
+            outputs.extend(said.into_iter().filter_map(|output| exchange.take_from_visit(output)));
+            if !exchange.is_due() {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn commit_due_cells(&mut self) -> Result<()> {

@@ -25,7 +25,7 @@ impl Mailboxes {
         Ok(())
     }
 
-    fn find(&self, phone: PeerKey, from: JournalId, now: Time) -> Result<Vec<Message>> {
+    pub(super) fn find(&self, phone: PeerKey, from: JournalId, now: Time) -> Result<Vec<Message>> {
         let listed = self.depot.seats(phone, from, PAGE_JOURNALS + 1);
         let mut heads = self.commits.watch(listed.map_err(Into::into))?;
         let next = (heads.len() > PAGE_JOURNALS).then(|| heads.pop()).flatten().map(|it| it.0);

@@ -109,7 +109,7 @@ impl Visit {
         now: Time,
     ) -> Self {
         let (inbox, now_ms) = (Inbox::new(waker.clone()), now.monotonic_ms);
-        let number = relay.enter(peer, &inbox, now_ms);
+        let number = lock(&relay.visits).enter(peer, &inbox, relay.limits.links_max, now_ms);
         let mut visit = Self {
             number,
             ticket: Ticket::new(&relay.line, (peer, rank), number.unwrap_or(0), waker),
@@ -233,8 +233,8 @@ impl Visit {
         let is_idle = self.session.is_idle()
             && (self.batches.is_empty() && self.put_off.is_empty() && !self.keeps_frames());
         let is_evicted = self.inbox.report(is_idle.then_some(self.used_ms));
-        let goes_elsewhere = self.relay.is_cut_off(now)
-            || (self.relay.is_leaving.load(Relaxed) && !self.may_take_again());
+        let goes_elsewhere =
+            self.relay.is_cut_off(now) || (self.relay.is_leaving() && !self.may_take_again());
         if (is_evicted || goes_elsewhere) && !self.is_over {
             let busy = Message::Busy { retry_ms: BUSY_MS };
             self.turn_away(if goes_elsewhere { Message::Elsewhere } else { busy });
@@ -250,7 +250,7 @@ impl Visit {
     pub fn takes_frames(&self) -> bool {
         !self.keeps_frames()
             || (self.unconfirmed_bytes < self.relay.limits.link_window_bytes
-                && !self.relay.is_leaving.load(Relaxed))
+                && !self.relay.is_leaving())
     }
 
     /// The monotonic time at which to work again.
@@ -310,7 +310,7 @@ impl Visit {
 impl Drop for Visit {
     fn drop(&mut self) {
         let relay = &self.relay;
-        self.number.inspect(|number| relay.leave(self.session.peer, *number));
+        self.number.inspect(|number| lock(&relay.visits).leave(self.session.peer, *number));
         relay.channels.fetch_sub(self.channels.len(), Relaxed);
         self.inbox.end();
         // A storm would push all others out of the cache, and come back to none of its own in time.

@@ -36,7 +36,7 @@ pub(crate) use self::seatings::{
     PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, proposed_phones,
     seatings_of, unnamed_phones,
 };
-pub(crate) use self::session::{Aside, Batch, Session, Turn};
+pub(crate) use self::session::{Aside, Batch, CREDIT_BYTES_MIN, Session, Turn};
 pub(crate) use self::shelves::next_page;
 pub(crate) use self::transfer::{Transfer, first_pending};
 pub(crate) use self::twin_intake::take_from_twin;

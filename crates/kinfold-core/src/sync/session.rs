@@ -29,7 +29,7 @@ const STALL_MS: u64 = 30_000;
 /// How long a confirmation that nothing waits for is kept for a frame that leaves anyway.
 const CONFIRM_MS: u64 = 2_000;
 /// The first credit, and the least of a node that keeps up. What is on its way cannot be overtaken.
-const CREDIT_BYTES_MIN: usize = 4 * FRAME_BYTES_FULL;
+pub(crate) const CREDIT_BYTES_MIN: usize = 4 * FRAME_BYTES_FULL;
 /// A transfer goes behind the others of its rank after this many pages.
 const TURN_PAGES: u32 = 4;
 /// Credit is twice what arrived in a period of this length.

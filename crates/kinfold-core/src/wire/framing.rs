@@ -4,11 +4,14 @@
 //! begins with the number of its kind. A kind never changes its fields, so a release that has more
 //! to say adds a kind.
 
-use super::{Message, Side};
+use super::{Message, Side, short_name};
 use crate::ids::{decode, encode_into};
 
 /// The room that is kept for a length until it is known. A large message then need not move.
 const LENGTH_BYTES: usize = 3;
+
+/// The numbers of `For` and `ForKnown`.
+const NAMING_KINDS: [u32; 2] = [3, 4];
 
 /// A message that is being appended to a frame.
 #[must_use]
@@ -46,6 +49,21 @@ impl Message {
             None => (prefix & 1 == 0).then_some(Self::NeedsUpgrade(Side::Receiver)),
         };
         Some((message, rest))
+    }
+
+    /// The short name of the journal that the first message of `bytes` names, if it is a `For` or a `ForKnown`, and
+    /// what follows that message. It decodes no other kind.
+    pub fn skip(bytes: &[u8]) -> Option<(Option<[u8; 4]>, &[u8])> {
+        let (prefix, rest) = postcard::take_from_bytes::<usize>(bytes).ok()?;
+        let (message, rest) = rest.split_at_checked(prefix >> 1)?;
+        if !NAMING_KINDS.contains(&postcard::take_from_bytes(message).ok()?.0) {
+            return Some((None, rest));
+        }
+        match decode(message)? {
+            Self::For(id) => Some((Some(short_name(id)), rest)),
+            Self::ForKnown(name) => Some((Some(name), rest)),
+            _ => None,
+        }
     }
 }
 

@@ -17,6 +17,7 @@ mod deletion;
 mod disks;
 mod edits;
 mod forgetting;
+mod forwarding;
 mod health;
 mod history;
 mod imports;

@@ -19,6 +19,8 @@ const VERSION: u8 = 1;
 pub enum Purpose {
     /// One lane between two twins.
     Twin(TwinLane),
+    /// The legs that either relay has to the other.
+    Trunk,
     /// An operator asks how the relay is, with the service's key.
     Status,
 }

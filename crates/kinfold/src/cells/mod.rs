@@ -16,7 +16,7 @@ use kinfold_core::layout::Layout;
 
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::options::CellsOptions;
-pub use self::status::{Operator, RelayReport, RelayStatus, TwinStatus};
+pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};
 use crate::{Error, Result, files};
 
 /// The names that `init` gives its files.

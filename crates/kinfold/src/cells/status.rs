@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::{Layout, Post};
-use kinfold_core::{Cell, Hash, PeerKey};
+use kinfold_core::{Cell, CellFigures, Hash, PeerKey};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -62,14 +62,18 @@ pub struct RelayStatus {
     pub held_bytes_max: u64,
     /// The phones that have dialled it.
     pub phones: usize,
+    /// How far it has caught up with its twins, unless it only forwards.
+    pub cell: Option<CellFigures>,
     /// Its two twins, or none if it only forwards.
-    pub twins: Vec<TwinStatus>,
+    pub twins: Vec<PeerStatus>,
+    /// The relays to or from which it forwards.
+    pub trunks: Vec<PeerStatus>,
 }
 
-/// One twin, as a relay sees it.
+/// Another relay, as one sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
-pub struct TwinStatus {
+pub struct PeerStatus {
     /// Its name in the layout.
     pub name: String,
     /// Why the two cannot work together, if they cannot.

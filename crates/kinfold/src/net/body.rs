@@ -141,6 +141,13 @@ impl Body {
     }
 }
 
+/// For a frame that no connection of this host has brought.
+impl From<Vec<u8>> for Body {
+    fn from(bytes: Vec<u8>) -> Self {
+        Self { bytes, lender: None, shares: Default::default() }
+    }
+}
+
 impl Deref for Body {
     type Target = [u8];
 

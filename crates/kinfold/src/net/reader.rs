@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::{DialRank, PeerKey};
+use kinfold_core::{DialRank, Dialler, PeerKey};
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, ReadHalf};
 use tokio::time::{Instant, timeout_at};
@@ -84,6 +84,11 @@ impl Reader {
             unfinished: None,
             list_version: None,
         }
+    }
+
+    /// Who has dialled, on the side that has accepted.
+    pub fn dialler(&self) -> Dialler {
+        Dialler { peer: self.peer, rank: self.rank, old_key: self.old_key }
     }
 
     /// The next frame or list. The peer is not suspected of silence until this is called again,

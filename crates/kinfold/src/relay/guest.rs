@@ -1,19 +1,20 @@
-//! The task that runs one connection's [`Visit`].
+//! The task that runs one [`Visit`], on a connection or on a leg.
 //!
 //! It reads a frame, works on it and writes the answers, all on one thread unless the disk is
 //! needed. It reads nothing meanwhile, so what a phone sends ahead waits in the socket. Each cell
 //! commits on a thread of its own, and the guest goes on reading while it does.
 
 use std::io;
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::{Wake, Waker};
 use std::time::Duration;
 
-use kinfold_core::{Blocking, CELL_WAIT_MS, Cell, Visit};
+use kinfold_core::{Blocking, CELL_WAIT_MS, Cell, Dialler, Pipe, Visit};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
+use super::front;
 use super::keeper::{Opening, Service, Stop};
 use crate::Result;
 use crate::net::{Connection, Reader, Received};
@@ -49,17 +50,86 @@ impl Wake for Bell {
     }
 }
 
-pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) {
-    let (peer, connection) = (reader.peer, reader.connection.clone());
-    let ended = connection.run(converse(service, opening, reader)).await;
-    tracing::debug!(?peer, ?ended, "connection ended");
+/// Where a guest's frames come from.
+enum Inlet {
+    Socket(Box<Reader>),
+    /// With the bell that the pipe rings.
+    Leg(Arc<Pipe>, Arc<Bell>),
 }
 
-async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) -> io::Result<()> {
-    let (peer, connection, bell) = (reader.peer, reader.connection.clone(), Arc::<Bell>::default());
+/// Where they go.
+enum Outlet {
+    Socket(Arc<Connection>),
+    Leg(Arc<Pipe>),
+}
+
+/// Serves a phone's connection. In a service of cells that has a front, and guests only on its legs.
+pub async fn attend(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) {
+    let (dialler, connection) = (reader.dialler(), reader.connection.clone());
+    let work: Pin<Box<dyn Future<Output = _> + Send>> = match opening.forwarder.clone() {
+        Some(forwarder) => Box::pin(front::converse((service, opening), forwarder, reader)),
+        None => {
+            let ways = (Inlet::Socket(reader.into()), Outlet::Socket(connection.clone()));
+            Box::pin(converse(service, opening, dialler, ways))
+        }
+    };
+    let ended = connection.run(work).await;
+    tracing::debug!(peer = ?dialler.peer, ?ended, "connection ended");
+}
+
+pub async fn attend_leg(
+    service: Arc<Service>,
+    opening: Arc<Opening>,
+    dialler: Dialler,
+    pipe: Pipe,
+) {
+    let (pipe, bell) = (Arc::new(pipe), Arc::<Bell>::default());
+    pipe.wake_by(Some(bell.clone().into()));
+    converse(service, opening, dialler, (Inlet::Leg(pipe.clone(), bell), Outlet::Leg(pipe)))
+        .await
+        .ok();
+}
+
+impl Inlet {
+    async fn next(&mut self) -> io::Result<Received> {
+        let (pipe, bell) = match self {
+            Self::Socket(reader) => return reader.next().await,
+            Self::Leg(pipe, bell) => (pipe, bell),
+        };
+        // A front that always has the next frame must not keep the thread.
+        tokio::task::consume_budget().await;
+        loop {
+            match pipe.take() {
+                Some(frame) if frame.is_empty() => return Ok(Received::Arriving(0)),
+                Some(frame) => return Ok(Received::Frame(frame.into())),
+                None if pipe.has_ended() => return Err(io::ErrorKind::UnexpectedEof.into()),
+                None => bell.rung().await,
+            }
+        }
+    }
+}
+
+impl Outlet {
+    /// Says whether the link goes on.
+    fn send(&self, frame: Vec<u8>) -> bool {
+        match self {
+            Self::Socket(connection) => return connection.send(frame),
+            Self::Leg(pipe) => pipe.send(frame),
+        }
+        true
+    }
+}
+
+async fn converse(
+    service: Arc<Service>,
+    opening: Arc<Opening>,
+    Dialler { peer, rank, old_key }: Dialler,
+    (reader, outlet): (Inlet, Outlet),
+) -> io::Result<()> {
+    let bell = Arc::<Bell>::default();
     let waker = Some(Waker::from(bell.clone()));
-    let visit = Visit::new(&opening.mailboxes, (peer, reader.rank), waker, service.clock.now())
-        .under_old_key(reader.old_key);
+    let visit = Visit::new(&opening.mailboxes, (peer, rank), waker, service.clock.now())
+        .under_old_key(old_key);
     let mut guest = Box::new(Guest {
         watched: Watched(service.clone()),
         visit,
@@ -67,12 +137,12 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
         opening,
     });
     // A read cannot be given up halfway, so it outlasts each turn of the loop.
-    let read = async |mut reader: Reader| (reader.next().await, reader);
+    let read = async |mut reader: Inlet| (reader.next().await, reader);
     let (mut next, mut timer) = (pin!(read(reader)), pin!(sleep_until(Instant::now())));
     let mut is_armed = false;
     // When the first frame came that has yet to be worked on.
     let mut came = None;
-    while came.is_some() || guest.answer(&connection) {
+    while came.is_some() || guest.answer(&outlet) {
         // A timer that rings too early costs less than moving it for each frame.
         let due = guest.visit.next_timer().and_then(|at_ms| service.clock.instant(at_ms));
         let due = came.map(|at| at + GATHER).or(due.map(Instant::from));
@@ -113,6 +183,7 @@ async fn converse(service: Arc<Service>, opening: Arc<Opening>, reader: Reader) 
         guest = guest.work(came.take()).await?;
     }
     drop(guest);
+    let Outlet::Socket(connection) = outlet else { return Ok(()) };
     connection.close();
     loop {
         let (received, reader) = next.as_mut().await;
@@ -151,8 +222,8 @@ impl Guest {
     }
 
     /// Queues what the visit has to say, and returns whether the connection goes on.
-    fn answer(&mut self, connection: &Connection) -> bool {
-        self.take_frames().into_iter().all(|frame| connection.send(frame)) && !self.visit.is_over()
+    fn answer(&mut self, outlet: &Outlet) -> bool {
+        self.take_frames().into_iter().all(|frame| outlet.send(frame)) && !self.visit.is_over()
     }
 
     /// Goes on after the connection has ended, until what the phone sent is stored or refused.

@@ -6,7 +6,7 @@ use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::{Mailboxes, TEND_MS};
+use kinfold_core::{Forwarder, Mailboxes, TEND_MS};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio_util::sync::CancellationToken;
@@ -57,6 +57,8 @@ pub struct Opening {
     pub mailboxes: Arc<Mailboxes>,
     /// If it is a relay of a service.
     pub cells: Option<Postgres>,
+    /// If it is a relay of a service of cells.
+    pub forwarder: Option<Arc<Forwarder>>,
     pub host: Arc<Host>,
     /// Its end tells the keeper that nothing uses the disk any more.
     _user: Sender<()>,
@@ -150,8 +152,15 @@ impl Keeper {
             move |rank| asked.upgrade().is_some_and(|it| it.takes_dial(rank, shared.clock.now()));
         host.takes_dial.get_or_init(|| Box::new(takes_dial));
         let cells = admitting.cells.clone();
-        let opening =
-            Arc::new(Opening { mailboxes: mailboxes.clone(), cells, host: host.clone(), _user });
+        let forwarder =
+            service.between.as_ref().map(|it| it.forwarder(&mailboxes, &service.options));
+        let opening = Arc::new(Opening {
+            mailboxes: mailboxes.clone(),
+            cells,
+            forwarder: forwarder.clone(),
+            host: host.clone(),
+            _user,
+        });
         *service.opening.lock() = Ok(Arc::downgrade(&opening));
         let joined = service.between.as_ref().map(|between| between.join(&service, &opening));
         let shared = service.clone();
@@ -175,7 +184,7 @@ impl Keeper {
             }
         };
         if matches!(stop, Stop::Close) && service.options.is_of_service() {
-            leaving::send_phones_away(&self.listener, &host, &mailboxes);
+            leaving::send_phones_away(&self.listener, &host, (&mailboxes, forwarder.as_deref()));
         }
         self.listener.remove(&host);
         host.cut();

@@ -120,7 +120,10 @@ pub fn check_health(service: &Service) -> Result<String> {
     if opening.mailboxes.is_disk_full() {
         return Err(DiskError::Full.into());
     }
-    service.between.iter().try_for_each(|between| between.check_health())?;
+    service
+        .between
+        .iter()
+        .try_for_each(|between| between.check_health(&opening, service.clock.now()))?;
     let unturned_ms = service.clock.monotonic_ms().saturating_sub(service.turned_ms.load(Relaxed));
     if unturned_ms > UNTURNED_MS_MAX {
         return Err(Error::Io(format!("no connection has been served for {unturned_ms} ms")));

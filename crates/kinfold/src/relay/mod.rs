@@ -3,6 +3,7 @@
 mod admission;
 mod between;
 mod descriptors;
+mod front;
 mod guest;
 mod hauls;
 mod import;
@@ -79,6 +80,9 @@ impl Relay {
                 Err(error) => return Err(error),
             }
         }
+        let between = Between::open(&options, credentials.key)?;
+        // A relay that only forwards would take every object for a stray.
+        options.bucket.take_if(|_| between.as_ref().is_some_and(|it| it.post.cell.is_none()));
         let sockets = Sockets::fit(options.connections_max)?;
         options.connections_max = sockets.connections;
         let entry = Entry {
@@ -102,7 +106,7 @@ impl Relay {
             },
             pusher: urgent::Pusher::start(&options, credentials.key, directory, clock.clone())?,
             clock,
-            between: Between::open(&options, credentials.key)?,
+            between,
             waits: Waits::new(options.disk_threads_max)?,
             bucket: options
                 .bucket

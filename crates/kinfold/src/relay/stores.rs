@@ -29,6 +29,11 @@ impl RelayOptions {
         Ok(PeerKey(self.open_key()?.public()))
     }
 
+    /// How many phones may have dialled it at once.
+    pub(super) fn phones_max(&self) -> usize {
+        self.limits.links_max.min(self.connections_max)
+    }
+
     /// The file that names the relay's last data folder.
     pub(super) fn folder_note(&self) -> PathBuf {
         self.key_file.with_added_extension("folder")
@@ -48,7 +53,9 @@ impl RelayOptions {
         membership: Option<Membership>,
     ) -> Result<(Arc<Mailboxes>, Option<Postgres>)> {
         let (places, cache_bytes) = (self.disk_threads_max.div_ceil(2), self.cache_bytes);
-        let links_max = self.limits.links_max.min(self.connections_max);
+        // In a cell they are on legs, which take no descriptors.
+        let links_max =
+            if self.cells.is_some() { self.limits.links_max } else { self.phones_max() };
         let limits = Limits { links_max, ..self.limits.clone() };
         let Some(cells) = self.open_cells()? else {
             let note = self.folder_note();

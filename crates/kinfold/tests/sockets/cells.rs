@@ -1,12 +1,13 @@
 //! Services of cells: their files, and the connections between their relays.
 
 mod files;
-mod service;
+pub mod service;
 
-use kinfold::{Relay, RelayOptions};
+use kinfold::cells::Operator;
+use kinfold::{Phone, Relay, RelayOptions};
 
 use self::service::{Flow, Service};
-use crate::cluster::{PATIENCE, connect, eventually, held, save};
+use crate::cluster::{PATIENCE, connect, eventually, held, save, seat};
 use crate::relays::get;
 
 #[tokio::test(flavor = "multi_thread")]
@@ -106,9 +107,64 @@ async fn a_relay_with_another_key_cannot_stand_in_for_a_twin() {
         impostors.push(Relay::start(RelayOptions::load(&settings).unwrap()).await.unwrap());
     }
     service.fault(1, "relay-2", "has another key").await;
+    let operator = Operator::load(&other.join("relay-0/relay.toml")).unwrap().unwrap();
     let is_refused = async || {
-        get(service.metrics(0), "/health").await.contains("relay-1: it hung up, as").then_some(())
+        let fault = operator.status().await.swap_remove(0).status?.twins.swap_remove(0).fault?;
+        fault.contains("its layout lacks this key").then_some(())
     };
     eventually("the impostor's dial to be refused", is_refused).await;
     assert!(service.twins(1).await.iter().all(|twin| twin.fault.is_some()));
+}
+
+/// Identities with the same guardians, at least one in each of two cells. All dial `relay`.
+async fn owners_in_two_cells(service: &mut Service, relay: usize) -> ([Phone; 2], Vec<Phone>) {
+    service.phones.contacts = vec![service.contact(&[relay])];
+    let (guardians, mut owners) = (service.phones.guardians().await, [None, None]);
+    for number in 0.. {
+        let owner = service.phones.phone(&format!("owner-{number}")).await;
+        let journal = owner.create_identity().await.unwrap();
+        owners[usize::from(journal.0[0] >> 7)].get_or_insert(owner);
+        if owners.iter().all(Option::is_some) {
+            break;
+        }
+    }
+    let owners = owners.map(Option::unwrap);
+    for owner in &owners {
+        seat(owner, &guardians).await;
+    }
+    connect(guardians.iter().chain(&owners)).await;
+    (owners, guardians)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_only_forwards_finds_a_twin_for_one_that_is_dead_or_silent() {
+    let mut service = Service::start(2, 7).await;
+    let (owners, _guardians) = owners_in_two_cells(&mut service, 6).await;
+    for owner in &owners {
+        save(owner, "photo", &vec![7; 3 << 20]).await;
+    }
+    let held =
+        async |relay: usize| service.relays[relay].counters().await.unwrap().held_bytes >> 20;
+    assert_eq!([held(0).await, held(3).await, held(6).await], [3, 3, 0]);
+
+    service.relays[0].kill().await;
+    // Both relays before it in this site have dialled it.
+    service.gates[6].set(Flow::Stopped);
+    for owner in &owners {
+        save(owner, "note", b"through another site").await;
+    }
+    let metrics = get(service.metrics(6), "/metrics").await;
+    assert!(!metrics.contains("kinfold_legs_total{to=\"another_site\"} 0"), "{metrics}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_stops_hands_on_its_own_phones_and_those_that_are_forwarded_to_it() {
+    let mut service = Service::start(2, 6).await;
+    let (owners, _guardians) = owners_in_two_cells(&mut service, 0).await;
+    save(&owners[1], "first", b"one").await;
+    service.relays[3].close().await.unwrap();
+    save(&owners[1], "second", b"two").await;
+    service.relays[0].close().await.unwrap();
+    service.relays[0] = service.start_relay(0).await;
+    save(&owners[0], "third", b"three").await;
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use kinfold::{Relay, RelayOptions};
 
+use crate::cells::service::Service;
 use crate::cluster::Cluster;
 use crate::relays::get;
 
@@ -13,7 +14,7 @@ const DASHBOARD: &str = include_str!("../../../../packaging/monitoring/dashboard
 const MANUAL: &str = include_str!("../../../../docs/monitoring.md");
 const RELEASED: &str = include_str!("monitoring/0.7.0.txt");
 
-/// Those of a relay with a bucket and pushes, and of one whose cell is out of reach.
+/// Those of a relay with a bucket and pushes, of one whose cell in PostgreSQL is out of reach, and of a twin.
 async fn all_metrics() -> String {
     let (cluster, mut all) = (Cluster::start(0).await, String::new());
     let silent = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
@@ -29,7 +30,8 @@ async fn all_metrics() -> String {
         all += &get(relay.metrics_address().unwrap(), "/metrics").await;
         relay.close().await.unwrap();
     }
-    all
+    let service = Service::start(1, 3).await;
+    all + &get(service.metrics(0), "/metrics").await
 }
 
 fn words<'a>(text: &'a str, prefix: &str) -> BTreeSet<&'a str> {

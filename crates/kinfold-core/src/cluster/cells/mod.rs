@@ -14,13 +14,53 @@ use super::{
     Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, Mode, Weather, address, network,
 };
 use crate::crypto::SigningSecret;
-use crate::layout::{Layout, Plan, Site};
-use crate::{Error, Hash, LinkId, Membership, Output, PeerKey, Result, TwinLane, TwinOutput};
+use crate::layout::{Layout, Plan, Post, Site};
+use crate::{
+    Error, Hash, LinkId, Membership, Output, PeerKey, RelayNode, Result, TrunkOutput, TwinLane,
+    TwinOutput,
+};
 
 /// How long a frame takes from one site to another, in a lifelike cluster.
 const SITE_WAY_US: u64 = MILLISECOND_US;
 /// How long a relay waits before it dials a twin again.
 const REDIAL_US: u64 = 100 * MILLISECOND_US;
+
+/// What a link between two relays is, as one of them sees it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Tie {
+    /// This lane to its twin in that site.
+    Twin(Site, TwinLane),
+    /// Its trunk to the relay with this own key.
+    Trunk(PeerKey),
+}
+
+impl Tie {
+    /// All that `own` needs with `other`, each as the one sees it and as the other does.
+    fn between(own: &Post, other: &Post) -> Vec<[Self; 2]> {
+        let is_twin = own.cell.is_some() && own.cell == other.cell && own.site != other.site;
+        let lanes = TwinLane::ALL.map(|lane| [other, own].map(|it| Self::Twin(it.site, lane)));
+        let trunk = own.shares_trunk(other).then(|| [other, own].map(|it| Self::Trunk(it.key)));
+        lanes.into_iter().filter(|_| is_twin).chain(trunk).collect()
+    }
+
+    fn up(self, relay: &mut RelayNode) {
+        match self {
+            Self::Twin(site, lane) => relay.twin_up(site, lane),
+            Self::Trunk(far) => relay.trunk_up(far),
+        }
+    }
+
+    /// Without a frame, the link has ended.
+    pub(super) fn hand(self, relay: &mut RelayNode, frame: Option<&[u8]>) -> Result<()> {
+        match (self, frame) {
+            (Self::Twin(site, lane), Some(frame)) => relay.handle_twin_frame(site, lane, frame)?,
+            (Self::Twin(site, lane), None) => relay.twin_down(site, lane),
+            (Self::Trunk(far), Some(frame)) => relay.handle_trunk_frame(far, frame),
+            (Self::Trunk(far), None) => relay.trunk_down(far),
+        }
+        Ok(())
+    }
+}
 
 impl<W: Weather, A: Apps> Cluster<W, A> {
     /// Makes these relays one service of this many `cells`, as [`Plan::in_turn`] deals them out, and starts them
@@ -37,9 +77,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let layout = Arc::new(Layout::sign(1, plan, service)?);
         for (id, post) in relays.iter().zip(layout.relays()) {
             let (host, site) = (&mut self.peers[*id], post.site);
-            let cell = post.cell.ok_or(Error::Invalid("no relay can only forward yet".into()))?;
             (host.key, host.site) = (layout.service(), Some(site.index()));
-            host.membership = Some(Membership { layout: layout.clone(), cell, site });
+            host.membership =
+                post.cell.map(|cell| Membership { layout: layout.clone(), cell, site });
+            host.post = Some((layout.clone(), post.clone()));
         }
         let disks = relays.iter().map(|id| (*id, self.peers[*id].disk.clone()));
         self.audit = Some(Audit::new(layout, disks.collect()));
@@ -73,22 +114,17 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
                 self.dial_twins(id);
                 return Ok(false);
             }
-            Arrival::TwinUp(link, site, lane) => return Ok(self.twin_up(id, link, (site, lane))),
+            Arrival::TwinUp(link, tie) => return Ok(self.twin_up(id, link, tie)),
             Arrival::Frame(link, frame) if host.twin_of(link).is_some() => (link, Some(frame)),
             Arrival::LinkDown(link) if host.twin_of(link).is_some() => (link, None),
             other => return Err(other),
         };
-        let Some((site, lane)) = host.twin_of(link) else { return Ok(false) };
+        let Some(tie) = host.twin_of(link) else { return Ok(false) };
         if frame.is_none() {
-            self.drop_twin_link(id, (site, lane));
+            self.drop_twin_link(id, tie);
         }
         let hand = |host: &mut Host, _: &mut A| {
-            match (&mut host.relay, frame) {
-                (Some(relay), Some(frame)) => relay.handle_twin_frame(site, lane, &frame)?,
-                (Some(relay), None) => relay.twin_down(site, lane),
-                (None, _) => {}
-            }
-            Ok(())
+            host.relay.iter_mut().try_for_each(|relay| tie.hand(relay, frame.as_deref()))
         };
         Ok(self.with_host(id, hand).is_some())
     }
@@ -102,55 +138,54 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             self.apps.broke(id, &Error::Invalid(why));
         }
         let way_us = if self.mode == Mode::Lifelike { SITE_WAY_US } else { 0 };
-        for output in relay.take_twin_outputs() {
-            match output {
-                TwinOutput::Send(site, lane, frame) => {
-                    let Some(&link) = self.peers[id].twin_links.get(&(site, lane)) else {
-                        continue;
-                    };
+        let for_twins = relay.take_twin_outputs().into_iter().map(|output| match output {
+            TwinOutput::Send(site, lane, frame) => (Tie::Twin(site, lane), Some(frame)),
+            TwinOutput::Close(site, lane) => (Tie::Twin(site, lane), None),
+        });
+        let for_trunks = relay.take_trunk_outputs().into_iter().map(|output| match output {
+            TrunkOutput::Send(far, frame) => (Tie::Trunk(far), Some(frame)),
+            TrunkOutput::Close(far) => (Tie::Trunk(far), None),
+        });
+        for (tie, frame) in for_twins.chain(for_trunks) {
+            match self.peers[id].twin_links.get(&tie) {
+                Some(&link) if frame.is_some() => {
                     let stall_us = way_us + self.weather.stall_us();
-                    self.network.transmit(id, link, Some(frame), stall_us, &mut self.weather);
+                    self.network.transmit(id, link, frame, stall_us, &mut self.weather);
                 }
-                TwinOutput::Close(site, lane) => self.drop_twin_link(id, (site, lane)),
+                _ => self.drop_twin_link(id, tie),
             }
         }
     }
 
     fn dial_twins(&mut self, from: HostId) {
-        let Some(Membership { layout, cell, site: own }) = self.peers[from].membership.clone()
-        else {
-            return;
-        };
-        for site in Site::ALL.into_iter().filter(|site| *site > own) {
-            let to = layout.relay_of(cell, site).and_then(|twin| network::host_at(&twin.address));
+        let Some((layout, own)) = self.peers[from].post.clone() else { return };
+        for other in layout.relays().iter().filter(|other| own.dials(other)) {
             let is_up = |id: HostId| self.peers[id].answers_for(layout.service());
-            let Some(to) =
-                to.filter(|to| is_up(from) && is_up(*to) && self.network.joins(from, *to))
-            else {
-                continue;
-            };
-            for lane in TwinLane::ALL {
-                if !self.peers[from].twin_links.contains_key(&(site, lane)) {
+            let is_reached =
+                |to: &HostId| is_up(from) && is_up(*to) && self.network.joins(from, *to);
+            let Some(to) = network::host_at(&other.address).filter(is_reached) else { continue };
+            for [ours, theirs] in Tie::between(&own, other) {
+                if !self.peers[from].twin_links.contains_key(&ours) {
                     let (link, [from_us, to_us]) = self.network.connect([from, to]);
-                    self.peers[from].twin_links.insert((site, lane), link);
-                    self.network.tell(from, from_us, Arrival::TwinUp(link, site, lane));
-                    self.network.tell(to, to_us, Arrival::TwinUp(link, own, lane));
+                    self.peers[from].twin_links.insert(ours, link);
+                    self.network.tell(from, from_us, Arrival::TwinUp(link, ours));
+                    self.network.tell(to, to_us, Arrival::TwinUp(link, theirs));
                 }
             }
         }
     }
 
-    fn twin_up(&mut self, id: HostId, link: LinkId, (site, lane): (Site, TwinLane)) -> bool {
-        let old = self.peers[id].twin_links.insert((site, lane), link).filter(|old| *old != link);
+    fn twin_up(&mut self, id: HostId, link: LinkId, tie: Tie) -> bool {
+        let old = self.peers[id].twin_links.insert(tie, link).filter(|old| *old != link);
         old.into_iter().for_each(|old| self.network.close(id, old, &mut self.weather));
         let up = |host: &mut Host, _: &mut A| {
-            host.relay.iter_mut().for_each(|relay| relay.twin_up(site, lane));
+            host.relay.iter_mut().for_each(|relay| tie.up(relay));
             Ok(())
         };
         self.with_host(id, up).is_some()
     }
 
-    fn drop_twin_link(&mut self, id: HostId, twin: (Site, TwinLane)) {
+    fn drop_twin_link(&mut self, id: HostId, twin: Tie) {
         if let Some(link) = self.peers[id].twin_links.remove(&twin) {
             self.network.close(id, link, &mut self.weather);
             self.network.tell(id, self.now_us() + REDIAL_US, Arrival::Redial);
@@ -159,8 +194,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 }
 
 impl Host {
-    /// The site and lane of a link, if it leads to a twin.
-    pub fn twin_of(&self, link: LinkId) -> Option<(Site, TwinLane)> {
+    /// What a link is, if it leads to another relay.
+    pub fn twin_of(&self, link: LinkId) -> Option<Tie> {
         self.twin_links.iter().find(|(_, it)| **it == link).map(|(twin, _)| *twin)
     }
 }

@@ -1,23 +1,24 @@
-//! How each lane to each twin is, for the log, the metrics and `status`.
+//! How each lane to another relay is, for the log, the metrics and `status`.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Instant;
 
 use kinfold_core::TwinLane;
-use kinfold_core::layout::{Post, Site};
+use kinfold_core::layout::{Layout, Post};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 
-use crate::cells::TwinStatus;
+use crate::cells::PeerStatus;
+use crate::cells::greeting::Purpose;
 use crate::net::Connection;
 
-/// Those of one twin are next to each other.
+/// A lane is one purpose with one relay, and has one connection at a time. A twin's are next to each other.
 pub struct Lanes(Vec<Arc<Lane>>);
 
-struct Lane {
-    twin: Post,
-    lane: TwinLane,
+pub struct Lane {
+    pub relay: Post,
+    pub purpose: Purpose,
     record: Mutex<Record>,
     /// Held while a frame is worked on, which may outlast its connection.
     worker: Arc<AsyncMutex<()>>,
@@ -40,36 +41,45 @@ pub struct Turn {
 }
 
 impl Lanes {
-    pub fn new<'a>(twins: impl Iterator<Item = &'a Post>) -> Self {
-        let lane = |twin: &Post, lane| {
+    /// All that the relay at `own` needs.
+    pub fn new(layout: &Layout, own: &Post) -> Self {
+        let lane = |relay: &Post, purpose| {
             let state = State::Down { cause: "it has not connected".into(), since: Instant::now() };
             let record = Mutex::new(Record { state, links_ended: 0 });
-            Arc::new(Lane { twin: twin.clone(), lane, record, worker: Arc::default() })
+            Arc::new(Lane { relay: relay.clone(), purpose, record, worker: Arc::default() })
         };
-        Self(twins.flat_map(|twin| TwinLane::ALL.map(|it| lane(twin, it))).collect())
+        let twins = layout
+            .twins_of(own)
+            .flat_map(|it| TwinLane::ALL.map(|kind| lane(it, Purpose::Twin(kind))));
+        let others = layout.relays().iter().filter(|other| own.shares_trunk(other));
+        Self(twins.chain(others.map(|other| lane(other, Purpose::Trunk))).collect())
     }
 
-    /// `site` must be a twin's.
-    pub fn begin(&self, site: Site, lane: TwinLane) -> Turn {
-        let lane = self.0.iter().find(|it| (it.twin.site, it.lane) == (site, lane));
-        Turn { lane: lane.expect("each twin has every lane").clone(), connection: None }
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Lane>> {
+        self.0.iter()
     }
 
-    pub fn twins(&self) -> Vec<TwinStatus> {
-        let status = |lanes: &[Arc<Lane>]| {
+    /// For each relay, the worst of its lanes that are `wanted`.
+    pub fn status(&self, wanted: impl Fn(Purpose) -> bool) -> Vec<PeerStatus> {
+        let status = |lanes: &[&Arc<Lane>]| {
             let (fault, fault_s) = lanes.iter().find_map(|lane| lane.fault()).unzip();
-            TwinStatus {
-                name: lanes[0].twin.name.clone(),
+            PeerStatus {
+                name: lanes[0].relay.name.clone(),
                 fault,
                 fault_s: fault_s.unwrap_or(0),
                 links_ended: lanes.iter().map(|it| it.record.lock().links_ended).sum(),
             }
         };
-        self.0.chunks(TwinLane::ALL.len()).map(status).collect()
+        let lanes = Vec::from_iter(self.all().filter(|lane| wanted(lane.purpose)));
+        lanes.chunk_by(|one, other| one.relay.key == other.relay.key).map(status).collect()
     }
 }
 
 impl Lane {
+    pub fn begin(self: &Arc<Self>) -> Turn {
+        Turn { lane: self.clone(), connection: None }
+    }
+
     /// What is wrong, and for how many seconds it has been.
     fn fault(&self) -> Option<(String, u64)> {
         match &self.record.lock().state {
@@ -80,13 +90,17 @@ impl Lane {
 }
 
 impl Turn {
-    pub fn place(&self) -> (Site, TwinLane) {
-        (self.lane.twin.site, self.lane.lane)
+    pub fn relay(&self) -> &Post {
+        &self.lane.relay
+    }
+
+    pub fn purpose(&self) -> Purpose {
+        self.lane.purpose
     }
 
     /// The lane has this connection from now on, in place of any other.
     pub fn succeed(&mut self, connection: &Arc<Connection>) {
-        let Lane { twin, lane, record, .. } = &*self.lane;
+        let Lane { relay, purpose, record, .. } = &*self.lane;
         self.connection = Some(connection.clone());
         let mut record = record.lock();
         match std::mem::replace(&mut record.state, State::Up(connection.clone())) {
@@ -94,7 +108,7 @@ impl Turn {
                 older.cut();
                 record.links_ended += 1;
             }
-            State::Down { .. } => tracing::info!(twin = twin.name, ?lane, "reached a twin"),
+            State::Down { .. } => tracing::info!(relay = relay.name, ?purpose, "reached a relay"),
         }
     }
 
@@ -112,8 +126,8 @@ impl Turn {
             _ => error.to_string(),
         };
         if self.note_down(&why) {
-            let Lane { twin, lane, .. } = &*self.lane;
-            tracing::warn!(twin = twin.name, ?lane, why, "cannot work with a twin");
+            let Lane { relay, purpose, .. } = &*self.lane;
+            tracing::warn!(relay = relay.name, ?purpose, why, "cannot work with a relay");
         }
     }
 

@@ -4,21 +4,23 @@
 //! is dropped before a byte of theirs is read. Each connection is one task, so none can hold up another.
 
 mod lanes;
+mod trunk;
 mod twin;
 
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use kinfold_core::layout::{Layout, Post};
-use kinfold_core::{Membership, PeerKey, TwinLane};
+use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Time};
 use tokio::time::{Instant, sleep};
 
-use self::lanes::Lanes;
+use self::lanes::{Lane, Lanes, Turn};
 use super::keeper::{Opening, Service};
 use super::metrics::check_health;
 use crate::cells::greeting::{Greeting, Purpose};
-use crate::cells::{RelayStatus, TwinStatus};
+use crate::cells::{PeerStatus, RelayStatus};
 use crate::net::{Credentials, Entry, Host, Reader, Settings};
 use crate::{Error, Listener, RelayOptions, Result, Traffic};
 
@@ -52,15 +54,11 @@ impl Between {
     pub fn open(options: &RelayOptions, service: PeerKey) -> Result<Option<Arc<Self>>> {
         let Some(cells) = &options.cells else { return Ok(None) };
         let (layout, post, secret) = cells.open(service)?;
-        if post.cell.is_none() || layout.cells().len() > 1 {
-            let why = "relays do not forward yet, so a service has one cell and no other relays";
-            return Err(Error::Invalid(why.into()));
-        }
         Ok(Some(Arc::new(Self {
             listener: Listener::bind_for(Entry::BETWEEN_RELAYS, cells.listen_for(&post, options)?)?,
             credentials: Credentials::new(&secret),
             settings: Settings::between_relays(),
-            lanes: Lanes::new(layout.twins_of(&post)),
+            lanes: Lanes::new(&layout, &post),
             layout: Arc::new(layout),
             post,
         })))
@@ -75,15 +73,17 @@ impl Between {
         })
     }
 
-    /// Begins to take connections for `opening`, and to dial the twins in later sites.
+    pub fn forwarder(&self, mailboxes: &Arc<Mailboxes>, options: &RelayOptions) -> Arc<Forwarder> {
+        Forwarder::new(mailboxes, self.layout.clone(), self.post.clone(), options.phones_max())
+    }
+
+    /// Begins to take connections for `opening`, and to dial the relays that do not dial this one.
     pub fn join(self: &Arc<Self>, service: &Arc<Service>, opening: &Arc<Opening>) -> Joined {
         let host = Host::new(&self.settings, self.credentials.clone(), &service.killed);
         let context =
             Context { service: service.clone(), between: self.clone(), opening: opening.clone() };
-        for twin in self.layout.twins_of(&self.post).filter(|twin| self.post.site < twin.site) {
-            for lane in TwinLane::ALL {
-                host.spawn(context.clone().keep_dialling(host.clone(), twin.clone(), lane));
-            }
+        for lane in self.lanes.all().filter(|lane| self.post.dials(&lane.relay)) {
+            host.spawn(context.clone().keep_dialling(host.clone(), lane.clone()));
         }
         self.listener.add(&host, move |reader| Box::pin(context.clone().answer(reader)));
         Joined(host, self.clone())
@@ -94,20 +94,29 @@ impl Between {
         self.listener.close_port();
     }
 
-    pub fn twins(&self) -> Vec<TwinStatus> {
-        self.lanes.twins()
+    pub fn twins(&self) -> Vec<PeerStatus> {
+        self.lanes.status(|purpose| matches!(purpose, Purpose::Twin(_)))
+    }
+
+    /// The relays that it has trunks to.
+    pub fn trunks(&self) -> Vec<PeerStatus> {
+        self.lanes.status(|purpose| purpose == Purpose::Trunk)
     }
 
     pub fn traffic(&self) -> Traffic {
         self.settings.meter.read()
     }
 
-    /// A relay that reaches neither twin can confirm nothing.
-    pub fn check_health(&self) -> Result<()> {
-        let fault = |twin: TwinStatus| Some(format!("{}: {}", twin.name, twin.fault?));
+    /// A relay is of no use to phones if it reaches neither twin, or no relay of any cell.
+    pub fn check_health(&self, opening: &Opening, now: Time) -> Result<()> {
+        let unserved = opening.forwarder.as_ref().map(|it| it.unserved_cells(now).len());
+        let fault = |twin: PeerStatus| Some(format!("{}: {}", twin.name, twin.fault?));
         match self.twins().into_iter().map(fault).collect::<Option<Vec<_>>>() {
             Some(faults) if !faults.is_empty() => {
                 Err(Error::Io(format!("it reaches no twin ({})", faults.join("; "))))
+            }
+            _ if unserved == Some(self.layout.cells().len()) => {
+                Err(Error::Io("it reaches no relay that serves, in any cell".into()))
             }
             _ => Ok(()),
         }
@@ -126,17 +135,17 @@ impl Drop for Joined {
 }
 
 impl Context {
-    async fn keep_dialling(self, host: Arc<Host>, twin: Post, lane: TwinLane) {
+    async fn keep_dialling(self, host: Arc<Host>, lane: Arc<Lane>) {
         let mut pause = REDIAL_MIN;
         loop {
-            let (start, mut turn) = (Instant::now(), self.between.lanes.begin(twin.site, lane));
+            let (start, mut turn) = (Instant::now(), lane.begin());
             let dial = async {
-                let mut reader = host.dial_relay(&twin).await?;
+                let mut reader = host.dial_relay(&lane.relay).await?;
                 let connection = reader.connection.clone();
                 let talk = async {
-                    let own = self.between.greeting(Purpose::Twin(lane));
+                    let own = self.between.greeting(lane.purpose);
                     own.agree_with(own.exchange(&mut reader).await?)?;
-                    twin::pump(&self, &mut turn, reader).await
+                    self.pump(&mut turn, reader).await
                 };
                 connection.run(talk).await
             };
@@ -149,7 +158,7 @@ impl Context {
     }
 
     async fn answer(self, mut reader: Reader) {
-        let Between { layout, post, lanes, .. } = &*self.between;
+        let Between { layout, lanes, .. } = &*self.between;
         let (peer, connection) = (reader.peer, reader.connection.clone());
         let is_operator = peer == layout.service();
         if !is_operator && layout.relay_with(peer).is_none() {
@@ -161,16 +170,14 @@ impl Context {
             let theirs = Greeting::receive(&mut reader).await?;
             let own = self.between.greeting(theirs.purpose);
             own.send(&reader)?;
-            let twin = layout.twins_of(post).find(|twin| twin.key == peer);
-            match (theirs.purpose, twin) {
-                (Purpose::Status, _) if is_operator => self.tell_status(reader).await,
-                (Purpose::Twin(lane), Some(twin)) => {
-                    let turn = turn.insert(lanes.begin(twin.site, lane));
-                    own.agree_with(theirs)?;
-                    twin::pump(&self, turn, reader).await
-                }
-                _ => Err(io::Error::other("that key may not come for that")),
+            if is_operator && theirs.purpose == Purpose::Status {
+                return self.tell_status(reader).await;
             }
+            let lane = lanes.all().find(|it| (it.relay.key, it.purpose) == (peer, theirs.purpose));
+            let refusal = || io::Error::other("that key may not come for that");
+            let turn = turn.insert(lane.ok_or_else(refusal)?.begin());
+            own.agree_with(theirs)?;
+            self.pump(turn, reader).await
         };
         let Err(error) = connection.run(talk).await;
         match turn {
@@ -179,8 +186,16 @@ impl Context {
         }
     }
 
+    async fn pump(&self, turn: &mut Turn, reader: Reader) -> io::Result<Infallible> {
+        match turn.purpose() {
+            Purpose::Twin(lane) => twin::pump(self, (turn, lane), reader).await,
+            Purpose::Trunk => trunk::pump(self, turn, reader).await,
+            Purpose::Status => Err(io::ErrorKind::Unsupported.into()),
+        }
+    }
+
     /// Answers, and waits until the operator hangs up.
-    async fn tell_status(&self, mut reader: Reader) -> io::Result<std::convert::Infallible> {
+    async fn tell_status(&self, mut reader: Reader) -> io::Result<Infallible> {
         let Self { service, between, opening } = self;
         let status = RelayStatus {
             release: env!("CARGO_PKG_VERSION").into(),
@@ -191,7 +206,9 @@ impl Context {
             held_bytes: opening.mailboxes.counters().held_bytes,
             held_bytes_max: service.options.limits.total_bytes_max,
             phones: opening.host.connection_count(),
+            cell: opening.mailboxes.cell_figures(service.clock.now()),
             twins: between.twins(),
+            trunks: between.trunks(),
         };
         reader.connection.send_now(serde_json::to_vec(&status)?);
         reader.next_frame().await?;

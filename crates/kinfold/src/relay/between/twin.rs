@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 use std::task::Waker;
 
-use kinfold_core::TwinLink;
+use kinfold_core::{TwinLane, TwinLink};
 
 use super::Context;
 use super::lanes::Turn;
@@ -16,10 +16,19 @@ use crate::net::{Connection, Reader};
 use crate::relay::guest::{Bell, Watched, commit_due_cells};
 
 /// Runs until the connection or the link ends, and says why.
-pub async fn pump(context: &Context, turn: &mut Turn, reader: Reader) -> io::Result<Infallible> {
+pub async fn pump(
+    context: &Context,
+    (turn, lane): (&mut Turn, TwinLane),
+    reader: Reader,
+) -> io::Result<Infallible> {
     let (bell, connection) = (Arc::<Bell>::default(), reader.connection.clone());
     let (waker, now) = (Waker::from(bell.clone()), context.service.clock.now());
-    let link = Arc::new(TwinLink::new(&context.opening.mailboxes, turn.place(), Some(waker), now));
+    let link = Arc::new(TwinLink::new(
+        &context.opening.mailboxes,
+        (turn.relay().site, lane),
+        Some(waker),
+        now,
+    ));
     turn.succeed(&connection);
     tokio::select! {
         ended = write(&link, &bell, &connection) => ended,

@@ -2,6 +2,8 @@
 //!
 //! The relay's parts keep plain counts, and each scrape reads those into a registry of its own.
 
+mod between;
+
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use kinfold_core::Mailboxes;
@@ -12,7 +14,6 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use crate::relay::between::Between;
 use crate::relay::keeper::{Opening, Service};
 use crate::service::{CellReading, Postgres};
 
@@ -65,7 +66,10 @@ pub fn gather(service: &Service) -> Registry {
     figures.of_waits(service);
     figures.of_bucket(service, opening.as_deref());
     figures.of_pushes(service);
-    service.between.iter().for_each(|between| figures.of_twins(between));
+    service
+        .between
+        .iter()
+        .for_each(|between| figures.of_service(service, between, opening.as_deref()));
     if let Some(opening) = &opening {
         figures.of_mailboxes(opening);
         opening.cells.iter().for_each(|cells| figures.of_cells(cells));
@@ -143,27 +147,6 @@ impl Figures {
         self.counter("store_commits", it.store_commits, "Group commits, to the disk or a cell");
         self.counter("busy_received", it.busy_received, "Always 0 on a relay");
         self.counter("vault_writes", it.vault_writes, "Always 0 on a relay");
-    }
-
-    fn of_twins(&mut self, between: &Between) {
-        let (layout, post, tcp) = (&between.layout, &between.post, between.traffic());
-        let place = Info::new([
-            ("relay", post.name.clone()),
-            ("site", layout.site_name(post.site).into()),
-            ("cell", post.cell.map(|cell| cell.to_string()).unwrap_or_default()),
-        ]);
-        self.0.register("layout", "This relay's place in its service's layout", place);
-        self.gauge("layout_number", layout.number(), "The layout that this relay works under");
-        self.counter("relays_sent_bytes", tcp.sent_bytes, "Bytes written to other relays");
-        self.counter("relays_received_bytes", tcp.received_bytes, "Bytes read from other relays");
-        let (up, ended) = (Labelled::<Gauge>::default(), Labelled::<Counter>::default());
-        for twin in between.twins() {
-            let label = [("twin", twin.name)];
-            up.get_or_create(&label).set(twin.fault.is_none().into());
-            ended.get_or_create(&label).inc_by(twin.links_ended);
-        }
-        self.0.register("twin_up", "Whether this relay works with the twin, on both lanes", up);
-        self.0.register("twin_links_ended", "Connections with the twin that have ended", ended);
     }
 
     fn of_cells(&mut self, cells: &Postgres) {

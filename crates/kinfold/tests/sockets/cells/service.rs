@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kinfold::cells::{Description, LocalRelay, Operator, TwinStatus};
+use kinfold::cells::{Description, LocalRelay, Operator, PeerStatus, RelayStatus};
 use kinfold::{Contact, Relay, RelayOptions};
 use kinfold_fleet::ports::Ports;
 use tokio::io::copy_bidirectional;
@@ -85,24 +85,31 @@ impl Service {
     }
 
     /// What a relay that runs says of its twins.
-    pub async fn twins(&self, index: usize) -> Vec<TwinStatus> {
+    pub async fn twins(&self, index: usize) -> Vec<PeerStatus> {
+        self.status(index).await.twins
+    }
+
+    pub async fn status(&self, index: usize) -> RelayStatus {
         let operator = Operator::load(&self.settings(index)).unwrap().unwrap();
-        let ask = async || Some(operator.status().await.swap_remove(index).status?.twins);
+        let ask = async || operator.status().await.swap_remove(index).status;
         eventually("a relay to answer", ask).await
     }
 
     /// Waits until a relay gives this cause for not working with a twin.
     pub async fn fault(&self, index: usize, twin: &str, cause: &str) {
-        let is_given = |it: &TwinStatus| {
+        let is_given = |it: &PeerStatus| {
             it.name == twin && it.fault.as_ref().is_some_and(|fault| fault.contains(cause))
         };
         eventually(cause, async || self.twins(index).await.into_iter().find(is_given)).await;
     }
 
-    /// Waits until every relay works with both its twins.
+    /// Waits until every relay works with all that it needs.
     pub async fn whole(&self) {
         for index in 0..self.relays.len() {
-            let works = async || self.twins(index).await.iter().all(|it| it.fault.is_none());
+            let works = async || {
+                let RelayStatus { twins, trunks, .. } = self.status(index).await;
+                twins.iter().chain(&trunks).all(|it| it.fault.is_none())
+            };
             eventually("the cells to be whole", async || works().await.then_some(())).await;
         }
     }

@@ -1,0 +1,225 @@
+//! The relay that a phone dials forwards. It confirms only what the cells have confirmed.
+//!
+//! A phone's link ends at a [`Front`], which has one **leg** to each cell that the phone speaks of. At a leg's far end,
+//! a relay of that cell runs an ordinary [`Visit`](super::Visit), which takes the leg for a link. Confirmations pass from
+//! end to end in both directions, so credit, the gate and the line work as on a lone relay.
+//!
+//! | File | Job |
+//! | --- | --- |
+//! | `front.rs` | One phone's link: cutting its frames, and joining those of its legs |
+//! | `cutting.rs` | Which bytes of a frame are for which cell |
+//! | `tally.rs` | One leg's offsets |
+//! | `search.rs` | A `Seek`, which concerns all cells |
+//! | `pipe.rs` | A leg within one process |
+//! | `trunk.rs` | All legs between two relays, on one connection |
+//! | `exchange.rs` | All of those on one thread, for a [`RelayNode`](super::RelayNode) |
+//!
+//! No call waits for the disk or for another relay, but for [`Search::run`].
+
+mod cutting;
+mod exchange;
+mod front;
+mod pipe;
+mod search;
+mod tally;
+#[cfg(test)]
+mod tests;
+mod trunk;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::task::Waker;
+
+use serde::{Deserialize, Serialize};
+
+pub use self::exchange::TrunkOutput;
+pub(super) use self::exchange::{Exchange, LegEvent};
+pub use self::front::Front;
+pub use self::pipe::Pipe;
+pub use self::search::Search;
+pub use self::trunk::{Trunk, TrunkEnd};
+use super::{Cell, DialRank, Mailboxes, Visits, lock};
+use crate::layout::{Layout, Post};
+use crate::{JournalId, PeerKey, Time};
+
+/// A cell counts as lost once none of its relays has served for this long. Until then this relay may be at fault.
+const LOST_AFTER_MS: u64 = 5_000;
+
+/// What the fronts and trunks of one relay share.
+pub struct Forwarder {
+    relay: Arc<Mailboxes>,
+    layout: Arc<Layout>,
+    own: Post,
+    links_max: usize,
+    fronts: Mutex<Visits>,
+    /// By the own key of the relay at their far end.
+    trunks: Mutex<BTreeMap<PeerKey, Arc<trunk::Shared>>>,
+    /// The cells that had no relay for the last leg, each with when that was first so and last.
+    unserved: Mutex<BTreeMap<Cell, (u64, u64)>>,
+    counts: Mutex<ForwardCounts>,
+}
+
+/// What a relay has done as its phones' front, since it was opened.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ForwardCounts {
+    /// Legs to itself.
+    pub own_legs: u64,
+    /// Legs to another relay in its site.
+    pub site_legs: u64,
+    /// Legs to another site, because the cell's relay in this one did not serve.
+    pub far_legs: u64,
+    /// Links that it has ended with `Elsewhere`, because a leg had failed or could not be made.
+    pub failed_links: u64,
+}
+
+/// Who has dialled a relay.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Dialler {
+    /// The key that it has proved.
+    pub peer: PeerKey,
+    /// What it has said of its hurry.
+    pub rank: DialRank,
+    /// The key of a replaced relay, if that is the one that it has dialled.
+    pub old_key: Option<PeerKey>,
+}
+
+/// Work for this relay's mailboxes, from its own front or another relay's.
+pub enum Call {
+    /// Run a [`Visit`](super::Visit) on this leg. An empty frame says that the phone is alive: give the visit
+    /// [`note_arriving`](super::Visit::note_arriving) with no bytes for it.
+    Visit(Dialler, Pipe),
+    /// Run this on a thread that may wait for the disk.
+    Search(Search),
+}
+
+/// What a leg is opened for.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+enum Errand {
+    Visit(Dialler),
+    Search { phone: PeerKey, from: JournalId },
+}
+
+/// Why a cell has been given no leg.
+#[derive(Clone, Copy, PartialEq)]
+enum Unserved {
+    /// Another relay may reach it.
+    Here,
+    /// It has been out of reach for a while, and other cells are not.
+    Lost,
+}
+
+impl Forwarder {
+    /// For the relay at `own` in `layout`, with these mailboxes. If it is of no cell, they stay empty. Past
+    /// `links_max`, a phone takes the place of an idle one, or else hears `busy`.
+    pub fn new(
+        relay: &Arc<Mailboxes>,
+        layout: Arc<Layout>,
+        own: Post,
+        links_max: usize,
+    ) -> Arc<Self> {
+        let (fronts, trunks, unserved, counts) = Default::default();
+        let relay = relay.clone();
+        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts })
+    }
+
+    /// Has each front and visit send its phone to another relay, once it has answered what it has read.
+    pub fn send_phones_away(&self) {
+        self.relay.send_phones_away();
+        lock(&self.fronts).inboxes.values().for_each(|inbox| inbox.wake());
+        lock(&self.trunks).values().for_each(|trunk| trunk.wake());
+    }
+
+    /// The cells of which no relay serves this one's phones.
+    pub fn unserved_cells(&self, now: Time) -> Vec<Cell> {
+        self.layout.cells().into_iter().filter(|cell| self.route(*cell, now).is_none()).collect()
+    }
+
+    /// Counts since it was made.
+    pub fn counts(&self) -> ForwardCounts {
+        *lock(&self.counts)
+    }
+
+    /// Whether this relay takes new legs.
+    fn serves(&self, now: Time) -> bool {
+        let relay = &self.relay;
+        self.own.cell.is_some()
+            && !(relay.is_leaving() || relay.is_cut_off(now) || relay.is_disk_hung(now))
+    }
+
+    /// The cell's relay in this site, or else the first of its twins that serves.
+    fn route(&self, cell: Cell, now: Time) -> Option<&Post> {
+        let sites = [self.own.site].into_iter().chain(self.own.site.others());
+        sites.filter_map(|site| self.layout.relay_of(cell, site)).find(|it| self.reaches(it, now))
+    }
+
+    fn reaches(&self, holder: &Post, now: Time) -> bool {
+        match holder.key == self.own.key {
+            true => self.serves(now),
+            false => self.trunk_to(holder).is_some_and(|trunk| trunk.takes_legs(now)),
+        }
+    }
+
+    fn trunk_to(&self, holder: &Post) -> Option<Arc<trunk::Shared>> {
+        lock(&self.trunks).get(&holder.key).cloned()
+    }
+
+    /// A leg to `cell`.
+    fn open_leg(
+        &self,
+        (cell, dialler): (Cell, Dialler),
+        (waker, calls): (Option<Waker>, &mut Vec<Call>),
+        now: Time,
+    ) -> Result<Pipe, Unserved> {
+        let Some(holder) = self.route(cell, now) else { return Err(self.note_unserved(cell, now)) };
+        let mut counts = lock(&self.counts);
+        *match (holder.key == self.own.key, holder.site == self.own.site) {
+            (true, _) => &mut counts.own_legs,
+            (_, true) => &mut counts.site_legs,
+            _ => &mut counts.far_legs,
+        } += 1;
+        drop(counts);
+        Ok(self.open(holder, Errand::Visit(dialler), (waker, calls)))
+    }
+
+    /// If `holder` is this relay, the work is added to `calls`. If it is out of reach, the pipe has ended.
+    fn open(
+        &self,
+        holder: &Post,
+        errand: Errand,
+        (waker, calls): (Option<Waker>, &mut Vec<Call>),
+    ) -> Pipe {
+        let (near, far) = Pipe::pair();
+        near.wake_by(waker);
+        if holder.key == self.own.key {
+            calls.push(errand.call(far));
+        } else if let Some(trunk) = self.trunk_to(holder) {
+            trunk.open(errand, far);
+        }
+        near
+    }
+
+    fn note_unserved(&self, cell: Cell, now: Time) -> Unserved {
+        let now_ms = now.monotonic_ms;
+        let mut unserved = lock(&self.unserved);
+        let (first_ms, last_ms) = unserved.entry(cell).or_insert((now_ms, now_ms));
+        // Phones that were sent elsewhere come back sooner than this, so a longer pause means that it has served.
+        if std::mem::replace(last_ms, now_ms) + 2 * LOST_AFTER_MS < now_ms {
+            *first_ms = now_ms;
+        }
+        let has_lasted = *first_ms + LOST_AFTER_MS <= now_ms;
+        drop(unserved);
+        match has_lasted && self.unserved_cells(now).len() < self.layout.cells().len() {
+            true => Unserved::Lost,
+            false => Unserved::Here,
+        }
+    }
+}
+
+impl Errand {
+    fn call(self, pipe: Pipe) -> Call {
+        match self {
+            Self::Visit(dialler) => Call::Visit(dialler, pipe),
+            Self::Search { phone, from } => Call::Search(Search { phone, from, pipe }),
+        }
+    }
+}
