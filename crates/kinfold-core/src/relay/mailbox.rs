@@ -288,11 +288,10 @@ impl Mailbox {
             caller.session.send(self.id, &Message::Unadmitted { is_banned });
             return Ok(());
         }
-        if ask.wants_pass
-            && access == Access::Full
-            && let Some(pass) = relay.passes.of_mailbox(rows, self.id)?
-        {
-            caller.session.send(self.id, &Message::Pass(pass));
+        if ask.wants_pass && access == Access::Full {
+            for pass in relay.passes.of_mailbox(rows, self.id)? {
+                caller.session.send(self.id, &Message::Pass(pass));
+            }
         }
         if access == Access::Full && relay.waking.get().is_some() {
             caller.inbox.note_member();

@@ -120,11 +120,12 @@ impl Passes {
         self.terms.get().is_some_and(|terms| terms.issuers.contains(&pass.issuer))
     }
 
-    /// The pass for the members of a mailbox. An open relay has none, or strangers could get one.
-    pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Option<Pass>> {
-        let Some(terms) = self.terms.get() else { return Ok(None) };
+    /// The passes for the members of a mailbox: the kept one, which new relays take, and its own, which outlasts
+    /// a change of the key that signs passes. An open relay has none, or strangers could get one.
+    pub fn of_mailbox(&self, rows: &mut Rows, id: JournalId) -> Result<Vec<Pass>> {
+        let Some(terms) = self.terms.get() else { return Ok(Vec::new()) };
         let kept = Slip::load(rows)?.pass.or(rows.get(&row())?).filter(|it| self.is_operators(it));
-        Ok(Some(kept.unwrap_or_else(|| Pass::issue(id, &terms.secret))))
+        Ok(kept.into_iter().chain([Pass::issue(id, &terms.secret)]).collect())
     }
 }
 

@@ -250,8 +250,7 @@ async fn a_key_for_passes_signs_them_beside_the_operator() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "left: [NoPass]")]
-async fn known_issue_members_refill_a_relay_that_is_wiped_just_after_a_new_key_for_passes() {
+async fn members_refill_a_relay_that_is_wiped_just_after_its_key_for_passes_was_replaced() {
     let [first, second] = [3, 4].map(|byte| SigningSecret::from_bytes([byte; 32]));
     let with_key = |options: &mut RelayOptions, key: &SigningSecret| {
         require_passes(options);

@@ -1,6 +1,6 @@
 //! The passes with which a phone founds mailboxes.
 //!
-//! It keeps the one that the app gave it, and one from each of the journal's last few mailboxes. A
+//! It keeps the one that the app gave it, and two from each of the journal's last few mailboxes. A
 //! phone cannot tell whose passes a relay takes, so it shows them all, and a bad relay's worthless
 //! one takes the place of no other. Members that meet hand each other one too, since a phone that has
 //! never reached a mailbox may outlast the one that was given the pass.
@@ -15,12 +15,12 @@ use crate::sync::Access;
 use crate::wire::{FORMER_RELAYS_MAX, Message};
 use crate::{Cause, Config, Contact, JournalId, LinkId, Pass, PeerKey, Result, mailboxes};
 
-/// Each pass with the peer that gave it, or `None` for the app. The newest is last.
+/// Each pass with the peer that gave it, or `None` for the app. The newest is last, and one peer's are together.
 type Held = Vec<(Option<PeerKey>, Pass)>;
 
 impl Net {
     /// Whether a pass from the peer on `link` would be kept. A phone's takes the place of no other. A
-    /// mailbox's replaces its last one, unless it or the operator signed that: any other issuer may be replaced.
+    /// mailbox is asked until it has given one that it or the operator signed: any other issuer may be replaced.
     pub(super) fn wants_pass(
         &mut self,
         home: &mut Home,
@@ -30,18 +30,18 @@ impl Net {
         let held = self.passes(home, id)?;
         Ok(self.channel(id, link).is_some_and(|channel| {
             let peer = Some(channel.reader.peer);
-            match held.iter().find(|(source, _)| *source == peer) {
-                Some((_, pass)) => {
-                    channel.is_mailbox && ![peer, home.config.operator].contains(&Some(pass.issuer))
-                }
-                None => channel.is_mailbox || held.len() < MAILBOX_PASSES_MAX,
+            let lasts = |pass: &Pass| [peer, home.config.operator].contains(&Some(pass.issuer));
+            let mut given = held.iter().filter(|(source, _)| *source == peer);
+            match channel.is_mailbox {
+                true => !given.any(|(_, pass)| lasts(pass)),
+                false => given.next().is_none() && firsts(&held).count() < MAILBOX_PASSES_MAX,
             }
         }))
     }
 
-    /// Gives a member the app's pass, or else the newest.
+    /// Gives a member the app's pass, or else the first from the newest source.
     pub(super) fn give_pass(&mut self, home: &mut Home, id: JournalId, link: LinkId) -> Result<()> {
-        let best = self.passes(home, id)?.into_iter().max_by_key(|(source, _)| source.is_none());
+        let best = firsts(&self.passes(home, id)?).max_by_key(|(source, _)| source.is_none());
         best.into_iter().for_each(|(_, pass)| self.send(link, id, &Message::Pass(pass)));
         Ok(())
     }
@@ -63,14 +63,14 @@ impl Net {
         if held.contains(&(giver, pass)) {
             return Ok(());
         }
-        held.retain(|(source, _)| *source != giver);
         if held.iter().all(|(_, known)| *known != pass) {
             self.try_passes_again(id);
         }
-        held.push((giver, pass));
-        let given = |(source, _): &(Option<PeerKey>, Pass)| source.is_some();
-        if held.iter().filter(|it| given(it)).count() > MAILBOX_PASSES_MAX {
-            held.iter().position(given).map(|oldest| held.remove(oldest));
+        let last = held.extract_if(.., |(source, _)| *source == giver).last();
+        held.extend(last.into_iter().chain([(giver, pass)]));
+        let peers = Vec::from_iter(firsts(&held).filter_map(|(source, _)| source));
+        if peers.len() > MAILBOX_PASSES_MAX {
+            held.retain(|(source, _)| *source != Some(peers[0]));
         }
         // The peer would give it again.
         home.rows.write_hearsay(|rows| rows.put(&row(id), &held))
@@ -151,6 +151,11 @@ impl Net {
         let found = home.rows.first_bytes(&row(id), &row(id).next())?;
         Ok(found.and_then(|(_, bytes)| decode(&bytes)).unwrap_or_default())
     }
+}
+
+/// Each source's first pass.
+fn firsts(held: &Held) -> impl Iterator<Item = (Option<PeerKey>, Pass)> {
+    held.chunk_by(|one, next| one.0 == next.0).map(|given| given[0])
 }
 
 pub(in crate::node) fn row(id: JournalId) -> RowKey {
