@@ -31,6 +31,8 @@ pub struct BucketState {
     pub unreadable: Vec<ObjectName>,
     /// Listings fail.
     pub hides_names: bool,
+    /// Listings leave out these objects.
+    pub unlisted: Vec<ObjectName>,
     /// The next write takes no effect, and gets no answer.
     pub hangs_next_write: bool,
     /// Writes take effect, and then seem to fail.
@@ -80,7 +82,7 @@ impl Bucket for MemoryBucket {
         !self.state().is_down
     }
 
-    fn probe(&self) -> Result<(), Miss> {
+    fn probe(&self, _: JournalId) -> Result<(), Miss> {
         self.is_up().then_some(()).ok_or(Miss::OutOfReach)
     }
 
@@ -118,10 +120,14 @@ impl Bucket for MemoryBucket {
     }
 
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss> {
-        if self.state().hides_names {
-            return Err(Miss::OutOfReach);
+        let state = self.state();
+        let all =
+            state.objects.keys().filter(|(of, name)| *of == id && !state.unlisted.contains(name));
+        if state.hides_names {
+            Err(Miss::OutOfReach)
+        } else {
+            Ok(all.map(|(_, name)| *name).collect())
         }
-        Ok(self.state().objects.keys().filter(|(of, _)| *of == id).map(|(_, name)| *name).collect())
     }
 
     fn deletable(&self, _: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {

@@ -32,7 +32,7 @@ impl Client {
                 return Ok(Some(known));
             }
             let all: Vec<_> = store.list(Some(&self.path("markers"))).try_collect().await?;
-            match all.into_iter().max_by_key(|it| it.last_modified) {
+            match all.into_iter().filter(super::is_relays).max_by_key(|it| it.last_modified) {
                 Some(newest) => text_of(store, &newest).await.map(|_| Some(newest)),
                 None => Ok(None),
             }

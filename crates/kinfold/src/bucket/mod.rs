@@ -9,6 +9,7 @@
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
+mod dialects;
 mod folder;
 mod marker;
 mod options;
@@ -28,6 +29,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use kinfold_core::limits::OBJECT_BYTES_MAX;
 use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -42,9 +44,15 @@ use self::writers::Tag;
 use crate::files::cannot;
 use crate::{Error, Result};
 
-/// How long the bucket may take to begin an answer, and to move a whole object or listing.
+/// How long the bucket may take to begin an answer, and to go on with one.
 const ANSWER_WAIT: Duration = Duration::from_secs(3);
 const TRANSFER_WAIT: Duration = Duration::from_secs(15);
+/// A put that runs out of time doubles that of the next, up to this. One that takes under a quarter of it halves it.
+const PUT_WAIT_MAX: Duration = Duration::from_secs(16 * 60);
+/// A new object is looked for this often, a second apart, since some servers show one late.
+const READ_BACKS_MAX: u32 = 3;
+/// For this long after the bucket has asked for fewer requests, no failed read speaks against an object.
+const THROTTLE_AGE_MAX: Duration = Duration::from_secs(30);
 /// So many deletes count as one transfer. Each is a request, and 20 run at once.
 const TRANSFER_DELETES: usize = 100;
 
@@ -82,6 +90,8 @@ struct Shared {
     /// The tags that the bucket is known to have among its writers, and the marker that it had then.
     enrolled: Mutex<(BTreeSet<Tag>, Option<Path>)>,
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
+    put_wait: Mutex<Duration>,
+    throttled_at: Mutex<Option<Instant>>,
     counts: Counts,
 }
 
@@ -124,6 +134,8 @@ impl OpenBucket {
             refused_delete: Refusal::default(),
             enrolled: Mutex::default(),
             keeps_versions: Default::default(),
+            put_wait: Mutex::new(TRANSFER_WAIT),
+            throttled_at: Mutex::default(),
             counts: Counts::default(),
         });
         Ok(Self {
@@ -151,7 +163,8 @@ impl Client {
         trouble.lock().clone().or_else(|| refusals.find_map(Refusal::get))
     }
 
-    /// A put succeeds in an unmounted folder too. So the object counts only if it is seen after the marker.
+    /// A put succeeds in an unmounted folder too, and on a server that no read works with. So the object counts only
+    /// if its end has been read back after the marker, as any body would be.
     async fn store(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>) -> Result<(), Trouble> {
         let Shared { counts, enrolled, marker, .. } = &*self.shared;
         let (path, length) = (self.object_path(id, name), bytes.len() as u64);
@@ -168,11 +181,24 @@ impl Client {
         if !is_enrolled {
             self.enrol(tag).await?;
         }
-        let store = self.objects().await?;
-        self.within(TRANSFER_WAIT, store.put(&path, bytes.into())).await?;
-        self.find_marker().await?;
-        if self.within(ANSWER_WAIT, store.head(&path)).await?.size != length {
-            return Err(Trouble::Down("it has kept only a part of an object".into()));
+        let end = bytes.last().copied();
+        let written = async {
+            self.put_patiently(&path, bytes).await?;
+            self.find_marker().await?;
+            for _ in 0..READ_BACKS_MAX {
+                match self.read_part(&path, length.saturating_sub(1)..length + 1).await? {
+                    Some(read) if read == end.as_slice() => return Ok(()),
+                    _ => tokio::time::sleep(Duration::from_secs(1)).await,
+                }
+            }
+            Err(Trouble::Down("it does not give back an object that it has just taken".into()))
+        };
+        if let Err(trouble) = written.await {
+            // Nobody names an object whose write has failed, and each try would leave another for a week.
+            if self.is_up() {
+                self.remove([path].into_iter()).await.ok();
+            }
+            return Err(trouble);
         }
         enrolled.lock().0.insert(tag);
         counts.puts.fetch_add(1, Relaxed);
@@ -200,39 +226,73 @@ impl Client {
     }
 
     async fn all_under(&self, folder: &Path) -> Result<Vec<ObjectMeta>, Trouble> {
-        self.within(TRANSFER_WAIT, self.objects().await?.list(Some(folder)).try_collect()).await
+        let (mut listing, mut all) = (self.objects().await?.list(Some(folder)), Vec::new());
+        while let Some(next) = self.within(TRANSFER_WAIT, listing.try_next()).await? {
+            all.extend(Some(next).filter(is_relays));
+        }
+        Ok(all)
     }
 
-    async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
-        let (store, counts) = (self.objects().await?, &self.shared.counts);
-        counts.reads.fetch_add(1, Relaxed);
-        let begin = async || {
-            let error = match store
-                .get_opts(&path, GetOptions::new().with_range(Some(range.clone())))
-                .await
-            {
-                Ok(answer) => return Ok(Some(answer)),
-                Err(error) => error,
-            };
-            match store.head(&path).await {
-                Ok(object) if object.size <= range.start => Ok(None),
-                Err(object_store::Error::NotFound { .. }) => Ok(None),
-                _ => Err(error),
+    /// The client shows no progress of a put. So puts that share a slow path are given more time until they fit.
+    async fn put_patiently(&self, path: &Path, bytes: Vec<u8>) -> Result<(), Trouble> {
+        let (wait, began) = (*self.shared.put_wait.lock(), Instant::now());
+        let is_large = bytes.len() > OBJECT_BYTES_MAX / 2;
+        let put = self.within(wait, self.objects().await?.put(path, bytes.into())).await;
+        match put {
+            Err(Trouble::Silent) => *self.shared.put_wait.lock() = PUT_WAIT_MAX.min(2 * wait),
+            Ok(_) if is_large && 4 * began.elapsed() < wait => {
+                *self.shared.put_wait.lock() = TRANSFER_WAIT.max(wait / 2)
             }
-        };
-        let mut answer = self.within(ANSWER_WAIT, begin()).await?;
-        // The folder may have been unmounted just then.
-        if answer.is_none() {
-            self.find_marker().await?;
-            answer = self.within(ANSWER_WAIT, begin()).await?;
+            _ => {}
         }
-        let Some(answer) = answer else {
+        put.map(drop)
+    }
+
+    /// An object is lost only if the bucket says so twice, and has its marker in between.
+    async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
+        let counts = &self.shared.counts;
+        counts.reads.fetch_add(1, Relaxed);
+        let mut read = self.read_part(&path, range.clone()).await?;
+        if read.is_none() {
+            self.find_marker().await?;
+            read = self.read_part(&path, range).await?;
+        }
+        let Some(bytes) = read else {
             counts.missing.fetch_add(1, Relaxed);
             return Err(Miss::Lost);
         };
-        let bytes = self.within(TRANSFER_WAIT, answer.bytes()).await?;
         counts.read_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        Ok(bytes.into())
+        Ok(bytes)
+    }
+
+    /// `None` if there is no such object, or it ends before `range`. Once an answer has begun, it only has to go on.
+    async fn read_part(&self, path: &Path, range: Range<u64>) -> Result<Option<Vec<u8>>, Trouble> {
+        let store = self.objects().await?;
+        let begin = async {
+            match store.get_opts(path, GetOptions::new().with_range(Some(range.clone()))).await {
+                Ok(answer) => Ok(Some(answer)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => match trouble::status_of(&error) {
+                    Some(416) => Ok(None),
+                    Some(_) => Err(error),
+                    // A folder has no statuses.
+                    None if store.head(path).await.is_ok_and(|it| it.size <= range.start) => {
+                        Ok(None)
+                    }
+                    None => Err(error),
+                },
+            }
+        };
+        let Some(answer) = self.within(ANSWER_WAIT, begin).await? else { return Ok(None) };
+        if self.shared.options.folder.is_some() {
+            return Ok(Some(self.within(TRANSFER_WAIT, answer.bytes()).await?.into()));
+        }
+        let mut bytes = Vec::with_capacity((answer.range.end - answer.range.start) as usize);
+        let mut pieces = answer.into_stream();
+        while let Some(piece) = self.within(TRANSFER_WAIT, pieces.try_next()).await? {
+            bytes.extend_from_slice(&piece);
+        }
+        Ok(Some(bytes))
     }
 
     fn wait<T>(
@@ -251,7 +311,12 @@ impl Client {
         let trouble = match self.stop.run_until_cancelled(tokio::time::timeout(wait, request)).await
         {
             Some(Ok(Ok(answer))) => return Ok(answer),
-            Some(Ok(Err(error))) => error.into(),
+            Some(Ok(Err(error))) => {
+                if matches!(trouble::status_of(&error), Some(429 | 503)) {
+                    *self.shared.throttled_at.lock() = Some(Instant::now());
+                }
+                error.into()
+            }
             Some(Err(_)) => self.shared.trouble.lock().insert(Trouble::Silent).clone(),
             None => return Err(Trouble::Silent),
         };
@@ -304,7 +369,15 @@ impl Bucket for Client {
         self.shared.trouble.lock().is_none()
     }
 
-    fn probe(&self) -> Result<(), Miss> {
+    /// Servers throttle by a key's prefix, so it asks among the journal's objects for one that cannot exist.
+    fn probe(&self, id: JournalId) -> Result<(), Miss> {
+        let is_throttled =
+            self.shared.throttled_at.lock().is_some_and(|at| at.elapsed() < THROTTLE_AGE_MAX);
+        if is_throttled {
+            return Err(Miss::OutOfReach);
+        }
+        let nothing = self.journal_path(id).join("none");
+        self.shared.runtime.block_on(self.read_part(&nothing, 0..1))?;
         Ok(self.check()?)
     }
 
@@ -403,6 +476,11 @@ impl From<Trouble> for Miss {
     fn from(_: Trouble) -> Self {
         Self::OutOfReach
     }
+}
+
+/// Each name that a relay writes begins with a random number. Tools that copy a bucket add keys for its folders.
+fn is_relays(listed: &ObjectMeta) -> bool {
+    listed.location.filename().and_then(|it| warrants::number_in(it.split('.').next()?)).is_some()
 }
 
 /// Files that a relay has not written are left alone.

@@ -3,14 +3,18 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
+use async_trait::async_trait;
 use kinfold_core::Keep;
-use object_store::aws::AmazonS3Builder;
-use object_store::{Certificate, ClientOptions, ObjectStore, RetryConfig};
+use object_store::aws::{AmazonS3Builder, AwsCredential};
+use object_store::{Certificate, ClientOptions, CredentialProvider, ObjectStore, RetryConfig};
+use parking_lot::Mutex;
 use reqwest::Url;
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
+use super::dialects::{Dialects, Names};
 use super::{ANSWER_WAIT, Trouble};
 use crate::files::read_text;
 use crate::{Error, Result};
@@ -18,6 +22,7 @@ use crate::{Error, Result};
 const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
 const SECRET: &str = "AWS_SECRET_ACCESS_KEY";
 const TOKEN: &str = "AWS_SESSION_TOKEN";
+const CREDENTIALS_AGE_MAX: Duration = Duration::from_secs(1);
 
 /// Where a relay keeps large values and old facts. Set either `folder` or `url`.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -63,7 +68,10 @@ impl BucketOptions {
     pub(super) fn s3_client(&self, url: &str) -> Result<Arc<dyn ObjectStore>> {
         let unusable = |error| Error::Invalid(format!("`[bucket]`: {}", Trouble::from(error)));
         let (endpoint, bucket) = split_url(url)?;
-        let mut client = ClientOptions::new().with_allow_http(endpoint.starts_with("http:"));
+        let mut client = ClientOptions::new()
+            .with_allow_http(endpoint.starts_with("http:"))
+            .with_dns_resolver(Arc::new(Names))
+            .with_timeout_disabled();
         if let Some(path) = &self.ca_file {
             let authorities = Certificate::from_pem_bundle(read_text(path)?.as_bytes()).ok();
             let authorities = authorities.filter(|it| !it.is_empty()).ok_or_else(|| {
@@ -76,6 +84,7 @@ impl BucketOptions {
         rustls::crypto::ring::default_provider().install_default().ok();
         let s3 = AmazonS3Builder::new()
             .with_client_options(client.with_no_system_certificates(needs_no_roots))
+            .with_http_connector(Dialects)
             .with_endpoint(endpoint)
             .with_bucket_name(bucket)
             .with_region(self.region.as_deref().map_or("us-east-1", str::trim))
@@ -86,11 +95,13 @@ impl BucketOptions {
                 retry_timeout: ANSWER_WAIT,
                 ..Default::default()
             });
-        Ok(Arc::new(self.with_credentials(s3)?.build().map_err(unusable)?))
+        // Without any, the library would ask a cloud's metadata address.
+        let last = Mutex::new((Arc::new(self.credentials()?), Instant::now()));
+        let s3 = s3.with_credentials(Arc::new(Credentials { options: self.clone(), last }));
+        Ok(Arc::new(s3.build().map_err(unusable)?))
     }
 
-    /// Without any, the library would ask a cloud's metadata address.
-    fn with_credentials(&self, s3: AmazonS3Builder) -> Result<AmazonS3Builder> {
+    fn credentials(&self) -> Result<AwsCredential> {
         let (source, mut values) = match &self.credentials_file {
             Some(path) => {
                 (path.display().to_string(), assignments(&Zeroizing::new(read_text(path)?)))
@@ -106,13 +117,33 @@ impl BucketOptions {
                 |it: &String| !it.is_empty() && it.bytes().all(|it| it.is_ascii_graphic());
             values.as_mut()?.remove(name).filter(is_sound)
         };
-        let (key_id, secret) = take(KEY_ID).zip(take(SECRET)).ok_or_else(|| {
+        let (key_id, secret_key) = take(KEY_ID).zip(take(SECRET)).ok_or_else(|| {
             Error::Invalid(format!(
                 "`[bucket]`: {source} must set {KEY_ID} and {SECRET}, once each"
             ))
         })?;
-        let s3 = s3.with_access_key_id(key_id).with_secret_access_key(secret);
-        Ok(take(TOKEN).into_iter().fold(s3, AmazonS3Builder::with_token))
+        Ok(AwsCredential { key_id, secret_key, token: take(TOKEN) })
+    }
+}
+
+/// The credentials as they were last read whole. Temporary ones are replaced while the relay runs.
+#[derive(Debug)]
+struct Credentials {
+    options: BucketOptions,
+    last: Mutex<(Arc<AwsCredential>, Instant)>,
+}
+
+#[async_trait]
+impl CredentialProvider for Credentials {
+    type Credential = AwsCredential;
+
+    async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
+        let (last, read_at) = &mut *self.last.lock();
+        if read_at.elapsed() >= CREDENTIALS_AGE_MAX {
+            *read_at = Instant::now();
+            self.options.credentials().into_iter().for_each(|it| *last = Arc::new(it));
+        }
+        Ok(last.clone())
     }
 }
 
@@ -164,6 +195,22 @@ mod tests {
             assert_eq!(assignments(text).as_ref(), Some(&expected), "{text}");
         }
         assert_eq!(assignments("[a]\naws_access_key_id = 1\n[b]\naws_access_key_id = 2"), None);
+    }
+
+    #[tokio::test]
+    async fn credentials_are_read_again_and_the_last_whole_ones_stay() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let options =
+            BucketOptions { credentials_file: Some(file.path().into()), ..Default::default() };
+        let first = AwsCredential { key_id: "first".into(), secret_key: "s".into(), token: None };
+        let credentials = Credentials { options, last: Mutex::new((first.into(), Instant::now())) };
+        for (text, key_id) in
+            [("", "first"), ("AWS_ACCESS_KEY_ID=next\nAWS_SECRET_ACCESS_KEY=s", "next")]
+        {
+            std::fs::write(&file, text).unwrap();
+            credentials.last.lock().1 -= CREDENTIALS_AGE_MAX;
+            assert_eq!(credentials.get_credential().await.unwrap().key_id, key_id);
+        }
     }
 
     #[test]

@@ -112,6 +112,10 @@ fn is_of_wrong_certificate(cause: &str) -> bool {
     cause.contains("certificate") && !cause.contains("expired") && !cause.contains("notvalidyet")
 }
 
+pub(super) fn status_of(error: &object_store::Error) -> Option<u16> {
+    Some(request_of(error)?.status()?.as_u16())
+}
+
 pub(super) fn is_not_implemented(error: &object_store::Error) -> bool {
     let codes = ["InvalidArgument", "InvalidRequest", "NotImplemented", "NotSupported"];
     request_of(error).is_some_and(|request| {

@@ -77,7 +77,7 @@ impl Haul<'_> {
             let fails = self.look(|_, _, ledger| Ok(!ledger.lacks(&name)))?
                 && read_whole(self.bucket, self.id, name).is_err();
             if fails {
-                self.bucket.probe()?;
+                self.bucket.probe(self.id)?;
                 if failures + 1 < FAILED_READS_MAX {
                     chore.unread.insert(name, failures + 1);
                     continue;
@@ -121,7 +121,12 @@ impl Haul<'_> {
         let mut listed = self.bucket.list(self.id)?;
         let ledger = self.commit(|journal, rows| Ledger::load(journal, rows))?;
         listed.iter().for_each(|name| _ = unlisted.remove(name));
-        chore.lost.extend(unlisted.iter().filter(|name| ledger.has(name) && !ledger.is_lost(name)));
+        // A listing may be cut short, so only a read shows a loss.
+        for name in unlisted.into_iter().filter(|name| ledger.has(name) && !ledger.is_lost(name)) {
+            if await_delivery(|to| self.bucket.read(self.id, name, 0..1, to)) == Err(Miss::Lost) {
+                chore.lost.insert(name);
+            }
+        }
         let standing = Vec::from_iter(listed.iter().copied().filter(|name| !ledger.lacks(name)));
         if standing.iter().any(|name| chore.lost.contains(name)) {
             self.find_rot(&standing, chore)?;
@@ -142,7 +147,7 @@ impl Haul<'_> {
             }
             let Ok(bytes) = read_whole(self.bucket, self.id, name) else {
                 chore.doubt(name);
-                self.bucket.probe()?;
+                self.bucket.probe(self.id)?;
                 continue;
             };
             let is_rotten = self.look(|journal, rows, _| {

@@ -42,8 +42,8 @@ pub trait Bucket: Send + Sync {
     /// Whether it has answered lately. This does not wait.
     fn is_up(&self) -> bool;
 
-    /// Finds out whether it is up now.
-    fn probe(&self) -> Result<(), Miss>;
+    /// Finds out whether reads of this journal's objects work now, so that one that fails speaks against its object.
+    fn probe(&self, id: JournalId) -> Result<(), Miss>;
 
     /// A random name, which shows the [generation](Mailboxes::generation) of the mailbox that writes it.
     fn fresh_name(&self, generation: u64) -> Result<ObjectName, Miss>;

@@ -10,6 +10,8 @@ use crate::{JournalId, Lane, LogId};
 
 /// A haul waits for this many tendings with no upload, so that objects are few and large.
 const QUIET_TENDINGS: u8 = 3;
+/// Once this many hauls in a row have left work, the wait before the next doubles each time, up to 128 tendings.
+const QUICK_TRIES: u8 = 4;
 /// A write that got no answer may land once the bucket is back. So its journal's objects are listed after this many
 /// tendings with the bucket up. Its note is stale by then.
 const LATE_TENDINGS: u64 = WRITING_S_MAX + 2;
@@ -40,6 +42,9 @@ pub(super) struct Chore {
     pub unheld: BTreeSet<LogId>,
     chunk_bytes: u64,
     quiet_tendings: u8,
+    vain_tries: u8,
+    /// The tendings for which it must still back off.
+    pause_tendings: u8,
     is_due: bool,
 }
 
@@ -95,7 +100,8 @@ impl Chore {
             || !self.lost.is_empty()
             || !self.unheld.is_empty()
             || self.unread.values().max() == Some(&0);
-        (is_urgent || !self.is_early()) && !std::mem::replace(&mut self.is_due, true)
+        (is_urgent || (!self.is_early() && self.pause_tendings == 0))
+            && !std::mem::replace(&mut self.is_due, true)
     }
 }
 
@@ -126,6 +132,11 @@ impl Queue {
         }
         for (id, chore) in &mut self.chores {
             chore.quiet_tendings = chore.quiet_tendings.saturating_add(1);
+            chore.pause_tendings = chore.pause_tendings.saturating_sub(1);
+            // The bucket's return is news.
+            if !is_bucket_up {
+                (chore.vain_tries, chore.pause_tendings) = (0, 0);
+            }
             self.due.extend((!self.running.contains(id) && chore.falls_due()).then_some(*id));
         }
     }
@@ -143,6 +154,8 @@ impl Queue {
     pub fn finish(&mut self, id: JournalId, left: Option<Chore>) {
         if let Some(mut left) = left {
             self.add(id, |chore| {
+                chore.vain_tries = left.vain_tries.saturating_add(1);
+                chore.pause_tendings = 1 << chore.vain_tries.saturating_sub(QUICK_TRIES).min(7);
                 chore.lists |= left.lists;
                 chore.lost.append(&mut left.lost);
                 chore.unread.append(&mut left.unread);

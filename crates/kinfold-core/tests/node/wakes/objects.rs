@@ -310,6 +310,27 @@ fn a_read_error_that_passes_loses_nothing_and_a_short_one_costs_no_upload() {
     }
 }
 
+#[test]
+fn an_object_that_a_listing_leaves_out_is_not_uploaded_again() {
+    let (mut world, bucket) = with_photos(1);
+    let (_, name) = *bucket.state().objects.keys().next().unwrap();
+    bucket.state().unlisted.push(name);
+    let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
+    mailboxes.note_listed(world.journal, &[[9; 8]], world.time(RELAY)).unwrap();
+    rest(&mut world);
+    world.frames.clear();
+    assert!(sync(&mut world, OWNER).is_empty() && uploaded_bytes(&world) < 50_000);
+}
+
+#[test]
+fn writes_that_keep_failing_are_tried_ever_more_rarely() {
+    let (mut world, bucket) = with_bucket(Keep::Always);
+    bucket.state().hides_writes = true;
+    upload(&mut world, 0);
+    world.run_for(600_000);
+    assert!((5..20).contains(&bucket.state().writes));
+}
+
 fn make_first_unreadable(bucket: &MemoryBucket) {
     let mut state = bucket.state();
     state.unreadable = vec![state.objects.keys().next().unwrap().1];

@@ -26,6 +26,7 @@ impl Server {
         let server = Arc::<Mutex<Self>>::default();
         let served = server.clone();
         std::thread::spawn(move || {
+            let _credentials = home;
             listener.incoming().flatten().for_each(|stream| served.lock().serve(&stream))
         });
         let bucket = OpenBucket::new(&options, KEY).unwrap();
@@ -133,4 +134,56 @@ fn a_passing_error_does_not_show_that_a_bucket_keeps_no_versions() {
         server.lock().fault = Some(("versionId", 400, code));
         assert_eq!(put(&bucket.client, ORIGINAL).is_ok(), is_shown, "{code}");
     }
+}
+
+fn read(client: &Client, name: ObjectName, range: Range<usize>) -> Result<Vec<u8>, Miss> {
+    let (deliver, delivered) = mpsc::channel();
+    client.read(ID, name, range, Box::new(move |it| deliver.send(it).unwrap()));
+    delivered.recv().unwrap()
+}
+
+/// This server answers every range with the whole object and the status 200.
+#[test]
+fn a_server_that_knows_no_range_and_refuses_each_head_is_read() {
+    let (server, bucket) = Server::start();
+    server.lock().fault = Some(("HEAD ", 403, ""));
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    server.lock().objects.insert(bucket.client.object_path(ID, name).into(), "bodies".into());
+    assert_eq!(read(&bucket.client, name, 2..4), Ok(b"di".into()));
+    assert_eq!(read(&bucket.client, name, 4..9), Ok(b"es".into()));
+    assert_eq!(read(&bucket.client, name, 6..9), Err(Miss::Lost));
+}
+
+#[test]
+fn an_object_that_cannot_be_read_back_is_not_written_and_leaves_no_copy() {
+    let (server, bucket) = Server::start();
+    let reads = format!("GET /b/{KEY}/objects/").leak();
+    server.lock().fault = Some((reads, 403, "AccessDenied"));
+    assert_eq!(put(&bucket.client, ORIGINAL), Err(Miss::OutOfReach));
+    assert!(bucket.client.fault().is_some() && bucket.client.list(ID) == Ok(Vec::new()));
+}
+
+#[test]
+fn a_read_that_fails_speaks_against_its_object_only_if_others_would_work() {
+    for (is_alone, status, is_suspect) in
+        [(true, 400, true), (false, 400, false), (true, 503, false)]
+    {
+        let (server, bucket) = Server::start();
+        let name = put(&bucket.client, ORIGINAL).unwrap();
+        let failing = if is_alone { hex::encode(name).leak() } else { "/objects/" };
+        server.lock().fault = Some((failing, status, ""));
+        assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::OutOfReach));
+        assert_eq!(bucket.client.probe(ID).is_ok(), is_suspect, "{failing}: {status}");
+    }
+}
+
+#[test]
+fn neither_a_gateways_page_nor_a_folders_key_hides_the_marker() {
+    let (server, bucket) = Server::start();
+    let restarted = || OpenBucket::new(&bucket.client.shared.options, KEY).unwrap();
+    server.lock().fault = Some(("", 200, "Maintenance"));
+    assert!(matches!(restarted().client.check(), Err(Trouble::Down(_))));
+    server.lock().fault = None;
+    server.lock().objects.insert(format!("{KEY}/markers/zz/"), String::new());
+    assert_eq!(restarted().client.check(), Ok(()));
 }

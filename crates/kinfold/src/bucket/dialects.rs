@@ -1,0 +1,106 @@
+//! Between the S3 client and the network. That client expects Amazon's own answers, and believes any with the status 200.
+
+use std::net::SocketAddr;
+use std::ops::Range;
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use http::header::{CONTENT_LENGTH, CONTENT_RANGE, CONTENT_TYPE, ETAG, RANGE};
+use http::{HeaderValue, Method, StatusCode};
+use object_store::ClientOptions;
+use object_store::client::{
+    DnsFuture, DnsResolver, HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest,
+    HttpResponse, HttpService, ReqwestConnector,
+};
+
+use crate::net::names;
+
+/// After this long, a name's last answer is used in place of the next.
+const LOOK_UP_WAIT: Duration = Duration::from_millis(250);
+
+/// Makes clients that mend or refuse what a server says in another way than Amazon.
+#[derive(Debug)]
+pub(super) struct Dialects;
+
+#[derive(Debug)]
+struct Interpreter(HttpClient);
+
+/// Looks names up as phones do, so an answer that is late for one request serves the next.
+#[derive(Debug)]
+pub(super) struct Names;
+
+impl HttpConnector for Dialects {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(Interpreter(ReqwestConnector::default().connect(options)?)))
+    }
+}
+
+#[async_trait]
+impl HttpService for Interpreter {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_get = request.method() == Method::GET;
+        let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
+        let range = request.headers().get(RANGE).and_then(range_in);
+        let answer = self.0.execute(request).await?;
+        if !is_get || answer.status() != StatusCode::OK {
+            return Ok(answer);
+        }
+        let (mut head, body) = answer.into_parts();
+        if is_listing {
+            let text = body.bytes().await?;
+            let is_listing = String::from_utf8_lossy(&text).contains("ListBucketResult");
+            return is_listing
+                .then(|| HttpResponse::from_parts(head, text.into()))
+                .ok_or_else(foreign);
+        }
+        let kind = head.headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes);
+        if kind.is_some_and(|it| it.starts_with(b"text/html")) || !head.headers.contains_key(ETAG) {
+            return Err(foreign());
+        }
+        let Some(range) = range else { return Ok(HttpResponse::from_parts(head, body)) };
+        head.status = StatusCode::PARTIAL_CONTENT;
+        if head.headers.contains_key(CONTENT_RANGE) {
+            return Ok(HttpResponse::from_parts(head, body));
+        }
+        // It has sent the whole object.
+        let whole = body.bytes().await?;
+        let range = range.start..range.end.min(whole.len());
+        if range.is_empty() {
+            head.status = StatusCode::RANGE_NOT_SATISFIABLE;
+            return Ok(HttpResponse::from_parts(head, Bytes::new().into()));
+        }
+        let said = format!("bytes {}-{}/{}", range.start, range.end - 1, whole.len());
+        head.headers.insert(CONTENT_RANGE, said.try_into().map_err(|_| foreign())?);
+        head.headers.insert(CONTENT_LENGTH, range.len().into());
+        Ok(HttpResponse::from_parts(head, whole.slice(range).into()))
+    }
+}
+
+impl DnsResolver for Names {
+    fn resolve(&self, host: &str) -> DnsFuture {
+        let name = format!("{host}:0");
+        Box::pin(async move {
+            let (last, next) = (names::last_answer(&name), names::look_up(name));
+            let found = match last[..] {
+                [] => next.await?,
+                _ => tokio::time::timeout(LOOK_UP_WAIT, next)
+                    .await
+                    .ok()
+                    .and_then(Result::ok)
+                    .unwrap_or(last),
+            };
+            Ok(found.iter().map(SocketAddr::ip).collect())
+        })
+    }
+}
+
+fn range_in(header: &HeaderValue) -> Option<Range<usize>> {
+    let (first, last) = header.to_str().ok()?.strip_prefix("bytes=")?.split_once('-')?;
+    Some(first.parse().ok()?..last.parse::<usize>().ok()?.checked_add(1)?)
+}
+
+fn foreign() -> HttpError {
+    let why = "something else answers for it, such as a gateway's page";
+    HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why))
+}
