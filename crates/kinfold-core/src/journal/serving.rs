@@ -138,7 +138,7 @@ impl Journal {
                 count_at = Some(out.len());
                 out.extend_from_slice(&[0; 2]);
             }
-            if away.is_empty() {
+            if away.is_empty() || supply.sends_places {
                 out.extend_from_slice(bodies);
             } else if supply.take(&away, |read| fill(bodies, read, out)).transpose()?.is_none() {
                 out.truncate(start);
@@ -148,7 +148,9 @@ impl Journal {
             signature.copy_from_slice(stored.signature);
             count += stored.count - skipped;
             // After a full run, the next row is not even read.
-            Ok(next.seq + (count as u64) <= tip.seq && out.len() - start < RUN_BYTES_FULL)
+            let is_full = out.len() - start >= RUN_BYTES_FULL;
+            let names_object = supply.sends_places && !away.is_empty();
+            Ok(next.seq + (count as u64) <= tip.seq && !is_full && !names_object)
         };
         let (to, mut goes_on) = (self.key(Table::Segment).index(next.branch).end(), Ok(true));
         let visit = &mut |_: &[u8], row: &[u8]| {

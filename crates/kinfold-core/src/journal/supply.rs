@@ -30,6 +30,8 @@ pub(crate) struct Supply {
     /// Whether a page takes only the rows that the store has at hand, and whether it has ended for that.
     pub is_hasty: bool,
     pub has_stalled: bool,
+    /// Whether bodies that are in objects go as their places. Only a twin takes those.
+    pub sends_places: bool,
     reads: VecDeque<Arc<Read>>,
 }
 

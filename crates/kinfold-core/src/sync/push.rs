@@ -45,6 +45,7 @@ impl Push {
                 News::Facts(run, _) => {
                     push.has_facts = true;
                     if run.log.lane == Lane::Bulk
+                        || !run.is_whole()
                         || run.weight_bytes() > PUSH_BYTES_MAX as u64
                         || !Removals::of(journal, rows)?.allow_unasked_facts()
                     {

@@ -10,6 +10,7 @@ mod secrets;
 mod seeds;
 mod story;
 mod targets;
+mod twins;
 
 use std::sync::LazyLock;
 
@@ -20,6 +21,7 @@ pub use self::story::Story;
 pub use self::targets::{
     BODIES, CHAIN, FRAME_END, FRAMES, ROWS, TOKENS, VAULT, play_within, split,
 };
+pub use self::twins::TWINS;
 
 /// One decoder, with all that stands behind it.
 pub struct Target {
@@ -122,6 +124,11 @@ mod tests {
     #[test]
     fn changed_frames_fail_no_node() {
         mutate(&FRAMES, 3_000);
+    }
+
+    #[test]
+    fn changed_frames_of_a_twin_fail_no_relay() {
+        mutate(&TWINS, 1_000);
     }
 
     #[test]

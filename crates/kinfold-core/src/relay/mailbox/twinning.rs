@@ -6,10 +6,12 @@ use std::sync::atomic::Ordering::SeqCst;
 
 use super::slipping::{InCell, merge_slip};
 use super::{Before, Caller, Mailbox, Replica};
+use crate::fact::{FactBody, Run};
 use crate::ids::decode;
 use crate::journal::Journal;
-use crate::limits::TWIN_OFFER_BYTES_MAX;
+use crate::limits::{OBJECT_BYTES_MAX, TWIN_OFFER_BYTES_MAX};
 use crate::relay::checkout::{Outcome, Stake};
+use crate::relay::objects::Arrival;
 use crate::relay::slip::Slip;
 use crate::relay::twins::{Counted, Filler, Goods};
 use crate::relay::{Inbox, Mailboxes};
@@ -295,16 +297,10 @@ impl Mailbox {
             return Ok(Fate::Taken);
         }
         let before = Before::of(journal, rows)?;
-        let (mut rest, mut is_unknown) = (goods.messages, false);
-        let messages = std::iter::from_fn(|| {
-            let read = (!rest.is_empty()).then(|| Message::read(rest))?;
-            let (message, after) = read.unwrap_or_default();
-            let is_sound = |run: &crate::fact::Run| run.is_well_formed() && run.is_whole();
-            let message = message.filter(|it| it.is_goods() && it.run().is_none_or(is_sound));
-            (rest, is_unknown) = (after, is_unknown || message.is_none());
-            Some(message)
-        });
-        let taken = take_from_twin((journal, rows), relay.quota(), messages.flatten())?;
+        let (messages, is_unknown) = read_goods(goods.messages);
+        let arrival = Arrival::of(journal, rows, &messages)?;
+        let taken = take_from_twin((journal, rows), relay.quota(), messages)?;
+        arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
         self.follow_news((journal, rows), before, (relay, None), now)?;
         Ok(match taken.has_missed {
             _ if is_unknown => Fate::Dropped,
@@ -312,4 +308,27 @@ impl Mailbox {
             false => Fate::Taken,
         })
     }
+}
+
+/// The messages before the first that is no sound piece of goods, and whether there is one.
+fn read_goods(mut bytes: &[u8]) -> (Vec<Message>, bool) {
+    let mut messages = Vec::new();
+    while let Some((Some(message), rest)) = Message::read(bytes)
+        && message.is_goods()
+        && message.run().is_none_or(is_sound)
+    {
+        messages.push(message);
+        bytes = rest;
+    }
+    (messages, !bytes.is_empty())
+}
+
+/// Whether it is well formed, and its bodies that are away lie in one object, in order.
+fn is_sound(run: &Run) -> bool {
+    let away = Vec::from_iter(run.bodies.iter().filter_map(FactBody::away));
+    run.is_well_formed()
+        && away.iter().all(|it| u64::from(it.at) + u64::from(it.bytes) <= OBJECT_BYTES_MAX as u64)
+        && away.is_sorted_by(|one, next| {
+            one.object == next.object && one.range().end <= next.range().start
+        })
 }

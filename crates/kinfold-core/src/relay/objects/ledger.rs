@@ -174,7 +174,9 @@ impl Ledger {
         if self.named.is_empty() || !is_whole {
             self.reviewed = is_whole.then(|| shape(journal));
         }
-        self.named.insert(name, Note { bytes, is_lost: false });
+        // A twin learns of an object's length only from the places that cross.
+        let note = self.named.entry(name).or_insert(Note { bytes, is_lost: false });
+        note.bytes = note.bytes.max(bytes);
         if had_sent_all {
             self.sent.join(&chunks(journal));
         }

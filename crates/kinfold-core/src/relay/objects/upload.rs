@@ -1,6 +1,7 @@
 //! Writing an upload's chunks to the bucket before the mailbox takes them, so that they never pass
-//! through a shared store. The steps are a haul's: a note, the object, and then rows that name it.
+//! through a shared store, or are hauled by each of three twins. The steps are a haul's: a note, the object, and then rows that name it.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
@@ -46,11 +47,11 @@ pub(in crate::relay) enum Needs {
     Nothing(Option<ObjectName>),
 }
 
-/// An upload whose note the mailbox has found, and whose runs it is about to take.
+/// Runs that name objects, which a mailbox is about to take from an upload or from a twin.
 pub(in crate::relay) struct Arrival {
     ledger: Ledger,
-    object: ObjectName,
-    bytes: u64,
+    /// With where the last of their bodies ends in each.
+    objects: BTreeMap<ObjectName, u64>,
     /// What the journal will weigh if it takes them all.
     weight_bytes: u64,
     has_sent_all: bool,
@@ -59,7 +60,7 @@ pub(in crate::relay) struct Arrival {
 impl Upload {
     /// On a relay's own disk, the way through the store costs less than the wait.
     pub fn new(relay: &Mailboxes, id: JournalId) -> Option<Self> {
-        relay.objects.bucket_if_up().filter(|_| relay.depot.is_shared())?;
+        relay.objects.bucket_if_up().filter(|_| !relay.is_alone())?;
         Some(Self {
             id,
             stage: Stage::Gathering,
@@ -173,21 +174,25 @@ impl Arrival {
     /// `None` unless `goods` name an object.
     pub fn of(journal: &Journal, rows: &mut Rows, goods: &[Message]) -> Result<Option<Self>> {
         let runs = goods.iter().filter_map(Message::run);
-        let mut away = runs.clone().flat_map(|run| &run.bodies).filter_map(FactBody::away);
-        let Some(last) = away.next_back() else { return Ok(None) };
+        let away = runs.clone().flat_map(|run| &run.bodies).filter_map(FactBody::away);
+        let mut objects = BTreeMap::new();
+        objects.extend(away.map(|it| (it.object, it.range().end as u64)));
+        if objects.is_empty() {
+            return Ok(None);
+        }
         let ledger = Ledger::load(journal, rows)?;
         Ok(Some(Self {
-            object: last.object,
-            bytes: last.range().end as u64,
+            objects,
             weight_bytes: journal.root.bytes + runs.map(Run::weight_bytes).sum::<u64>(),
             has_sent_all: ledger.has_sent_all_chunks(journal),
             ledger,
         }))
     }
 
-    /// If not, the object may have been deleted, and the runs must not be taken.
+    /// If not, an upload's object may have been deleted, and its runs must not be taken. A twin's object is noted
+    /// only as its runs are, since that twin keeps it until then.
     pub fn is_noted(&self) -> bool {
-        self.ledger.has(&self.object)
+        self.objects.keys().all(|object| self.ledger.has(object))
     }
 
     /// Call it once the journal has been offered the runs. If it has refused any, a haul looks at what is left.
@@ -196,7 +201,9 @@ impl Arrival {
         if !is_whole {
             relay.objects.plan(journal.id, |_| {});
         }
-        self.ledger.end_upload(journal, (self.object, self.bytes), is_whole, self.has_sent_all);
+        for object in self.objects {
+            self.ledger.end_upload(journal, object, is_whole, self.has_sent_all);
+        }
         self.ledger.save(rows)
     }
 }

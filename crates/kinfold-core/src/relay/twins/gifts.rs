@@ -161,9 +161,6 @@ impl Gift {
                 let slip = std::mem::take(&mut pages.slip).into();
                 return Ok(Some(End::Sent { holding, shelved, slip }));
             }
-            if pages.first.supply.wanted.is_some() {
-                return Ok(Some(End::Failed));
-            }
         }
         Ok(None)
     }
@@ -194,7 +191,8 @@ impl Pages {
             journal.add_retired(rows, &mut held, want.holding.latest_base)?;
         }
         held.join(&journal.root.pruned);
-        let first = Transfer::new(want.chain, early, Some(held), None);
+        let mut first = Transfer::new(want.chain, early, Some(held), None);
+        first.supply.sends_places = true;
         let last = Transfer::new(u64::MAX, slots, None, None);
         Ok(Self { first, last, life, certainty, slip: Slip::bytes(rows)? })
     }

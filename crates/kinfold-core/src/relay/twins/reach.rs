@@ -52,6 +52,15 @@ impl State {
 }
 
 impl Mailboxes {
+    /// Whether this relay and both its twins are sure and in reach. One that is in no cell always is.
+    pub fn is_cell_whole(&self) -> bool {
+        self.twins.as_ref().is_none_or(|twins| {
+            let state = self.reviewed_state(twins);
+            (state.disk.certainty == Certainty::Sure && state.disk.damaged.is_empty())
+                && state.twins.values().all(Twin::is_sure_and_in_reach)
+        })
+    }
+
     /// Call it after a twin has spoken or has been given something to reply to, and after any change of certainty.
     pub(super) fn review_twins(&self, twins: &Twins, state: &mut State, now: Time) {
         let (mut has_left, mut is_back) = (false, false);

@@ -4,6 +4,7 @@ mod bounds;
 mod catching_up;
 mod certainty;
 mod comparisons;
+mod objects;
 mod rounds;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -12,6 +13,7 @@ use std::sync::Arc;
 use super::Certainty::{self, New, Sure, Unsure};
 use super::{CellFigures, Membership, TwinLane};
 use crate::chain::Beginning;
+use crate::cluster::MemoryBucket;
 use crate::crypto::SigningSecret;
 use crate::fact::FactBody;
 use crate::journal::tests::People;
@@ -36,6 +38,8 @@ struct Trio {
     layout: Arc<Layout>,
     limits: [Limits; 3],
     disks: [MemoryDisk; 3],
+    /// For the relays that start from now on.
+    bucket: Option<MemoryBucket>,
     relays: [Option<RelayNode>; 3],
     wires: BTreeMap<Wire, VecDeque<Vec<u8>>>,
     /// These deliver nothing, and lose nothing.
@@ -66,8 +70,18 @@ impl Trio {
         let layout = Layout::sign(1, Plan::in_turn(1, relays), &SigningSecret::from_bytes([9; 32]));
         let (disks, relays, wires, stalled, carried_bytes, phones, now_ms) = Default::default();
         let layout = Arc::new(layout.unwrap());
-        let mut trio =
-            Self { layout, limits, disks, relays, wires, stalled, carried_bytes, phones, now_ms };
+        let mut trio = Self {
+            layout,
+            limits,
+            disks,
+            bucket: None,
+            relays,
+            wires,
+            stalled,
+            carried_bytes,
+            phones,
+            now_ms,
+        };
         for site in Site::ALL {
             trio.open(site, &trio.disks[site.index()]).mailboxes().exempt_disk().unwrap();
             trio.start(site);
@@ -108,7 +122,11 @@ impl Trio {
     fn open(&self, site: Site, disk: &MemoryDisk) -> RelayNode {
         let membership = Membership { layout: self.layout.clone(), cell: 0, site };
         let limits = self.limits[site.index()].clone();
-        RelayNode::in_cell(disk.store(), limits, membership, self.now()).unwrap()
+        let relay = RelayNode::in_cell(disk.store(), limits, membership, self.now()).unwrap();
+        if let Some(bucket) = self.bucket.clone() {
+            relay.mailboxes().use_bucket(Arc::new(bucket), crate::Keep::Always);
+        }
+        relay
     }
 
     /// It loses all that it has not synced.
