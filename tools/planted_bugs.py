@@ -537,7 +537,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "upload-named-without-its-note": (
         "an_upload_whose_object_another_relay_has_collected_is_sent_again",
-        Edit("relay/objects/upload.rs", "self.ledger.has(&self.object)", "true"),
+        Edit("relay/objects/upload.rs", "self.ledger.has(object)", "true"),
     ),
     "sweep-by-an-old-head": (
         "nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write",

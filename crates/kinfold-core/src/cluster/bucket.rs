@@ -8,9 +8,9 @@ use crate::ids::decode;
 use crate::journal::Segment;
 use crate::{Bin, Bucket, Delivery, JournalId, Keep, Miss, ObjectName, Warrant};
 
-/// Clones are handles on the same bucket.
+/// Clones are handles on the same bucket. Each is of one store, which deletes only the objects that it has written.
 #[derive(Clone, Default)]
-pub struct MemoryBucket(Arc<Mutex<BucketState>>);
+pub struct MemoryBucket(Arc<Mutex<BucketState>>, u8);
 
 /// What a [`MemoryBucket`] holds, and how it fails.
 #[derive(Default)]
@@ -50,6 +50,16 @@ pub struct BucketState {
 }
 
 impl MemoryBucket {
+    /// The handle of the store with this tag, which begins the names of its objects.
+    pub fn of_store(&self, tag: u8) -> Self {
+        Self(self.0.clone(), tag)
+    }
+
+    /// Whether this handle's store has written the object.
+    pub fn has_written(&self, name: &ObjectName) -> bool {
+        name[0] == self.1
+    }
+
     /// The object that a row of a mailbox names, if any.
     pub fn named_by(key: &[u8], row: &[u8]) -> Option<ObjectName> {
         Bin::Mailbox(JournalId::default()).log_of(key)?;
@@ -89,7 +99,7 @@ impl Bucket for MemoryBucket {
     fn fresh_name(&self, _: u64) -> Result<ObjectName, Miss> {
         let mut state = self.state();
         state.names += 1;
-        Ok(state.names.to_be_bytes())
+        Ok((u64::from(self.1) << 56 | state.names).to_be_bytes())
     }
 
     fn put(&self, id: JournalId, name: ObjectName, bytes: Vec<u8>, deliver: Delivery<()>) {
@@ -131,7 +141,7 @@ impl Bucket for MemoryBucket {
     }
 
     fn deletable(&self, _: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
-        Ok(names.into())
+        Ok(names.iter().copied().filter(|name| self.has_written(name)).collect())
     }
 
     fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {

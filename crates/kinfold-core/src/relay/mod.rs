@@ -263,7 +263,8 @@ impl Mailboxes {
 
     /// Whether this relay sweeps the cell of journal `id`, and has its other duties.
     pub fn leads(&self, id: JournalId) -> bool {
-        self.depot.leads(self.depot.cell_of(id))
+        let is_held = |it: &Membership| it.layout.cell_of(&id.0) == it.cell;
+        self.depot.leads(self.depot.cell_of(id)) && self.membership().is_none_or(is_held)
     }
 
     pub(crate) fn opened(&self, id: JournalId) -> Result<Opened, DiskError> {

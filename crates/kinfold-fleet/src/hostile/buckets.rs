@@ -25,7 +25,9 @@ pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
     trial.edits.large = (80, trial.dice.pick(&[200_000, 700_000]));
     let shared = (trial.plan.keeping != Keeping::Separate).then(MemoryBucket::default);
     for relay in trial.plan.relay_hosts() {
-        let bucket = shared.clone().unwrap_or_default();
+        // Each twin is a store of its own.
+        let tag = if trial.plan.keeping.cells().is_some() { relay as u8 } else { 0 };
+        let bucket = shared.clone().unwrap_or_default().of_store(tag);
         bucket.state().keep = trial.dice.pick(&[Keep::Always, Keep::Always, Keep::UntilHeld]);
         trial.world.peers[relay].bucket = Some(bucket);
         trial.world.restart(relay);
@@ -69,7 +71,9 @@ pub(super) fn strays_go(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         let is_kept = |it: &&Warrant| {
             state.as_ref().is_some_and(|state| state.objects.contains_key(&(it.journal, it.object)))
         };
-        let kept = Vec::from_iter(warrants.iter().filter(is_kept));
+        let named = BTreeSet::from_iter(twins(trial, relay).flat_map(|it| named(trial, it)));
+        let kept = warrants.iter().filter(is_kept).filter(|it| !named.contains(&it.object));
+        let kept = Vec::from_iter(kept);
         ensure!(kept.is_empty(), "{} has not carried out {kept:?}", trial.name(relay));
     }
     strays_are_condemned(trial, calm)
@@ -86,11 +90,11 @@ fn strays_are_condemned(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for (relay, bucket) in buckets(trial) {
             let (host, now) = (&trial.world.peers[relay], trial.world.time(relay));
             let Some(node) = host.relay.as_ref().filter(|_| host.online) else { continue };
-            let (mut strays, named) = (
-                Vec::from_iter(bucket.uncondemned().into_keys().map(|(_, name)| name)),
-                named(trial, relay),
+            let mut strays = Vec::from_iter(bucket.uncondemned().into_keys().map(|(_, name)| name));
+            let named = BTreeSet::from_iter(
+                twins(trial, relay).chain([relay]).flat_map(|it| named(trial, it)),
             );
-            strays.retain(|name| !named.contains(name));
+            strays.retain(|name| bucket.has_written(name) && !named.contains(name));
             if !strays.is_empty() {
                 node.mailboxes().tend(now)?;
                 node.mailboxes().note_listed(trial.journal, &strays, now)?;
@@ -106,11 +110,11 @@ fn none_is_deleted_early(trial: &mut Trial<'_>) -> Result<()> {
     for (relay, bucket) in buckets(trial) {
         for name in named(trial, relay) {
             trial.record("object_checked", relay, format_args!("{name:?}"));
+            // A twin may condemn an object of its own that this one still names, and this one then objects.
+            let is_spared = |all: Vec<Warrant>| all.iter().all(|it| it.object != name);
             ensure!(
                 (!bucket.state().deleted.contains(&name)
-                    && bucket
-                        .warrants(None)
-                        .is_ok_and(|all| all.iter().all(|it| it.object != name)))
+                    && (!bucket.has_written(&name) || bucket.warrants(None).is_ok_and(is_spared)))
                     || trial.plan.relay_hosts().any(|it| trial.put_back.contains(&it)),
                 "{} has deleted or condemned the object {name:?}, which its store names",
                 trial.name(relay)
@@ -150,6 +154,11 @@ fn strike(trial: &mut Trial<'_>, relay: HostId, bucket: &MemoryBucket) {
 fn buckets(trial: &Trial<'_>) -> Vec<(HostId, MemoryBucket)> {
     let bucket = |relay: HostId| Some((relay, trial.world.peers[relay].bucket.clone()?));
     trial.plan.relay_hosts().filter_map(bucket).collect()
+}
+
+/// The other relays of its cell, which may name its objects too.
+fn twins(trial: &Trial<'_>, relay: HostId) -> impl Iterator<Item = HostId> {
+    trial.plan.relay_hosts().filter(move |it| *it != relay && trial.plan.keeping.cells().is_some())
 }
 
 fn named(trial: &Trial<'_>, relay: HostId) -> BTreeSet<ObjectName> {

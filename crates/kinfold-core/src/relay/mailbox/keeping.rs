@@ -333,6 +333,9 @@ impl Mailbox {
         self.effects.seal_words(journal);
         // The summary may have notes, which go with any other change.
         journal.dirty |= rows.dirty == Dirty::Yes;
+        // Starting again stores no goods, and work that commits in steps leaves no dirt. The digest shows both.
+        let has_changed = digest_before.is_some_and(|it| it != journal.digest());
+        journal.dirty |= has_changed && relay.twins.is_some();
         journal.tally(rows);
         relay.objects.note_work(bulk, journal);
         *uses += 1;
@@ -343,9 +346,7 @@ impl Mailbox {
         let is_large = saved_bytes.is_some_and(|it| it + UNSAVED_BYTES_MAX < journal.total_bytes());
         let growth_bytes =
             journal.total_bytes().saturating_sub(bytes_before) + self.effects.other_bytes;
-        // Starting again stores no goods, but the digest shows it.
-        self.effects.is_change |=
-            !self.effects.is_from_twin && digest_before.is_some_and(|it| it != journal.digest());
+        self.effects.is_change |= has_changed && !self.effects.is_from_twin;
         if let Some(room) = room.filter(|_| growth_bytes > 0) {
             self.checkout()?.require_held_under(room.held_bytes_max(growth_bytes));
         }

@@ -69,7 +69,10 @@ impl Mailboxes {
         if !patrol.falls_due(clock().monotonic_ms) {
             return Ok(());
         }
-        let Ok(warrants) = patrol.count(&**bucket, clock) else { return Ok(()) };
+        // A twin that is away or unsure could not object.
+        let is_whole = self.is_cell_whole();
+        let is_watched = |id| self.twins.is_none() || (is_whole && self.leads(id));
+        let Ok(warrants) = patrol.count(&**bucket, clock, is_watched) else { return Ok(()) };
         for of_one in warrants.chunk_by(|one, next| one.journal == next.journal) {
             let id = of_one[0].journal;
             if !self.leads(id) || of_one.iter().all(|it| patrol.has_compared(it)) {
@@ -97,11 +100,13 @@ impl Patrol {
         is_due
     }
 
-    /// Lists the warrants in order, and brings their waits up to date, here and in the bucket.
+    /// Lists the warrants in order, and brings their waits up to date, here and in the bucket. Time passes only for
+    /// the journals that are watched.
     fn count(
         &mut self,
         bucket: &dyn Bucket,
         clock: &dyn Fn() -> Time,
+        is_watched: impl Fn(JournalId) -> bool,
     ) -> Result<Vec<Warrant>, Miss> {
         let since = |then_ms| clock().monotonic_ms.saturating_sub(then_ms).min(DAY_MS);
         let passed_ms = self.read_ms.take().map_or(0, since);
@@ -112,11 +117,13 @@ impl Patrol {
             bucket.waits().unwrap_or_default().into_iter().unzip();
         let kept = Vec::from_iter(kept.iter().filter_map(|bytes| unseal(bytes)));
         self.read_ms = Some(clock().monotonic_ms);
-        let wait_ms = |key| {
+        let wait_ms = |warrant: &Warrant| {
+            let (key, passed_ms) =
+                (warrant.key(), if is_watched(warrant.journal) { passed_ms } else { 0 });
             let own = self.waits.get(&key).map(|before_ms| before_ms + passed_ms);
             kept.iter().filter_map(|it| it.get(&key).copied()).chain(own).max().unwrap_or(0)
         };
-        self.waits = warrants.iter().map(Warrant::key).map(|key| (key, wait_ms(key))).collect();
+        self.waits = warrants.iter().map(|it| (it.key(), wait_ms(it))).collect();
         self.compared.retain(|key, _| self.waits.contains_key(key));
         if self.waits.is_empty() || bucket.add_waits(seal(&self.waits)).is_ok() {
             bucket.remove_waits(&numbers).ok();

@@ -123,7 +123,7 @@ impl Trio {
         let membership = Membership { layout: self.layout.clone(), cell: 0, site };
         let limits = self.limits[site.index()].clone();
         let relay = RelayNode::in_cell(disk.store(), limits, membership, self.now()).unwrap();
-        if let Some(bucket) = self.bucket.clone() {
+        if let Some(bucket) = self.bucket.as_ref().map(|it| it.of_store(site.index() as u8)) {
             relay.mailboxes().use_bucket(Arc::new(bucket), crate::Keep::Always);
         }
         relay

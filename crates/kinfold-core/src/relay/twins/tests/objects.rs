@@ -54,3 +54,25 @@ fn an_empty_disk_takes_the_places_of_hauled_bodies_and_notes_their_objects() {
     assert!(!trio.is_doubted(phone) && trio.was_shown(phone, &people, head));
     assert!(!trio.has_heard(phone, |it| matches!(it, Message::Wanted(_))));
 }
+
+#[test]
+fn a_warrant_does_not_ripen_while_a_twin_is_away() {
+    let people = People::new(1);
+    let (mut trio, bucket) = with_bucket(&people);
+    let stray = [0; 8];
+    bucket.state().objects.insert((people.id, stray), vec![1]);
+    crate::Bucket::condemn(&bucket, people.id, &[stray]).unwrap();
+    let pass_days = |trio: &mut Trio| {
+        for _ in 0..9 {
+            trio.now_ms += 24 * 3600 * 1000;
+            trio.run(MOMENT_MS);
+        }
+    };
+    trio.kill(C);
+    pass_days(&mut trio);
+    trio.start(C);
+    trio.run(MOMENT_MS);
+    assert!(bucket.state().deleted.is_empty());
+    pass_days(&mut trio);
+    assert_eq!(bucket.state().deleted, [stray]);
+}

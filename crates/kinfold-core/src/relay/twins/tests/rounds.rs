@@ -1,6 +1,7 @@
 //! What is confirmed, shown and answered, and when (rules 3 and 4).
 
 use super::*;
+use crate::relay::mailbox::Replica;
 
 #[test]
 fn an_upload_is_confirmed_only_once_two_sites_have_synced_it() {
@@ -14,6 +15,22 @@ fn an_upload_is_confirmed_only_once_two_sites_have_synced_it() {
             assert!(!trio.is_confirmed(phone) || trio.synced_copies(&people, head) == 2);
         }
         assert!(trio.is_confirmed(phone), "it has waited for the slower twin");
+    }
+}
+
+/// That commit drops all facts, which a mailbox does in steps that commit by themselves.
+#[test]
+fn the_commit_that_ends_a_journal_is_synced_like_any_other() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let (deletion, epoch) = agreement(&people, &people.genesis.begin().unwrap(), Change::Delete);
+    assert!(trio.upload(A, &people, deletion));
+    assert!(trio.upload(A, &people, agreement(&people, &epoch, Change::End).0));
+    Site::ALL.into_iter().for_each(|site| trio.kill(site));
+    for site in Site::ALL {
+        let relay = trio.open(site, &trio.disks[site.index()]);
+        let read = |_: &mut _, it: &mut Replica| Ok(it.journal.epoch.has_ended());
+        assert_eq!(relay.mailboxes().look_into(people.id, trio.now(), read), Ok(Some(true)));
     }
 }
 
