@@ -7,6 +7,7 @@
 
 mod approvals;
 mod bars;
+mod cells;
 mod closings;
 mod completeness;
 mod consents;
