@@ -59,3 +59,30 @@ would hide any outage of the next five days. That was found by argument.
 | **Each answer notes the three relays' spells, which twins tell each other** | Chosen. A stale spell can cost a break, and never hides one. |
 
 The stamp also covers the filling. Otherwise the time from a look during a gap to the first look after it would count.
+
+## Bans and fresh starts
+
+In a trial, a relay that dropped a thief's fork as damage got it back from a twin, each time. So whatever drops goods raises a number, which travels ahead of them.
+
+Each relay reads its own list of bans, and the design did not say who lifts one.
+
+| Option | Why not |
+| --- | --- |
+| Each relay sets the number to match its list | Two relays with different lists would fight for good. |
+| One number for each site, and banned while any is odd | A site that is lost with its line could never lift it. |
+| Raise the number only when a line comes or goes | A ban and a lift that cross can leave a listed journal admitted. |
+| **Listed means banned. Only a relay that has listed this very ban lifts it.** | Chosen. It needs no clock. |
+
+The design opened the gap at the lift. It opens at the ban, so that one rule covers all dropping: a relay with an old disk may repeat a ban's number, drop its rows, and then meet the lift.
+
+Goods under an older number do not count as refused for good. The twin that gave them would then be told that they are held, and confirm a commit that only it has.
+
+## The model of rounds
+
+`tests/agreement/cells.rs` is the design's model, which found no fault in 179 million states, with these changes:
+
+- An answer that both twins have checked is current, and a fill holds for a pair of twins, as built.
+- A move may be withdrawn and begun again. Reports from the first try must not count for the second.
+- Two disks may be lost for good, and replaced under a new generation.
+
+It has no timers, so any pair may serve at any time. That covers the 2 s for which real relays wait for a sure pair. It still lacks faults in both cells of a move at once.

@@ -22,7 +22,7 @@ use crate::limits::{COMPACTIONS_MAX, GRACE_S, UNASKED_WAIT_S};
 use crate::proposal::{Change, Compaction, Motion, Proposal, Span};
 use crate::rows::{Rows, missing};
 use crate::statement::Body;
-use crate::{DiskError, FactId, Hash, Head, Lane, Result};
+use crate::{FactId, Hash, Head, Lane, Result};
 
 /// The committed compactions whose bodies this replica still holds.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -198,14 +198,6 @@ impl Journal {
             }
         }
         Ok(Vec::new())
-    }
-
-    /// The same on a relay. Stripped facts are damage, so members fill the mailbox again.
-    pub fn compact_some(&mut self, rows: &mut Rows, bytes: &mut u64) -> Result<()> {
-        match self.drop_some(rows, bytes)?.is_empty() {
-            true => Ok(()),
-            false => Err(DiskError::Damaged("a fact lacks its body".into()).into()),
-        }
     }
 
     /// How many releases have yet to drop all their bodies.

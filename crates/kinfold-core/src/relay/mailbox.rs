@@ -1,5 +1,6 @@
 //! One journal on a relay: its replica, and the links that listen to it.
 
+mod dropping;
 mod had;
 mod keeping;
 mod slipping;
@@ -23,7 +24,7 @@ use super::slip::Openings;
 use super::twins::Passed;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
-use crate::journal::{Journal, News};
+use crate::journal::{Compacted, Journal, News};
 use crate::limits::RUN_BYTES_FULL;
 use crate::rows::Rows;
 use crate::sign_in::LOOK_UP_GENERATION;
@@ -273,13 +274,13 @@ impl Mailbox {
     fn answer(&mut self, replica: &mut Replica, caller: &mut Caller, ask: Ask) -> Result<()> {
         let (Replica { journal, rows, offers, .. }, relay, now) =
             (replica, caller.relay, caller.now);
+        let is_banned = self.is_banned((journal, rows), relay, now)?;
         let listener = self.listener(journal, rows, caller)?;
         (listener.is_live, listener.is_asked, listener.must_ask) = (ask.is_live, false, false);
         listener.reader.claim(journal, rows, ask.claim.as_ref())?;
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
         caller.session.parked.retain(|(id, _)| *id != self.id);
-        let is_banned = relay.passes.is_banned(self.id);
         if is_banned || self.lacks_pass(journal, relay) {
             caller.counters.unadmitted_sent += 1;
             if let Some(former) = relay.passes.former_mailboxes(self.id).filter(|_| !is_banned) {
@@ -299,6 +300,12 @@ impl Mailbox {
             self.note_unplanned((journal, rows), relay, now)?;
         }
         self.check_missed((journal, rows), caller, &[])?;
+        if let Some(cell) = InCell::of(relay, now)
+            && access == Access::Full
+            && relay.blocks_end((journal, rows), &ask)
+        {
+            self.start_afresh((journal, rows), cell)?;
+        }
         if access == Access::Full
             && relay.serve_member(journal, rows, caller.session.peer, &ask, now)?
         {
@@ -509,9 +516,10 @@ impl Mailbox {
         goods: impl Iterator<Item = Message>,
     ) -> Result<()> {
         let (relay, now) = (caller.relay, caller.now);
+        let is_banned = self.is_banned((journal, rows), relay, now)?;
         let access = self.listener(journal, rows, caller)?.reader.access;
         let waking = relay.waking.get().map(|waking| (waking, journal.root.settled.clone()));
-        if relay.passes.is_banned(self.id) || self.lacks_pass(journal, relay) {
+        if is_banned || self.lacks_pass(journal, relay) {
             // The phone then asks, and hears why.
             goods.for_each(drop);
             caller.session.send(self.id, &Message::Missed);
@@ -623,13 +631,21 @@ impl Mailbox {
         &mut self,
         (journal, rows): (&mut Journal, &mut Rows),
         before: Before,
-        (relay, caller): (&Mailboxes, Option<&mut Caller>),
+        (relay, mut caller): (&Mailboxes, Option<&mut Caller>),
         now: Time,
     ) -> Result<()> {
         Arrivals::note(journal, rows, now.wall_s)?;
         let proposed = (journal.root.chain > before.chain).then_some(before.proposed);
-        self.announce((journal, rows), (relay, caller), proposed, now)?;
-        journal.compact(rows)?;
+        self.announce((journal, rows), (relay, caller.as_deref_mut()), proposed, now)?;
+        match InCell::of(relay, now) {
+            None => journal.compact(rows)?,
+            Some(_) if journal.try_compact(rows)? == Compacted::All => {}
+            // Were it dropped here alone, a twin would give the fact back.
+            Some(cell) => {
+                self.start_afresh((journal, rows), cell)?;
+                caller.into_iter().for_each(|it| it.session.send_busy(self.id, it.counters));
+            }
+        }
         if journal.epoch.has_ended() && !before.had_ended {
             forgetting::drop_tail(journal, rows)?;
             journal.commit_step(rows)?;

@@ -6,9 +6,9 @@
 use std::collections::BTreeSet;
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
-use super::Mailboxes;
 use super::commits::unless_passing;
 use super::slip::Slip;
+use super::{Mailboxes, Membership};
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
@@ -33,7 +33,8 @@ pub(super) struct Passes {
     relays: RwLock<BTreeSet<PeerKey>>,
     /// Those of them that phones no longer pick.
     former: RwLock<Vec<Contact>>,
-    banned: RwLock<BTreeSet<JournalId>>,
+    /// Once the relay has been told of them.
+    banned: RwLock<Option<BTreeSet<JournalId>>>,
 }
 
 impl Mailboxes {
@@ -62,12 +63,21 @@ impl Mailboxes {
 
     /// Refuses exactly these journals, with or without a pass, and forgets their mailboxes. The
     /// phones that listen for any other that it has refused try again.
+    ///
+    /// In a cell, a journal is banned while any of the three lists it.
     pub fn ban(&self, journals: BTreeSet<JournalId>, now: Time) -> Result<()> {
         let mut banned = self.passes.banned.write().unwrap_or_else(PoisonError::into_inner);
-        let new = Vec::from_iter(journals.difference(&banned).copied());
-        let lifted = Vec::from_iter(banned.difference(&journals).copied());
-        *banned = journals;
+        let before = banned.take().unwrap_or_default();
+        let new = Vec::from_iter(journals.difference(&before).copied());
+        let lifted = Vec::from_iter(before.difference(&journals).copied());
+        *banned = Some(journals);
         drop(banned);
+        if let Some(Membership { layout, cell, .. }) = self.membership() {
+            let ours = new.into_iter().chain(lifted).filter(|id| layout.cell_of(&id.0) == *cell);
+            let review =
+                |id| self.look_into(id, now, |it, replica| it.review_ban(replica, self, now));
+            return ours.map(review).try_for_each(|reviewed| reviewed.map(drop));
+        }
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
         // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
         let forget = |id| self.forget_if(id, now, |_, _| Ok(self.is_still_banned(id)));
@@ -87,7 +97,12 @@ impl Mailboxes {
 
 impl Passes {
     pub fn is_banned(&self, id: JournalId) -> bool {
-        read(&self.banned).contains(&id)
+        self.lists_ban(id) == Some(true)
+    }
+
+    /// Whether the relay's list of bans has the journal, once it has been told of that list.
+    pub fn lists_ban(&self, id: JournalId) -> Option<bool> {
+        read(&self.banned).as_ref().map(|banned| banned.contains(&id))
     }
 
     pub fn is_needed_by(&self, id: JournalId) -> bool {

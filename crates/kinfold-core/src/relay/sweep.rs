@@ -68,10 +68,7 @@ impl Mailboxes {
             Idle::note_asked(rows, now)
         })?;
         // With no room for the commit that would drop its facts, it goes as a damaged one does (R18).
-        if ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
-            && journal.size(rows).fact_bytes > 0
-            && !self.quota().has_room_for_commit(journal, rows)
-        {
+        if self.blocks_end((journal, rows), ask) {
             self.depot.purge()?;
             return Err(missing());
         }
@@ -121,6 +118,13 @@ impl Mailboxes {
         let counts = Laggard::hear((journal, rows), member, tips, now.wall_s)?;
         members::note_member(journal, member, counts.then_some(holds), now.wall_s);
         self.trim(journal, rows, now).map(|()| false)
+    }
+
+    /// Whether the asker's journal has ended, and the mailbox has facts but no room for that commit.
+    pub(super) fn blocks_end(&self, (journal, rows): (&Journal, &Rows), ask: &Ask) -> bool {
+        ask.detail.as_ref().is_some_and(|it| it.chunks == Chunks::OnlyCommits)
+            && journal.size(rows).fact_bytes > 0
+            && !self.quota().has_room_for_commit(journal, rows)
     }
 
     /// Whether the disk is full, and the sweep may still find something to forget. It will look.
@@ -223,10 +227,12 @@ impl Mailboxes {
 
     fn sweep_one(&self, id: JournalId, now: Time) -> Result<()> {
         let (mut has_moved, is_cramped) = (false, self.is_cramped());
-        let is_forgotten = self.forget_if(id, now, |mailbox, Replica { journal, rows, .. }| {
+        let is_forgotten = self.forget_if(id, now, |mailbox, replica| {
+            mailbox.review_ban(replica, self, now)?;
+            let Replica { journal, rows, .. } = replica;
             has_moved = self.has_moved(id, &Record::load(rows)?);
             // The ban's own swap may have been lost.
-            if self.is_still_banned(id) {
+            if self.twins.is_none() && self.is_still_banned(id) {
                 return Ok(true);
             }
             self.trim(journal, rows, now)?;

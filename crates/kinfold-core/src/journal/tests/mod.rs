@@ -47,6 +47,15 @@ pub(crate) struct Replica {
 
 impl People {
     pub(crate) fn new(seed: u8) -> Self {
+        Self::waiting(seed, 0)
+    }
+
+    /// The same, whose recoveries have a waiting period.
+    pub(crate) fn with_wait(seed: u8) -> Self {
+        Self::waiting(seed, 24 * 3600)
+    }
+
+    fn waiting(seed: u8, wait_s: u64) -> Self {
         let mut rng = Rng::new([seed; 32]);
         let secrets: Vec<_> = (0..DEVICES + 6).map(|_| SigningSecret::generate(&mut rng)).collect();
         let seats: Vec<Seat> = secrets.iter().map(seat).collect();
@@ -60,7 +69,7 @@ impl People {
                 guardians: seats[DEVICES..][..5].to_vec(),
                 friends: vec![seat(&SigningSecret::generate(&mut rng))],
                 threshold: 3,
-                ..Circle::default()
+                wait_s,
             },
             deal: Deal { group, shares: vec![sealed; 5], wrapped: Vec::new() },
             signature: Signature::NONE,
@@ -131,7 +140,7 @@ impl People {
     }
 
     /// The request of a new device with the key `secret`.
-    fn request(&self, epoch: &Epoch, secret: &SigningSecret) -> Request {
+    pub(crate) fn request(&self, epoch: &Epoch, secret: &SigningSecret) -> Request {
         let link = RecoveryLink {
             journal: self.id,
             identity: epoch.identity,

@@ -27,7 +27,7 @@ impl<'a> InCell<'a> {
         relay.membership().map(|membership| Self { relay, now, membership })
     }
 
-    fn author(self) -> Author {
+    pub fn author(self) -> Author {
         Author { site: self.membership.site, wall_s: self.now.wall_s }
     }
 
@@ -82,7 +82,7 @@ impl Mailbox {
         let listed = cell.relay.listing(id, (0, None), &Record::default()).and_then(listed);
         let found = |slip: &mut Slip| {
             let device = (!is_old).then_some(DeviceUse::Seen);
-            slip.merge(Slip { device, listed, pass, ..Slip::default() });
+            slip.merge(Slip::of_founding(device, listed, pass));
             match is_old {
                 true => slip.gaps.open(Gap::Lost, cell.author()),
                 false => slip.gaps.found(cell.generation_of(id)),
@@ -117,6 +117,10 @@ impl Mailbox {
             caller.session.send(id, &Message::Stamp(slip.stamp()));
         }
         self.send_gaps(caller, cell.to_tell(&slip, rows)?);
+        // After the stamp, so that the time until the next answer does not count either.
+        if is_awaited && caller.is_doubted(id) {
+            self.change_slip(rows, cell, |slip| slip.breaks.count(cell.author()))?;
+        }
         Ok(())
     }
 
@@ -162,6 +166,26 @@ impl Mailbox {
         self.change_and_tell(rows, cell, note).map(drop)
     }
 
+    /// Merges a twin's slip, or the part of it that goes ahead of its goods. Returns the result.
+    pub(super) fn merge_slip(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        cell: InCell,
+        mut slip: Slip,
+    ) -> Result<Slip> {
+        let before = Slip::load(rows)?;
+        slip.merge(before.clone());
+        // Two twins may each have heard part of a quorum.
+        close_if_witnessed(&mut slip, journal);
+        if slip == before {
+            return Ok(slip);
+        }
+        slip.save(rows)?;
+        self.obey_slip((journal, rows), cell, (&before, &slip))?;
+        self.follow_bans((journal, rows), cell)?;
+        Slip::load(rows)
+    }
+
     /// Runs `work`, which may merge slips, and tells the listeners if that changes what they were told.
     pub(super) fn telling_of_slip<T>(
         &mut self,
@@ -193,7 +217,7 @@ impl Mailbox {
     }
 
     /// Returns the slip as `change` has left it.
-    fn change_slip(
+    pub(super) fn change_slip(
         &mut self,
         rows: &mut Rows,
         cell: InCell,
@@ -213,15 +237,6 @@ impl Mailbox {
     fn tell_of_slip(&mut self, slip: &Slip, rows: &mut Rows, cell: InCell) -> Result<()> {
         cell.to_tell(slip, rows).map(|gaps| self.tell_of(gaps))
     }
-}
-
-/// Merges a twin's slip, or the part of it that goes ahead of its goods.
-pub(super) fn merge_slip(journal: &Journal, rows: &mut Rows, mut slip: Slip) -> Result<()> {
-    let before = Slip::load(rows)?;
-    slip.merge(before.clone());
-    // Two twins may each have heard part of a quorum.
-    close_if_witnessed(&mut slip, journal);
-    if slip != before { slip.save(rows) } else { Ok(()) }
 }
 
 fn listed(Listing { placing, has_moved, .. }: Listing) -> Option<Listed> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 
-use super::slipping::{InCell, merge_slip};
+use super::slipping::InCell;
 use super::{Before, Caller, Mailbox, Replica};
 use crate::fact::{FactBody, Run};
 use crate::ids::decode;
@@ -53,7 +53,7 @@ pub(in crate::relay) struct Unsent {
 pub(in crate::relay) enum Fate {
     /// Each is held, or refused for good.
     Taken,
-    /// Some lacked what comes before them.
+    /// Some lacked what comes before them, or were held under a slip that is out of date.
     Early,
     /// Some are of an unknown kind, or could not be stored.
     Dropped,
@@ -96,6 +96,12 @@ impl Twinning {
         let fits = messages.len() + new[0].len() + new[1].len() <= TWIN_OFFER_BYTES_MAX;
         new.iter().filter(|_| fits).for_each(|new| messages.extend_from_slice(new));
         *is_partial |= push.overflows || !fits;
+        self.offer_slip();
+    }
+
+    /// Call it when the mailbox has dropped goods.
+    pub fn forget_goods(&mut self) {
+        (self.life, self.unsent) = (self.life + 1, Unsent::default());
         self.offer_slip();
     }
 
@@ -213,14 +219,19 @@ impl Mailbox {
             mailbox.effects.is_from_twin = true;
             let Replica { journal, rows, .. } = replica;
             let fate = mailbox.telling_of_slip(rows, cell, |mailbox, rows| {
-                merge_slip(journal, rows, slip.ahead_of_goods())?;
+                let ours = mailbox.merge_slip((journal, rows), cell, slip.ahead_of_goods())?;
+                // The twin drops them too, once it has this slip.
+                if !goods.messages.is_empty() && !ours.admits_goods_under(&slip) {
+                    return Ok(Fate::Early);
+                }
                 let fate = mailbox.store_from_twin((journal, rows), relay, goods, now)?;
                 let holds_all = match share {
                     Share::Part => false,
                     Share::Offered(theirs) => theirs == twin_digest(journal, rows, goods.slip)?,
                     Share::Last => true,
                 };
-                if holds_all { merge_slip(journal, rows, slip).map(|()| fate) } else { Ok(fate) }
+                holds_all.then(|| mailbox.merge_slip((journal, rows), cell, slip)).transpose()?;
+                Ok(fate)
             })?;
             if digest != replica.twin_digest()? {
                 mailbox.twinning.cover = Cover::Lacking;

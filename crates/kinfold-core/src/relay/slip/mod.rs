@@ -8,12 +8,13 @@
 //! | `counts.rs` | Counting events so that no two share a count |
 //! | `gaps.rs` | The gaps that have been opened, and who has filled them |
 //! | `breaks.rs` | The breaks in a recovery's wait |
-//! | `age.rs` | For how long this relay has known of a gap, which is no part of the slip |
+//! | `age.rs`, `noted_ban.rs` | What one relay notes beside the slip: since when it knows of a gap, and which ban it has listed |
 
 mod age;
 mod breaks;
 mod counts;
 mod gaps;
+pub(super) mod noted_ban;
 #[cfg(test)]
 mod tests;
 
@@ -41,6 +42,10 @@ pub(super) struct Slip {
     pub listed: Option<Listed>,
     /// The operator's pass, with which the mailbox was founded.
     pub pass: Option<Pass>,
+    /// How often the journal has been banned and admitted again. It is odd while the journal is banned.
+    bans: u64,
+    /// How often all its facts have had to go.
+    fresh_starts: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -71,6 +76,53 @@ impl Slip {
         self.device = self.device.into_iter().chain(other.device).min();
         self.listed = self.listed.take().max(other.listed);
         self.pass = self.pass.into_iter().chain(other.pass).max_by_key(encode);
+        self.bans = self.bans.max(other.bans);
+        self.fresh_starts = self.fresh_starts.max(other.fresh_starts);
+    }
+
+    /// That of a mailbox whose genesis a phone has just given.
+    pub fn of_founding(
+        device: Option<DeviceUse>,
+        listed: Option<Listed>,
+        pass: Option<Pass>,
+    ) -> Self {
+        Self { device, listed, pass, ..Self::default() }
+    }
+
+    pub fn bans(&self) -> u64 {
+        self.bans
+    }
+
+    pub fn is_banned(&self) -> bool {
+        self.bans % 2 == 1
+    }
+
+    /// The gap stays open until members have filled the mailbox again, after the ban is lifted.
+    pub fn ban(&mut self, author: Author) {
+        if !self.is_banned() {
+            self.bans += 1;
+            self.gaps.open(Gap::Lost, author);
+        }
+    }
+
+    pub fn lift_ban(&mut self) {
+        self.bans = self.bans.saturating_add(self.is_banned().into());
+    }
+
+    pub fn start_afresh(&mut self, author: Author) {
+        self.fresh_starts = self.fresh_starts.saturating_add(1);
+        self.gaps.open(Gap::Lost, author);
+    }
+
+    /// Whether a mailbox with this slip may hold the goods that were held with an `earlier` one.
+    pub fn admits_goods_under(&self, earlier: &Self) -> bool {
+        !self.is_banned() && self.fresh_starts <= earlier.fresh_starts
+    }
+
+    /// Drops the rows of a mailbox that belong neither to its journal nor to its slip.
+    pub fn drop_rows_beside(rows: &mut Rows) -> Result<()> {
+        rows.delete_range(&RowKey::journal(0), &row())?;
+        rows.delete_range(&row().end(), &RowKey::journal(1))
     }
 
     /// The part that must be merged before any goods that come with it. The rest says that the mailbox has been

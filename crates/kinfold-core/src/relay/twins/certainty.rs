@@ -100,6 +100,10 @@ impl State {
             return self.start_again(Certainty::New, noted_at);
         }
         self.disk.damaged.insert(id, Damage { noted_at, refill: None });
+        self.fail_rounds_of(id);
+    }
+
+    fn fail_rounds_of(&mut self, id: JournalId) {
         self.rounds.fail(id);
         self.twins.values_mut().for_each(|twin| twin.forget_mailbox(id));
     }
@@ -135,6 +139,11 @@ impl Mailboxes {
     /// Notes that a mailbox has turned out to be damaged, before it is forgotten.
     pub(in crate::relay) fn note_damage(&self, id: JournalId) {
         self.twins.iter().for_each(|twins| twins.state().note_damage(id, self.tick()));
+    }
+
+    /// Confirms nothing more, to phones or twins, of the goods that a mailbox has just dropped.
+    pub(in crate::relay) fn fail_rounds_of(&self, id: JournalId) {
+        self.twins.iter().for_each(|twins| twins.state().fail_rounds_of(id));
     }
 
     /// Whether the answer to a question that has `passed` its round may lack something that was confirmed.

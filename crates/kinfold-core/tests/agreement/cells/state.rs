@@ -168,7 +168,7 @@ impl Cell {
             }
             RelayStep::HasSnapshotTaken => state.snapshot = Some(relay.disk),
             RelayStep::ReturnsWithSnapshot => {
-                let old = state.snapshot.unwrap();
+                let old = state.snapshot.unwrap_or_default();
                 self.start_on_another_disk(state, at, old);
             }
             RelayStep::ReturnsEmpty => {

@@ -25,6 +25,9 @@ enum Change {
         has_moved: bool,
     },
     Pass(u8),
+    Ban,
+    LiftBan,
+    StartAfresh,
     Merge(usize),
     MergeAhead(usize),
     /// Its disk is put back to an earlier step.
@@ -44,6 +47,7 @@ fn change() -> impl Strategy<Value = Change> {
         1 => (0..3u64, any::<bool>())
             .prop_map(|(version, has_moved)| Change::List { version, has_moved }),
         1 => (0..3u8).prop_map(Change::Pass),
+        2 => select(&[Change::Ban, Change::LiftBan, Change::StartAfresh][..]),
         6 => (0..3usize).prop_map(Change::Merge),
         2 => (0..3usize).prop_map(Change::MergeAhead),
         1 => any::<usize>().prop_map(Change::PutBack),
@@ -72,6 +76,9 @@ fn slips() -> impl Strategy<Value = Vec<Slip>> {
                     let secret = SigningSecret::generate(&mut Rng::new([issuer; 32]));
                     slip.pass.get_or_insert(Pass::issue(JournalId::default(), &secret));
                 }
+                Change::Ban => slip.ban(author),
+                Change::LiftBan => slip.lift_ban(),
+                Change::StartAfresh => slip.start_afresh(author),
                 Change::Merge(from) => slip.merge(now[from].clone()),
                 Change::MergeAhead(from) => slip.merge(now[from].ahead_of_goods()),
                 Change::PutBack(step) => slip = all[step % all.len()].clone(),

@@ -4,8 +4,10 @@ mod bounds;
 mod catching_up;
 mod certainty;
 mod comparisons;
+mod drops;
 mod objects;
 mod rounds;
+mod slips;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

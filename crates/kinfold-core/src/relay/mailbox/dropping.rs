@@ -1,0 +1,111 @@
+//! Bans and fresh starts: how a mailbox of a cell drops goods, so that no twin gives them back.
+//!
+//! Each raises a number in the slip and opens a gap. A twin merges those before any goods that come with them.
+
+use super::slipping::InCell;
+use super::{Mailbox, Replica};
+use crate::journal::Journal;
+use crate::relay::slip::{Slip, noted_ban};
+use crate::relay::{Mailboxes, forgetting};
+use crate::rows::Rows;
+use crate::sync::{Access, proposed_phones};
+use crate::{Result, Time};
+
+impl Mailbox {
+    /// Whether this relay's list bans the journal, or a twin's has.
+    pub(super) fn is_banned(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        relay: &Mailboxes,
+        now: Time,
+    ) -> Result<bool> {
+        match InCell::of(relay, now) {
+            Some(cell) => self.follow_bans((journal, rows), cell),
+            None => Ok(relay.passes.is_banned(self.id)),
+        }
+    }
+
+    /// In a cell, brings the slip in line with this relay's list of bans.
+    pub fn review_ban(
+        &mut self,
+        Replica { journal, rows, .. }: &mut Replica,
+        relay: &Mailboxes,
+        now: Time,
+    ) -> Result<()> {
+        self.is_banned((journal, rows), relay, now).map(drop)
+    }
+
+    /// Has all three twins drop the journal's facts, for members to give them again.
+    pub(super) fn start_afresh(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        cell: InCell,
+    ) -> Result<()> {
+        self.change_goods((journal, rows), cell, |slip| slip.start_afresh(cell.author()))
+    }
+
+    /// A journal is banned while any twin lists it. A twin lifts only a ban that it has listed itself, so one
+    /// whose list lacks the line lifts nothing. Returns whether it is banned.
+    pub(super) fn follow_bans(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        cell: InCell,
+    ) -> Result<bool> {
+        let slip = Slip::load(rows)?;
+        match cell.relay.passes.lists_ban(self.id) {
+            Some(true) => {
+                self.change_goods((journal, rows), cell, |slip| slip.ban(cell.author()))?;
+                let number = Slip::load(rows)?.bans();
+                noted_ban::set(rows, number).map(|()| true)
+            }
+            Some(false) if slip.is_banned() && noted_ban::get(rows)? == Some(slip.bans()) => {
+                self.change_goods((journal, rows), cell, Slip::lift_ban).map(|()| false)
+            }
+            _ => Ok(slip.is_banned()),
+        }
+    }
+
+    /// Drops what the slip now rules out, given what it was `before`.
+    pub(super) fn obey_slip(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        cell: InCell,
+        (before, slip): (&Slip, &Slip),
+    ) -> Result<()> {
+        if before.is_banned() && !slip.is_banned() {
+            self.call_all();
+        }
+        if journal.root.chain == 0 || slip.admits_goods_under(before) {
+            return Ok(());
+        }
+        forgetting::drop_tail(journal, rows)?;
+        let number = journal.root.number;
+        if slip.is_banned() {
+            let mut seated = proposed_phones(journal, rows)?;
+            seated.extend(journal.epoch.seats().map(|(_, seat)| seat.phone()));
+            self.seat(rows, seated, false)?;
+            self.listeners.iter_mut().for_each(|it| it.reader.access = Access::None);
+            Slip::drop_rows_beside(rows)?;
+            *journal = Journal::empty(self.id);
+        } else {
+            *journal = journal.without_facts(rows)?;
+        }
+        rows.drop_journal(number)?;
+        self.twinning.forget_goods();
+        cell.relay.fail_rounds_of(self.id);
+        cell.relay.objects.note_forgotten(self.id);
+        self.tell_all(cell.now);
+        Ok(())
+    }
+
+    fn change_goods(
+        &mut self,
+        (journal, rows): (&mut Journal, &mut Rows),
+        cell: InCell,
+        change: impl FnOnce(&mut Slip),
+    ) -> Result<()> {
+        let before = Slip::load(rows)?;
+        let slip = self.change_slip(rows, cell, change)?;
+        self.obey_slip((journal, rows), cell, (&before, &slip))
+    }
+}
