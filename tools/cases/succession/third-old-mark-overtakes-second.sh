@@ -10,7 +10,7 @@ head -c 4M /dev/urandom >film; put b film --file film; put b list oat; put a lis
 refound a b; rounds 3 a $NEW; wake a; k a succeed >/dev/null || die "second pass"
 [ $CONTROL = 1 ] || k a succeed >/dev/null || die "third pass"          # the trigger
 # In a's last wake the mailboxes have no room for the film.
-for i in 0 1; do relay_down $i; printf '[limits]\njournal_bytes_max = 500000\n' >>r$i/relay.toml; relay_up $i; done
+for i in 0 1; do relay_down $i; printf '[limits]\njournal_bytes_max = 500000\n' >>r$i/relay.toml; K=$NOW relay_up $i; done
 k a sync --at-most 3s >/dev/null 2>&1; rm -rf a
 K=$NOW; for i in 0 1; do relay_down $i; sed -i '2,$d' r$i/relay.toml; relay_up $i; done
 rounds 3 $NEW b; [ "$(k b status | jq -r .own.phase)" = active ] || die "b has not joined"
