@@ -27,7 +27,10 @@ fn seeds() -> Vec<Vec<u8>> {
 fn run(mut input: &[u8]) {
     tokio::runtime::Builder::new_current_thread().build().unwrap().block_on(async {
         while let Ok(header) = Header::read(&mut input, FRAME_BYTES_MAX).await {
-            assert_eq!(Header::read(&mut &header.encode()[..], FRAME_BYTES_MAX).await.unwrap(), header);
+            assert_eq!(
+                Header::read(&mut &header.encode()[..], FRAME_BYTES_MAX).await.unwrap(),
+                header
+            );
             assert!(header.bytes <= FRAME_BYTES_MAX);
             let Some(body) = input.split_off(..header.bytes) else { break };
             if let Ok(list) = postcard::from_bytes::<RelayList>(body) {
