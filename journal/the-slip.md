@@ -75,6 +75,9 @@ Each relay reads its own list of bans, and the design did not say who lifts one.
 
 The design opened the gap at the lift. It opens at the ban, so that one rule covers all dropping: a relay with an old disk may repeat a ban's number, drop its rows, and then meet the lift.
 
+The design also made a fresh start for a pending value that is lost everywhere. But a relay knows only that its own object is lost, and a twin may have hauled the same bodies into another.
+A fresh start would drop that last copy of a confirmed save. So the slip names the object, and each twin sets aside only what it has there.
+
 Goods under an older number do not count as refused for good. The twin that gave them would then be told that they are held, and confirm a commit that only it has.
 
 ## The model of rounds

@@ -50,6 +50,11 @@ pub(crate) struct Usage {
 }
 
 impl Away {
+    /// Whether it lies in `object`, and is not among the `bytes` that a read of that has brought.
+    pub fn is_lost_from(&self, (object, bytes): (ObjectName, &[u8])) -> bool {
+        self.object == object && self.find_in(bytes, 0).is_none()
+    }
+
     pub fn range(&self) -> Range<usize> {
         self.at as usize..self.at as usize + self.bytes as usize
     }
@@ -220,14 +225,12 @@ impl Journal {
         &self,
         rows: &mut Rows,
         (mut next, end): (Place, u64),
-        (object, bytes): (ObjectName, &[u8]),
+        is_lost: impl Fn(&Away) -> bool,
     ) -> Result<Option<(Head, Away)>> {
         while next.seq < end {
             let run = self.run_from(rows, next)?.run;
             let mut away = run.bodies.iter().filter_map(FactBody::away);
-            if let Some(body) =
-                away.find(|it| it.object == object && it.find_in(bytes, 0).is_none())
-            {
+            if let Some(body) = away.find(|it| is_lost(it)) {
                 return Ok(Some((self.head_at(rows, Place { seq: run.last(), ..next })?, *body)));
             }
             next.seq = run.last() + 1;

@@ -1,11 +1,12 @@
-//! Bans and fresh starts: how a mailbox of a cell drops goods, so that no twin gives them back.
+//! Bans, fresh starts and lost bodies: how a mailbox of a cell drops goods, so that no twin gives them back.
 //!
 //! Each raises a number in the slip and opens a gap. A twin merges those before any goods that come with them.
 
 use super::slipping::InCell;
 use super::{Mailbox, Replica};
 use crate::journal::Journal;
-use crate::relay::slip::{Slip, noted_ban};
+use crate::relay::objects::{Spot, set_aside_from};
+use crate::relay::slip::{RuledOut, Slip, noted_ban};
 use crate::relay::{Mailboxes, forgetting};
 use crate::rows::Rows;
 use crate::sync::{Access, proposed_phones};
@@ -44,6 +45,20 @@ impl Mailbox {
         self.change_goods((journal, rows), cell, |slip| slip.start_afresh(cell.author()))
     }
 
+    /// Call it after setting pending facts aside, of which `first` is the first lost body. Twins then do the same.
+    pub fn note_set_aside(
+        &mut self,
+        rows: &mut Rows,
+        (relay, now): (&Mailboxes, Time),
+        first: Spot,
+    ) -> Result<()> {
+        if let Some(cell) = InCell::of(relay, now) {
+            self.change_slip(rows, cell, |slip| slip.set_aside(first, cell.author()))?;
+            self.note_dropped(cell);
+        }
+        Ok(())
+    }
+
     /// A journal is banned while any twin lists it. A twin lifts only a ban that it has listed itself, so one
     /// whose list lacks the line lifts nothing. Returns whether it is banned.
     pub(super) fn follow_bans(
@@ -75,27 +90,36 @@ impl Mailbox {
         if before.is_banned() && !slip.is_banned() {
             self.call_all();
         }
-        if journal.root.chain == 0 || slip.admits_goods_under(before) {
-            return Ok(());
+        let has_dropped = match slip.rules_out(before).filter(|_| journal.root.chain > 0) {
+            None => false,
+            Some(RuledOut::All) => self.drop_all(journal, rows).map(|()| true)?,
+            Some(RuledOut::Facts) => drop_facts(journal, rows).map(|()| true)?,
+            Some(RuledOut::Bodies(first)) => {
+                set_aside_from((journal, rows), first, cell.now.wall_s)?
+            }
+        };
+        if has_dropped {
+            self.note_dropped(cell);
         }
+        Ok(())
+    }
+
+    fn drop_all(&mut self, journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+        let mut seated = proposed_phones(journal, rows)?;
+        seated.extend(journal.epoch.seats().map(|(_, seat)| seat.phone()));
+        self.seat(rows, seated, false)?;
+        self.listeners.iter_mut().for_each(|it| it.reader.access = Access::None);
         forgetting::drop_tail(journal, rows)?;
-        let number = journal.root.number;
-        if slip.is_banned() {
-            let mut seated = proposed_phones(journal, rows)?;
-            seated.extend(journal.epoch.seats().map(|(_, seat)| seat.phone()));
-            self.seat(rows, seated, false)?;
-            self.listeners.iter_mut().for_each(|it| it.reader.access = Access::None);
-            Slip::drop_rows_beside(rows)?;
-            *journal = Journal::empty(self.id);
-        } else {
-            *journal = journal.without_facts(rows)?;
-        }
-        rows.drop_journal(number)?;
+        rows.drop_journal(journal.root.number)?;
+        *journal = Journal::empty(self.id);
+        Slip::drop_rows_beside(rows)
+    }
+
+    fn note_dropped(&mut self, cell: InCell) {
         self.twinning.forget_goods();
         cell.relay.fail_rounds_of(self.id);
         cell.relay.objects.note_forgotten(self.id);
         self.tell_all(cell.now);
-        Ok(())
     }
 
     fn change_goods(
@@ -108,4 +132,11 @@ impl Mailbox {
         let slip = self.change_slip(rows, cell, change)?;
         self.obey_slip((journal, rows), cell, (&before, &slip))
     }
+}
+
+fn drop_facts(journal: &mut Journal, rows: &mut Rows) -> Result<()> {
+    forgetting::drop_tail(journal, rows)?;
+    let number = journal.root.number;
+    *journal = journal.without_facts(rows)?;
+    rows.drop_journal(number)
 }

@@ -221,7 +221,7 @@ impl Mailbox {
             let fate = mailbox.telling_of_slip(rows, cell, |mailbox, rows| {
                 let ours = mailbox.merge_slip((journal, rows), cell, slip.ahead_of_goods())?;
                 // The twin drops them too, once it has this slip.
-                if !goods.messages.is_empty() && !ours.admits_goods_under(&slip) {
+                if !goods.messages.is_empty() && ours.rules_out(&slip).is_some() {
                     return Ok(Fate::Early);
                 }
                 let fate = mailbox.store_from_twin((journal, rows), relay, goods, now)?;

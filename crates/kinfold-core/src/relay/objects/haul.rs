@@ -6,9 +6,10 @@ use std::sync::mpsc;
 use super::ledger::{Ledger, Thin};
 use super::queue::Chore;
 use super::{Bucket, Delivery, Miss, ObjectName, unheld};
-use crate::journal::{Cut, Journal, Load, Place};
+use crate::journal::{Away, Cut, Journal, Load, Place};
 use crate::limits::{CHUNK_BYTES, OBJECT_BYTES_MAX};
-use crate::relay::{Mailboxes, lock};
+use crate::relay::mailbox::Replica;
+use crate::relay::{Mailbox, Mailboxes, lock};
 use crate::rows::Rows;
 use crate::{Error, JournalId, Result, Time};
 
@@ -154,7 +155,10 @@ impl Haul<'_> {
                 for (branch, span) in journal.objects(rows)?.remove(&name).unwrap_or_default().spans
                 {
                     let span = (Place { branch, seq: span.start }, span.end);
-                    if journal.first_unsound(rows, span, (name, &bytes))?.is_some() {
+                    if journal
+                        .first_unsound(rows, span, |it| it.is_lost_from((name, &bytes)))?
+                        .is_some()
+                    {
                         return Ok(true);
                     }
                 }
@@ -224,9 +228,14 @@ impl Haul<'_> {
         for name in names {
             let Ok(bytes) = read_whole(self.bucket, self.id, name) else { continue };
             let wall_s = self.relay.by_the_store((self.clock)()).wall_s;
-            if self.commit(|journal, rows| {
-                unheld::set_aside((journal, rows), (name, &bytes), &logs, wall_s)
-            })? {
+            let (now, is_lost) = ((self.clock)(), |it: &Away| it.is_lost_from((name, &bytes)));
+            let set_aside = |mailbox: &mut Mailbox, Replica { journal, rows, .. }: &mut Replica| {
+                let first = unheld::set_aside((journal, rows), (name, is_lost), &logs, wall_s)?;
+                let tell_twins = |first| mailbox.note_set_aside(rows, (self.relay, now), first);
+                first.map(tell_twins).transpose()
+            };
+            let done = self.relay.transact(self.id, now, set_aside).map_err(Halt::Failed)?;
+            if done.ok_or(Halt::Later)?.is_some() {
                 self.relay.have_compared(self.id);
             }
         }

@@ -24,7 +24,7 @@ use self::ledger::Ledger;
 pub(super) use self::queue::Bulk;
 use self::queue::{Chore, Queue};
 pub(super) use self::refill::{Refill, lacked, take_lacked, want_lacked};
-pub(super) use self::unheld::{forget_aside, still_aside};
+pub(super) use self::unheld::{Spot, forget_aside, set_aside_from, still_aside};
 pub(super) use self::upload::{Arrival, Needs, Upload};
 use self::warrants::Patrol;
 pub use self::warrants::Warrant;

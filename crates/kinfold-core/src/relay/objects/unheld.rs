@@ -15,6 +15,9 @@ use crate::{Head, LogId, PeerKey, Result};
 /// The runs that stay in the tail, each by its last fact and one of its lost bodies.
 type Aside = Vec<(Head, Away)>;
 
+/// Where a body begins: its object, and the offset there.
+pub(in crate::relay) type Spot = (ObjectName, u32);
+
 /// The logs with `wanted` facts that no guardian vouches for and `member` lacks, if their author is
 /// that member or has been replaced.
 pub(super) fn logs(
@@ -50,26 +53,35 @@ pub(super) fn spans(
     Ok(spans.collect())
 }
 
-/// Sets aside those of them that are not among the `bytes` that a read of the object has just brought.
-/// Says whether there were any.
+/// Sets aside those of them whose bodies are lost. Returns the first such body, if there is any.
 pub(super) fn set_aside(
     (journal, rows): (&mut Journal, &mut Rows),
-    (object, bytes): (ObjectName, &[u8]),
+    (object, is_lost): (ObjectName, impl Fn(&Away) -> bool),
     logs: &BTreeSet<LogId>,
     wall_s: u64,
-) -> Result<bool> {
+) -> Result<Option<Spot>> {
     let usage = journal.objects(rows)?.remove(&object).unwrap_or_default();
     let mut unsound = Vec::new();
     for span in spans((journal, rows), &usage, logs)? {
-        unsound.extend(journal.first_unsound(rows, span, (object, bytes))?);
+        unsound.extend(journal.first_unsound(rows, span, &is_lost)?);
     }
-    if unsound.is_empty() {
-        return Ok(false);
-    }
+    let Some(at) = unsound.iter().map(|(_, body)| body.at).min() else { return Ok(None) };
     unsound.extend(aside(rows)?);
     rows.put(&row(), &unsound)?;
     forgetting::start_again(journal, rows, wall_s)?;
-    forgetting::take_back_tail(journal, rows).map(|_| true)
+    forgetting::take_back_tail(journal, rows).map(|_| Some((object, at)))
+}
+
+/// The same for the bodies from the first that a twin has found lost. This relay keeps any that it has elsewhere.
+/// Says whether there were any.
+pub(in crate::relay) fn set_aside_from(
+    (journal, rows): (&mut Journal, &mut Rows),
+    (object, at): Spot,
+    wall_s: u64,
+) -> Result<bool> {
+    let logs = journal.branches().map(|(_, branch)| branch.tip.log).collect();
+    let is_lost = |it: &Away| it.object == object && it.at >= at;
+    set_aside((journal, rows), (object, is_lost), &logs, wall_s).map(|first| first.is_some())
 }
 
 /// Takes back those that are among such `bytes` again. Says whether the mailbox has changed.

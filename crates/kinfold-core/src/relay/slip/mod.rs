@@ -27,6 +27,7 @@ pub(super) use self::counts::Author;
 use self::gaps::Filling;
 pub(super) use self::gaps::Openings;
 use super::absence::Placing;
+use super::objects::Spot;
 use crate::ids::encode;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::{DeviceUse, Gap, Stamp};
@@ -46,6 +47,8 @@ pub(super) struct Slip {
     bans: u64,
     /// How often all its facts have had to go.
     fresh_starts: u64,
+    /// How often pending facts have been set aside since nobody has their bodies, and the first body of the last.
+    set_aside: (u64, Spot),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +56,15 @@ pub(super) struct Listed {
     pub placing: Placing,
     /// That list gives the journal to other relays.
     pub has_moved: bool,
+}
+
+/// Goods that must go.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum RuledOut {
+    All,
+    Facts,
+    /// The pending facts whose bodies lie in an object, from here on.
+    Bodies(Spot),
 }
 
 impl Slip {
@@ -78,6 +90,7 @@ impl Slip {
         self.pass = self.pass.into_iter().chain(other.pass).max_by_key(encode);
         self.bans = self.bans.max(other.bans);
         self.fresh_starts = self.fresh_starts.max(other.fresh_starts);
+        self.set_aside = self.set_aside.max(other.set_aside);
     }
 
     /// That of a mailbox whose genesis a phone has just given.
@@ -114,9 +127,20 @@ impl Slip {
         self.gaps.open(Gap::Lost, author);
     }
 
-    /// Whether a mailbox with this slip may hold the goods that were held with an `earlier` one.
-    pub fn admits_goods_under(&self, earlier: &Self) -> bool {
-        !self.is_banned() && self.fresh_starts <= earlier.fresh_starts
+    pub fn set_aside(&mut self, first: Spot, author: Author) {
+        self.set_aside = (self.set_aside.0.saturating_add(1), first);
+        self.gaps.open(Gap::Lost, author);
+    }
+
+    /// What this slip rules out of the goods that were held with an `earlier` one.
+    pub fn rules_out(&self, earlier: &Self) -> Option<RuledOut> {
+        if self.is_banned() {
+            return Some(RuledOut::All);
+        }
+        if self.fresh_starts > earlier.fresh_starts {
+            return Some(RuledOut::Facts);
+        }
+        (self.set_aside > earlier.set_aside).then_some(RuledOut::Bodies(self.set_aside.1))
     }
 
     /// Drops the rows of a mailbox that belong neither to its journal nor to its slip.

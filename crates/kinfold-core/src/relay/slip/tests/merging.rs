@@ -28,6 +28,7 @@ enum Change {
     Ban,
     LiftBan,
     StartAfresh,
+    SetAside(u8),
     Merge(usize),
     MergeAhead(usize),
     /// Its disk is put back to an earlier step.
@@ -48,6 +49,7 @@ fn change() -> impl Strategy<Value = Change> {
             .prop_map(|(version, has_moved)| Change::List { version, has_moved }),
         1 => (0..3u8).prop_map(Change::Pass),
         2 => select(&[Change::Ban, Change::LiftBan, Change::StartAfresh][..]),
+        1 => (0..2u8).prop_map(Change::SetAside),
         6 => (0..3usize).prop_map(Change::Merge),
         2 => (0..3usize).prop_map(Change::MergeAhead),
         1 => any::<usize>().prop_map(Change::PutBack),
@@ -79,6 +81,7 @@ fn slips() -> impl Strategy<Value = Vec<Slip>> {
                 Change::Ban => slip.ban(author),
                 Change::LiftBan => slip.lift_ban(),
                 Change::StartAfresh => slip.start_afresh(author),
+                Change::SetAside(object) => slip.set_aside(([object; 8], 0), author),
                 Change::Merge(from) => slip.merge(now[from].clone()),
                 Change::MergeAhead(from) => slip.merge(now[from].ahead_of_goods()),
                 Change::PutBack(step) => slip = all[step % all.len()].clone(),

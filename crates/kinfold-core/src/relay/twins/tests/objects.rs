@@ -1,6 +1,7 @@
 //! Bodies that lie in a bucket, whose places cross between twins.
 
 use super::*;
+use crate::relay::mailbox::Replica;
 
 /// Long enough for an upload to be gathered, and for any haul.
 const HAUL_MS: u64 = 30_000;
@@ -75,4 +76,46 @@ fn a_warrant_does_not_ripen_while_a_twin_is_away() {
     assert!(bucket.state().deleted.is_empty());
     pass_days(&mut trio);
     assert_eq!(bucket.state().deleted, [stray]);
+}
+
+/// The bucket loses `lost` of its objects. The author, who has lost her folder, asks A a few times.
+fn lose_objects(trio: &mut Trio, people: &People, lost: impl Fn(&crate::ObjectName) -> bool) {
+    trio.bucket.iter().for_each(|it| it.state().objects.retain(|(_, name), _| !lost(name)));
+    for _ in 0..4 {
+        trio.ask(A, people, device(people, 0));
+        trio.run(HAUL_MS);
+    }
+}
+
+#[test]
+fn a_pending_photo_that_is_lost_everywhere_is_set_aside_on_all_twins_until_it_is_back() {
+    let people = People::new(1);
+    let ((mut trio, bucket), (goods, head)) = (with_bucket(&people), chunks(&people, 20));
+    let (note, kept) = save(&people, 1, None, 1);
+    trio.give(A, &people, goods.into_iter().chain([note]));
+    trio.run(HAUL_MS);
+    let objects = bucket.state().objects.clone();
+    lose_objects(&mut trio, &people, |_| true);
+    assert_eq!([head, kept].map(|it| trio.synced_copies(&people, it)), [0, 3]);
+    assert_eq!(Site::ALL.map(|site| trio.gap_at(site, &people)), [Some(Gap::Lost); 3]);
+
+    bucket.state().objects.extend(objects);
+    lose_objects(&mut trio, &people, |_| false);
+    assert_eq!(trio.synced_copies(&people, head), 3);
+}
+
+#[test]
+fn a_pending_photo_that_a_twin_has_in_an_object_of_its_own_stays() {
+    let people = People::new(1);
+    let ((mut trio, bucket), (goods, head)) = (with_bucket(&people), chunks(&people, 20));
+    bucket.state().is_down = true;
+    assert!(trio.upload(A, &people, goods));
+    bucket.state().is_down = false;
+    trio.run(HAUL_MS);
+    let (now, list) = (trio.now(), |_: &mut _, it: &mut Replica| it.journal.objects(&mut it.rows));
+    let own = trio.relay(A).mailboxes().look_into(people.id, now, list).unwrap().unwrap();
+    lose_objects(&mut trio, &people, |name| own.contains_key(name));
+    let phone = trio.fetch(A, &people);
+    trio.run(HAUL_MS);
+    assert!(trio.was_shown(phone, &people, head));
 }
