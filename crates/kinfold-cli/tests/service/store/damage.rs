@@ -128,10 +128,11 @@ fn a_page_of_zeros_costs_no_record_no_listed_name_and_no_count() {
 #[test]
 #[ignore = "needs ./test-service"]
 fn a_row_that_every_copy_has_lost_holds_up_its_journal_only_until_all_say_so() {
-    let rig = start_cells(1);
-    let store = connect(&rig, 0);
-    rig.sql(0, "alter table kinfold.heads set (autovacuum_enabled = off)").unwrap();
     for (partition, bytes) in [(1, 8192), (2, 600 << 20)] {
+        // Each size has its own cell, or a late mending of the first could cure the second unasked.
+        let rig = start_cells(1);
+        let store = connect(&rig, 0);
+        rig.sql(0, "alter table kinfold.heads set (autovacuum_enabled = off)").unwrap();
         let open = || Mailbox::open(&store, journal(partition));
         until("a swap", || open().ok()?.put(b"row", b"").ok().filter(|has_won| *has_won));
         File::options()
