@@ -56,7 +56,9 @@ These were argued, and not timed against each other.
 | Chunks were copied into rounds on the second connection. | A round leaves them out, so the digests differ and twins pull them. | No queue holds a chunk, and the window of 4 MiB is the only bound. It costs each window of an upload two more round trips. |
 | An answer was written between the taking and the giving, so that it needed no second comparison. | It is written after the question's round, and waits for another if the mailbox has changed. | The mailboxes need not know of comparisons. Under a stream of saves an answer can take two comparisons, but never three. |
 | A twin synced for each round that it was sent. | Its replies wait for its own next commit. | One sync serves its own round and both twins'. A twin with a slow disk cannot fall ever further behind. |
-| What did not fit a twin's queue was dropped. | The link ends. | Meeting again starts the catching up, so one rule covers a full queue, a full disk and a silent twin. |
+| What did not fit a twin's queue was dropped. | The link ends. | Meeting again starts the catching up, so one rule covers a full queue and a silent twin. |
+| A full disk ended a relay's part in rounds. | It stays, and takes no facts. Phones hear `full` at half the disk's size. | Twins hold the same, so all three filled at once. On three disks of 24 MiB, the seventh photo stopped reads and deletions for good. |
+| One thread handled a twin's rounds. | Up to 8 do, each a mailbox at a time. | Both twins compact a mailbox at the same moment, which would have held up all others. A relay's own commit still waits for the lock of each mailbox in it. |
 
 ## What was easy to get wrong
 
@@ -64,6 +66,8 @@ These were argued, and not timed against each other.
 - **News is written before its round, and the round can bring a removal.** Deciding it afterwards would need the mailbox's lock when a twin replies. Instead each listener has a clearance, which a removal withdraws, and which is checked after the round's outcome is read.
 - **A receipt that replaces another while a pull runs** can name facts that were never sent, and the puller would then lack both. So the giver finishes the facts again before each page of statements.
 - **An exact list of heads makes a twin that is behind send back up to as much as it lacks,** since it knows only an early sample. So a pull first takes unknown tips to be ahead, checks the result against the giver's tips, and is exact only if that fails.
+- **The commit that ends a journal was confirmed before any sync.** It saves the mailbox in steps of its own, so the relay found nothing left to sync. The cluster's audit showed that in 16 of 30 seeds of `hostile --kind deletes --cells`. Now any change of the digest counts.
 - **Heartbeats** would have cost the simulators millions of events for each year. A twin counts as silent only while it has no link or owes a reply.
 
 With the phones' intake for a twin's goods, four tests failed: a thief's many forks, his full allotment, his four proposals for each relay, and a twin at its limit.
+Of 17 conditions that were then left out one by one, the tests noticed 16. The relay's own sync had no test, since it was always the faster one, and now has.

@@ -18,6 +18,7 @@ PostgreSQL lost confirmed uploads that way. A model of the rule, with old and em
 | Each relay counts `Filled` for its own disk | The first design. The word is now kept at both ends of one link between twins, and goes with that link. So neither has to know when the other started, and guardians may speak to either. |
 | A damaged mailbox makes the whole disk new | Simpler, but one rotten page and one restart would then need the operator. Each damaged mailbox is noted on the disk, and only more than 4,096 make it new. |
 | Three empty disks take themselves for a new cell | The first to become sure leaves the others with one new twin, and stuck. So `service init` leaves a file that exempts each first disk. |
+| That file alone decides | Wrong on real programs: two machines that were set up again from `init`'s folders brought it back, and all three became sure without a confirmed save. A first disk now has a random number, and is new once it meets a twin that has been sure and does not know that number. |
 
 ## Finding what differs
 

@@ -215,6 +215,10 @@ pub const TWIN_FRAME_BYTES_MAX: usize = 2 * FRAME_BYTES_MAX;
 pub const TWIN_FRAME_BYTES_FULL: usize = 256 << 10;
 /// What may wait for one link to a twin. With more, the link ends, and the twin catches up later.
 pub const TWIN_QUEUE_BYTES_MAX: usize = 64 << 20;
+/// What a twin has sent on the lane of rounds, and has yet to be handled. With more, its frames are not read.
+pub const TWIN_INFLOW_BYTES_FULL: usize = 16 << 20;
+/// The threads that handle that, for each twin. Further mailboxes wait.
+pub const TWIN_WORKERS_MAX: usize = 8;
 /// The new goods of one mailbox in one round. Twins pull the rest.
 pub const TWIN_OFFER_BYTES_MAX: usize = 128 << 10;
 /// The pages that may be on their way to a twin on the bulk lane. Further ones wait.

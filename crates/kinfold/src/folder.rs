@@ -184,6 +184,13 @@ pub(crate) fn free_bytes(folder: &Path) -> Option<u64> {
     (disk.f_blocks > 0).then(|| disk.f_bavail.saturating_mul(disk.f_frsize))
 }
 
+/// The size of the disk on which `folder` is or will be, if it tells.
+pub(crate) fn disk_bytes(folder: &Path) -> Option<u64> {
+    let folder = std::path::absolute(folder).ok()?;
+    let disk = folder.ancestors().find_map(|it| rustix::fs::statvfs(it).ok())?;
+    (disk.f_blocks > 0).then(|| disk.f_blocks.saturating_mul(disk.f_frsize))
+}
+
 /// Whether a read met a bad sector, or failed the file system's own checksum.
 pub(crate) fn is_bad_sector(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)

@@ -1,6 +1,7 @@
 //! What a relay asks of a disk: a small store for each mailbox.
 
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use serde::{Deserialize, Serialize};
@@ -167,6 +168,7 @@ struct Shared {
     store: Box<dyn Store>,
     held_bytes: u64,
     losses: Losses,
+    is_full: Arc<AtomicBool>,
 }
 
 struct Prefixed {
@@ -180,7 +182,8 @@ impl StoreDepot {
 
     /// Reads the whole store, and empties it if any of it is damaged.
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let mut shared = Shared { store, held_bytes: 0, losses: Losses::default() };
+        let mut shared =
+            Shared { store, held_bytes: 0, losses: Losses::default(), is_full: Arc::default() };
         shared.recount()?;
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
@@ -188,6 +191,12 @@ impl StoreDepot {
     /// What each key of `bin` has in front of it.
     pub(crate) fn prefix(bin: Bin) -> Vec<u8> {
         prefix(bin)
+    }
+
+    /// Has it say that its disk is [full](Depot::is_full) whenever `is_full` is set.
+    pub fn full_while(self, is_full: Arc<AtomicBool>) -> Self {
+        lock(&self.0).is_full = is_full;
+        self
     }
 
     /// Tells this stint from the others by its time. It cannot tell that its store is a copy.
@@ -248,6 +257,10 @@ impl Depot for StoreDepot {
             from = [bin, vec![u8::MAX; 64]].concat();
         }
         Ok(())
+    }
+
+    fn is_full(&self) -> bool {
+        lock(&self.0).is_full.load(SeqCst)
     }
 
     fn take_losses(&self) -> Losses {

@@ -206,7 +206,8 @@ impl RelayNode {
 
     /// Takes one frame from a twin. A malformed one ends the link.
     pub fn handle_twin_frame(&mut self, site: Site, lane: TwinLane, frame: &[u8]) -> Result<()> {
-        self.twin_links.get(&(site, lane)).map_or(Ok(()), |link| link.receive(frame, self.now))
+        let Some(link) = self.twin_links.get(&(site, lane)) else { return Ok(()) };
+        (0..link.receive(frame, self.now)?).try_for_each(|_| link.work(&|| self.now))
     }
 
     /// What has to be done with the links to its twins. Call it after each flush.

@@ -83,6 +83,11 @@ impl Relay {
         let between = Between::open(&options, credentials.key)?;
         // A relay that only forwards would take every object for a stray.
         options.bucket.take_if(|_| between.as_ref().is_some_and(|it| it.post.cell.is_none()));
+        // Twins take whatever another has taken, so phones must hear `full` long before any disk is.
+        if let Some(bytes) = between.as_ref().and_then(|_| crate::folder::disk_bytes(&options.data))
+        {
+            options.limits.total_bytes_max = options.limits.total_bytes_max.min(bytes / 2);
+        }
         let sockets = Sockets::fit(options.connections_max)?;
         options.connections_max = sockets.connections;
         let entry = Entry {

@@ -309,6 +309,12 @@ impl Mailbox {
         }
         let before = Before::of(journal, rows)?;
         let (messages, is_unknown) = read_goods(goods.messages);
+        // A full disk has room only for what may free some: agreements and deletes.
+        let needs_room =
+            |it: &Message| before.chain == 0 || it.run().is_some_and(|it| !it.log.is_spare());
+        if relay.is_disk_full() && messages.iter().any(needs_room) {
+            return Ok(Fate::Dropped);
+        }
         let arrival = Arrival::of(journal, rows, &messages)?;
         let taken = take_from_twin((journal, rows), relay.quota(), messages)?;
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;

@@ -108,6 +108,9 @@ impl Twin {
 
 impl State {
     pub(super) fn begin_due_tours(&mut self, now: Time) {
+        if self.is_full {
+            return;
+        }
         let (number, own) = (self.next_number(), self.disk.certainty);
         let is_due = |it: &&mut Twin| it.tour_due_ms(own).is_some_and(|at| at <= now.monotonic_ms);
         for twin in self.twins.values_mut().filter(is_due) {
@@ -250,7 +253,7 @@ impl TwinLink {
             it.is_asked_for |= source == Certainty::Damaged;
             (it.ended_ms, it.next_ms) = (Some(now.monotonic_ms), now.monotonic_ms + REPEAT_MS);
             if own < Certainty::Sure && state.twins.values().all(|twin| twin.catching_up.is_done) {
-                state.disk.certainty = Certainty::Sure;
+                state.disk.become_sure();
                 self.relay.review_twins(twins, state, now);
                 self.relay.answer_doubted_again();
             }

@@ -8,13 +8,14 @@ use std::sync::{Arc, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 
-use super::{State, TwinEnd, TwinLane, Twins};
+use super::wire::Origin;
+use super::{Site, State, TwinEnd, TwinLane, Twins};
 use crate::ids::{decode, encode};
 use crate::limits::TWIN_DAMAGED_MAX;
 use crate::relay::alone::Alone;
 use crate::relay::checkout::{Outcome, Stake, Tick};
 use crate::relay::{Cells, Mailboxes, lock};
-use crate::{JournalId, Result, Time};
+use crate::{Hash, JournalId, Result, Time};
 
 /// What a relay of a cell knows of its own disk, or of one mailbox on it. The least comes first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -35,8 +36,21 @@ pub enum Certainty {
 pub(super) struct Disk {
     pub certainty: Certainty,
     pub damaged: BTreeMap<JournalId, Damage>,
+    founding: Founding,
     /// The run of the process, as of the last look. It changes when the machine may have been resumed from a snapshot.
     run: Option<u64>,
+}
+
+/// What a disk knows of its cell's first disks, each of which has a random number.
+///
+/// A first disk counts as not new on the operator's word, which may be given again by mistake. A twin that has been
+/// sure has met the real one.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Founding {
+    /// Its own, while it is a first disk on which no relay has been sure.
+    own: Option<u64>,
+    /// By site: those that it met during that time.
+    met: [Option<u64>; Site::ALL.len()],
 }
 
 #[derive(Default)]
@@ -52,6 +66,7 @@ pub(super) struct Note {
     /// The folder in which a relay has been sure. A copy has another number.
     folder: u64,
     damaged: Vec<JournalId>,
+    founding: Founding,
 }
 
 /// A question whose round has ended.
@@ -80,16 +95,33 @@ impl Disk {
     pub fn new(note: Option<&Note>) -> Self {
         let Some(note) = note else { return Self::default() };
         let damaged = note.damaged.iter().map(|id| (*id, Damage::default())).collect();
-        Self { certainty: Certainty::Unsure, damaged, run: None }
+        Self { certainty: Certainty::Unsure, damaged, founding: note.founding, run: None }
     }
 
     pub fn certainty_of(&self, id: JournalId) -> Certainty {
         if self.damaged.contains_key(&id) { Certainty::Damaged } else { self.certainty }
     }
 
+    pub fn become_sure(&mut self) {
+        (self.certainty, self.founding.own) = (Certainty::Sure, None);
+    }
+
+    /// What it tells the twin in `site` when they meet.
+    pub fn origin_for(&self, site: Site) -> Origin {
+        match self.founding.own {
+            Some(number) => Origin::First(number),
+            None if self.certainty == Certainty::New => Origin::Unknown,
+            None => Origin::Used { your_first: self.founding.met[site.index()] },
+        }
+    }
+
     fn note(&self, folder: u64) -> Option<Note> {
         let damaged = self.damaged.keys().copied().collect();
-        (self.certainty > Certainty::New).then_some(Note { folder, damaged })
+        (self.certainty > Certainty::New).then_some(Note {
+            folder,
+            damaged,
+            founding: self.founding,
+        })
     }
 }
 
@@ -108,12 +140,24 @@ impl State {
         self.twins.values_mut().for_each(|twin| twin.forget_mailbox(id));
     }
 
+    /// Takes account of the disk of the twin in `site`. If that shows this one to be new after all, the links end.
+    pub(super) fn meet(&mut self, site: Site, theirs: Origin, at: Tick) {
+        let Founding { own: Some(own), met } = &mut self.disk.founding else { return };
+        match theirs {
+            Origin::First(number) => met[site.index()] = Some(number),
+            Origin::Used { your_first } if your_first != Some(*own) => {
+                self.start_again(Certainty::New, at)
+            }
+            Origin::Used { .. } | Origin::Unknown => {}
+        }
+    }
+
     /// Does as a relay that has just started with at most this `certainty`.
     fn start_again(&mut self, certainty: Certainty, at: Tick) {
         self.restarted_at = at;
         self.disk.certainty = self.disk.certainty.min(certainty);
         if certainty == Certainty::New {
-            self.disk.damaged.clear();
+            (self.disk.damaged, self.disk.founding) = Default::default();
         }
         self.rounds.fail_all();
         for twin in self.twins.values_mut() {
@@ -124,14 +168,16 @@ impl State {
 }
 
 impl Mailboxes {
-    /// Has the disk of a relay of a cell count as one on which it has been sure, so that it is not new.
+    /// Says that this is the first disk of a relay of a new cell, which so does not count as new.
     ///
-    /// That is for the three disks of a new cell, and for those of a cell whose partitions have got new generations.
-    /// On any other disk, it lets a second bad disk go unnoticed.
+    /// It does after all once it meets a twin that has been sure with another disk in this site.
     pub fn exempt_disk(&self) -> Result<()> {
         let Some(twins) = &self.twins else { return Ok(()) };
         let mut state = self.reviewed_state(twins);
-        state.disk.certainty = state.disk.certainty.max(Certainty::Unsure);
+        if state.disk.certainty == Certainty::New {
+            let number = Hash::of("kinfold 1 first disk", &twins.depot.stint()).short();
+            (state.disk.certainty, state.disk.founding.own) = (Certainty::Unsure, Some(number));
+        }
         drop(state);
         self.save_disk_note(twins)
     }

@@ -5,7 +5,8 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::task::Waker;
 
 use super::gifts::Gifts;
-use super::wire::{Hello, TwinMessage, VERSION};
+use super::inflow::Inflow;
+use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
 use crate::relay::{Mailboxes, lock};
@@ -13,8 +14,8 @@ use crate::{Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.
 ///
-/// One thread gives it each frame that comes, and then commits the cells that are
-/// [due](Mailboxes::take_due_cells). Another may send what [`take_frame`](Self::take_frame) returns.
+/// Give it each frame that comes, and have as many threads [`work`](Self::work) as it then asks for. After either,
+/// commit the cells that are [due](Mailboxes::take_due_cells). Meanwhile, send what [`take_frame`](Self::take_frame) returns.
 pub struct TwinLink {
     pub(super) relay: Arc<Mailboxes>,
     pub(super) site: Site,
@@ -22,6 +23,7 @@ pub struct TwinLink {
     /// The twin's outbox for its lane shares this for as long as the link lasts.
     end: Arc<OnceLock<TwinEnd>>,
     pub(super) gifts: Mutex<Gifts>,
+    inflow: Mutex<Inflow>,
 }
 
 /// Why a [`TwinLink`] has ended.
@@ -48,10 +50,7 @@ pub enum TwinEnd {
     /// The twin's queue is full.
     #[error("the twin has fallen too far behind")]
     Behind,
-    /// This relay takes no part in rounds until it has room.
-    #[error("this relay's disk is full")]
-    DiskFull,
-    /// This relay has found damage or has stood still, and must meet its twins anew.
+    /// This relay has found its disk to be new or has stood still, and must meet its twins anew.
     #[error("this relay is no longer sure of its disk")]
     Unsure,
 }
@@ -78,30 +77,65 @@ impl TwinLink {
         waker: Option<Waker>,
         now: Time,
     ) -> Self {
-        let (end, gifts) = Default::default();
-        let link = Self { relay: relay.clone(), site, lane, end, gifts };
+        let (end, gifts, inflow) = Default::default();
+        let link = Self { relay: relay.clone(), site, lane, end, gifts, inflow };
         if let Err(end) = link.open(waker, now) {
             link.end.get_or_init(|| end);
         }
         link
     }
 
-    /// Handles one frame. This may wait for the disk, and fails only if that does.
-    pub fn receive(&self, mut frame: &[u8], now: Time) -> Result<()> {
+    /// Takes one frame, and returns how many more threads must call [`work`](Self::work).
+    ///
+    /// On the lane of rounds it never waits. On the bulk lane it may wait for the disk, and fails if that does.
+    pub fn receive(&self, mut frame: &[u8], now: Time) -> Result<usize> {
         if frame.len() > TWIN_FRAME_BYTES_MAX {
             self.close(TwinEnd::Malformed);
         }
         self.relay.twins.iter().for_each(|twins| self.relay.notice_resumption(twins, now));
         self.with_twin(|twin| twin.links.get_mut(&self.lane).map(|it| it.quiet_ms = None));
         while !frame.is_empty() && self.end().is_none() {
-            match TwinMessage::take(&mut frame) {
-                Some(message) => self.handle(message, now)?,
-                None => self.close(TwinEnd::Malformed),
+            let (whole, is_greeted) = (frame, self.with_twin(|it| it.is_greeted(self.lane)));
+            match (TwinMessage::take(&mut frame), is_greeted) {
+                (Some(TwinMessage::Hello(hello, origin)), Some(false)) => {
+                    self.on_hello(hello, origin, now)
+                }
+                (Some(message), Some(true)) => match (message.mailbox(), self.lane) {
+                    (Some(id), TwinLane::Rounds) => {
+                        lock(&self.inflow).add(id, &whole[..whole.len() - frame.len()])
+                    }
+                    _ => self.handle(message, now)?,
+                },
+                _ => self.close(TwinEnd::Malformed),
             }
         }
-        self.give(now)?;
-        self.catch_up(now)?;
-        self.relay.shrink(now)
+        if self.lane == TwinLane::Bulk {
+            self.give(now)?;
+            self.catch_up(now)?;
+            return self.relay.shrink(now).map(|()| 0);
+        }
+        let is_on_tour = self.with_twin(|twin| twin.catching_up.tour.is_some()) == Some(true);
+        Ok(lock(&self.inflow).hire(is_on_tour.into()))
+    }
+
+    /// Handles what has come until nothing is left. This may wait for the disk, and fails only if that does.
+    pub fn work(&self, clock: &dyn Fn() -> Time) -> Result<()> {
+        let mut done = None;
+        while let Some((id, messages)) = { lock(&self.inflow).next(done) } {
+            let mut rest = &messages[..];
+            while let Some(message) = TwinMessage::take(&mut rest).filter(|_| self.end().is_none())
+            {
+                self.handle(message, clock())?;
+            }
+            self.relay.shrink(clock())?;
+            done = Some((id, messages.len()));
+        }
+        self.catch_up(clock())
+    }
+
+    /// Whether to give it another frame before its work has ended.
+    pub fn takes_frames(&self) -> bool {
+        !lock(&self.inflow).is_full()
     }
 
     /// The next frame to send. It never waits.
@@ -139,11 +173,12 @@ impl TwinLink {
 
     fn open(&self, waker: Option<Waker>, now: Time) -> Result<(), TwinEnd> {
         let twins = self.relay.twins.as_ref().ok_or(TwinEnd::NoTwin)?;
-        if self.relay.is_disk_full() {
-            return Err(TwinEnd::DiskFull);
-        }
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
+        let hello = TwinMessage::Hello(
+            self.hello(twins, twins.membership.site),
+            state.disk.origin_for(self.site),
+        );
         let twin = state.twins.get_mut(&self.site).ok_or(TwinEnd::NoTwin)?;
         twin.end_link(self.lane, TwinEnd::Replaced);
         let (quiet_ms, frames, bytes, is_greeted) = Default::default();
@@ -152,7 +187,7 @@ impl TwinLink {
             self.lane,
             Outbox { opened_ms, quiet_ms, frames, bytes, is_greeted, end, waker },
         );
-        twin.send(self.lane, &TwinMessage::Hello(self.hello(twins, twins.membership.site)));
+        twin.send(self.lane, &hello);
         Ok(())
     }
 
@@ -161,10 +196,7 @@ impl TwinLink {
     }
 
     fn handle(&self, message: TwinMessage, now: Time) -> Result<()> {
-        let is_greeted = self.with_twin(|twin| twin.is_greeted(self.lane)) == Some(true);
         match (message, self.lane) {
-            (TwinMessage::Hello(hello), _) if !is_greeted => self.on_hello(hello, now),
-            _ if !is_greeted => self.close(TwinEnd::Malformed),
             (TwinMessage::Offer(offer), TwinLane::Rounds) => self.on_offer(offer, now)?,
             (TwinMessage::Differs { round, id }, TwinLane::Rounds) => {
                 self.on_differs(round, id, now)?
@@ -191,7 +223,7 @@ impl TwinLink {
         Ok(())
     }
 
-    fn on_hello(&self, theirs: Hello, now: Time) {
+    fn on_hello(&self, theirs: Hello, origin: Origin, now: Time) {
         self.with_state(|twins, state| {
             let ours = self.hello(twins, self.site);
             let Some(twin) = state.twins.get_mut(&self.site) else { return };
@@ -203,6 +235,8 @@ impl TwinLink {
                 };
                 return twin.end_link(self.lane, end);
             }
+            state.meet(self.site, origin, self.relay.tick());
+            let Some(twin) = state.twins.get_mut(&self.site) else { return };
             twin.links.entry(self.lane).and_modify(|outbox| outbox.is_greeted = true);
             if self.lane == TwinLane::Rounds {
                 twin.met_at = self.relay.tick();

@@ -9,6 +9,7 @@
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
 //! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
+//! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
 //! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
@@ -18,6 +19,7 @@ mod certainty;
 mod figures;
 mod fills;
 mod gifts;
+mod inflow;
 mod link;
 mod offers;
 mod pulls;
@@ -92,7 +94,11 @@ struct State {
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
     restarted_at: Tick,
     evicted_at: Tick,
+    /// Whether its disk was full at the last review.
+    is_full: bool,
     counts: CellCounts,
+    /// The latest time that any caller has brought. One that has waited for the disk brings an old one.
+    now_ms: u64,
     /// The last number given to a tour, or to a pass of a pull.
     numbered: u64,
 }
@@ -197,9 +203,7 @@ impl Mailboxes {
         self.look_round(twins, &mut state, now);
         for twin in state.twins.values_mut() {
             for lane in TwinLane::ALL {
-                if self.is_disk_full() {
-                    twin.end_link(lane, TwinEnd::DiskFull);
-                } else if twin.give_up_ms(lane).is_some_and(|at_ms| at_ms <= now.monotonic_ms) {
+                if twin.give_up_ms(lane).is_some_and(|at_ms| at_ms <= now.monotonic_ms) {
                     twin.end_link(lane, TwinEnd::Silent);
                 }
             }
@@ -226,11 +230,16 @@ impl Mailboxes {
         let is_linked = state.twins.values().any(|twin| twin.is_greeted(TwinLane::Rounds));
         let has_chores = self.is_disk_note_stale(twins, &state)
             || state.evicted_at != state.restarted_at
-            || (is_linked && (self.is_disk_full() || !state.disk.damaged.is_empty()));
+            || (is_linked && !state.disk.damaged.is_empty());
         let of_twins = state.twins.values().flat_map(|twin| {
             let out_ms = twin.silent_ms.filter(|_| !twin.is_out).map(|it| it + CELL_WAIT_MS);
             let [rounds_ms, bulk_ms] = TwinLane::ALL.map(|lane| twin.give_up_ms(lane));
-            [out_ms, rounds_ms, bulk_ms, twin.tour_due_ms(state.disk.certainty)]
+            [
+                out_ms,
+                rounds_ms,
+                bulk_ms,
+                twin.tour_due_ms(state.disk.certainty).filter(|_| !state.is_full),
+            ]
         });
         let chores_ms = has_chores.then_some(now.monotonic_ms + TEND_MS);
         of_twins.chain([chores_ms, state.rounds.give_up_ms()]).flatten().min()

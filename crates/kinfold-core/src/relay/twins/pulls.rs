@@ -144,7 +144,8 @@ impl TwinLink {
             let pull = twin.pulls.get_mut(&id).filter(|it| it.pass.number == pass.number)?;
             pull.pass.chain = want.chain;
             let lane = pull.lane;
-            twin.is_greeted(lane).then(|| twin.send(lane, &TwinMessage::Want(want)))
+            let has_room = lane == TwinLane::Rounds || !self.relay.is_disk_full();
+            (has_room && twin.is_greeted(lane)).then(|| twin.send(lane, &TwinMessage::Want(want)))
         });
         let give_up = || self.go_on((id, pass.number), (INTERRUPTED, Certainty::Damaged), now);
         is_sent.map_or_else(give_up, Ok)
@@ -184,6 +185,9 @@ impl TwinLink {
         pulled: Pulled,
         certainty: Certainty,
     ) -> Option<Pass> {
+        // Room may come back, so that shows nothing of the mailbox.
+        let is_for_room = pulled == Pulled::Part && self.relay.is_disk_full();
+        let pulled = if is_for_room { Pulled::Interrupted } else { pulled };
         let twin = state.twins.get_mut(&self.site)?;
         let Pull { after, tour, owed, next, .. } = twin.pulls.remove(&id)?;
         if let Some(round) = owed.filter(|_| pulled == Pulled::All) {

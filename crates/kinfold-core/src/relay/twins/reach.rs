@@ -63,6 +63,8 @@ impl Mailboxes {
 
     /// Call it after a twin has spoken or has been given something to reply to, and after any change of certainty.
     pub(super) fn review_twins(&self, twins: &Twins, state: &mut State, now: Time) {
+        state.now_ms = state.now_ms.max(now.monotonic_ms);
+        let now = Time { monotonic_ms: state.now_ms, ..now };
         let (mut has_left, mut is_back) = (false, false);
         for twin in state.twins.values_mut() {
             let is_awaited = twin.replied < twin.offered || !twin.is_greeted(TwinLane::Rounds);
@@ -73,7 +75,13 @@ impl Mailboxes {
             twin.is_out = is_out;
         }
         let all_out_ms = state.twins.values().map(Twin::out_ms).max().unwrap_or(0);
-        let cut_off_ms = if state.should_make_way() { 0 } else { all_out_ms };
+        state.is_full = self.is_disk_full();
+        let is_room_elsewhere = state.twins.values().all(|it| !it.is_out && !it.report.is_full);
+        let cut_off_ms = if state.should_make_way() || (state.is_full && is_room_elsewhere) {
+            0
+        } else {
+            all_out_ms
+        };
         if twins.is_cut_off(now) && now.monotonic_ms < cut_off_ms {
             twins.returns.fetch_add(1, Relaxed);
         }
@@ -84,7 +92,7 @@ impl Mailboxes {
         for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
             let has_sure_third =
                 certainty == Certainty::Sure && sure_twins > twin.is_sure_and_in_reach().into();
-            let report = Report { certainty, has_sure_third };
+            let report = Report { certainty, has_sure_third, is_full: state.is_full };
             if twin.told.replace(report) != Some(report) {
                 twin.send(TwinLane::Rounds, &TwinMessage::Report(report));
             }

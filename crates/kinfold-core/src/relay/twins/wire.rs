@@ -19,7 +19,7 @@ pub(super) const VERSION: u32 = 1;
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum TwinMessage<'a> {
     /// Begins each link, in both directions.
-    Hello(Hello),
+    Hello(Hello, Origin),
     #[serde(borrow)]
     Offer(Offer<'a>),
     /// In reply to an offer, at once: the twin holds something else, and pulls what the sender holds.
@@ -65,6 +65,8 @@ pub(super) struct Report {
     pub certainty: Certainty,
     /// The sender is sure, and reaches a third relay that is too.
     pub has_sure_third: bool,
+    /// Its disk takes no more facts.
+    pub is_full: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -73,6 +75,17 @@ pub(super) struct Hello {
     pub layout: u64,
     pub site: Site,
     pub lane: TwinLane,
+}
+
+/// What a relay says of its disk when it meets a twin.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) enum Origin {
+    /// It is new.
+    Unknown,
+    /// It is the first of a new cell, with this random number, and no relay has been sure on it.
+    First(u64),
+    /// A relay has been sure on it. It may have met the twin's first disk.
+    Used { your_first: Option<u64> },
 }
 
 /// One mailbox's part in a round.
@@ -142,6 +155,18 @@ impl<'a> TwinMessage<'a> {
         let message: Self;
         (message, *frame) = postcard::take_from_bytes(frame).ok()?;
         message.is_well_formed().then_some(message)
+    }
+
+    /// The mailbox whose lock its handling may need.
+    pub fn mailbox(&self) -> Option<JournalId> {
+        match self {
+            Self::Offer(Offer { id, .. })
+            | Self::Differs { id, .. }
+            | Self::Want(Want { id, .. })
+            | Self::Page { id, .. }
+            | Self::Filled(Filler { id, .. }) => Some(*id),
+            _ => None,
+        }
     }
 
     fn is_well_formed(&self) -> bool {

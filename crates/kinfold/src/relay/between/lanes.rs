@@ -113,7 +113,7 @@ impl Turn {
     }
 
     /// Waits until the lane's last frame has been worked on, whichever connection brought it. So frames stay in
-    /// order, and a disk that hangs takes one thread for each lane.
+    /// order, and a disk that hangs takes only one connection's threads for each lane.
     pub async fn worker(&self) -> OwnedMutexGuard<()> {
         self.lane.worker.clone().lock_owned().await
     }

@@ -1,7 +1,7 @@
 //! Passing frames between one connection and the core's [`TwinLink`].
 //!
 //! Reading and writing go on side by side, so two twins that both have much to say never wait for each other. Each
-//! way has one frame in hand. The rest wait in the socket, or in the core's bounded queue.
+//! way has one frame in hand. The rest wait in the socket, or in the core's bounded queues.
 
 use std::convert::Infallible;
 use std::io;
@@ -9,10 +9,11 @@ use std::sync::Arc;
 use std::task::Waker;
 
 use kinfold_core::{TwinLane, TwinLink};
+use tokio::task::JoinHandle;
 
 use super::Context;
 use super::lanes::Turn;
-use crate::net::{Connection, Reader};
+use crate::net::{Body, Connection, Reader};
 use crate::relay::guest::{Bell, Watched, commit_due_cells};
 
 /// Runs until the connection or the link ends, and says why.
@@ -32,7 +33,7 @@ pub async fn pump(
     turn.succeed(&connection);
     tokio::select! {
         ended = write(&link, &bell, &connection) => ended,
-        ended = read(context, turn, &link, reader) => ended,
+        ended = read(context, (turn, lane), &link, reader) => ended,
     }
 }
 
@@ -54,21 +55,45 @@ async fn write(link: &TwinLink, bell: &Bell, connection: &Connection) -> io::Res
 
 async fn read(
     context: &Context,
-    turn: &Turn,
+    (turn, lane): (&Turn, TwinLane),
     link: &Arc<TwinLink>,
     mut reader: Reader,
 ) -> io::Result<Infallible> {
-    loop {
-        let frame = reader.next_frame().await?;
-        let (held, link, shared) = (turn.worker().await, link.clone(), context.clone());
-        let work = move || {
+    let (held, mut workers) = (Arc::new(turn.worker().await), Vec::new());
+    let spawn = |work: Work| {
+        let (link, held, shared) = (link.clone(), held.clone(), context.clone());
+        context.service.waits.spawn(move || {
             let Context { service, opening, .. } = &shared;
             // The link goes first, since the keeper takes the opening's end for that of all who use the disk.
             let (link, _held, watched) = (link, held, Watched(service.clone()));
-            watched.report(link.receive(&frame, service.clock.now()))?;
+            let clock = || service.clock.now();
+            watched.report(match work {
+                Work::Frame(frame) => link.receive(&frame, clock()).map(drop),
+                Work::Inflow => link.work(&clock),
+            })?;
             commit_due_cells(service, opening);
             io::Result::Ok(())
-        };
-        context.service.waits.spawn(work).await??;
+        })
+    };
+    loop {
+        let frame = reader.next_frame().await?;
+        if lane == TwinLane::Bulk {
+            spawn(Work::Frame(frame)).await??;
+            continue;
+        }
+        let Context { service, opening, .. } = context;
+        let count = Watched(service.clone()).report(link.receive(&frame, service.clock.now()))?;
+        commit_due_cells(service, opening);
+        workers.retain(|worker: &JoinHandle<_>| !worker.is_finished());
+        workers.extend((0..count).map(|_| spawn(Work::Inflow)));
+        while let Some(worker) = workers.pop_if(|_| !link.takes_frames()) {
+            worker.await??;
+        }
     }
+}
+
+/// What may wait for the disk.
+enum Work {
+    Frame(Body),
+    Inflow,
 }

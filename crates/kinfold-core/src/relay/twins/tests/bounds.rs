@@ -1,6 +1,6 @@
 //! Large uploads, slow twins, full disks and bad frames (rule 9).
 
-use super::super::wire::{End, Goods, Hello, Holds, Offer, TwinMessage, VERSION};
+use super::super::wire::{End, Goods, Hello, Holds, Offer, Origin, TwinMessage, VERSION};
 use super::*;
 use crate::ids::encode;
 use crate::limits::{TWIN_BULK_WINDOW_BYTES, TWIN_FRAME_BYTES_FULL, TWIN_QUEUE_BYTES_MAX};
@@ -56,21 +56,67 @@ fn a_link_ends_if_its_twin_owes_a_reply_for_long_but_not_if_it_is_idle() {
     assert!(trio.wires.contains_key(&(A, B, TwinLane::Rounds)));
 }
 
-/// A link of A's that says that it leads to B, after `frames`.
-fn end_after(trio: &mut Trio, frames: &[Vec<u8>]) -> Option<TwinEnd> {
+/// A link to B, of a relay like A.
+fn lone_link(trio: &mut Trio) -> TwinLink {
     let (now, membership) = (trio.now(), trio.relay(A).mailboxes().membership().cloned().unwrap());
     let depot = crate::relay::StoreDepot::new(MemoryDisk::default().store()).unwrap();
     let relay = crate::Mailboxes::in_cell(Box::new(depot), Limits::relay(), 1 << 20, 1, membership);
-    let link = TwinLink::new(&relay, (B, TwinLane::Rounds), None, now);
-    frames.iter().for_each(|frame| link.receive(frame, now).unwrap());
+    TwinLink::new(&relay, (B, TwinLane::Rounds), None, now)
+}
+
+/// Why such a link has ended after `frames`.
+fn end_after(trio: &mut Trio, frames: &[Vec<u8>]) -> Option<TwinEnd> {
+    let link = lone_link(trio);
+    frames.iter().for_each(|frame| _ = link.receive(frame, trio.now()).unwrap());
     link.end()
+}
+
+#[test]
+fn a_mailbox_that_is_busy_holds_up_no_others_reply() {
+    let mut trio = Trio::new();
+    let (link, now, lane) = (lone_link(&mut trio), trio.now(), TwinLane::Rounds);
+    let receive = |message: &TwinMessage| link.receive(&encode(message), now).unwrap();
+    let offer = |id| {
+        TwinMessage::Offer(Offer { round: 1, id, digest: [1; 8], goods: Goods::default(), lane })
+    };
+    let differing = || {
+        let frames = Vec::from_iter(std::iter::from_fn(|| link.take_frame()).flatten());
+        let mut rest = &frames[..];
+        let ids = std::iter::from_fn(|| TwinMessage::take(&mut rest)).filter_map(|it| match it {
+            TwinMessage::Differs { id, .. } => Some(id),
+            _ => None,
+        });
+        Vec::from_iter(ids)
+    };
+    let (busy, other) = (JournalId([1; 32]), JournalId([2; 32]));
+    receive(&TwinMessage::Hello(
+        Hello { version: VERSION, layout: 1, site: B, lane },
+        Origin::Unknown,
+    ));
+    let mailbox = link.relay.cache.mailbox(busy);
+    std::thread::scope(|threads| {
+        let _held = mailbox.lock().unwrap();
+        assert_eq!(receive(&offer(busy)), 1);
+        threads.spawn(|| link.work(&|| now).unwrap());
+        // The cache, this test and that thread.
+        while Arc::strong_count(&mailbox) < 3 {
+            std::thread::yield_now();
+        }
+        assert_eq!((receive(&offer(busy)), receive(&offer(other))), (0, 1));
+        link.work(&|| now).unwrap();
+        assert_eq!(differing(), [other]);
+    });
+    assert_eq!(differing(), [busy, busy]);
 }
 
 #[test]
 fn a_link_ends_with_its_cause_unless_it_begins_with_the_twins_greeting() {
     let mut trio = Trio::new();
     let hello = |version, layout, site| {
-        encode(&TwinMessage::Hello(Hello { version, layout, site, lane: TwinLane::Rounds }))
+        encode(&TwinMessage::Hello(
+            Hello { version, layout, site, lane: TwinLane::Rounds },
+            Origin::Unknown,
+        ))
     };
     let (good, got) = (hello(VERSION, 1, B), encode(&TwinMessage::Got { bytes: 1 }));
     for (frames, end) in [
@@ -120,4 +166,22 @@ fn goods_of_an_unknown_kind_are_never_said_to_be_held() {
     let end =
         Some((End::Sent { holding: want.holding, shelved: 0, slip: Default::default() }, Sure));
     assert_eq!(reply(&TwinMessage::Page { id, pull: want.pull, goods, end }), b"");
+}
+
+#[test]
+fn full_disks_go_on_answering_and_agreeing_and_one_alone_makes_way() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    assert!(trio.upload(A, &people, [goods]));
+    trio.full[C.index()].store(true, SeqCst);
+    let (goods, later) = save(&people, 0, Some(head), 1);
+    assert!(trio.upload(A, &people, [goods]) && !trio.holds(C, &people, later));
+    let phone = trio.fetch(C, &people);
+    assert!(trio.has_heard(phone, is_elsewhere));
+
+    trio.full.iter().for_each(|it| it.store(true, SeqCst));
+    let phone = trio.fetch(A, &people);
+    assert!(trio.is_answered(phone) && trio.was_shown(phone, &people, later));
+    let deletion = agreement(&people, &people.genesis.begin().unwrap(), Change::Delete).0;
+    assert!(trio.upload(B, &people, deletion));
 }

@@ -183,6 +183,39 @@ fn an_empty_disk_and_one_that_may_be_old_make_nobody_sure() {
 }
 
 #[test]
+fn a_disk_that_is_taken_for_a_new_cells_is_new_once_it_meets_a_twin_that_knows_better() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.kill(C);
+    assert!(trio.upload(A, &people, [save(&people, 0, None, 1).0]));
+    [A, B].into_iter().for_each(|site| trio.kill(site));
+    trio.run(OUT_MS);
+    for site in [A, B] {
+        trio.disks[site.index()].wipe();
+        trio.open(site, &trio.disks[site.index()]).mailboxes().exempt_disk().unwrap();
+        trio.start(site);
+    }
+    trio.start(C);
+    trio.run(MOMENT_MS);
+    [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| trio.link(one, other));
+    trio.run(OUT_MS);
+    assert_eq!(trio.certainties(), [New, New, Unsure]);
+    assert!(Site::ALL.into_iter().all(|site| trio.doubts(site, &people)));
+}
+
+#[test]
+fn a_first_disk_is_still_one_to_a_twin_that_was_sure_sooner() {
+    let mut trio = Trio::unlinked([(); 3].map(|()| Limits::relay()));
+    Site::ALL.into_iter().for_each(|site| trio.start(site));
+    trio.cut(A, B);
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Unsure, Unsure, Sure]);
+    Site::ALL.into_iter().for_each(|site| trio.restart(site));
+    trio.run(MOMENT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+}
+
+#[test]
 fn a_machine_that_has_stood_still_is_unsure_again() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);

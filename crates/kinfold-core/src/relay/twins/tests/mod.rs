@@ -11,6 +11,7 @@ mod slips;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use super::Certainty::{self, New, Sure, Unsure};
 use super::{CellFigures, Membership, TwinLane};
@@ -24,7 +25,7 @@ use crate::layout::{Layout, Plan};
 use crate::limits::{CHUNK_BYTES, Limits};
 use crate::memory::MemoryDisk;
 use crate::proposal::Change;
-use crate::relay::{RelayNode, TwinOutput};
+use crate::relay::{Mailboxes, RelayNode, StoreDepot, TwinOutput};
 use crate::roster::Epoch;
 use crate::sync::{Gate, Session};
 use crate::wire::{Ask, Awaits, Chunks, Detail, Gap, Message, Tips};
@@ -40,6 +41,9 @@ struct Trio {
     layout: Arc<Layout>,
     limits: [Limits; 3],
     disks: [MemoryDisk; 3],
+    full: [Arc<AtomicBool>; 3],
+    /// This relay's clock stands still, so no sync of its ends.
+    hung: Option<Site>,
     /// For the relays that start from now on.
     bucket: Option<MemoryBucket>,
     relays: [Option<RelayNode>; 3],
@@ -68,15 +72,25 @@ impl Trio {
     }
 
     fn within(limits: [Limits; 3]) -> Self {
+        let mut trio = Self::unlinked(limits);
+        Site::ALL.into_iter().for_each(|site| trio.start(site));
+        trio.run(MOMENT_MS);
+        trio
+    }
+
+    /// Three first disks, whose relays have yet to start.
+    fn unlinked(limits: [Limits; 3]) -> Self {
         let relays = (0..3).map(|it| (PeerKey([it + 1; 32]), format!("host-{it}:1")));
         let layout = Layout::sign(1, Plan::in_turn(1, relays), &SigningSecret::from_bytes([9; 32]));
         let (disks, relays, wires, stalled, carried_bytes, phones, now_ms) = Default::default();
         let layout = Arc::new(layout.unwrap());
-        let mut trio = Self {
+        let trio = Self {
             layout,
             limits,
             disks,
             bucket: None,
+            hung: None,
+            full: Default::default(),
             relays,
             wires,
             stalled,
@@ -86,9 +100,7 @@ impl Trio {
         };
         for site in Site::ALL {
             trio.open(site, &trio.disks[site.index()]).mailboxes().exempt_disk().unwrap();
-            trio.start(site);
         }
-        trio.run(MOMENT_MS);
         trio
     }
 
@@ -124,7 +136,10 @@ impl Trio {
     fn open(&self, site: Site, disk: &MemoryDisk) -> RelayNode {
         let membership = Membership { layout: self.layout.clone(), cell: 0, site };
         let limits = self.limits[site.index()].clone();
-        let relay = RelayNode::in_cell(disk.store(), limits, membership, self.now()).unwrap();
+        let depot = StoreDepot::new(disk.store()).unwrap().opened_at(self.now());
+        let depot = Box::new(depot.full_while(self.full[site.index()].clone()));
+        let mailboxes = Mailboxes::in_cell(depot, limits, usize::MAX, 4, membership);
+        let relay = RelayNode::of(mailboxes, self.now());
         if let Some(bucket) = self.bucket.as_ref().map(|it| it.of_store(site.index() as u8)) {
             relay.mailboxes().use_bucket(Arc::new(bucket), crate::Keep::Always);
         }
@@ -198,7 +213,9 @@ impl Trio {
     /// Each frame takes one such step to arrive.
     fn step(&mut self) {
         let now = self.now();
-        self.relays.iter_mut().flatten().for_each(|relay| relay.set_time(now));
+        for site in Site::ALL.into_iter().filter(|site| Some(*site) != self.hung) {
+            self.relays[site.index()].iter_mut().for_each(|relay| relay.set_time(now));
+        }
         for (&wire @ (from, to, lane), frames) in &mut self.wires {
             while let Some(frame) = frames.pop_front_if(|_| !self.stalled.contains(&wire)) {
                 *self.carried_bytes.entry(wire).or_default() += frame.len();

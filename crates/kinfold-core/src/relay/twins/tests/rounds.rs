@@ -18,6 +18,22 @@ fn an_upload_is_confirmed_only_once_two_sites_have_synced_it() {
     }
 }
 
+#[test]
+fn an_upload_waits_for_the_sync_of_the_relay_and_for_that_of_its_twin() {
+    for hung in [A, B] {
+        let people = People::new(1);
+        let mut trio = Trio::with(&people);
+        trio.stall(A, C);
+        trio.hung = Some(hung);
+        let phone = trio.give(A, &people, [save(&people, 0, None, 1).0]);
+        trio.run(MOMENT_MS);
+        assert!(!trio.is_confirmed(phone));
+        trio.hung = None;
+        trio.run(MOMENT_MS);
+        assert!(trio.is_confirmed(phone));
+    }
+}
+
 /// That commit drops all facts, which a mailbox does in steps that commit by themselves.
 #[test]
 fn the_commit_that_ends_a_journal_is_synced_like_any_other() {
