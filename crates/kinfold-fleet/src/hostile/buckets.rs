@@ -67,12 +67,16 @@ pub(super) fn strays_go(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         trial.run_for(30 * SECOND_US, 0)?;
     }
     for (relay, warrants) in before {
-        let state = trial.world.peers[relay].bucket.as_ref().map(MemoryBucket::state);
+        let bucket = trial.world.peers[relay].bucket.as_ref();
+        let state = bucket.map(MemoryBucket::state);
+        // A twin's objects are that twin's to delete.
+        let is_own = |it: &&Warrant| bucket.is_some_and(|bucket| bucket.has_written(&it.object));
         let is_kept = |it: &&Warrant| {
             state.as_ref().is_some_and(|state| state.objects.contains_key(&(it.journal, it.object)))
         };
         let named = BTreeSet::from_iter(twins(trial, relay).flat_map(|it| named(trial, it)));
-        let kept = warrants.iter().filter(is_kept).filter(|it| !named.contains(&it.object));
+        let kept =
+            warrants.iter().filter(is_own).filter(is_kept).filter(|it| !named.contains(&it.object));
         let kept = Vec::from_iter(kept);
         ensure!(kept.is_empty(), "{} has not carried out {kept:?}", trial.name(relay));
     }

@@ -20,6 +20,7 @@ mod tls;
 mod traffic;
 mod ways;
 
+pub(crate) use body::Body;
 pub(crate) use bounds::Bounds;
 pub(crate) use connection::Connection;
 pub(crate) use dial::fault;

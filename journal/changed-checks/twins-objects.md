@@ -1,0 +1,10 @@
+# Each twin is a store of its own in `hostile --kind buckets --cells`
+
+The checker took the relays that share a bucket for one store, as on PostgreSQL. A twin has notes of its own, and deletes only what it has written, as with a real bucket.
+For separate relays and for PostgreSQL nothing has changed. In a cell:
+
+| Check | Before | Now |
+| --- | --- | --- |
+| No named object is deleted | For each relay | The same |
+| No named object is condemned | For each relay | For each relay's own objects. A twin may condemn one of its own that another still names, and that one then objects. |
+| Each stray is condemned, and gone in a week | A stray is not named by this relay | A stray is written by this relay, and named by none of the three |
