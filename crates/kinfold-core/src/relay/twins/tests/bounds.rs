@@ -4,6 +4,7 @@ use super::super::wire::{End, Goods, Hello, Holds, Offer, Origin, TwinMessage, V
 use super::*;
 use crate::ids::encode;
 use crate::limits::{TWIN_BULK_WINDOW_BYTES, TWIN_FRAME_BYTES_FULL, TWIN_QUEUE_BYTES_MAX};
+use crate::relay::mailbox::Replica;
 use crate::relay::{TwinEnd, TwinLink};
 
 #[test]
@@ -183,5 +184,14 @@ fn full_disks_go_on_answering_and_agreeing_and_one_alone_makes_way() {
     let phone = trio.fetch(A, &people);
     assert!(trio.is_answered(phone) && trio.was_shown(phone, &people, later));
     let deletion = agreement(&people, &people.genesis.begin().unwrap(), Change::Delete).0;
-    assert!(trio.upload(B, &people, deletion));
+    let phone = trio.give(B, &people, deletion);
+    trio.run(MOMENT_MS);
+    // A full relay also asks its phones what they hold, with `Missed`.
+    let Line { session, heard, .. } = &trio.phones[phone.0];
+    assert!(session.is_confirmed() && !heard.iter().any(is_busy), "{heard:?}");
+    let now = trio.now();
+    for site in [A, B] {
+        let read = |_: &mut _, it: &mut Replica| Ok(it.journal.epoch.number);
+        assert_eq!(trio.relay(site).mailboxes().look_into(people.id, now, read), Ok(Some(1)));
+    }
 }
