@@ -69,8 +69,8 @@ pub(crate) struct Journal {
     pub epoch: Epoch,
     /// What was stored since the node last looked.
     pub news: Vec<News>,
-    /// On a device of this journal: the phone that it is to remove next. The node sets it from its vault.
-    pub queued_removal: Option<crate::PeerKey>,
+    /// On a device of this journal: the removal that it is to propose next. The node sets it from its vault.
+    pub queued_removal: Option<QueuedRemoval>,
     retired: retired::Retired,
     orphaned: orphaned::Orphaned,
     stranded: stranded::Stranded,
@@ -84,6 +84,13 @@ pub(crate) struct Journal {
     summary_bytes: u64,
     /// The roster's part of that, once it is known.
     roster_bytes: Option<u64>,
+}
+
+/// The phones of a removal.
+#[derive(Clone, Copy)]
+pub(crate) struct QueuedRemoval {
+    pub by: crate::PeerKey,
+    pub of: crate::PeerKey,
 }
 
 /// The roster's state, the tips, and the sums of the recent statements and of the older ones.

@@ -1,6 +1,8 @@
 //! Who may read what of a journal.
 
-use crate::journal::Journal;
+use crate::fact::Envelope;
+use crate::journal::{Cut, Journal};
+use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::proposal::{Change, Motion};
 use crate::roster::Seat;
 use crate::rows::Rows;
@@ -35,7 +37,7 @@ pub(crate) struct Reader {
 /// commits and the proposals.
 pub(crate) struct Removals {
     proposed: Vec<Removal>,
-    /// This device has queued one that nobody has proposed in this epoch, so no peer can know of it.
+    /// This device is about to propose one that nobody has proposed in this epoch, so no peer can know of it.
     is_unproposed: bool,
 }
 
@@ -48,15 +50,20 @@ struct Removal {
 impl Removals {
     pub fn of(journal: &Journal, rows: &mut Rows) -> Result<Self> {
         let mut proposed = Vec::new();
-        for said in journal.statements(rows, Section::of(journal.epoch.number), Kind::Proposal)? {
+        let all = journal.statements(rows, Section::of(journal.epoch.number), Kind::Proposal)?;
+        for said in &all {
             if let Body::Proposal(proposal) = &said.body
                 && let Some(&Change::RemoveDevice(of)) = proposal.change()
             {
                 proposed.push(Removal { slot: said.slot(), by: said.author, of });
             }
         }
-        let queued = journal.queued_removal.and_then(|phone| journal.epoch.device_on(phone));
-        let is_unproposed = queued.is_some_and(|it| proposed.iter().all(|r| r.of != it.seat.key));
+        let seat = |phone| Some(journal.epoch.device_on(phone)?.seat.key);
+        let queued = journal.queued_removal.and_then(|it| seat(it.by).zip(seat(it.of)));
+        let is_unproposed = queued.is_some_and(|(by, of)| {
+            all.iter().filter(|it| it.author == by).count() < DEVICE_PROPOSALS_MAX
+                && proposed.iter().all(|it| it.of != of)
+        });
         Ok(Self { proposed, is_unproposed })
     }
 
@@ -160,6 +167,22 @@ impl Reader {
         }
         Ok(access)
     }
+}
+
+/// Whether a device that has been removed has the key of some fact beyond `theirs`. A log's keys only rise, so its
+/// first such fact tells.
+pub(super) fn opens_to_removed(journal: &Journal, rows: &mut Rows, theirs: &Cut) -> Result<bool> {
+    let removal = journal.epoch.removal;
+    for first in journal.firsts_between(theirs, &journal.whole_cut()).filter(|_| removal > 0) {
+        let run = journal.run_from(rows, first)?.run;
+        let envelope = run.bodies.first().and_then(|it| Envelope::split(it.bytes()));
+        // Key `e + 1` is that of epoch `e`.
+        let key_number = run.base.map(|it| it.epoch + 1).or(envelope.map(|it| it.0.key_number));
+        if key_number.is_none_or(|it| it <= removal) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Whether `phone` is in the roster, or is a leaver that the new guardians may still need (R10).

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 
+use super::access::opens_to_removed;
 use super::key_shares::KeyShares;
 use super::order::{Awaited, Goal, Rank, count_lacking};
 use super::{Access, Removals};
@@ -87,13 +88,17 @@ impl Transfer {
     }
 
     /// Saves for a mailbox that has yet to say which statements it lacks. If it has lost the revocations, it
-    /// would pass the saves on to a stolen phone. There is no such transfer while a removal is open.
+    /// would pass the saves on to a stolen phone. So it would if it has missed a device's removal, so there is no
+    /// such transfer while one is open, or for a save whose key a removed device has.
     pub fn of_saves(
         journal: &Journal,
         rows: &mut Rows,
         theirs: Cut,
         chunks: Cut,
     ) -> Result<Option<Self>> {
+        if opens_to_removed(journal, rows, &theirs)? {
+            return Ok(None);
+        }
         let slots = journal.root.recent.iter().map(|item| item.slot);
         let revocations = slots.filter(|slot| slot.kind == Kind::Revoked).collect();
         let transfer = Self::new(journal.root.chain, revocations, Some(theirs), Some(chunks));

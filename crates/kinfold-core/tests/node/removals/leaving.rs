@@ -167,3 +167,41 @@ fn a_removal_that_loses_its_epoch_holds_again_before_the_next_save_leaves() {
     meet(&mut world, &[OWNER], &[NEAR, FAR]);
     assert!(!has_read(&mut world, b"new"));
 }
+
+#[test]
+fn nor_does_a_mailbox_that_has_missed_the_commit_bring_a_save_from_before_it() {
+    let mut world = World::new(2);
+    world.only(&[]);
+    world.set_online(FAR, false);
+    let removal = remove(&mut world, STOLEN);
+    world.wake(&[OWNER]);
+    let save = world.put(OWNER, "password", b"new");
+    world.wake(&[2, 3, 4].repeat(4));
+    world.wake(&[OWNER]);
+    assert!(world.done(OWNER, removal) && !world.acked(OWNER, save));
+
+    meet(&mut world, &[], &[FAR]);
+    let first = world.frames.len();
+    world.set_online(OWNER, true);
+    world.run_for(30_000);
+    assert!(!was_sent_facts(&world, first, save.log));
+    world.only(&GUARDIANS);
+    world.wake(&[OWNER]);
+    assert!(world.acked(OWNER, save));
+}
+
+#[test]
+fn a_removal_that_cannot_be_proposed_in_this_epoch_holds_no_save_back() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for _ in 0..limits::DEVICE_PROPOSALS_MAX {
+        let rotation = world.propose(OWNER, Operation::Rotate);
+        world.wake(&[OWNER]);
+        world.call(OWNER, |node| node.cancel(rotation)).unwrap();
+    }
+    let removal = remove(&mut world, STOLEN);
+    let save = world.put(OWNER, "note", b"new");
+    world.wake(&[OWNER, 2, 3, 4, OWNER]);
+    assert_eq!(world.operation(OWNER, removal), OperationState::Queued);
+    assert!(world.acked(OWNER, save));
+}

@@ -9,7 +9,7 @@ mod stalled;
 mod stuck_base;
 mod unwanted;
 
-use crate::journal::Journal;
+use crate::journal::{Journal, QueuedRemoval};
 use crate::limits::OPERATIONS_MAX;
 use crate::node::home::record::{Intent, OpenOperation};
 use crate::node::home::standing::{MaySign, Standing};
@@ -94,10 +94,11 @@ impl Owner<'_> {
 }
 
 impl Home {
-    /// The other phone that this device is to remove next from journal `id`, if it is able to propose that.
-    pub(in crate::node) fn queued_removal(&self, id: JournalId) -> Option<PeerKey> {
-        let phone = self.keeper.own().open.iter().find_map(|it| self.removed_by(it))?;
-        (self.own_journal() == Some(id) && self.standing(id) == Standing::Sound).then_some(phone)
+    /// This device's next removal of another from journal `id`, if it is able to propose that.
+    pub(in crate::node) fn queued_removal(&self, id: JournalId) -> Option<QueuedRemoval> {
+        let of = self.keeper.own().open.iter().find_map(|it| self.removed_by(it))?;
+        (self.own_journal() == Some(id) && self.standing(id) == Standing::Sound)
+            .then(|| QueuedRemoval { by: PeerKey(self.keeper.phone().public()), of })
     }
 
     /// The other phone that `operation` removes.
