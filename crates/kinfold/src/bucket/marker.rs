@@ -16,7 +16,11 @@ impl Client {
 
     pub(super) async fn find_marker(&self) -> Result<(), Trouble> {
         let Shared { marker, trouble, .. } = &*self.shared;
-        let found = self.read_marker().await;
+        let find = async {
+            let found = self.read_marker().await?;
+            self.require_twin(&found.location).await.map(|()| found)
+        };
+        let found = find.await;
         *trouble.lock() = found.clone().err();
         found.map(|found| *marker.lock() = Some(found))
     }
@@ -52,7 +56,6 @@ impl Client {
     pub fn take_over(&self, generations: &[u64]) -> Result<(), Trouble> {
         // Some servers make a bucket that is written to, so a mistyped one must show first.
         let list = |rest| self.shared.runtime.block_on(self.all_under(&self.path(rest)));
-        // Only 0.9.0 has left stamps.
         let earlier = [list("markers")?, list("writers")?, list("stamps")?].concat();
         self.add_marker(generations)?;
         self.shared.runtime.block_on(self.remove(earlier.into_iter().map(|it| it.location)))?;

@@ -6,6 +6,8 @@
 //! | `writers/TAG/RANDOM` | a word; it says that a store writes objects with this tag |
 //! | `warrants/JOURNAL/NAME.RANDOM` | nothing; it says that some store wants the object `NAME` deleted |
 //! | `waits/RANDOM` | for how long each warrant has stood |
+//! | `twins/CELL/SITE/RANDOM` | a word; it says that this relay of a cell uses the bucket |
+//! | `stamps/TAG/NAME.RUN.COUNT` | nothing that is read; it says how far a store had come under 0.9.0 |
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
 
@@ -13,9 +15,11 @@ mod dialects;
 mod folder;
 mod marker;
 mod options;
+mod stamps;
 #[cfg(test)]
 mod tests;
 mod trouble;
+mod twins;
 mod versions;
 mod warrants;
 mod workers;
@@ -29,8 +33,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use kinfold_core::layout::Site;
 use kinfold_core::limits::OBJECT_BYTES_MAX;
-use kinfold_core::{Bucket, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
+use kinfold_core::{Bucket, Cell, Delivery, JournalId, Miss, ObjectName, PeerKey, Warrant};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
@@ -38,6 +43,7 @@ use tokio::runtime::{Handle, Runtime};
 use tokio_util::sync::CancellationToken;
 
 pub use self::options::BucketOptions;
+pub(crate) use self::stamps::Stamp;
 use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
 use self::writers::Tag;
@@ -68,7 +74,15 @@ pub(crate) struct Client {
     shared: Arc<Shared>,
     /// Ends the requests that are under way.
     stop: CancellationToken,
-    is_of_service: bool,
+    user: Arc<User>,
+}
+
+/// The kind of relay that uses a bucket.
+pub(crate) enum User {
+    /// With the stamps that 0.9.0 has noted in its data folder.
+    Separate(Vec<Stamp>),
+    Twin(Cell, Site),
+    OnPostgres,
 }
 
 struct Shared {
@@ -79,6 +93,8 @@ struct Shared {
     runtime: Handle,
     /// The newest marker, once one has been found.
     marker: Mutex<Option<ObjectMeta>>,
+    /// The marker that the bucket had when a twin was found to use it.
+    marker_of_cell: Mutex<Option<Path>>,
     /// Why it is not used for now.
     trouble: Mutex<Option<Trouble>>,
     /// A failure that has yet to be logged.
@@ -127,6 +143,7 @@ impl OpenBucket {
             key,
             runtime: runtime.handle().clone(),
             marker: Mutex::default(),
+            marker_of_cell: Mutex::default(),
             trouble: Mutex::new(Some(Trouble::Silent)),
             failure: Mutex::default(),
             refused_put: Refusal::default(),
@@ -138,8 +155,9 @@ impl OpenBucket {
             throttled_at: Mutex::default(),
             counts: Counts::default(),
         });
+        let user = Arc::new(User::Separate(Vec::new()));
         Ok(Self {
-            client: Client { shared, stop: CancellationToken::new(), is_of_service: false },
+            client: Client { shared, stop: CancellationToken::new(), user },
             runtime: Some(runtime),
         })
     }
@@ -180,6 +198,7 @@ impl Client {
         };
         if !is_enrolled {
             self.enrol(tag).await?;
+            self.leave_stamp(tag).await?;
         }
         let end = bytes.last().copied();
         let written = async {
@@ -481,6 +500,11 @@ impl From<Trouble> for Miss {
 /// Each name that a relay writes begins with a random number. Tools that copy a bucket add keys for its folders.
 fn is_relays(listed: &ObjectMeta) -> bool {
     listed.location.filename().and_then(|it| warrants::number_in(it.split('.').next()?)).is_some()
+}
+
+/// The name of the folder that it lies in.
+fn folder_of(listed: &ObjectMeta) -> Option<&str> {
+    listed.location.as_ref().rsplit('/').nth(1)
 }
 
 /// Files that a relay has not written are left alone.

@@ -38,6 +38,10 @@ impl Folder {
     }
 }
 
+fn used_by(bucket: &OpenBucket, user: User) -> Client {
+    Client { user: Arc::new(user), ..bucket.client.clone() }
+}
+
 fn put(client: &Client, generation: u64) -> Result<ObjectName, Miss> {
     let (name, (deliver, delivered)) = (client.fresh_name(generation)?, mpsc::channel());
     client.put(ID, name, vec![1], Box::new(move |it| deliver.send(it).unwrap()));
@@ -125,14 +129,16 @@ fn warrants_and_their_waits_are_read_as_they_were_left() {
 #[test]
 fn the_objects_of_0_8_0_belong_to_the_store_that_was_not_copied_since() {
     let second = |it: u64| (it << 31) + 5;
-    for (is_of_service, original, copy) in [(false, 0, COPY), (true, second(1000), second(1001))] {
+    for (user, original, copy) in
+        [(User::Separate(Vec::new()), 0, COPY), (User::OnPostgres, second(1000), second(1001))]
+    {
         let folder = Folder::new();
         folder.write("markers/0123456789abcdef", "kinfold\n");
         let marker = fs::File::open(folder.path("markers/0123456789abcdef")).unwrap();
         marker.set_modified(std::time::UNIX_EPOCH + Duration::from_secs(1000)).unwrap();
         folder.write(&format!("objects/01/{ID}/0909090909090909"), "bodies");
         let bucket = folder.open(copy);
-        let client = Client { is_of_service, ..bucket.client.clone() };
+        let client = used_by(&bucket, user);
         assert_eq!(left_by(&client, copy), [[9; 8]].into());
         assert_eq!(left_by(&client, original), [].into());
     }
@@ -157,4 +163,36 @@ fn a_folder_that_fails_at_the_start_is_down_until_it_is_back() {
     fs::remove_file(&path).unwrap();
     fs::rename(aside, path).unwrap();
     put(client, ORIGINAL).unwrap();
+}
+
+#[test]
+fn a_relay_of_a_cell_uses_only_a_bucket_that_a_twin_has_too() {
+    let (shared, own) = (Folder::new(), Folder::new());
+    let buckets = [&shared, &shared, &own, &shared].map(|it| it.open(ORIGINAL));
+    let posts = [(0, Site::A), (1, Site::B), (0, Site::B), (0, Site::C)];
+    let [a, of_other_cell, b, c] =
+        [0, 1, 2, 3].map(|at| used_by(&buckets[at], User::Twin(posts[at].0, posts[at].1)));
+    for lonely in [&a, &of_other_cell, &b, &a] {
+        assert_eq!(put(lonely, ORIGINAL), Err(Miss::OutOfReach));
+        assert_eq!(lonely.fault(), Some(Trouble::Unshared));
+    }
+    assert!(put(&c, ORIGINAL).is_ok() && put(&a, ORIGINAL).is_ok() && put(&b, ORIGINAL).is_err());
+}
+
+#[test]
+fn a_store_deletes_nothing_once_a_copy_on_0_9_0_has_written_and_leaves_that_one_a_stamp() {
+    let (folder, tag) = (Folder::new(), hex::encode(writers::tag(ORIGINAL)));
+    let bucket = folder.open(ORIGINAL);
+    fs::write(folder.0.path().join("stamps"), "run.2\n").unwrap();
+    let client = &used_by(&bucket, User::Separate(Stamp::all_in(folder.0.path())));
+    let stamps = || fs::read_dir(folder.path(&format!("stamps/{tag}"))).unwrap().count();
+    for (stamp, left) in [("run.2", 0), ("run.3", 1)] {
+        folder.write(&format!("stamps/{tag}/0123456789abcdef.{stamp}"), "kinfold\n");
+        put(client, ORIGINAL).unwrap();
+        assert_eq!(left_by(client, ORIGINAL).len(), left, "{stamp}");
+    }
+    assert_eq!(stamps(), 3);
+    client.take_over(&[ORIGINAL]).unwrap();
+    put(client, ORIGINAL).unwrap();
+    assert!(left_by(client, ORIGINAL).is_empty() && stamps() == 1);
 }

@@ -47,6 +47,10 @@ pub(crate) enum Trouble {
     )]
     Unmarked,
     #[error(
+        "no other relay of this cell uses it yet. All three need the same bucket, so a `folder` must be one that they share"
+    )]
+    Unshared,
+    #[error(
         "it keeps deleted objects. Turn its versioning off, or have old versions expire and set `versions_expire`"
     )]
     Versioned,

@@ -8,7 +8,7 @@ use itertools::Itertools;
 use kinfold_core::{Bucket, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use super::{Client, Trouble, identify};
+use super::{Client, Trouble, User, identify};
 use crate::files::cannot;
 use crate::service::{Postgres, samples};
 use crate::{Error, Result};
@@ -69,11 +69,15 @@ impl Client {
     }
 
     /// Has the mailboxes use the bucket, until the guard is dropped.
-    pub fn work_for(&self, relay: impl Employer, is_of_service: bool) -> Result<DropGuard> {
+    pub fn work_for(&self, relay: impl Employer, user: User) -> Result<DropGuard> {
         let (client, relay) = (
-            Self { stop: CancellationToken::new(), is_of_service, ..self.clone() },
+            Self { stop: CancellationToken::new(), user: Arc::new(user), ..self.clone() },
             Arc::new(relay),
         );
+        if matches!(*client.user, User::Twin(..)) {
+            // It is down from here on, unless a twin is known to have it.
+            client.check().ok();
+        }
         let guard = client.stop.clone().drop_guard();
         relay.mailboxes().use_bucket(Arc::new(client.clone()), self.shared.options.keep);
         type Job = fn(&Client, &dyn Employer) -> Result<()>;

@@ -10,7 +10,7 @@ use kinfold_core::ObjectName;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::marker::text_of;
-use super::{ANSWER_WAIT, Client, Trouble};
+use super::{ANSWER_WAIT, Client, Trouble, User};
 use crate::service::began_s;
 
 pub(super) type Tag = [u8; 4];
@@ -51,13 +51,16 @@ impl Client {
         generation: u64,
         names: &[ObjectName],
     ) -> Result<Vec<ObjectName>, Trouble> {
+        if names.is_empty() || self.has_mute_copy(tag(generation)).await? {
+            return Ok(Vec::new());
+        }
         let (mut own, others): (Vec<_>, Vec<_>) =
             names.iter().partition(|name| tag_of(name) == tag(generation));
         if !others.is_empty()
             && let Some(marker) = self.marker_of(generation).await?
         {
             let writers = self.all_under(&self.path("writers")).await?;
-            let writers = writers.iter().filter_map(|it| it.location.as_ref().rsplit('/').nth(1));
+            let writers = writers.iter().filter_map(super::folder_of);
             let writers = BTreeSet::from_iter(writers.filter(|tag| !marker.lines().contains(tag)));
             own.extend(others.iter().filter(|it| !writers.contains(&*hex::encode(tag_of(it)))));
         }
@@ -71,7 +74,7 @@ impl Client {
             let text = self.within(ANSWER_WAIT, text_of(self.objects().await?, &marker)).await?;
             let is_owner = match &*text {
                 // It names no owner, so it is that of the store which has not been copied since.
-                OLD_MARKER if self.is_of_service => {
+                OLD_MARKER if matches!(*self.user, User::OnPostgres) => {
                     began_s(generation) as i64 <= marker.last_modified.timestamp()
                 }
                 OLD_MARKER => generation == 0,

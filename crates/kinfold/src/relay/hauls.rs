@@ -8,7 +8,7 @@ use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
 use super::keeper::{Service, Stop};
-use crate::bucket::{Employer, OpenBucket};
+use crate::bucket::{Employer, OpenBucket, Stamp, User};
 use crate::service::{Postgres, samples};
 use crate::store::FileDepot;
 use crate::{Error, Result};
@@ -48,7 +48,12 @@ pub fn start(
         client.begin(mailboxes)?;
     }
     let loan = Loan { service: service.clone(), mailboxes: mailboxes.clone(), _user: user.clone() };
-    client.work_for(loan, cells.is_some()).map(Some)
+    let kind = match (mailboxes.membership(), cells) {
+        (Some(twin), _) => User::Twin(twin.cell, twin.site),
+        (None, Some(_)) => User::OnPostgres,
+        (None, None) => User::Separate(Stamp::all_in(&service.options.data)),
+    };
+    client.work_for(loan, kind).map(Some)
 }
 
 impl RelayOptions {

@@ -158,9 +158,8 @@ impl Haul<'_> {
 
     /// Deletes these objects, and their warrants.
     pub(super) fn erase(&self, strays: &[ObjectName]) -> Result<(), Halt> {
-        let strays = self.deletable(strays)?;
         if !strays.is_empty() {
-            self.bucket.delete(self.id, &strays)?;
+            self.bucket.delete(self.id, strays)?;
             let mut warrants = self.bucket.warrants(Some(self.id))?;
             warrants.retain(|it| strays.contains(&it.object));
             self.bucket.withdraw(&warrants)?;
@@ -181,7 +180,8 @@ impl Haul<'_> {
             self.bucket.withdraw(&wrong)?;
             self.bucket.note_objection(self.id, wrong.len());
         }
-        self.erase(&Vec::from_iter(others.into_iter().filter(is_ripe).map(|it| it.object)))
+        let ripe = Vec::from_iter(others.into_iter().filter(is_ripe).map(|it| it.object));
+        self.erase(&self.deletable(&ripe)?)
     }
 }
 

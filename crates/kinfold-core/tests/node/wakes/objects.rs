@@ -484,7 +484,8 @@ fn a_relay_with_an_old_head_spares_an_object_that_another_has_named_since() {
     for _ in 0..10 {
         behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
-    assert!(behind.haul_count() == 0 && bucket.uncondemned().len() == 1);
+    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 1);
+    assert!(bucket.state().warrants.is_empty());
 }
 
 #[test]
@@ -517,7 +518,8 @@ fn nor_does_an_old_head_cost_an_object_if_its_relay_has_nothing_to_write() {
     for _ in 0..10 {
         behind.tend(now).and_then(|()| behind.run_haul(&|| now)).unwrap();
     }
-    assert!(behind.haul_count() == 0 && bucket.uncondemned().len() == 2);
+    assert!(behind.haul_count() == 0 && bucket.state().objects.len() == 2);
+    assert!(bucket.state().warrants.is_empty());
 }
 
 /// A service whose relays share a bucket, with every phone offline.
@@ -612,7 +614,7 @@ fn an_upload_whose_object_another_relay_has_collected_is_sent_again() {
 #[test]
 fn a_listing_finds_a_write_that_came_late_and_spares_the_rest() {
     let (mut world, bucket) = with_photos(1);
-    let (named, late) = (bucket.state().objects.clone(), [9; 8]);
+    let (named, late) = (bucket.state().objects.clone(), 9u64.to_be_bytes());
     bucket.state().objects.insert((world.journal, late), vec![1]);
     let mailboxes = world.peers[RELAY].relay.as_ref().unwrap().mailboxes();
     mailboxes.note_listed(world.journal, &[late], world.time(RELAY)).unwrap();
@@ -666,6 +668,17 @@ fn a_deletion_takes_an_object_that_has_no_note() {
     bucket.condemn(world.journal, &[[1; 8]]).unwrap();
     pass_days(&mut world, 2, &ROSTER);
     assert!(bucket.state().objects.is_empty() && bucket.state().warrants.is_empty());
+}
+
+#[test]
+fn a_deletion_takes_the_objects_that_a_lost_disk_has_written() {
+    let (mut world, bucket) = with_photos(1);
+    world.peers[RELAY].bucket = Some(bucket.of_store(1));
+    world.restart(RELAY);
+    delete_within_two_days(&mut world);
+    assert_eq!(bucket.state().objects.len(), 1);
+    pass_days(&mut world, 2, &ROSTER);
+    assert!(bucket.state().objects.is_empty());
 }
 
 #[test]

@@ -5,6 +5,8 @@ use std::net::{TcpListener, TcpStream};
 
 use super::*;
 
+const GATEWAYS_PAGE: &str = "a gateway's own page";
+
 #[derive(Default)]
 struct Server {
     objects: std::collections::BTreeMap<String, String>,
@@ -41,8 +43,10 @@ impl Server {
         let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
         let body = std::io::read_to_string(reader.take(length.unwrap_or(0))).unwrap();
         let (status, body) = self.answer(&head[0], body);
+        let kind = if body == GATEWAYS_PAGE { "text/html" } else { "binary/octet-stream" };
         let answer = format!(
-            "HTTP/1.1 {status} \r\nconnection: close\r\netag: \"1\"\r\nx-amz-version-id: 1\r\n\
+            "HTTP/1.1 {status} \r\ncontent-type: {kind}\r\n\
+             connection: close\r\netag: \"1\"\r\nx-amz-version-id: 1\r\n\
              last-modified: Wed, 01 Jan 2020 00:00:00 GMT\r\ncontent-length: {}\r\n\r\n{body}",
             body.len()
         );
@@ -51,7 +55,7 @@ impl Server {
 
     fn answer(&mut self, request: &str, body: String) -> (u16, String) {
         match self.fault.filter(|(text, ..)| request.contains(text)) {
-            Some((_, status, "")) => return (status, "a gateway's own page".into()),
+            Some((_, status, "")) => return (status, GATEWAYS_PAGE.into()),
             Some((_, status, code)) => return (status, format!("<Code>{code}</Code>")),
             None => {}
         }
@@ -186,4 +190,21 @@ fn neither_a_gateways_page_nor_a_folders_key_hides_the_marker() {
     server.lock().fault = None;
     server.lock().objects.insert(format!("{KEY}/markers/zz/"), String::new());
     assert_eq!(restarted().client.check(), Ok(()));
+}
+
+#[test]
+fn a_gateways_page_is_not_taken_for_an_objects_bytes() {
+    let (server, bucket) = Server::start();
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    server.lock().fault = Some(("/objects/", 200, ""));
+    assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::OutOfReach));
+}
+
+#[test]
+fn a_put_that_runs_out_of_time_doubles_that_of_the_next() {
+    let (server, bucket) = Server::start();
+    let (client, wait, _hung) = (&bucket.client, Duration::from_millis(1), server.lock());
+    *client.shared.put_wait.lock() = wait;
+    let put = client.shared.runtime.block_on(client.put_patiently(&client.path("any"), vec![1]));
+    assert_eq!((put, *client.shared.put_wait.lock()), (Err(Trouble::Silent), 2 * wait));
 }
