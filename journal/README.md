@@ -102,6 +102,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Importing separate relays into a service](import.md)
 - [Large values in a bucket](large-values-in-a-bucket.md)
 - [Condemn an object, wait, and let any store object](warrants.md)
+- [Testing warrants, bars and leaving devices](testing-objects-and-removals.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [Rounds: three relays that replicate by union](rounds.md)
 - [A relay of a cell is unsure after each start](unsure-disks.md)

@@ -10,3 +10,8 @@
 | `another_devices_addition_that_has_lost_an_epoch_does_not_outlive_the_removal` | One commit, or three if the addition is out again. | Two in both cases: the rotation and the bar. |
 | `an_addition_that_is_done_before_its_device_hears_of_the_removal_is_undone` | The removal is refused while the phone has its seat, and the tablet is added again before the remover wakes. | The removal stays open, and is done before the tablet is added again. |
 | `an_older_data_folder_does_not_change_whether_an_adder_had_heard_of_the_removal` | To have heard the letter is enough. | The adder must have heard the bar's commit. |
+
+**A second reading** found each as strict about the new rule, but two things had lost their check. Both have one again.
+
+- That a removal follows its own device's addition if that wins. With a bar, no test's addition won any more. `a_removal_follows_its_own_devices_addition_that_a_quorum_had_approved` has one win.
+- That to have heard the letter is enough, which still holds for a remover of 0.9.0. The case `addition-after-old-removers-letter` checks it.

@@ -12,3 +12,9 @@ An object with no note is now [condemned, and deleted a week later](../warrants.
 | Three tests of stamps in `bucket/tests.rs`, one of them an expected failure | | Gone with the stamps. `tests/node/wakes/warrants.rs` has a copy whose original has written nothing since. |
 | `second-trial-deletes-later-objects`, `restored-services-copy-deletes-objects`, `copied-cell-deletes-originals-objects` | Awaited the stamps' warning | Await the warrant. The copy then runs for ten days, and the original only for the last five. |
 | `copy-deletes-originals-objects`, `remade-empty-cell-stops-erasing`, `zeroed-writers-stop-erasing` | Awaited the erasure | Let nine days pass first, also where an object must stay |
+
+**A second reading** found three checks looser than before, and the others as strict.
+
+- `run_days` gave up in silence if no patrol counted a day, and "the object is kept" then passed with no days gone. That is now a failed set-up.
+- The two tests about old heads counted only objects with no warrant, and so allowed further ones. They again count all, and allow no warrant.
+- The tests of stamps were the only check that a copy spares what an original on 0.9.0 has written since, and [that no longer held](../testing-objects-and-removals.md). `snapshot-of-other-release-deletes-objects` checks it.

@@ -35,4 +35,4 @@ journals() { listed objects | cut -d/ -f1 | uniq | wc -l; }
 has() { [ "$(journals)" = "$1" ]; }
 all_condemned() { [ "$(comm -23 <(listed objects) <(listed warrants) | cut -d/ -f1 | uniq | wc -l)" = "$1" ]; }
 has_counted() { [ -z "$(listed warrants)" ] || [ "$(listed waits)" != "$1" ]; }
-run_days() { local before; for _ in $(seq "$1"); do before=$(listed waits); printf . >>days; await has_counted "$before" || return; sleep 1; done; }
+run_days() { local before; for _ in $(seq "$1"); do before=$(listed waits); printf . >>days; await has_counted "$before" || { echo "no patrol has counted the day"; exit 2; }; sleep 1; done; }

@@ -290,3 +290,22 @@ fn a_save_that_only_a_dead_relay_has_is_awaited_for_half_a_minute_and_undoes_no_
         assert_eq!(world.settled(SECOND, "film"), [b"new"]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is still catching up")]
+fn known_issue_a_wiped_device_saves_though_the_only_relay_with_its_last_save_stays_busy() {
+    let (mut world, relay) = (World::new(2), PHONES);
+    world.only(&[OWNER]);
+    world.set_online(relay + 1, false);
+    world.put(OWNER, "film", &bytes(1, 3_000_000));
+    world.run_for(2_000);
+    world.only(&[]);
+    world.set_online(relay + 1, true);
+    world.peers[relay].config.limits.transfers_max = 0;
+    world.restart(relay);
+    world.peers[OWNER].disk.wipe();
+    world.restart(OWNER);
+    world.set_online(OWNER, true);
+    world.run_for(3_600_000);
+    assert_ne!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP), "it is still catching up");
+}

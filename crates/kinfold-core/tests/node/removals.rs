@@ -97,6 +97,30 @@ fn a_removal_takes_the_adding_of_its_device_along() {
 }
 
 #[test]
+fn a_removal_follows_its_own_devices_addition_that_a_quorum_had_approved() {
+    for (cancels, rotations) in [(false, 0), (true, 0), (true, DEVICE_PROPOSALS_MAX - 1)] {
+        let mut world = World::new(1);
+        world.only(&[]);
+        let addition = add_tablet(&mut world, OWNER);
+        world.wake(&[OWNER, 2, 3, 4]);
+        cancels.then(|| world.call(OWNER, |node| node.cancel(addition)).unwrap());
+        // These use up the epoch's proposals, so that no bar can follow.
+        for _ in 0..rotations {
+            let rotation = world.propose(OWNER, Operation::Rotate);
+            world.wake(&[OWNER]);
+            world.call(OWNER, |node| node.cancel(rotation)).unwrap();
+        }
+        let removal = remove(&mut world, TABLET);
+        world.wake(&[OWNER]);
+        world.only(&GUARDIANS);
+        assert!(has_tablet(&mut world) && !world.done(OWNER, removal));
+        world.only(&ROSTER);
+        assert!(world.done(OWNER, removal) && !has_tablet(&mut world));
+        assert_eq!(world.done(OWNER, addition), !cancels);
+    }
+}
+
+#[test]
 fn a_removal_follows_a_cancelled_addition_that_wins_all_the_same() {
     for cancels_first in [false, true] {
         let (mut world, tablet) = (World::new(1), SPARE[0]);

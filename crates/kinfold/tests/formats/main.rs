@@ -145,7 +145,7 @@ fn assert_guardian_counts_its_rows(release: &str) {
     let mut rows = store.scan(&[0, 0, 0, 0, 0, 3], &[u8::MAX], 1 << 20).unwrap();
     rows.retain(|(key, _)| *key != OWN_JOURNAL);
     let stored: usize = rows.iter().map(|(key, value)| key.len() + value.len()).sum();
-    assert!(counted == stored as u64, "{} bytes are not counted", stored as i64 - counted as i64);
+    assert!(counted == stored as u64, "it leaves out {} bytes", stored as i64 - counted as i64);
 }
 
 #[test]
@@ -157,7 +157,7 @@ fn they_count_what_their_rows_take() {
 }
 
 #[test]
-#[should_panic(expected = "106 bytes are not counted")]
+#[should_panic(expected = "it leaves out 106 bytes")]
 fn known_issue_a_guardian_counts_the_row_of_a_recoverys_wait() {
     assert_guardian_counts_its_rows("0.9.0");
 }

@@ -121,9 +121,13 @@ fn a_wait_counts_no_time_in_which_the_original_might_have_been_kept_from_objecti
         &|it| Store { now: later(it.now, month_s), ..it }.restart(),
         &|it| Store { now: later(it.now, month_s), ..it },
         &|mut it| {
-            it.bucket.state().is_down = true;
-            it.run_days(30);
-            it.bucket.state().is_down = false;
+            // One pause counts for a day at most in any case.
+            for _ in 0..10 {
+                it.bucket.state().is_down = true;
+                it.run_days(3);
+                it.bucket.state().is_down = false;
+                it.pass(600);
+            }
             it
         },
         &|mut it| {
@@ -154,8 +158,8 @@ fn a_wait_counts_no_time_in_which_the_original_might_have_been_kept_from_objecti
 fn a_rotten_wait_starts_again() {
     let (_, mut trial) = original_and_trial();
     trial.run_days(4);
-    // The last byte of the count, before the hash.
-    trial.bucket.state().waits.values_mut().for_each(|it| *it.iter_mut().nth_back(32).unwrap() = 9);
+    // The last byte of the count, before the hash and its length.
+    trial.bucket.state().waits.values_mut().for_each(|it| *it.iter_mut().nth_back(33).unwrap() = 9);
     trial = trial.restart();
     trial.run_days(6);
     assert!(!trial.has_deleted());
@@ -168,4 +172,12 @@ fn a_store_that_has_a_note_again_withdraws_its_own_warrant() {
     let mut put_back = original.restart();
     put_back.run_days(8);
     assert!(put_back.bucket.state().warrants.is_empty() && !put_back.has_deleted());
+}
+
+#[test]
+fn a_store_carries_out_no_warrant_for_another_stores_object() {
+    let (_, trial) = original_and_trial();
+    let mut other = Store { bucket: trial.bucket.of_store(1), ..trial }.restart();
+    other.run_days(9);
+    assert!(other.bucket.state().warrants.len() == 1 && !other.has_deleted());
 }
