@@ -104,6 +104,8 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Condemn an object, wait, and let any store object](warrants.md)
 - [Testing warrants, bars and leaving devices](testing-objects-and-removals.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
+- [The layout, and the links between relays](layout-and-links.md)
+- [Forwarding a phone to its cells](forwarding.md)
 - [Rounds: three relays that replicate by union](rounds.md)
 - [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)

@@ -1,5 +1,7 @@
 //! A front and its trunks, with the test in place of the phone and of each visit.
 
+mod orders;
+
 use super::search::Page;
 use super::*;
 use crate::SeatKey;
