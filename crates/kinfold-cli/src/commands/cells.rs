@@ -1,9 +1,10 @@
 //! `service`, for a service of cells.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use itertools::Itertools;
-use kinfold::cells::{Description, Operator, RelayReport, RelayStatus, SETTINGS};
+use kinfold::cells::{CellState, Description, Operator, RelayReport, RelayStatus, SETTINGS};
 use kinfold::layout::Layout;
 use kinfold::{Cell, CellFigures, Certainty};
 use serde_json::json;
@@ -36,13 +37,16 @@ pub fn init(path: &Path) -> Result<Report> {
 
 pub async fn status(operator: &Operator) -> Report {
     let (layout, relays) = (operator.layout(), operator.status().await);
-    let mut report = Report::new(json!({ "layout": layout.number(), "relays": relays }));
+    let state = |cell| (cell, CellState::of(cell, layout, &relays));
+    let states = BTreeMap::from_iter(layout.cells().into_iter().map(state));
+    let mut report =
+        Report::new(json!({ "layout": layout.number(), "cells": states, "relays": relays }));
     for cell in layout.cells().into_iter().map(Some).chain([None]) {
         let own = Vec::from_iter(relays.iter().filter(|relay| relay.cell == cell));
         report = match cell {
             Some(cell) => {
                 let partitions = counted(layout.partitions_of(cell).count(), "partition");
-                report.line(format!("Cell {cell}, with {partitions}, {}", verdict(&own)))
+                report.line(format!("Cell {cell}, with {partitions}, {}", in_words(states[&cell])))
             }
             None if own.is_empty() => report,
             None => report.line("Relays that only forward:"),
@@ -52,26 +56,18 @@ pub async fn status(operator: &Operator) -> Report {
     report
 }
 
-/// A cell confirms while any two of its relays work together, and its answers are current while two sure ones do.
-fn verdict(relays: &[&RelayReport]) -> &'static str {
-    let is_sure = |relay: &RelayReport| {
-        let cell = relay.status.as_ref().and_then(|status| status.cell.as_ref());
-        cell.is_some_and(|it| it.certainty == Certainty::Sure)
-    };
-    let works_with = |one: &RelayReport, other: &RelayReport| {
-        let mut twins = one.status.iter().flat_map(|status| &status.twins);
-        twins.any(|twin| twin.name == other.name && twin.fault.is_none())
-    };
-    let pairs = relays.iter().tuple_combinations();
-    let pairs = Vec::from_iter(pairs.filter(|(a, b)| works_with(a, b) || works_with(b, a)));
-    match (pairs.len(), pairs.iter().filter(|(a, b)| is_sure(a) && is_sure(b)).count()) {
-        (0, _) => "confirms nothing, as far as its relays answer:",
-        (3, 3) => "is whole:",
-        (3, _) => "confirms, and is catching up:",
-        (_, 0) => {
+fn in_words(state: CellState) -> &'static str {
+    match state {
+        CellState::Whole => "is whole:",
+        CellState::CatchingUp => "confirms, and is catching up:",
+        CellState::Reduced => "confirms, but is not whole:",
+        CellState::Doubted => {
             "confirms, but wakes fail until guardians fill its mailboxes or all three are back:"
         }
-        _ => "confirms, but is not whole:",
+        CellState::Stuck => {
+            "cannot fill its new disk, since both twins must have caught up first. It needs you:"
+        }
+        CellState::Down => "confirms nothing, as far as its relays answer:",
     }
 }
 

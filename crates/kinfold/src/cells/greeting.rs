@@ -9,7 +9,7 @@ use kinfold_core::layout::Layout;
 use kinfold_core::{Hash, TwinLane};
 use serde::{Deserialize, Serialize};
 
-use crate::net::Reader;
+use crate::net::{Connection, Reader};
 
 /// Of all that relays say to each other. It comes first in a greeting, in every release.
 const VERSION: u8 = 1;
@@ -37,9 +37,11 @@ impl Greeting {
         Self { purpose, layout_number: layout.number(), layout: layout.digest() }
     }
 
-    pub fn send(self, reader: &Reader) -> io::Result<()> {
+    /// Returns once it has left, so the other side learns of it even if nothing follows.
+    pub async fn send(self, connection: &Connection) -> io::Result<()> {
         let frame = postcard::to_stdvec(&(VERSION, self)).map_err(io::Error::other)?;
-        reader.connection.send_now(frame);
+        connection.send_now(frame);
+        connection.flushed().await;
         Ok(())
     }
 
@@ -52,7 +54,7 @@ impl Greeting {
 
     /// Sends this as the dialler, and returns the answer.
     pub async fn exchange(self, reader: &mut Reader) -> io::Result<Self> {
-        self.send(reader)?;
+        self.send(&reader.connection).await?;
         Self::receive(reader).await.map_err(|error| match error.kind() {
             io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => {
                 io::Error::other("it hung up, as it does if its layout lacks this key")

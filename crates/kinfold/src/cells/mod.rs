@@ -6,6 +6,7 @@ mod description;
 pub(crate) mod greeting;
 mod init;
 mod options;
+mod state;
 mod status;
 
 use std::path::Path;
@@ -16,6 +17,7 @@ use kinfold_core::layout::Layout;
 
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
 pub use self::options::CellsOptions;
+pub use self::state::CellState;
 pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};
 use crate::{Error, Result, files};
 

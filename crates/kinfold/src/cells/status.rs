@@ -80,6 +80,8 @@ pub struct PeerStatus {
     pub fault: Option<String>,
     /// For how long that has been so, in seconds.
     pub fault_s: u64,
+    /// The age of its oldest connection, while it has them all.
+    pub linked_ms: u64,
     /// The connections with it that have ended since the relay started.
     pub links_ended: u64,
 }

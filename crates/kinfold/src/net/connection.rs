@@ -94,9 +94,18 @@ impl Connection {
 
     /// Waits until the socket has taken nearly all that was sent.
     pub async fn room(&self) {
+        self.drained_to(SMALL_BYTES).await
+    }
+
+    /// Waits until it has taken all. What is still queued is lost when the connection's work ends.
+    pub async fn flushed(&self) {
+        self.drained_to(0).await
+    }
+
+    async fn drained_to(&self, bytes_max: usize) {
         poll_fn(|context| {
             let mut state = self.state.lock();
-            if state.queued_bytes <= SMALL_BYTES {
+            if state.queued_bytes <= bytes_max {
                 return Poll::Ready(());
             }
             state.writer = Some(context.waker().clone());

@@ -2,7 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use kinfold_core::TwinLane;
 use kinfold_core::layout::{Layout, Post};
@@ -12,6 +12,9 @@ use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
 use crate::cells::PeerStatus;
 use crate::cells::greeting::Purpose;
 use crate::net::Connection;
+
+/// A lane that keeps failing for one cause is logged this often.
+const LOG_EVERY: Duration = Duration::from_secs(60);
 
 /// A lane is one purpose with one relay, and has one connection at a time. A twin's are next to each other.
 pub struct Lanes(Vec<Arc<Lane>>);
@@ -27,6 +30,12 @@ pub struct Lane {
 struct Record {
     state: State,
     links_ended: u64,
+    /// When it last came up.
+    linked: Instant,
+    /// The last cause in the log, and when it was written.
+    logged: Option<(String, Instant)>,
+    /// Whether the log says that it is up.
+    seems_up: bool,
 }
 
 enum State {
@@ -45,7 +54,13 @@ impl Lanes {
     pub fn new(layout: &Layout, own: &Post) -> Self {
         let lane = |relay: &Post, purpose| {
             let state = State::Down { cause: "it has not connected".into(), since: Instant::now() };
-            let record = Mutex::new(Record { state, links_ended: 0 });
+            let record = Mutex::new(Record {
+                state,
+                links_ended: 0,
+                linked: Instant::now(),
+                logged: None,
+                seems_up: false,
+            });
             Arc::new(Lane { relay: relay.clone(), purpose, record, worker: Arc::default() })
         };
         let twins = layout
@@ -67,6 +82,11 @@ impl Lanes {
                 name: lanes[0].relay.name.clone(),
                 fault,
                 fault_s: fault_s.unwrap_or(0),
+                linked_ms: lanes
+                    .iter()
+                    .map(|it| it.record.lock().linked.elapsed().as_millis() as u64)
+                    .max()
+                    .unwrap_or(0),
                 links_ended: lanes.iter().map(|it| it.record.lock().links_ended).sum(),
             }
         };
@@ -103,12 +123,15 @@ impl Turn {
         let Lane { relay, purpose, record, .. } = &*self.lane;
         self.connection = Some(connection.clone());
         let mut record = record.lock();
-        match std::mem::replace(&mut record.state, State::Up(connection.clone())) {
-            State::Up(older) => {
-                older.cut();
-                record.links_ended += 1;
-            }
-            State::Down { .. } => tracing::info!(relay = relay.name, ?purpose, "reached a relay"),
+        record.linked = Instant::now();
+        if let State::Up(older) =
+            std::mem::replace(&mut record.state, State::Up(connection.clone()))
+        {
+            older.cut();
+            record.links_ended += 1;
+        }
+        if !std::mem::replace(&mut record.seems_up, true) {
+            tracing::info!(relay = relay.name, ?purpose, "reached a relay");
         }
     }
 
@@ -118,30 +141,36 @@ impl Turn {
         self.lane.worker.clone().lock_owned().await
     }
 
-    /// Each new cause is logged once.
+    /// Notes why it has failed, and logs that.
     pub fn end(mut self, error: &io::Error) {
         let why = match error.kind() {
             io::ErrorKind::TimedOut => "it does not answer".into(),
             io::ErrorKind::UnexpectedEof | io::ErrorKind::ConnectionReset => "it hung up".into(),
             _ => error.to_string(),
         };
-        if self.note_down(&why) {
-            let Lane { relay, purpose, .. } = &*self.lane;
+        self.note_down(&why);
+        let Lane { relay, purpose, record, .. } = &*self.lane;
+        let mut record = record.lock();
+        let is_known = record
+            .logged
+            .as_ref()
+            .is_some_and(|(last, at)| *last == why && at.elapsed() < LOG_EVERY);
+        if !is_known && matches!(record.state, State::Down { .. }) {
             tracing::warn!(relay = relay.name, ?purpose, why, "cannot work with a relay");
+            (record.logged, record.seems_up) = (Some((why, Instant::now())), false);
         }
     }
 
-    /// Says whether that is news. It is none if the lane has another connection.
-    fn note_down(&mut self, why: &str) -> bool {
+    /// It does nothing if the lane has another connection.
+    fn note_down(&mut self, why: &str) {
         let (own, mut record) = (self.connection.take(), self.lane.record.lock());
         match &mut record.state {
             State::Up(current) if own.is_some_and(|own| Arc::ptr_eq(&own, current)) => {
                 record.state = State::Down { cause: why.into(), since: Instant::now() };
                 record.links_ended += 1;
-                true
             }
-            State::Up(_) => false,
-            State::Down { cause, .. } => std::mem::replace(cause, why.into()) != why,
+            State::Up(_) => {}
+            State::Down { cause, .. } => *cause = why.into(),
         }
     }
 }

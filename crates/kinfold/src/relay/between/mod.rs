@@ -169,7 +169,7 @@ impl Context {
         let talk = async {
             let theirs = Greeting::receive(&mut reader).await?;
             let own = self.between.greeting(theirs.purpose);
-            own.send(&reader)?;
+            own.send(&connection).await?;
             if is_operator && theirs.purpose == Purpose::Status {
                 return self.tell_status(reader).await;
             }

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::path::PathBuf;
 
-use kinfold::cells::{Description, LocalRelay, Operator, PeerStatus, RelayStatus};
+use kinfold::cells::{CellState, Description, LocalRelay, Operator, PeerStatus, RelayStatus};
 use kinfold::{Contact, Relay, RelayOptions};
 use kinfold_fleet::ports::Ports;
 use tokio::io::copy_bidirectional;
@@ -103,7 +103,7 @@ impl Service {
         eventually(cause, async || self.twins(index).await.into_iter().find(is_given)).await;
     }
 
-    /// Waits until every relay works with all that it needs.
+    /// Waits until every relay works with all that it needs, and has caught up.
     pub async fn whole(&self) {
         for index in 0..self.relays.len() {
             let works = async || {
@@ -112,6 +112,14 @@ impl Service {
             };
             eventually("the cells to be whole", async || works().await.then_some(())).await;
         }
+        let operator = Operator::load(&self.settings(0)).unwrap().unwrap();
+        let are_level = async || {
+            let (layout, reports) = (operator.layout(), operator.status().await);
+            let mut states =
+                layout.cells().into_iter().map(|it| CellState::of(it, layout, &reports));
+            states.all(|state| state == CellState::Whole).then_some(())
+        };
+        eventually("the cells to catch up", are_level).await;
     }
 }
 

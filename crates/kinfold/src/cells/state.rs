@@ -1,0 +1,142 @@
+//! What the answers of its three relays say of a cell.
+
+use itertools::Itertools;
+use kinfold_core::layout::Layout;
+use kinfold_core::{Cell, CellFigures, Certainty, TwinFigures};
+use serde::Serialize;
+
+use super::{PeerStatus, RelayReport};
+
+/// How a cell is, the best first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CellState {
+    /// Each relay has caught up with both twins since it last met them. Any one may be restarted.
+    Whole,
+    /// All three work together, and will be whole.
+    CatchingUp,
+    /// Two sure relays work together, and the third is missing.
+    Reduced,
+    /// Two relays work together, but no two sure ones.
+    Doubted,
+    /// A disk is new, and a twin is not sure. Neither ends by itself.
+    Stuck,
+    /// No two relays are known to work together.
+    Down,
+}
+
+impl CellState {
+    /// That of `cell`, by the `reports` of the relays of `layout`.
+    pub fn of(cell: Cell, layout: &Layout, reports: &[RelayReport]) -> Self {
+        let own = Vec::from_iter(reports.iter().filter(|report| report.cell == Some(cell)));
+        let count = |certainty| own.iter().filter(|it| it.is(certainty)).count();
+        let pairs = own.iter().tuple_combinations();
+        let pairs = Vec::from_iter(
+            pairs.filter(|(a, b)| a.link_to(&b.name).or(b.link_to(&a.name)).is_some()),
+        );
+        match pairs.len() {
+            0 => Self::Down,
+            _ if count(Certainty::New) > 0
+                && count(Certainty::New) + count(Certainty::Unsure) > 1 =>
+            {
+                Self::Stuck
+            }
+            3 if own.iter().all(|report| report.is_level(cell, layout)) => Self::Whole,
+            3 => Self::CatchingUp,
+            _ if pairs.iter().any(|(a, b)| a.is(Certainty::Sure) && b.is(Certainty::Sure)) => {
+                Self::Reduced
+            }
+            _ => Self::Doubted,
+        }
+    }
+}
+
+impl RelayReport {
+    fn figures(&self) -> Option<&CellFigures> {
+        self.status.as_ref()?.cell.as_ref()
+    }
+
+    fn is(&self, certainty: Certainty) -> bool {
+        self.figures().is_some_and(|it| it.certainty == certainty)
+    }
+
+    /// Its link to the twin of that name, if that works.
+    fn link_to(&self, name: &str) -> Option<&PeerStatus> {
+        self.status.as_ref()?.twins.iter().find(|twin| twin.name == name && twin.fault.is_none())
+    }
+
+    /// A relay stays sure while it is cut off, and misses all that its twins confirm meanwhile.
+    fn is_level(&self, cell: Cell, layout: &Layout) -> bool {
+        let has_caught_up = |twin: &TwinFigures| {
+            let link = layout.relay_of(cell, twin.site).and_then(|post| self.link_to(&post.name));
+            let since = twin.caught_up_ms_ago.zip(link);
+            twin.partitions_behind == 0
+                && since.is_some_and(|(ago_ms, link)| ago_ms <= link.linked_ms)
+        };
+        let is_level =
+            |it: &CellFigures| it.damaged_mailboxes == 0 && it.twins.iter().all(has_caught_up);
+        self.is(Certainty::Sure) && self.figures().is_some_and(is_level)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use kinfold_core::PeerKey;
+    use kinfold_core::crypto::SigningSecret;
+    use kinfold_core::layout::{Plan, Post};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    /// The state of a whole cell once each of these fields of a relay's answer has changed.
+    fn state(changes: &[(usize, &str, Value)]) -> CellState {
+        let relays = (0..3).map(|it| (PeerKey([it; 32]), format!("host-{it}:1")));
+        let secret = SigningSecret::from_bytes([9; 32]);
+        let layout = Layout::sign(1, Plan::in_turn(1, relays), &secret).unwrap();
+        let report = |(index, post): (usize, &Post)| {
+            let twins = layout.twins_of(post).map(|twin| {
+                let figures = json!({
+                    "site": twin.site, "silent_ms": 0, "queued_bytes": 0, "partitions_behind": 0,
+                    "mailboxes_pulled": 0, "caught_up_ms_ago": 500,
+                });
+                (json!({ "name": twin.name, "linked_ms": 1000 }), figures)
+            });
+            let (links, figures): (Vec<_>, Vec<_>) = twins.unzip();
+            let mut status = json!({ "twins": links, "cell": {
+                "certainty": "Sure", "is_cut_off": false, "damaged_mailboxes": 0, "waiting_mailboxes": 0,
+                "counts": kinfold_core::CellCounts::default(), "twins": figures,
+            }});
+            for (_, field, value) in changes.iter().filter(|change| change.0 == index) {
+                *status.pointer_mut(field).unwrap() = value.clone();
+            }
+            let (name, site, status) =
+                (post.name.clone(), String::new(), serde_json::from_value(status));
+            RelayReport { name, site, cell: post.cell, status: status.unwrap(), fault: None }
+        };
+        CellState::of(0, &layout, &Vec::from_iter(layout.relays().iter().enumerate().map(report)))
+    }
+
+    #[test]
+    fn a_cell_is_whole_only_once_all_have_caught_up_since_they_met() {
+        assert_eq!(state(&[]), CellState::Whole);
+        for (field, value) in [
+            ("/cell/twins/0/partitions_behind", json!(1)),
+            ("/cell/twins/1/caught_up_ms_ago", json!(1001)),
+            ("/cell/damaged_mailboxes", json!(1)),
+            ("/cell/certainty", json!("Unsure")),
+            ("/cell/certainty", json!("New")),
+        ] {
+            assert_eq!(state(&[(1, field, value)]), CellState::CatchingUp, "{field}");
+        }
+    }
+
+    #[test]
+    fn a_cell_that_cannot_mend_itself_is_not_said_to_catch_up() {
+        let is = |relay, certainty: &str| (relay, "/cell/certainty", json!(certainty));
+        assert_eq!(state(&[is(0, "New"), is(1, "Unsure")]), CellState::Stuck);
+        let without = |relay, twin| (relay, twin, json!({}));
+        let away = [(2, "", Value::Null), without(0, "/twins/1"), without(1, "/twins/0")];
+        assert_eq!(state(&away), CellState::Reduced);
+        assert_eq!(state(&[&away[..], &[is(0, "Unsure")]].concat()), CellState::Doubted);
+    }
+}
