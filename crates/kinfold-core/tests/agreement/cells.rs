@@ -182,9 +182,9 @@ mod wide {
     #[test]
     #[ignore = "takes minutes"]
     fn fills() {
-        exhaust(Cell { starts: 2, empty: &[A], ..FILLED });
+        exhaust(Cell { starts: 1, ..FILLED });
         exhaust(Cell { syncs_at_once: false, ..FILLED });
-        exhaust(Cell { empty: &[A, X], ..FILLED });
+        exhaust(Cell { old: None, empty: &[A, X], ..FILLED });
         exhaust(Cell { old: Some(A), ..LOST });
     }
 

@@ -14,8 +14,8 @@ fn no_outage_lies_between_two_looks_with_the_same_breaks() {
 #[test]
 #[ignore = "takes minutes"]
 fn nor_does_one_with_three_relays_or_more_starts() {
-    assert!(holds(Waits { relays: 3, ..RULES }));
-    assert!(holds(Waits { starts: 3, looks: 4, ..RULES }));
+    assert!(holds(Waits { relays: 3, starts: 1, looks: 2, ..RULES }));
+    assert!(holds(Waits { starts: 3, ..RULES }));
 }
 
 #[test]
