@@ -73,6 +73,9 @@ Each relay reads its own list of bans, and the design did not say who lifts one.
 | Raise the number only when a line comes or goes | A ban and a lift that cross can leave a listed journal admitted. |
 | **Listed means banned. Only a relay that has listed this very ban lifts it.** | Chosen. It needs no clock. |
 
+Still open: a relay notes its ban in each mailbox, so at a start it has no list of the lines that have gone. It lifts those only as it next looks at each mailbox.
+If it was cut off when it listed the journal, its return even bans that on both twins first. One list of the journals that it has banned, on its disk, would cure both.
+
 The design opened the gap at the lift. It opens at the ban, so that one rule covers all dropping: a relay with an old disk may repeat a ban's number, drop its rows, and then meet the lift.
 
 The design also made a fresh start for a pending value that is lost everywhere. But a relay knows only that its own object is lost, and a twin may have hauled the same bodies into another.
@@ -89,3 +92,6 @@ Goods under an older number do not count as refused for good. The twin that gave
 - Two disks may be lost for good, and replaced under a new generation.
 
 It has no timers, so any pair may serve at any time. That covers the 2 s for which real relays wait for a sure pair. It still lacks faults in both cells of a move at once.
+
+The quick bounds take about 10 s. Of the wide ones, fills hold in 24.6 million states and replacements in 3.9 million. Six of the seven runs of moves hold in 34.3 million.
+The seventh, and the wide runs of starts and bad disks, were stopped unfinished after 330 s on two busy cores. Fills with two restarts and a disk that is old or empty were stopped at 6.6 GB, and that bound is now one restart and an old disk.
