@@ -291,7 +291,7 @@ impl Mailbox {
 
     /// The same for one that has lost rows. In a cell, its twins then refill it.
     pub fn forget_damaged(&mut self, relay: &Mailboxes, now: Time) -> Result<()> {
-        relay.note_damage(self.id);
+        relay.note_damage(self.id)?;
         self.forget(relay, now)
     }
 

@@ -182,9 +182,11 @@ impl Mailboxes {
         self.save_disk_note(twins)
     }
 
-    /// Notes that a mailbox has turned out to be damaged, before it is forgotten.
-    pub(in crate::relay) fn note_damage(&self, id: JournalId) {
-        self.twins.iter().for_each(|twins| twins.state().note_damage(id, self.tick()));
+    /// Notes on disk that a mailbox has turned out to be damaged. Call it before forgetting that, or a crash would hide it.
+    pub(in crate::relay) fn note_damage(&self, id: JournalId) -> Result<()> {
+        let Some(twins) = &self.twins else { return Ok(()) };
+        twins.state().note_damage(id, self.tick());
+        self.save_disk_note(twins)
     }
 
     /// Confirms nothing more, to phones or twins, of the goods that a mailbox has just dropped.

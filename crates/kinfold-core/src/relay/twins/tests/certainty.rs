@@ -316,3 +316,22 @@ fn a_damaged_mailbox_that_a_twin_cannot_refill_has_a_gap_even_after_a_restart() 
         assert!(trio.doubts(A, &people), "{is_twin_damaged}");
     }
 }
+
+#[test]
+fn a_crash_does_not_make_a_relay_forget_that_it_has_dropped_a_damaged_mailbox() {
+    let people = People::new(1);
+    let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 0, None, 1));
+    trio.isolate(C);
+    assert!(trio.upload(A, &people, [goods]));
+    trio.isolate(A);
+    let now = trio.now();
+    for site in [A, B] {
+        trio.damage(site, &people);
+        trio.relay(site).mailboxes().sync(now).unwrap();
+        trio.kill(site);
+    }
+    [A, B].into_iter().for_each(|site| trio.start(site));
+    trio.run(OUT_MS);
+    let phone = trio.fetch(C, &people);
+    assert!(trio.is_doubted(phone) || trio.was_shown(phone, &people, head));
+}
