@@ -702,7 +702,7 @@ impl Mailbox {
         }
         let push = Push::new(journal, rows, news)?;
         if is_offered {
-            self.twinning.offer(&push);
+            self.twinning.offer(&push, journal);
         }
         if is_for_phones {
             self.pass_on(journal, push, caller, now);

@@ -130,6 +130,11 @@ impl Transfer {
         Self { answer: Some(answer), ..self }
     }
 
+    /// Has that statement go ahead of the facts that are left.
+    pub fn add_statement(&mut self, slot: Slot) {
+        self.slots.push_back(slot);
+    }
+
     /// Leaves out what a peer whose access has fallen may no longer have.
     pub fn limit_to(&mut self, access: Access) {
         if access < Access::Full {

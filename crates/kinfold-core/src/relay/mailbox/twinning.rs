@@ -16,6 +16,7 @@ use crate::relay::slip::Slip;
 use crate::relay::twins::{Counted, Filler, Goods};
 use crate::relay::{Inbox, Mailboxes};
 use crate::rows::{RowKey, Rows, Table};
+use crate::statement::Kind;
 use crate::sync::{Access, Push, take_from_twin};
 use crate::wire::{Digest, Gap, Message, OpenGaps, Witness};
 use crate::{Hash, JournalId, Result, Time};
@@ -90,9 +91,13 @@ impl Clearance {
 }
 
 impl Twinning {
-    pub fn offer(&mut self, push: &Push) {
+    /// A twin may have missed any earlier offer. So while a phone is on its way out, the twin gets the news only by
+    /// a pull, which brings no fact ahead of the removal (R11).
+    pub fn offer(&mut self, push: &Push, journal: &Journal) {
         let Unsent { messages, is_partial, .. } = &mut self.unsent;
-        let new = [push.bytes(Access::Full), &push.words];
+        let is_removing = journal.based() < journal.epoch.removal
+            || journal.root.recent.iter().any(|item| item.slot.kind == Kind::Revoked);
+        let new = [if is_removing { &[] } else { push.bytes(Access::Full) }, &push.words];
         let fits = messages.len() + new[0].len() + new[1].len() <= TWIN_OFFER_BYTES_MAX;
         new.iter().filter(|_| fits).for_each(|new| messages.extend_from_slice(new));
         *is_partial |= push.overflows || !fits;

@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use super::pulls::{shelf_sum, shelves};
 use super::wire::{End, Goods, TwinMessage, Want};
 use super::{Certainty, TwinEnd, TwinLane, TwinLink};
+use crate::journal::Journal;
 use crate::limits::{FRAME_BYTES_FULL, TWIN_BULK_WINDOW_BYTES, TWIN_PULLS_MAX};
 use crate::relay::cache::Shared;
 use crate::relay::mailbox::Replica;
@@ -47,6 +48,8 @@ struct Pages {
     first: Transfer,
     /// All statements, since one may be kept only after another.
     last: Transfer,
+    /// The ids of the recent statements that those have taken into account, in order.
+    known: Vec<u64>,
     /// The transfers hold places in this life of the mailbox, and in no other.
     life: u64,
     /// As it was when they began.
@@ -152,6 +155,7 @@ impl Gift {
         if lane == TwinLane::Rounds && !pages.first.is_small(journal) {
             return Ok(Some(End::TooLarge));
         }
+        pages.add_new_statements(journal);
         while out.len() < FRAME_BYTES_FULL {
             if pages.first.write_page(journal, rows, out)?
                 && (out.len() < FRAME_BYTES_FULL && pages.last.write_page(journal, rows, out)?)
@@ -194,6 +198,18 @@ impl Pages {
         let mut first = Transfer::new(want.chain, early, Some(held), None);
         first.supply.sends_places = true;
         let last = Transfer::new(u64::MAX, slots, None, None);
-        Ok(Self { first, last, life, certainty, slip: Slip::bytes(rows)? })
+        let mut known = Vec::from_iter(journal.root.recent.iter().map(|item| item.id));
+        known.sort_unstable();
+        Ok(Self { first, last, known, life, certainty, slip: Slip::bytes(rows)? })
+    }
+
+    /// Later facts go too, and must not pass a removal that came before them (R11).
+    fn add_new_statements(&mut self, journal: &Journal) {
+        for item in journal.root.recent.iter().filter(|it| it.slot.kind != Kind::Receipt) {
+            if let Err(at) = self.known.binary_search(&item.id) {
+                self.known.insert(at, item.id);
+                self.first.add_statement(item.slot);
+            }
+        }
     }
 }

@@ -6,6 +6,7 @@ mod certainty;
 mod comparisons;
 mod drops;
 mod objects;
+mod removals;
 mod rounds;
 mod slips;
 

@@ -1,0 +1,73 @@
+//! A save that was given behind a removal reaches no twin without it, even while neither is confirmed (R11).
+
+use super::*;
+use crate::limits::TWIN_BULK_WINDOW_BYTES;
+use crate::proposal::{Motion, Proposal};
+use crate::statement::Body;
+
+/// Each way in which a phone loses the journal's facts: its key, and the goods that do that.
+fn removals(people: &People) -> [(PeerKey, Vec<Message>); 3] {
+    let epoch = people.genesis.begin().unwrap();
+    let change = Change::RemoveDevice(people.genesis.devices[0].key);
+    let committed = agreement(people, &epoch, change.clone()).0;
+    let motion = Motion::Change { proposer: people.genesis.devices[1].key, nonce: 0, change };
+    let proposed =
+        people.say(1, 0, 1, Body::Proposal(Proposal { prior: epoch.state, motion }.into()));
+    let revoked = people.say(people.genesis.devices.len(), 0, 0, Body::Revoked);
+    [
+        (guardian(people, 0), vec![Message::Statement(revoked)]),
+        (device(people, 0), vec![Message::Statement(proposed)]),
+        (device(people, 0), committed),
+    ]
+}
+
+impl Trio {
+    /// Whether that phone gets the fact from C, once A has died.
+    fn shows(&mut self, people: &People, thief: PeerKey, head: Head) -> bool {
+        self.kill(A);
+        self.stalled.clear();
+        self.run(MOMENT_MS);
+        let thief = self.ask(C, people, thief);
+        self.run(MOMENT_MS);
+        assert!(self.is_answered(thief));
+        self.was_shown(thief, people, head)
+    }
+}
+
+#[test]
+fn a_save_is_not_offered_without_a_removal_whose_offer_was_lost() {
+    let people = People::new(1);
+    let shown = removals(&people).map(|(thief, removal)| {
+        let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 1, None, 1));
+        trio.isolate(A);
+        let owner = trio.give(A, &people, removal);
+        trio.run(MOMENT_MS);
+        trio.link(A, C);
+        // Their greetings cross, and C's pull never reaches A.
+        trio.run(2);
+        trio.stall(C, A);
+        trio.say(owner, people.id, [goods]);
+        trio.run(MOMENT_MS);
+        trio.shows(&people, thief, head)
+    });
+    assert_eq!(shown, [false; 3]);
+}
+
+#[test]
+fn a_long_gift_brings_no_later_save_without_the_removal() {
+    let people = People::new(1);
+    let shown = removals(&people).map(|(thief, removal)| {
+        let (mut trio, (goods, head)) = (Trio::with(&people), save(&people, 1, None, 1));
+        trio.cut(A, B);
+        trio.stalled.insert((A, C, TwinLane::Bulk));
+        trio.give(A, &people, chunks(&people, 2 * TWIN_BULK_WINDOW_BYTES / CHUNK_BYTES).0);
+        trio.run(MOMENT_MS);
+        trio.stalled.insert((A, C, TwinLane::Rounds));
+        trio.give(A, &people, removal.into_iter().chain([goods]));
+        trio.run(MOMENT_MS);
+        trio.stalled.remove(&(A, C, TwinLane::Bulk));
+        trio.run(MOMENT_MS);
+        trio.shows(&people, thief, head)
+    });
+    assert_eq!(shown, [false; 3]);
+}
