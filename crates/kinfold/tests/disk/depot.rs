@@ -425,3 +425,31 @@ fn a_depot_reports_each_mailbox_that_it_drops_and_any_damage_to_its_index() {
         assert_eq!(FileDepot::open(dir.path()).unwrap().take_losses().has_unnamed, is_damaged);
     }
 }
+
+#[test]
+fn a_loss_is_told_at_each_start_until_it_has_been_taken_and_the_depot_tidied() {
+    let spoil_index = |folder: &Path| flip_bit(&folder.join("index"), 10);
+    let lose_log = |folder: &Path| {
+        let is_log = |it: &PathBuf| it.file_name().unwrap().to_string_lossy().starts_with("log-");
+        files(folder).into_keys().filter(is_log).for_each(|it| fs::remove_file(it).unwrap());
+    };
+    for spoil in [spoil_index as fn(&Path), lose_log] {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || FileDepot::open(dir.path()).unwrap();
+        let depot = open();
+        commit_digest(&depot, 1, 1, 200_000);
+        // So that the index names it.
+        depot.purge().unwrap();
+        (0..20).for_each(|_| depot.tidy().unwrap());
+        drop(depot);
+        spoil(dir.path());
+        open().tidy().unwrap();
+        let depot = open();
+        assert_ne!(depot.take_losses(), Losses::default());
+        commit_digest(&depot, 1, 2, 10);
+        depot.tidy().unwrap();
+        drop(depot);
+        let depot = open();
+        assert_eq!((depot.take_losses(), depot.mailbox_count()), (Losses::default(), Ok(1)));
+    }
+}

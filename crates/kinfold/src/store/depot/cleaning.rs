@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use kinfold_core::DiskError;
+use kinfold_core::{DiskError, Losses};
 
 use super::Shared;
 use super::index::{Action, Name, Piece};
@@ -26,7 +26,9 @@ impl Shared {
         unless_full(self.evacuate(&emptied))?;
         let is_long =
             self.log.end() - saved.start > REPLAY_BYTES_MIN.max(REPLAY_SNAPSHOTS * saved.bytes);
-        if is_long || emptied.iter().any(|segment| segment.end() > saved.start) {
+        // Until the losses have been taken, the old file is all that tells of them.
+        let is_spoilt = saved.is_spoilt && *self.losses.lock() == Losses::default();
+        if is_long || is_spoilt || emptied.iter().any(|segment| segment.end() > saved.start) {
             let write = || Snapshot::write(self.salt, &self.shards, &self.log);
             let written = self.log.reserve.back(&self.log.folder, write);
             unless_full(written.map(|written| *saved = written))?;

@@ -90,7 +90,7 @@ impl FileDepot {
         let ends = snapshot.iter().flat_map(|snapshot| &snapshot.shards).map(|(_, end)| *end);
         let log = Segments::open(folder, sectors, ends.max().unwrap_or(0))?;
         let has_unnamed = snapshot.as_ref().is_some_and(|it| it.is_damaged);
-        let (salt, shards, saved) = match snapshot {
+        let (salt, shards, mut saved) = match snapshot {
             Some(Snapshot { salt, mut shards, saved, is_old, .. }) => {
                 for segment in log.all().iter().filter(|segment| segment.end() > saved.start) {
                     replay(segment, saved.start, salt, &mut shards)?;
@@ -118,7 +118,8 @@ impl FileDepot {
         let sums = Partition::all().map(|_| AtomicU64::default()).collect();
         let losses = Losses { has_unnamed, ..Losses::default() }.into();
         let shared = Shared { shards, log, salt, held_bytes, mailbox_count, sums, losses, purge };
-        shared.shards.iter().for_each(|shard| shared.take_stock(&mut shard.lock()));
+        let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
+        saved.is_spoilt = has_unnamed || lost > 0;
         Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
     }
 
@@ -218,19 +219,20 @@ impl Depot for FileDepot {
 }
 
 impl Shared {
-    /// Counts a shard's bins, and drops those that have lost part of their files.
-    fn take_stock(&self, shard: &mut Shard) {
+    /// Counts a shard's bins, and drops those that have lost part of their files. Returns how many those are.
+    fn take_stock(&self, shard: &mut Shard) -> usize {
         let is_there = |piece: &Piece| {
             self.log.find(piece.at).is_some_and(|it| piece.at + u64::from(piece.bytes) <= it.end())
         };
         let lost = shard.extract_if(.., |_, entry| !entry.pieces.iter().all(is_there));
-        lost.for_each(|(name, _)| self.note_lost(name));
+        let lost = lost.map(|(name, _)| self.note_lost(name)).count();
         self.mailbox_count.fetch_add(shard.keys().filter(|name| !name.0).count() as u64, Relaxed);
         for (name, entry) in &*shard {
             self.add_to_sum(*name, term(*name, Some(entry)));
             entry.pieces.iter().for_each(|piece| self.log.count(piece, 1));
             self.count(0, entry.held_bytes);
         }
+        lost
     }
 
     /// A bin's state, its size, and the layers of its head.

@@ -54,6 +54,8 @@ pub(super) struct Snapshot {
 pub(super) struct Saved {
     pub start: u64,
     pub bytes: u64,
+    /// A start from it has lost bins, and the next one would again.
+    pub is_spoilt: bool,
 }
 
 impl Snapshot {
@@ -71,7 +73,7 @@ impl Snapshot {
             let Self { shards, .. } = snapshot.get_or_insert_with(|| Self {
                 salt: frame.salt,
                 shards: vec![(Shard::new(), frame.start); SHARDS],
-                saved: Saved { start: frame.start, bytes: bytes.len() as u64 },
+                saved: Saved { start: frame.start, bytes: bytes.len() as u64, is_spoilt: false },
                 is_old: frame.format < FORMAT,
                 is_damaged: false,
             });
@@ -100,7 +102,8 @@ impl Snapshot {
 
     /// Replaces the file. Commits go on meanwhile, and wait only while their own shard is copied.
     pub fn write(salt: u64, shards: &[Mutex<Shard>], log: &Segments) -> Result<Saved, DiskError> {
-        let (folder, mut saved) = (&log.folder, Saved { start: log.end(), bytes: 0 });
+        let (folder, mut saved) =
+            (&log.folder, Saved { start: log.end(), bytes: 0, is_spoilt: false });
         let path = folder.path().join(UNFINISHED);
         folder.remove(UNFINISHED)?;
         let file = open_private(&path).at(&path)?;
