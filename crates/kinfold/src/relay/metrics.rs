@@ -63,7 +63,7 @@ impl Server {
     }
 }
 
-/// Runs among the relay's connections, so that `/health` can tell if those are served.
+/// Runs among the relay's connections, so that `/health` and `status` can tell if those are served.
 pub async fn note_turns(relay: Weak<Service>) {
     let note = |relay: Arc<Service>| relay.turned_ms.store(relay.clock.monotonic_ms(), Relaxed);
     while relay.upgrade().map(note).is_some() {

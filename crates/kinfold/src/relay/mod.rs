@@ -132,9 +132,7 @@ impl Relay {
         });
         let serve = |address| metrics::Server::start(address, &service);
         let metrics = service.options.metrics.map(serve).transpose()?.into();
-        if service.options.metrics.is_some() {
-            tokio::spawn(metrics::note_turns(Arc::downgrade(&service)));
-        }
+        tokio::spawn(metrics::note_turns(Arc::downgrade(&service)));
         tokio::spawn(urgent::plan(Arc::downgrade(&service)));
         if let Some((path, operator)) = list {
             tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
