@@ -5,6 +5,7 @@
 mod description;
 pub(crate) mod greeting;
 mod init;
+pub(crate) mod mark;
 mod options;
 mod state;
 mod status;
@@ -44,7 +45,7 @@ fn load_layout(path: &Path, service: PeerKey) -> Result<Layout> {
 /// Opens a key that only `init` may make.
 pub(crate) fn open_given_key(path: &Path) -> Result<SigningSecret> {
     if !path.exists() {
-        let why = "`kinfold service init` makes it, and the relay needs a copy";
+        let why = "`kinfold service init` makes it only once, and the relay needs a copy";
         return Err(Error::Invalid(format!("{} is missing: {why}", path.display())));
     }
     files::open_key_file(path)

@@ -8,7 +8,7 @@ use kinfold_core::limits::Limits;
 use kinfold_core::{Mailboxes, Membership, PeerKey};
 
 use super::RelayOptions;
-use crate::cells::open_given_key;
+use crate::cells::{mark, open_given_key};
 use crate::files::cannot;
 use crate::service::Postgres;
 use crate::store::open_noted_mailboxes;
@@ -58,6 +58,7 @@ impl RelayOptions {
             if self.cells.is_some() { self.limits.links_max } else { self.phones_max() };
         let limits = Limits { links_max, ..self.limits.clone() };
         let Some(cells) = self.open_cells()? else {
+            mark::claim(&self.data, membership.as_ref())?;
             let note = self.folder_note();
             let bounds = (limits, cache_bytes, places);
             let mailboxes = open_noted_mailboxes(&self.data, Some(&note), bounds, membership)?;

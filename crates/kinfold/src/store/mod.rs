@@ -47,7 +47,7 @@ use self::changes::{Key, Recent};
 pub use self::depot::fuzzing::PIECES;
 #[cfg(feature = "relay")]
 pub(crate) use self::depot::{
-    BinName, Change, OpenBin, Shelf, StoppedFolder, open_noted_mailboxes,
+    BinName, Change, OpenBin, Shelf, StoppedFolder, has_depot, open_noted_mailboxes,
 };
 #[cfg(feature = "relay")]
 pub use self::depot::{FileDepot, open_mailboxes};

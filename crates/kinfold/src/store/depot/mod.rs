@@ -46,7 +46,7 @@ pub(crate) use self::index::Name as BinName;
 use self::index::{Action, CHECKSUM_BYTES, Entry, Header, Name, Piece, SHARDS, Shard};
 use self::logged::Logged;
 pub use self::opening::open_mailboxes;
-pub(crate) use self::opening::open_noted_mailboxes;
+pub(crate) use self::opening::{has_depot, open_noted_mailboxes};
 use self::purge::Purge;
 use self::segments::{Segment, Segments};
 pub(crate) use self::shelf::{Change, Shelf};

@@ -23,7 +23,12 @@ pub fn open_mailboxes(
     open_noted_mailboxes(data, None, (limits, cache_bytes, places), None)
 }
 
-/// The same, with a `note` outside the folder, by which an earlier one that is put back is noticed.
+/// Whether a relay of any release has kept mailboxes in this data folder.
+pub(crate) fn has_depot(data: &Path) -> Result<bool> {
+    Ok(data.join(FOLDER).exists() || FileStore::exists(data)?)
+}
+
+/// As [`open_mailboxes`], with a `note` outside the folder, by which an earlier one that is put back is noticed.
 /// It is first written once there are mailboxes.
 pub(crate) fn open_noted_mailboxes(
     data: &Path,

@@ -11,11 +11,15 @@ use kinfold::{Relay, RelayOptions};
 use super::service::own_address;
 
 fn description() -> Description {
+    description_of(1)
+}
+
+fn description_of(cells: usize) -> Description {
     let relay = |_| {
         let (listen, address) = (own_address(), own_address());
         LocalRelay { listen, metrics: None, relays_listen: address, address }
     };
-    Description::local(1, (0..3).map(relay))
+    Description::local(cells, (0..3 * cells).map(relay))
 }
 
 fn files(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
@@ -110,4 +114,33 @@ async fn a_relay_starts_only_with_its_own_services_files() {
         .unwrap();
     assert!(refusal().await.contains("changed after it was signed"));
     assert!(!ours.join("data").exists());
+}
+
+#[tokio::test]
+async fn a_relay_opens_only_its_own_cells_data_folder() {
+    let [ours, theirs] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    description_of(2).init(ours.path()).unwrap();
+    description().init(theirs.path()).unwrap();
+    let load = |folder: &Path, name: &str| {
+        RelayOptions::load(&folder.join(name).join("relay.toml")).unwrap()
+    };
+    let lone = RelayOptions { listen: own_address(), ..RelayOptions::new(theirs.path()) };
+    let [first, of_other_cell] = ["relay-0", "relay-3"].map(|name| load(ours.path(), name));
+    let all = [first, of_other_cell, load(theirs.path(), "relay-0"), lone];
+    for options in &all {
+        Relay::start(options.clone()).await.unwrap().close().await.unwrap();
+    }
+    for (options, other) in all.iter().flat_map(|it| all.iter().map(move |other| (it, other))) {
+        let before = files(&other.data);
+        match Relay::start(RelayOptions { data: other.data.clone(), ..options.clone() }).await {
+            Ok(relay) => {
+                relay.close().await.unwrap();
+                assert_eq!(options.data, other.data);
+            }
+            Err(error) => {
+                assert!(error.to_string().contains("its own data folder"), "{error}");
+                assert!(options.data != other.data && files(&other.data) == before);
+            }
+        }
+    }
 }
