@@ -15,6 +15,8 @@ A, B and C are twins. Most orders ran on the real programs, with `known-issues/f
 | A lone relay's folder is given to a relay of a new cell. | It started as new beside two unsure twins, so the cell was never sure. | The same. | The same. |
 | C is away. A and B are set up again from the folders that `init` wrote. | `sync` succeeded without an acknowledged save. | `new-cell` came back with the folders, and exempted both empty disks. | See `copied-folder-exempts-empty-disk`. |
 | All three disks fill up, as they do together. | No answer at all, where a lone relay goes on answering. | A full relay ends its links to its twins. | See `full-disks-stop-reads`. |
+| Each relay has a bucket's `folder` of its own. A photo is confirmed, and its relay dies. | No phone could read it. | Each empty relay marks whatever folder it finds, and only a body's place crosses. | Open: `private-bucket-holds-only-copy`. Twins should compare their markers. |
+| The bucket loses an object. A tablet asks B for it, and the owner dials A. | The tablet waited for ever. | What is wanted is a row of the relay that has missed it. | Open: `lost-object-asks-one-site`. It belongs in the slip. |
 | A machine is lost, and the operator has kept just what the manual said. | It could not be replaced. | Its `own.key` was nowhere else. | The manual now says to keep a copy. |
 | `status` for relays without `metrics`, after 10 s. | Each was "not healthy". | Only with metrics did anything note that connections are served. | It is always noted. |
 
@@ -28,6 +30,8 @@ the folder is opened. Opening gives a foreign folder a new number, which would m
 - A flipped byte in one relay's log, and in two relays' logs while the third is wiped.
 - A disk put back in place while one twin is down and the other has been away: no wrong "caught up", and three guardians end the doubt (`old-disk-beside-absent-site`).
 - One full disk: nothing was confirmed on one site, and the cell was whole a second after room came back.
+- Each disk wiped in turn with a shared bucket: the photo was still read, and the bucket did not grow.
+- `init`, killed after each of its files and run again. A new layout, one site at a time: saves went on, and wakes failed only between the second restart and the third.
 - A relay of another service at a twin's address, and a relay with another's keys or layout, are refused with the cause.
 
 ## Wrong guesses
@@ -41,6 +45,8 @@ the folder is opened. Opening gives a foreign folder a new number, which would m
 ## Left as it is
 
 - A disk that is new while both twins restart strands the cell. One flipped byte in the index and a power cut of all three are enough.
+- `status` says `whole` while a sure twin is still behind, and names a wrong cause for a twin that hangs up at once.
+- By reading only: a ban that is lifted while its relay is down holds until the sweep or a phone opens that mailbox there.
 - A mailbox that cleaning drops is noted as damaged only at the next tending.
 - The guardian whose word completes a fill still fails that wake, and succeeds in the next.
 - Two machines with one `own.key` take each other's links by turns. The manual forbids that, and nothing detects it.

@@ -3,6 +3,7 @@ Phones come from links.py. A relay is named by its site and its cell, as in `a0`
 
 import json
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -111,6 +112,13 @@ def found_family(owner="ann", device="tablet", guardians=GUARDIANS):
     for _ in range(4):
         links.wake(owner, *guardians, device)
     need(links.wake(owner, device) == [0, 0], "the devices sync")
+
+
+def dial_only(home, name):
+    with open(f"{D}/{home}/phone.toml") as file:
+        settings = re.sub(r"@[0-9.:+]*", f"@{listens[name]}", file.read())
+    with open(f"{D}/{home}/phone.toml", "w") as file:
+        file.write(settings)
 
 
 def save(home, key, value=b"x"):
