@@ -33,7 +33,8 @@ pub const LOOKUPS_MAX: usize = 64;
 pub const NAMES_MAX: usize = 2048;
 /// The addresses of one name that are tried.
 pub const ADDRESSES_MAX: usize = 16;
-/// A wake doubts an older link that does not answer within this time, and dials beside it.
+/// A wake doubts an older link that does not answer within this time, and dials beside it. A phone whose
+/// peer has other addresses does so at any time.
 pub const DOUBT: Duration = Duration::from_secs(1);
 /// The longest answer to `CONNECT` that an HTTP proxy may give.
 pub const PROXY_ANSWER_BYTES_MAX: u64 = 16 << 10;

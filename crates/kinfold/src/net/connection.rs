@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncWrite, WriteHalf};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
 
 use super::bounds::{PING, PROBE_OF_RELAYS, SILENCE, SMALL_BYTES, UNREAD};
@@ -30,6 +31,8 @@ pub struct Connection {
     pub host: Arc<Host>,
     /// How it was dialled, until that is [held against](Self::shun_way) the way.
     pub(super) way: Mutex<Option<Way>>,
+    /// Rings when its peer is [doubted](Duty::Doubt).
+    pub(super) doubts: Notify,
     state: Mutex<State>,
 }
 
@@ -72,7 +75,8 @@ impl Connection {
             task: None,
             writer: None,
         };
-        Arc::new(Self { host: host.clone(), way: Mutex::default(), state: Mutex::new(state) })
+        let (way, doubts) = Default::default();
+        Arc::new(Self { host: host.clone(), way, doubts, state: Mutex::new(state) })
     }
 
     /// Queues a frame until the next [`release`](Self::release). Returns false if the connection
@@ -165,6 +169,10 @@ impl Connection {
         self.state.lock().liveness.silent_since()
     }
 
+    pub(super) fn patience(&self) -> Option<Duration> {
+        self.state.lock().liveness.patience()
+    }
+
     pub(super) fn is_closing(&self) -> bool {
         self.state.lock().closing.is_some()
     }
@@ -214,14 +222,14 @@ impl Connection {
                     state.task = Some((context.waker().clone(), timer.deadline()));
                     return Poll::Pending;
                 }
-                let kind = match duty {
+                match duty {
                     _ if Instant::now() < due => continue,
                     Duty::GiveUp => return Poll::Ready(io::ErrorKind::TimedOut.into()),
-                    Duty::Ping => Kind::Ping,
-                    Duty::Probe => Kind::Probe,
-                };
-                state.push(&self.host, kind, Vec::new());
-                state.liveness.send(kind == Kind::Ping, Instant::now());
+                    Duty::Ping => _ = state.push(&self.host, Kind::Ping, Vec::new()),
+                    Duty::Probe => _ = state.push(&self.host, Kind::Probe, Vec::new()),
+                    Duty::Doubt => self.doubts.notify_waiters(),
+                }
+                state.liveness.fulfil(duty, Instant::now());
             }
         };
         poll_fn(tend).await
@@ -272,6 +280,7 @@ impl State {
                     self.offset -= part.len();
                 }
                 self.liveness.send(!self.is_news, now);
+                self.liveness.count(written, now);
                 self.is_news &= !self.queue.is_empty();
             }
             ready!(Pin::new(&mut *socket).poll_flush(context))?;

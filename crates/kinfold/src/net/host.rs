@@ -12,7 +12,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio_util::sync::CancellationToken;
 
 use super::body::{SlowPeers, Spares};
-use super::bounds::{Bounds, PROBE_OF_SERVICE};
+use super::bounds::{Bounds, DOUBT, PROBE_OF_SERVICE};
 use super::directory::Directory;
 use super::liveness::Side;
 use super::reader::Reader;
@@ -150,7 +150,10 @@ impl Host {
         let reader = Reader::new(self, Side::Dialled, (peer.key, rank), Box::new(socket));
         *reader.connection.way.lock() = Some(way);
         if dial::has_other_ways(peer) {
-            reader.connection.note(|liveness, _| liveness.probe_after(PROBE_OF_SERVICE));
+            reader.connection.note(|liveness, _| {
+                liveness.probe_after(PROBE_OF_SERVICE);
+                liveness.doubt_after(Some(DOUBT));
+            });
         }
         let version = self.directory.version().unwrap_or(0);
         reader.connection.push(Kind::WantList, version.to_le_bytes().into());

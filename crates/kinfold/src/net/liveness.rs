@@ -3,12 +3,15 @@
 //! Whoever receives a record sends something back within [`PING`], a ping if need be. So whoever
 //! sent one and hears nothing for [`SILENCE`] knows that the peer is gone. When neither side has
 //! anything to say, the side that dialled probes now and then.
+//!
+//! A probe is answered at once. So a phone that has other ways to its peer need not wait that long: it probes
+//! a peer that has not answered for half a second, and **doubts** one that is still silent after as long again.
 
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::bounds::{PING, PROBE, SILENCE};
+use super::bounds::{FRAME_BYTES_PER_S_MIN, PING, PROBE, SILENCE, UNREAD};
 
 /// Which side opened a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,6 +31,20 @@ pub struct Liveness {
     owing: Option<Instant>,
     /// A record is arriving, or waits for room. The peer cannot be heard meanwhile.
     reading: bool,
+    /// How long a silence it takes to doubt the peer, if there are other ways to it.
+    patience: Option<Duration>,
+    /// What has been done about the present silence.
+    enquiry: Enquiry,
+    /// When even the slowest path will have carried all that was sent. Until then a silence proves nothing.
+    carried: Instant,
+}
+
+#[derive(Clone, Copy)]
+enum Enquiry {
+    None,
+    /// At this time.
+    Probed(Instant),
+    Doubted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -35,6 +52,8 @@ pub enum Duty {
     Ping,
     /// A ping that asks for one back.
     Probe,
+    /// Try another way beside this one.
+    Doubt,
     GiveUp,
 }
 
@@ -42,7 +61,49 @@ impl Liveness {
     pub fn new(side: Side, now: Instant) -> Self {
         // A dialler speaks first.
         let awaiting = (side == Side::Accepted).then_some(now);
-        Self { side, probe: PROBE, heard: now, awaiting, owing: None, reading: false }
+        Self {
+            side,
+            probe: PROBE,
+            heard: now,
+            awaiting,
+            owing: None,
+            reading: false,
+            patience: None,
+            enquiry: Enquiry::None,
+            carried: now,
+        }
+    }
+
+    /// Has this side doubt a peer that leaves it without an answer for this long.
+    pub fn doubt_after(&mut self, patience: Option<Duration>) {
+        self.patience = patience;
+    }
+
+    pub fn patience(&self) -> Option<Duration> {
+        self.patience
+    }
+
+    /// Notes a duty that is being done. Each doubt doubles the patience, so that a long path or a
+    /// busy service costs only a few dials.
+    pub fn fulfil(&mut self, duty: Duty, now: Instant) {
+        match duty {
+            Duty::Ping => self.send(true, now),
+            Duty::Probe => {
+                self.send(false, now);
+                self.enquiry = Enquiry::Probed(now);
+            }
+            Duty::Doubt => {
+                self.patience = self.patience.map(|it| 2 * it).filter(|it| *it < SILENCE);
+                self.enquiry = Enquiry::Doubted;
+            }
+            Duty::GiveUp => {}
+        }
+    }
+
+    /// The socket has taken these bytes.
+    pub fn count(&mut self, bytes: usize, now: Instant) {
+        let takes = Duration::from_secs_f64(bytes as f64 / FRAME_BYTES_PER_S_MIN as f64);
+        self.carried = (self.carried.max(now) + takes).min(now + UNREAD);
     }
 
     /// Has this side probe, whichever it is.
@@ -53,7 +114,7 @@ impl Liveness {
     /// Some bytes have come, but too few to be decrypted.
     pub fn hear(&mut self, now: Instant) {
         (self.heard, self.awaiting) = (now, self.awaiting.and(Some(now)));
-        self.owing = self.owing.or(Some(now));
+        (self.owing, self.enquiry) = (self.owing.or(Some(now)), Enquiry::None);
     }
 
     pub fn start_reading(&mut self, is_ping: bool, now: Instant) {
@@ -63,7 +124,7 @@ impl Liveness {
 
     pub fn finish_reading(&mut self, now: Instant) {
         if std::mem::take(&mut self.reading) {
-            (self.heard, self.awaiting) = (now, None);
+            (self.heard, self.awaiting, self.enquiry) = (now, None, Enquiry::None);
         }
     }
 
@@ -85,9 +146,19 @@ impl Liveness {
             (None, Side::Accepted) => (self.heard + PROBE + 2 * SILENCE, Duty::GiveUp),
             (None, Side::Dialled) => (self.heard + self.probe, Duty::Probe),
         };
-        match self.owing {
-            Some(since) if since + PING < quiet.0 => (since + PING, Duty::Ping),
-            _ => quiet,
+        let ping = self.owing.map(|since| (since + PING, Duty::Ping));
+        [ping, self.enquire()]
+            .into_iter()
+            .flatten()
+            .fold(quiet, |first, it| if it.0 < first.0 { it } else { first })
+    }
+
+    fn enquire(&self) -> Option<(Instant, Duty)> {
+        let (since, half) = (self.awaiting.filter(|_| !self.reading)?, self.patience? / 2);
+        match self.enquiry {
+            Enquiry::None => Some(((since + half).max(self.carried), Duty::Probe)),
+            Enquiry::Probed(at) => Some((at.max(self.carried) + half, Duty::Doubt)),
+            Enquiry::Doubted => None,
         }
     }
 }
@@ -119,6 +190,37 @@ mod tests {
             now += PING;
             assert_eq!(relay.next(), (now, Duty::Ping));
             relay.send(true, now);
+        }
+    }
+
+    /// The duties of a phone with other ways that sends these bytes and hears nothing, each with its time.
+    fn unanswered(phone: &mut Liveness, bytes: usize, start: Instant) -> Vec<(u128, Duty)> {
+        phone.send(false, start);
+        phone.count(bytes, start);
+        let mut duties = Vec::new();
+        while duties.last().is_none_or(|(_, duty)| *duty != Duty::GiveUp) {
+            let (at, duty) = phone.next();
+            phone.fulfil(duty, at);
+            duties.push(((at - start).as_millis(), duty));
+        }
+        duties
+    }
+
+    #[test]
+    fn a_phone_with_other_ways_doubts_a_silent_peer_unless_its_bytes_may_be_on_their_way() {
+        use Duty::{Doubt, GiveUp, Probe};
+        let (mut now, mut phone) = (Instant::now(), Liveness::new(Side::Dialled, Instant::now()));
+        assert_eq!(unanswered(&mut phone, 300, now), [(10_000, GiveUp)]);
+        phone.doubt_after(Some(Duration::from_secs(1)));
+        for (bytes, expected) in [
+            (300, &[(500, Probe), (1000, Doubt), (10_000, GiveUp)][..]),
+            (300, &[(1000, Probe), (2000, Doubt), (10_000, GiveUp)]),
+            (1 << 20, &[(10_000, GiveUp)]),
+        ] {
+            now += SILENCE;
+            phone.start_reading(true, now);
+            phone.finish_reading(now);
+            assert_eq!(unanswered(&mut phone, bytes, now), expected);
         }
     }
 }

@@ -277,9 +277,29 @@ impl Post {
     }
 }
 
-/// After a change of network, links die with no reset. A wake cannot wait for them to time out, and
-/// must not cut one that is only slow. So it replaces a link that stays silent while a new dial gets through.
+/// Links die with no reset when the network changes, or a site falls silent. A phone cannot wait for them to
+/// time out, and must not cut one that is only slow. So it replaces a link that stays silent while a new dial gets through.
 async fn successor(connection: &Connection, peer: &Contact, rank: DialRank) -> Reader {
+    loop {
+        tokio::select! {
+            () = silence_in_a_wake(connection) => {}
+            () = connection.doubts.notified() => connection.shun_way(),
+        }
+        let heard = connection.silent_since();
+        if heard.is_some()
+            && let Ok(successor) = connection.host.dial(peer, rank).await
+            && connection.silent_since() == heard
+            && !connection.is_closing()
+        {
+            let patience = connection.patience();
+            successor.connection.note(|liveness, _| liveness.doubt_after(patience));
+            return successor;
+        }
+    }
+}
+
+/// Returns once a link that is older than a wake has given it no answer.
+async fn silence_in_a_wake(connection: &Connection) {
     loop {
         connection.host.wakes.notified().await;
         let began = tokio::time::Instant::now();
@@ -288,12 +308,8 @@ async fn successor(connection: &Connection, peer: &Contact, rank: DialRank) -> R
         let Some(heard) = silent_since() else { continue };
         // A peer that is at work says so only this often.
         sleep_until(heard + PING + DOUBT).await;
-        if silent_since().is_some()
-            && let Ok(successor) = connection.host.dial(peer, rank).await
-            && silent_since().is_some()
-            && !connection.is_closing()
-        {
-            return successor;
+        if silent_since().is_some() {
+            return;
         }
     }
 }
