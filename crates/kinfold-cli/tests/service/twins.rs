@@ -9,7 +9,7 @@ use kinfold_fleet::sites::{Plan, Server, State};
 
 use crate::drill::Drill;
 use crate::support::Rig;
-use crate::witness::Witness;
+use crate::witness::{READER, Witness};
 
 fn cell() -> Rig {
     Rig::start(Plan::of_twins(1, 3))
@@ -107,5 +107,39 @@ fn all_three_restart() {
         rig.set(&rig.servers(|_| true), State::Down).unwrap();
         bring_back(&rig);
     });
+    drill.finish();
+}
+
+#[test]
+fn an_empty_disk_is_refilled_by_its_twins() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    drill.survive("a site comes back empty", |_| {
+        rig.empty_site(0).unwrap();
+        bring_back(&rig);
+    });
+    // From now on no round can do without the disk that was empty.
+    drill.survive("another site dies", |_| rig.set_site(1, State::Down).unwrap());
+    drill.finish();
+}
+
+#[test]
+fn an_old_disk_and_a_twin_that_was_away_never_say_caught_up() {
+    let rig = cell();
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    drill.survive("a site is away", |_| {
+        rig.snapshot_site(0).unwrap();
+        rig.set_site(2, State::Down).unwrap();
+    });
+    drill.survive("the only disk with the last uploads is away for a while", |_| {
+        witness.upload("note", 100);
+        rig.set_site(1, State::Down).and_then(|()| rig.put_site_back(0)).unwrap();
+        rig.set_site(2, State::Up).unwrap();
+        for _ in 0..2 {
+            assert_eq!(witness.wake(READER)["caught_up"], false);
+        }
+        bring_back(&rig);
+    });
+    witness.find_uploads();
     drill.finish();
 }

@@ -166,6 +166,12 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub fn drop_in(&mut self, key: PeerKey, id: HostId, frames: &[Vec<u8>]) {
         let link = self.network.spare_link();
         if self.peers[id].online {
+            let arrivals = frames.iter().map(|frame| Arrival::Frame(link, frame.clone()));
+            if let Some(audit) = &mut self.audit {
+                arrivals
+                    .chain([Arrival::LinkDown(link)])
+                    .for_each(|it| audit.note_arrival(id, &it));
+            }
             let talk = |end: &mut dyn Endpoint| {
                 end.link_up(link, key);
                 frames.iter().try_for_each(|frame| end.handle_frame(link, frame))?;

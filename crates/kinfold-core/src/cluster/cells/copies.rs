@@ -54,6 +54,8 @@ enum Absence {
     /// Store it, at least once it has what comes before it.
     Lacked,
     Refused,
+    /// It is a statement that a later commit has made void, such as a proof for a removed device.
+    Outlived,
 }
 
 /// A disk's mailbox when it was last read.
@@ -142,12 +144,16 @@ impl Copies {
             || (item >= state.known && self.items[item].was_new)
     }
 
-    /// Whether two sites have synced `item`, or one has and another refuses it, as it does a liar's rival.
+    /// Whether two sites have synced `item`, or a commit that makes it void. If one has it, the other may also
+    /// refuse it, as it does a liar's rival.
     pub fn is_safe(&self, item: ItemId) -> bool {
         let sites = &self.items[item].sites;
-        let refuses =
-            |site: usize| self.seen[site].state.absent.get(&item) == Some(&Absence::Refused);
-        !sites.is_empty() && (0..SITES).filter(|it| sites.contains(it) || refuses(*it)).count() >= 2
+        let counts = |site: &usize| match self.seen[*site].state.absent.get(&item) {
+            Some(Absence::Outlived) => true,
+            Some(Absence::Refused) => !sites.is_empty(),
+            _ => sites.contains(site),
+        };
+        (0..SITES).filter(counts).count() >= 2
     }
 
     /// Whether any disk has `item` now.
@@ -179,10 +185,17 @@ impl Copies {
                 Absence::Lacked
             }
             Some(Some(it)) if !it.early.is_empty() => Absence::Lacked,
-            Some(Some(it)) if it.refused > 0 => Absence::Refused,
+            Some(Some(it)) if it.refused > 0 => match Message::read(&item.bytes) {
+                Some((Some(Message::Statement(it)), _))
+                    if it.epoch < seen.counts[0].saturating_sub(1) =>
+                {
+                    Absence::Outlived
+                }
+                _ => Absence::Refused,
+            },
             Some(_) => return item.sites.extend([site]),
         };
-        item.was_refused |= absence == Absence::Refused;
+        item.was_refused |= absence != Absence::Lacked;
         seen.state.absent.insert(id, absence);
     }
 }
