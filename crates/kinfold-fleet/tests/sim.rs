@@ -35,9 +35,10 @@ fn the_scripts_play_on_a_service() {
 }
 
 #[test]
-fn the_scripts_play_on_a_cell() {
+fn the_scripts_play_in_cells() {
     for name in ["never-together", "two-recoveries", "change-then-recover", "every-step"] {
         check_on(name, Relaying { cells: Some(1), ..Relaying::new(3) }, true);
+        check_on(name, Relaying { cells: Some(2), ..Relaying::new(7) }, true);
     }
 }
 

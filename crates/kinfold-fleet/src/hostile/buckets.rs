@@ -25,6 +25,9 @@ pub(super) fn save_amid_faults(trial: &mut Trial<'_>) -> Result<()> {
     trial.edits.large = (80, trial.dice.pick(&[200_000, 700_000]));
     let shared = (trial.plan.keeping != Keeping::Separate).then(MemoryBucket::default);
     for relay in trial.plan.relay_hosts() {
+        if trial.plan.keeping.cells().is_some() && trial.world.peers[relay].membership.is_none() {
+            continue;
+        }
         // Each twin is a store of its own.
         let tag = if trial.plan.keeping.cells().is_some() { relay as u8 } else { 0 };
         let bucket = shared.clone().unwrap_or_default().of_store(tag);
@@ -162,7 +165,10 @@ fn buckets(trial: &Trial<'_>) -> Vec<(HostId, MemoryBucket)> {
 
 /// The other relays of its cell, which may name its objects too.
 fn twins(trial: &Trial<'_>, relay: HostId) -> impl Iterator<Item = HostId> {
-    trial.plan.relay_hosts().filter(move |it| *it != relay && trial.plan.keeping.cells().is_some())
+    let cell = |relay: HostId| Some(trial.world.peers[relay].membership.as_ref()?.cell);
+    let is_twin =
+        move |it: &HostId| *it != relay && cell(relay).is_some() && cell(*it) == cell(relay);
+    trial.plan.relay_hosts().filter(is_twin)
 }
 
 fn named(trial: &Trial<'_>, relay: HostId) -> BTreeSet<ObjectName> {

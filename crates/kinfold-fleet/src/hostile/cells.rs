@@ -1,4 +1,4 @@
-//! What a trial adds if its relays are twins: the faults of sites and of the links between them.
+//! What a trial adds if its relays form cells: the faults of sites and of the links between them.
 //!
 //! The cluster audits each frame. The checker here: all twins end equal.
 
@@ -17,9 +17,10 @@ use crate::sim::SECOND_US;
 const LEVEL_US: u64 = 150 * SECOND_US;
 
 pub(super) fn adapt(plan: &mut Plan, dice: &mut Dice) {
-    (plan.relays, plan.keeping) = (SITES, Keeping::Cells(1));
     let count = plan.moves.len() * dice.pick(&[0, 1, 2, 4]) / 8;
     plan.moves.extend(vec![Move::Cell; count]);
+    let (cells, relays) = dice.pick(&[(1, 3), (1, 3), (1, 3), (1, 4), (2, 6), (2, 7)]);
+    (plan.relays, plan.keeping) = (relays, Keeping::Cells(cells));
 }
 
 pub(super) fn strike(trial: &mut Trial<'_>) {

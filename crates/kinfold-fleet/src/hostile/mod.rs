@@ -82,7 +82,7 @@ pub struct Trials {
     /// What the seeds draw from
     #[arg(long, value_enum, default_value_t)]
     pub kind: Kind,
-    /// Make the relays a cell in three sites, and let those and the links between them fail too
+    /// Make the relays one or two cells in three sites, and let those and the links between them fail too
     #[arg(long, conflicts_with = "service")]
     pub cells: bool,
     /// Make the relays one service on PostgreSQL, and let its store fail too

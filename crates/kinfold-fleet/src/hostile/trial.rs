@@ -593,6 +593,11 @@ impl<'a> Trial<'a> {
         }
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
+            if self.plan.keeping.cells().is_some() && self.plan.relay_hosts().contains(&from) {
+                wake.sent_by_cells(
+                    self.plan.relay_hosts().map(|it| self.world.disk(it).snapshot()),
+                );
+            }
         }
         let now_s =
             self.world.time(from).wall_s.saturating_add_signed(-self.world.peers[from].clock_s);

@@ -35,6 +35,8 @@ pub(in crate::hostile) struct Wake {
     heard: BTreeMap<HostId, Heard>,
     /// Each relay's disk as it sent each of those that have arrived.
     relay_disks: BTreeMap<HostId, Vec<Snapshot>>,
+    /// The disks of all relays of a service in cells, as it sent each frame. The sender may only have forwarded that.
+    cell_disks: Vec<Snapshot>,
     /// Changes if the phone crashes or its disk fails, either of which ends a real `sync`.
     life: u64,
 }
@@ -54,8 +56,8 @@ struct Heard {
 impl Wake {
     pub(in crate::hostile) fn begin(world: &Stage, phone: HostId, hosts: &[HostId]) -> Self {
         let began = hosts.iter().map(|host| (*host, world.disk(*host).snapshot())).collect();
-        let (in_flight, losses, heard, relay_disks) = Default::default();
-        Self { began, in_flight, losses, heard, relay_disks, life: world.life(phone) }
+        let (in_flight, losses, heard, relay_disks, cell_disks) = Default::default();
+        Self { began, in_flight, losses, heard, relay_disks, cell_disks, life: world.life(phone) }
     }
 
     pub(in crate::hostile) fn sent(
@@ -68,6 +70,11 @@ impl Wake {
         let id = (from, Hash::of("frame", &frame));
         self.in_flight.entry(id).or_insert((self.began.get(&from).cloned(), disk.snapshot()));
         self.losses.extend(is_loss.then_some(id));
+    }
+
+    /// Call it too if the sender is a relay of a service in cells.
+    pub(in crate::hostile) fn sent_by_cells(&mut self, disks: impl Iterator<Item = Snapshot>) {
+        self.cell_disks.extend(disks);
     }
 
     /// A relay that has just forgotten a mailbox still has it on its disk, until its next sync. What
@@ -162,6 +169,12 @@ impl Wake {
         let mut unsent: BTreeSet<_> = pending.iter().filter(|fact| had.contains(fact)).collect();
         // A mailbox may forget what a quorum holds.
         unsent.retain(|fact| !is_on_a_quorum(world, **fact));
+        for disk in self.cell_disks.iter().rev().filter(|_| !self.relay_disks.is_empty()) {
+            if !unsent.is_empty() {
+                let held = truth::holdings(&disk.to_disk(), journal, epoch).facts;
+                unsent.retain(|fact| !held.contains(fact));
+            }
+        }
         for (peer, heard) in &self.heard {
             if unsent.is_empty() {
                 return Ok(true);
