@@ -109,6 +109,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Rounds: three relays that replicate by union](rounds.md)
 - [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Trying to break the cells](breaking-cells.md)
+- [Playing and auditing cells](auditing-cells.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [What twins exchange besides goods](the-slip.md)
 - [Moving partitions, and putting them back](moving-partitions.md)

@@ -1,0 +1,6 @@
+# A forwarding relay does not hold the saves that it confirms
+
+The hostile simulator's `wakes` checker requires that a phone which has caught up has given its pending saves to a peer. It looked for them on the disk of the relay that the phone had dialled.
+
+With several cells that relay may only forward. So with `--cells` it now also looks on the disks of all the service's relays, as they were when a relay sent a frame in that wake.
+The audit of cells requires more of the same confirmation: two sites. Other runs are checked as before.
