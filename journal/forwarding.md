@@ -41,6 +41,9 @@ A visit gives up on a phone that confirms nothing for 30 s. On a slow path its f
 
 `no_order_of_frames_has_a_front_confirm_too_much_or_stall` runs real sessions around a front in 2,000 random orders. It is a walk, and no exhaustive model. The in-memory cluster audits every frame of a front against the cells' disks.
 
+`faults.toml` with 20 identities, one site down for a day and another cut off later, gave no violation and 98.16% on time in `fleet sim`. That was the same on three separate relays, on one cell, and on four cells with 15 relays.
+`scripts/sites.jsonl` on 15 real relays in four cells gave no violation, with its 4 saves on time.
+
 ## What it gives up
 
 - One slow cell delays the confirmation of a phone's later frames to others, since a link has one offset.

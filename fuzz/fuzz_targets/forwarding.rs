@@ -45,7 +45,7 @@ fn play(index: usize, input: &[u8]) -> Vec<Vec<u8>> {
     relay.forward(LAYOUT.clone(), LAYOUT.relay_with(own).unwrap().clone());
     relay.trunk_up(far);
     relay.link_up(PHONE, PeerKey([7; 32]));
-    for (way, frame) in split(input).into_iter().filter_map(<[u8]>::split_first) {
+    for (way, frame) in split(input).filter_map(<[u8]>::split_first) {
         now.monotonic_ms += u64::from(way >> 1) * 100;
         relay.set_time(now);
         match way & 1 {
