@@ -157,6 +157,30 @@ fn no_release_passes_a_recovery_that_is_in_its_waiting_period() {
 }
 
 #[test]
+fn nor_for_30_days_one_whose_wait_was_lost() {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 3600);
+    world.only(&ROSTER);
+    world.put(OWNER, "photo", &bytes(1, 100_000));
+    world.put(OWNER, "photo", b"overwritten by a thief");
+    pass_days(&mut world, 28 + 85, &ROSTER);
+    world.recover(NEW, &[2, 3, 4]);
+    for _ in 0..4 {
+        world.only(&[]);
+        world.pass(3600);
+        world.restart(PHONES);
+        world.only(&[2, 3, 4]);
+        world.run_for(60_000);
+    }
+    let asked = world.call(2, Node::questions).unwrap();
+    assert!(asked.iter().any(|it| it.may_be_unseen), "{asked:?}");
+    for (days, is_kept) in [(6, true), (20, true), (11, false)] {
+        pass_days(&mut world, days, &ROSTER);
+        assert_eq!(has_original(&mut world, OWNER), is_kept, "after {days} more days");
+    }
+}
+
+#[test]
 fn guardians_that_are_replaced_one_by_one_hand_their_wait_on() {
     let mut world = compacting(10);
     let (all, mut guardians) = (Vec::from_iter(0..PHONES), GUARDIANS.to_vec());

@@ -187,16 +187,25 @@ impl Guardian<'_> {
         Ok(())
     }
 
-    /// Whether a yes of this guardian's to a recovery is held back, or became final in the last 30
-    /// days. One that is older may be to a request that was given up, and cannot be withdrawn.
+    /// Whether a yes of this guardian's to a recovery is held back, or became final or lapsed in
+    /// the last 30 days. One that is older may be to a request that was given up.
     fn put_off_for_recovery(&mut self, journal: &Journal) -> Result<bool> {
         let requests = self.home.keeper.record(journal.id)?.guardian.requests.iter();
         let open = requests.filter(|(request, _)| request.generation >= journal.epoch.generation);
         if open.clone().any(|(_, answer)| matches!(answer, Answer::Waiting(_))) {
             return Ok(true);
         }
-        let yeses = open.filter(|(_, answer)| *answer == Answer::Approved);
-        let yeses = Vec::from_iter(yeses.map(|(request, _)| request.id()));
+        let mut yeses = Vec::new();
+        for (id, answer) in Vec::from_iter(open.map(|(request, answer)| (request.id(), *answer))) {
+            match answer {
+                Answer::Approved => yeses.push(id),
+                // Under a name of its own, so that the days begin again if it becomes final.
+                Answer::Open if self.home.is_asked_again(journal, id)? => {
+                    yeses.push(Hash::of("kinfold 1 lapsed yes", &id));
+                }
+                _ => {}
+            }
+        }
         if yeses.is_empty() {
             return Ok(false);
         }
