@@ -85,8 +85,8 @@ impl Journal {
         })
     }
 
-    /// A replica under the next prefix, with the commits and the open agreement but no facts. The runs
-    /// that are not forgotten stay under the old prefix, to be offered again.
+    /// A replica under the next prefix, with the commits, the open agreement and the words but no facts.
+    /// The runs that are not forgotten stay under the old prefix, to be offered again.
     pub fn without_facts(&self, rows: &mut Rows) -> Result<Self> {
         let (old, mut new) = (self.root.number, Self::empty(self.id));
         for number in 0..self.root.chain {
@@ -101,6 +101,7 @@ impl Journal {
             rows.delete(&self.slot_key(item.slot))?;
             new.keep_statement(rows, &statement)?;
         }
+        self.move_words_to(&new, rows)?;
         self.drop_forgotten_rows(rows)?;
         rows.delete_range(&RowKey::journal(old), &self.key(Table::Statement))?;
         rows.take_growth(old);

@@ -13,6 +13,13 @@ impl Journal {
         Ok(words)
     }
 
+    /// Gives them to the replica that takes this one's place.
+    pub(super) fn move_words_to(&self, new: &Self, rows: &mut Rows) -> Result<()> {
+        let words = self.words(rows)?;
+        rows.delete(&self.key(Table::Words))?;
+        if words.is_empty() { Ok(()) } else { rows.put(&new.key(Table::Words), &words) }
+    }
+
     /// Checks and stores a word from a peer.
     pub fn offer_word(&mut self, rows: &mut Rows, word: Word) -> Result<Verdict> {
         if self.root.chain == 0 || word.epoch > self.epoch.number {

@@ -11,7 +11,7 @@ const ROOM_BYTES: u64 = 2_000_000;
 const PHOTO_BYTES: usize = 400_000;
 
 /// Phones that cannot reach each other, and one relay with room for about five photos.
-fn small_relay() -> World {
+pub fn small_relay() -> World {
     let mut world = World::new(1);
     world.only(&[]);
     world.peers[RELAY].config.limits.total_bytes_max = ROOM_BYTES;
@@ -23,7 +23,7 @@ fn small_relay() -> World {
 }
 
 /// Saves twelve photos. After each, the phones `waking` wake in turn while those `online` stay so.
-fn save_photos(world: &mut World, waking: &[usize], online: &[usize]) {
+pub fn save_photos(world: &mut World, waking: &[usize], online: &[usize]) {
     for n in 0..12 {
         let save = world.put(OWNER, &format!("photo-{n}"), &bytes(n, PHOTO_BYTES));
         for phone in waking.repeat(2) {

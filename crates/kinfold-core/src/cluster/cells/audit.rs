@@ -21,7 +21,7 @@ use crate::journal::Journal;
 use crate::layout::{Layout, Post, Site};
 use crate::memory::MemoryDisk;
 use crate::wire::{Digest, Done, Gap, Message};
-use crate::{Depot, JournalId, LinkId, Output, StoreDepot};
+use crate::{Depot, Hash, JournalId, LinkId, Output, StoreDepot};
 
 /// The audit of one service.
 pub(in crate::cluster) struct Audit {
@@ -158,14 +158,17 @@ impl Audit {
         }
         ids.into_iter().find_map(|id| {
             let open = |disk: MemoryDisk| copies::open(&disk.snapshot().without_rot(), id);
-            let journals =
-                self.disks_of(id).map(|disk| open(disk).map_or(Journal::empty(id), |it| it.0));
-            let holds = journals.each_ref().map(|it| {
-                let digest = (compared == Compared::All).then(|| it.holds());
-                (it.root.chain, it.tips(), digest)
+            let journals = self.disks_of(id).map(|disk| match open(disk) {
+                Some((journal, mut rows)) => (journal.words(&mut rows).ok(), journal),
+                None => (Some(Vec::new()), Journal::empty(id)),
             });
-            let differ =
-                holds.iter().any(|it| *it != holds[0]) && !journals.iter().any(|it| it.root.halted);
+            let holds = journals.each_ref().map(|(words, it)| {
+                let words = Hash::of("kinfold 1 words", words).short();
+                let digests = (compared == Compared::All).then(|| (it.holds(), words));
+                (it.root.chain, it.tips(), digests)
+            });
+            let is_halted = journals.iter().any(|(_, it)| it.root.halted);
+            let differ = holds.iter().any(|it| *it != holds[0]) && !is_halted;
             differ.then(|| {
                 format!("twins differ in {id}. Their commits, tips and digests: {holds:?}")
             })

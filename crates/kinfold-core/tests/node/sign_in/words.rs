@@ -1,5 +1,7 @@
 //! What `as_of` rests on, and that nothing waits for the home.
 
+use kinfold_core::memory::{MemoryDisk, Snapshot};
+
 use super::*;
 
 const DAY_S: u64 = 24 * 3600;
@@ -170,5 +172,71 @@ fn guardians_that_stay_online_speak_as_newcomers_and_again_each_day() {
         world.pass(3 * DAY_S);
         world.only(newcomers);
         world.set_online(OWNER, true);
+    }
+}
+
+#[test]
+fn words_outlast_a_mailbox_that_starts_again_for_a_phone_that_lacks_what_it_let_go() {
+    let mut world = crate::forgetting::small_relay();
+    crate::forgetting::save_photos(&mut world, &ROSTER, &[]);
+    world.only(&[]);
+    let before = as_of_at(&mut world, |_| {});
+    world.peers[SECOND].disk.wipe();
+    world.restart(SECOND);
+    world.wake(&[SECOND]);
+    assert!(world.settled(SECOND, "photo-0").is_empty(), "the mailbox had kept it");
+    assert!(before.is_some());
+    assert_eq!(as_of_at(&mut world, |_| {}), before);
+}
+
+/// Guardians 2, 3 and 4 commit a removal past the only relay, and 4 is then put back. It wakes with 5 and 6.
+fn assert_as_of_stays_before_the_removal(put_back: fn(&MemoryDisk, &Snapshot)) {
+    let mut world = World::new(1);
+    world.set_online(RELAYS[0], false);
+    world.only(&[OWNER, 2, 3, 4]);
+    let old = world.peers[4].disk.snapshot();
+    remove_second(&mut world);
+    world.only(&[]);
+    let removed_s = now_s(&world);
+    put_back(&world.peers[4].disk, &old);
+    world.restart(4);
+    world.set_online(RELAYS[0], true);
+    world.pass(2 * DAY_S);
+    world.wake(&[4, 5, 6, 4]);
+    let look_up = begin(&mut world, None);
+    let inquiries = [inquire(&mut world, &look_up, RELAYS[0], |_| {})];
+    let set = look_up.finish(&inquiries, Some(&[])).unwrap().key_set;
+    assert!(set.keys.len() == 1 || set.as_of <= Some(removed_s), "the removed key holds");
+}
+
+#[test]
+fn a_guardian_whose_folders_are_put_back_past_its_closing_gives_no_word() {
+    assert_as_of_stays_before_the_removal(MemoryDisk::restore_data);
+    assert_as_of_stays_before_the_removal(MemoryDisk::restore_everything);
+}
+
+#[test]
+#[should_panic(expected = "the removed key holds")]
+fn known_issue_a_snapshot_that_is_cut_off_from_its_closing_gives_no_word() {
+    assert_as_of_stays_before_the_removal(MemoryDisk::restore_blocks);
+}
+
+#[test]
+fn twins_that_had_different_words_are_equal_after_a_deletion() {
+    use crate::cells::{TWINS, founded};
+    use crate::deletion::pass_days;
+    for is_away in [false, true] {
+        let mut world = founded();
+        world.propose(OWNER, Operation::Delete);
+        world.run_for(60_000);
+        world.approve_all(&GUARDIANS);
+        world.run_for(60_000);
+        is_away.then(|| world.set_site(2, cluster::SiteHealth::Down));
+        [31, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
+        assert!(sign(&mut world, OWNER).is_err(), "it is not deleted");
+        world.only(&[]);
+        world.set_site(TWINS.len() - 1, cluster::SiteHealth::Up);
+        world.run_for(600_000);
+        assert_eq!(world.unequal_twins(cluster::Compared::All), None, "{is_away}");
     }
 }
