@@ -197,6 +197,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A look-up says "as of", and nothing waits for the home](as-of.md)
 - [A phone remembers what each mailbox has had](heads-with-a-stamp.md)
 - [A wait counts only attested time, and lost waits need a second yes](attested-waits.md)
+- [Attacks on words, heads and attested waits](attacks-on-look-ups-and-waits.md)
 - [Room for each device](room-for-each-device.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
 - [Who becomes a cell's primary](who-becomes-primary.md)

@@ -13,3 +13,9 @@
 | `known_issue_a_partition_that_moves_keeps_its_guardians_words` | Gone. It compared the store's runs, on which words no longer depend. |
 | The cases in `signing-in/` | Each demands that a look-up with the removed key has no `as_of` after the removal. `rolling-upgrade-skips-warning` is now `removal-passes-the-home`, without the warning that it was about. |
 | The transcript `recovery.txt` | It has no warnings. |
+
+**A second reading** found the tests as strict as before, with three gaps that are now closed:
+
+- The cases let no day pass, so no new word was due and a missing `as_of` passed too. `removal-passes-the-home` now wakes the two other guardians two days later, and demands an `as_of` from before the removal.
+- The test of guardians whose folders are put back had no successor. It is `a_guardian_whose_folders_are_put_back_past_its_closing_gives_no_word`.
+- The audit of twins left words out. It now compares them.

@@ -6,7 +6,7 @@ for i in 0 1 2; do PORT[i]=$(port); TWINS+="{ name = \"r$i\", site = \"s$i\", ce
 printf 'sites = ["s0", "s1", "s2"]\nrelays = [%s]\n' "$TWINS" >service.toml
 "$K" service init --config service.toml &>/dev/null || die init
 KEY=$(contact 0 | cut -d@ -f1); for i in 0 1 2; do relay_up $i; done
-RELAYS=(--relay "$KEY@127.0.0.1:${PORT[0]}+127.0.0.1:${PORT[1]}+127.0.0.1:${PORT[2]}"); two_devices
+export RELAYS=(--relay "$KEY@127.0.0.1:${PORT[0]}+127.0.0.1:${PORT[1]}+127.0.0.1:${PORT[2]}"); two_devices
 read -r J I < <(k a status | jq -r '.own | "\(.journal) \(.identity)"')
 # Asks one twin until it doubts nothing, and prints its number of keys and its `as_of`.
 look() { local out; for _ in $(seq 60); do out=$("$K" keys "$J" "$I" --relay "$KEY@127.0.0.1:${PORT[$1]}" 2>doubts) && break; sleep 1; done; jq -r '"\(.keys | length) \(.as_of)"' <<<"$out"; }

@@ -182,6 +182,29 @@ fn a_wait_stands_still_while_all_relays_of_a_service_are_down() {
 }
 
 #[test]
+fn a_wait_stands_still_while_phones_find_that_a_cell_lacks_two_sites() {
+    use cluster::SiteHealth::{Cut, Down, Up};
+    for (lost, health, waking) in itertools::iproduct!([1, 2], [Down, Cut], [&[OWNER][..], &YES]) {
+        let mut world = crate::cells::unfounded();
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 2 * 24 * 3600);
+        world.only(&ALONE);
+        world.only(&[]);
+        world.recover(THIEFS, &YES);
+        assert!(!has_won(&mut world, 0));
+        world.only(&[]);
+        (0..lost).for_each(|site| world.set_site(site, health));
+        world.run_for(60_000);
+        (0..2).for_each(|_| pass_days(&mut world, 1, waking));
+        world.only(&[]);
+        (0..lost).for_each(|site| world.set_site(site, Up));
+        world.run_for(60_000);
+        let case = (lost, health, waking);
+        assert!(!has_won(&mut world, 0) || lost == 1, "the owner never saw it: {case:?}");
+        assert!((0..3).any(|_| has_won(&mut world, 1)), "{case:?}");
+    }
+}
+
+#[test]
 fn a_wait_ends_on_time_with_either_of_two_mailboxes_down() {
     for (dead, is_early) in [(RELAY, true), (RELAY, false), (RELAY + 1, true), (RELAY + 1, false)] {
         let mut world = with_three_yeses(2);

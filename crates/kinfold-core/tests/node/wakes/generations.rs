@@ -353,3 +353,52 @@ fn a_first_guardian_does_not_take_a_wiped_service_for_a_drafts() {
     service.restore(&Backup::default());
     assert_eq!(sync(&mut world, 6), [(Cause::Denied, Some(RELAY))]);
 }
+
+#[test]
+fn a_save_that_a_full_mailbox_has_turned_away_is_no_loss() {
+    for (is_cell, is_live, count) in
+        itertools::iproduct!([false, true], [false, true], [300, 3_000, 30_000])
+    {
+        let mut world = if is_cell { crate::cells::founded() } else { World::new(1) };
+        let relays = Vec::from_iter(RELAY..world.peers.len());
+        world.only(&[]);
+        world.set_quota(&relays, 20 * count as u64 + 20_000);
+        world.run_for(120_000);
+        world.wake(&[2, 3, 4, OWNER]);
+        let mut causes = Vec::new();
+        for n in 0..150 {
+            world.put(OWNER, &format!("note-{n}"), &bytes(n, count));
+            match is_live {
+                true => world.only(&[OWNER]),
+                false => causes.extend(sync(&mut world, OWNER)),
+            }
+        }
+        world.only(&[]);
+        causes.extend(sync(&mut world, OWNER));
+        causes.dedup();
+        assert_eq!(causes, [(Cause::Full, Some(RELAY))], "{is_cell} {is_live} {count}");
+        assert!(!sync(&mut world, SECOND).contains(&LOST[0]), "{is_cell} {is_live} {count}");
+    }
+}
+
+#[test]
+fn nor_is_a_push_that_is_cut_off_or_held_back_by_a_metered_link() {
+    for (frames, is_metered) in itertools::iproduct!(0..6, [false, true]) {
+        let mut world = World::new(1);
+        world.only(&[OWNER]);
+        world.peers[OWNER].node.as_mut().unwrap().set_metered(is_metered);
+        for (n, count) in [(0, 10), (1, 2_000_000), (2, 10)] {
+            world.put(OWNER, &format!("note-{n}"), &bytes(n, count));
+            world.run_frames(frames);
+        }
+        world.hold_frames(OWNER);
+        world.put(OWNER, "last", b"lost on its way");
+        world.run();
+        world.vanish(OWNER);
+        world.take_frames();
+        world.release_frames();
+        for phone in [OWNER, SECOND, OWNER] {
+            assert!(!sync(&mut world, phone).contains(&LOST[0]), "{frames} {is_metered}");
+        }
+    }
+}

@@ -371,8 +371,12 @@ fn nor_does_it_run_there_if_that_guardian_has_one_of_the_owners_relays_too() {
     world.recover(SPARE[0], &[2]);
     world.only(&[2]);
     world.run_for(7_200_000);
-    assert_ne!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Approved);
+    world.run_for(3_600_000);
+    let asked = world.call(2, Node::questions).unwrap().remove(0);
+    assert!(asked.answer == Answer::Open && asked.may_be_unseen, "{asked:?}");
     world.approve_all(&[2]);
+    world.run_for(3_000_000);
+    assert!(matches!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Waiting(_)));
     world.set_online(RELAY, true);
     world.run_for(7_200_000);
     assert_eq!(world.call(2, Node::questions).unwrap()[0].answer, Answer::Approved);
