@@ -1,8 +1,10 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
-//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses, and
+//! A write replaces exactly the writes of its key that are its ancestors, or that it lists, and
 //! the copies that a repair of 0.7.0 made of those. The index does not change when facts settle: a read picks, in each
 //! branch, the last write that its scope includes.
+
+use std::collections::BTreeSet;
 
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
@@ -127,7 +129,8 @@ impl Owner<'_> {
         let mut shown = Vec::new();
         for orphan in self.rank(journal, orphans)?.0 {
             let (named, live) = (orphan.stretch(journal), self.live(journal)?);
-            let mut is_dismissed = false;
+            let mut is_dismissed =
+                current.iter().chain(&replaced).any(|it| it.lists_hash(orphan.fact));
             for write in &current {
                 is_dismissed |= (write.dismisses(journal, &mut self.home.rows, &named)?
                     && !self.may_mean_another(journal, write, &orphan)?)
@@ -194,6 +197,7 @@ impl Owner<'_> {
             return Ok((writes, Vec::new()));
         }
         let (mut current, mut replaced) = (Vec::<(Cut, Write)>::new(), Vec::new());
+        let listed = BTreeSet::from_iter(writes.iter().flat_map(Write::hashes).map(|it| it.fact));
         // The last branches are the likeliest to replace the rest, whose ancestors are then not read.
         for write in writes.into_iter().rev() {
             if current.iter().any(|(cut, _)| cut.has(write.place)) {
@@ -209,7 +213,7 @@ impl Owner<'_> {
         let (mut kept, mut view) = (Vec::new(), Cut::default());
         current.iter().for_each(|(cut, _)| _ = view.join(cut));
         for (_, write) in &current {
-            let (named, mut is_dismissed) = (write.stretch(journal), false);
+            let (named, mut is_dismissed) = (write.stretch(journal), listed.contains(&write.fact));
             for (cut, other) in &current {
                 is_dismissed |= other.dismisses(journal, &mut self.home.rows, &named)?
                     || other.dismisses_within(journal, &mut self.home.rows, &named, &view)?

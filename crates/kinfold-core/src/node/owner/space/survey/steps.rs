@@ -140,7 +140,10 @@ impl Owner<'_> {
         {
             if settled.len() > 1 {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
-                let (current, replaced) = self.rank(journal, std::mem::take(&mut settled))?;
+                let (current, mut replaced) = self.rank(journal, std::mem::take(&mut settled))?;
+                for write in self.take_needed_lists(journal, &current, &mut replaced)? {
+                    step.keep(write);
+                }
                 replaced.into_iter().for_each(|write| step.note_replaced(write));
                 settled = current;
             }
@@ -148,6 +151,43 @@ impl Owner<'_> {
             settled.drain(..).for_each(|write| step.keep(write));
         }
         Ok(writes.rest().or_else(|| step.begins_recount().then(Vec::new)))
+    }
+
+    /// Takes out of a key's `replaced` writes those whose lists still hide a write, which would show again
+    /// without them. The `current` writes carry on only the lists of their ancestors (R5).
+    fn take_needed_lists(
+        &mut self,
+        journal: &Journal,
+        current: &[Write],
+        replaced: &mut Vec<Write>,
+    ) -> Result<Vec<Write>> {
+        if current.iter().chain(&*replaced).all(|it| it.hashes().next().is_none()) {
+            return Ok(Vec::new());
+        }
+        let heads = Vec::from_iter(current.iter().map(|it| it.head(journal)));
+        let below = journal.find_held(&mut self.home.rows, &heads)?.ancestors;
+        let mut needed = Vec::new();
+        for write in std::mem::take(replaced) {
+            let mut is_needed = false;
+            for head in write.hashes().filter(|it| !current.iter().any(|by| by.lists_hash(it.fact)))
+            {
+                let rows = &mut self.home.rows;
+                is_needed |= match journal.find(rows, &head)? {
+                    Some(place) => !below.has(place) && !journal.is_compacted(rows, &head)?,
+                    None => true,
+                };
+            }
+            for stretch in write.stretches().filter(|_| !below.has(write.place)) {
+                let mut is_ended = self.is_within(journal, &stretch, &below)?;
+                for by in current {
+                    is_ended |= by.dismisses(journal, &mut self.home.rows, &stretch)?;
+                }
+                is_needed |=
+                    !is_ended && write.dismisses(journal, &mut self.home.rows, &stretch)?;
+            }
+            if is_needed { &mut needed } else { &mut *replaced }.push(write);
+        }
+        Ok(needed)
     }
 }
 

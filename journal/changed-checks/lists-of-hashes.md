@@ -1,0 +1,14 @@
+# Checks that assumed descent from another device's pending fact
+
+[The new rule](../lists-of-hashes.md) orders that away.
+
+| Check | Demanded | Demands now |
+| --- | --- | --- |
+| `tests/node/removals/model.rs` | Only an edit settles a thief's put. A save descends from what it did not doubt. | A thief's put never settles. A save descends from no pending put. |
+| `a_device_that_has_missed_the_new_key_gets_no_hidden_save_acknowledged`, and the former known issue beside it | A save is refused until that device has heard. The snapshot's save is acknowledged and shows. | The save goes through. The snapshot's save is not acknowledged, and the edit is. |
+| `fuzzing/story/discards.rs` | The sleeping tablet's plain save settled the orphans, as a step of the set-up. | The tablet writes that save as 0.8.0 did. No assertion has changed. |
+| `stand_in` in `repairs/twice.rs`, two tests in `repairs/second_copies.rs`, one each in `repairs/counts.rs` and `short_path.rs`, and `with_a_replaced_photo` | An edit descended from a pending or large value, as a step of the set-up. | The same assertions, in an identity with a device of 0.9.0, where that still happens. Two new tests in `twice.rs` cover a lost and a parked write's list. |
+| `a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowledged` | Another device's lost save parked the write. | The owner's own lost save does, which counts as one lost fact. |
+| `repairs/seeded.rs` | A write may replace the values that it was shown, and what those had replaced. | Also a held delete, and a held value that it hid. In seed 587 that delete is lost later, and the write used to become an orphan with it. The simulator's `seen` has always allowed this. |
+| `a_phone_that_was_added_again_while_away_saves_its_orphans_again_once` | All hold the same. | The same but for that phone, which shows the same state. It shares no large orphan unless a fact descends from it. |
+| `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,050. Each copy of a seat's card has one more byte, which makes 20,044. |
