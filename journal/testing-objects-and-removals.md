@@ -25,6 +25,7 @@ For 0.9.0's copies, a new tag would have protected only the upgraded original. T
 - **A relay that stays busy** keeps a wiped device catching up, if only that relay has its last save. To give up would drop a confirmed save whenever a relay is crowded.
 - A service on PostgreSQL kept its stamps' history in the cells, and no longer reads it. Copies of it on different releases must not share a bucket.
 - After a cell has lost a disk, the objects of that disk which a ban or a compaction frees stay until `--mark-bucket`. The marker has one owner, so that works for one cell at a time.
+- `fleet hostile --kind buckets --cells` fails seeds 9103 and 9110 of 12, with and without these fixes: a warrant is never carried out. Both wipe all three disks. That presumably leaves the cell never whole again, and only a whole one counts days.
 
 ## What held
 
