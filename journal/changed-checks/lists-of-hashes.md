@@ -12,3 +12,11 @@
 | `repairs/seeded.rs` | A write may replace the values that it was shown, and what those had replaced. | Also a held delete, and a held value that it hid. In seed 587 that delete is lost later, and the write used to become an orphan with it. The simulator's `seen` has always allowed this. |
 | `a_phone_that_was_added_again_while_away_saves_its_orphans_again_once` | All hold the same. | The same but for that phone, which shows the same state. It shares no large orphan unless a fact descends from it. |
 | `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,050. Each copy of a seat's card has one more byte, which makes 20,044. |
+
+**A second reading** found the model and the two tests of snapshots as strict about the new rule, and the set-ups changed without their assertions. Three checks are looser.
+
+- The model no longer demands that a save descends from anything. It bounds descent only from above.
+- `repairs/seeded.rs` lets a write replace any live delete that its device holds, and what that hid. The new rule needs that.
+- The six set-ups that now have a device of 0.9.0 no longer run among upgraded devices. The two new tests stand in for `stand_in` alone.
+
+No check had a device sleep through a compaction of a listing write, or demanded that such a write is freed in the end. [Both failed](../testing-lists-of-hashes.md).

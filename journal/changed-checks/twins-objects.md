@@ -8,3 +8,5 @@ For separate relays and for PostgreSQL nothing has changed. In a cell:
 | No named object is deleted | For each relay | The same |
 | No named object is condemned | For each relay | For each relay's own objects. A twin may condemn one of its own that another still names, and that one then objects. |
 | Each stray is condemned, and gone in a week | A stray is not named by this relay | A stray is written by this relay, and named by none of the three |
+
+**A second reading** found the first and last as strict about the new rule, and nothing changed for other relays. The second is looser: that the naming twin objects is checked only by its result, that the object is not deleted.
