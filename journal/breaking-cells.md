@@ -13,11 +13,12 @@ A, B and C are twins. Most orders ran on the real programs, with `known-issues/f
 | One byte of A's index flips. A restarts, is refilled, and the cell is whole. Any time later, all three restart. | The cell never became sure again. | The damaged index stayed until the log had grown by 64 MiB, so each start took the disk for new. A missing segment likewise lost its mailboxes at each start. | The next tidying writes it anew, once the losses have been taken. |
 | Two cells' data folders are swapped. | Both relays started, `status` said `whole`, and each cell copied the other's mailboxes for good. | Nothing said whose a folder is. | A folder is marked with its service and cell, and any other relay refuses it. |
 | A lone relay's folder is given to a relay of a new cell. | It started as new beside two unsure twins, so the cell was never sure. | The same. | The same. |
-| C is away. A and B are set up again from the folders that `init` wrote. | `sync` succeeded without an acknowledged save. | `new-cell` came back with the folders, and exempted both empty disks. | See `copied-folder-exempts-empty-disk`. |
-| All three disks fill up, as they do together. | No answer at all, where a lone relay goes on answering. | A full relay ends its links to its twins. | See `full-disks-stop-reads`. |
-| Each relay has a bucket's `folder` of its own. A photo is confirmed, and its relay dies. | No phone could read it. | Each empty relay marks whatever folder it finds, and only a body's place crosses. | Open: `private-bucket-holds-only-copy`. Twins should compare their markers. |
+| C is away. A and B are set up again from the folders that `init` wrote. | `sync` succeeded without an acknowledged save. | `new-cell` came back with the folders, and exempted both empty disks. | A twin that has been sure knows the first disks by their numbers (`copied-folder-exempts-empty-disk`). |
+| All three disks fill up, as they do together. | No answer at all, where a lone relay goes on answering. | A full relay ends its links to its twins. | A relay says `full` at half its disk, and a full one stays in rounds (`full-disks-stop-reads`). Still open if other files fill the disks: `shared-full-disks-stop-reads`. Most likely a full twin cannot take the last chunks of another, so no round ends. |
+| Each relay has a bucket's `folder` of its own. A photo is confirmed, and its relay dies. | No phone could read it. | Each empty relay marks whatever folder it finds, and only a body's place crosses. | A relay uses a bucket only once it finds that a twin does (`private-bucket-holds-only-copy`). |
 | The bucket loses an object. A tablet asks B for it, and the owner dials A. | The tablet waited for ever. | What is wanted is a row of the relay that has missed it. | Open: `lost-object-asks-one-site`. It belongs in the slip. |
 | A machine is lost, and the operator has kept just what the manual said. | It could not be replaced. | Its `own.key` was nowhere else. | The manual now says to keep a copy. |
+| A twin that has been frozen is thawed. | `status` said `whole` while it was 18 MiB behind. | It looked only at links and certainties. | It waits until they have caught up since they met. |
 | `status` for relays without `metrics`, after 10 s. | Each was "not healthy". | Only with metrics did anything note that connections are served. | It is always noted. |
 
 For the first two, a rule for all offers lost: "offer goods only on top of what that link has been offered". A mailbox whose last change came from a twin
@@ -45,7 +46,6 @@ the folder is opened. Opening gives a foreign folder a new number, which would m
 ## Left as it is
 
 - A disk that is new while both twins restart strands the cell. One flipped byte in the index and a power cut of all three are enough.
-- `status` says `whole` while a sure twin is still behind, and names a wrong cause for a twin that hangs up at once.
 - By reading only: a ban that is lifted while its relay is down holds until the sweep or a phone opens that mailbox there.
 - A mailbox that cleaning drops is noted as damaged only at the next tending.
 - The guardian whose word completes a fill still fails that wake, and succeeds in the next.

@@ -4,6 +4,7 @@
 import glob
 import os
 import sys
+import time
 
 from cell import becomes_whole, dial_only, found_family, has, init, save, start
 from links import CONTROL, D, need, wake
@@ -16,6 +17,9 @@ dial_only("ann", "a0")
 dial_only("tablet", "a0" if CONTROL else "b0")
 need(save("ann", "photo", os.urandom(6 << 20)), "the photo is confirmed")
 os.remove(max(glob.glob(f"{D}/bucket/**", recursive=True), key=os.path.getsize))
-for _ in range(5):
+for _ in range(12):
+    time.sleep(1)
     wake("tablet", "ann")
-sys.exit(0 if has("tablet", "photo") else "the owner is never asked for the lost object")
+    if has("tablet", "photo"):
+        sys.exit(0)
+sys.exit("the owner is never asked for the lost object")

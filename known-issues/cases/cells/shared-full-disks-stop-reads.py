@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A cell whose three disks have filled up still gives out what it holds."""
+"""A cell whose three disks have filled up, half of each with other files, still gives out what it holds."""
 
 import os
 import subprocess
@@ -22,8 +22,11 @@ try:
     need(becomes_whole(), "the cell is whole")
     found_family()
     need(save("ann", "note"), "the save is confirmed")
-    refused = [it for it in range(9) if not save("ann", f"photo{it}", os.urandom(3 << 20))]
-    need(refused, "the cell is full")
+    for folder in folders:
+        with open(f"{folder}/other", "wb") as file:
+            file.write(bytes(12 << 20))
+    saves = (save("ann", f"photo{it}", os.urandom(3 << 20)) for it in range(9))
+    need(not all(saves), "the cell is full")
     print(run("tablet", "sync", "--at-most", "10s").stderr.decode())
 finally:
     subprocess.run(["umount", "--lazy", *folders], check=False)
