@@ -67,7 +67,7 @@ pub(super) struct Trial<'a> {
     recovery: Recovery,
     bounded: Bounded,
     pub(super) words: Words,
-    parents: Parents,
+    pub(super) parents: Parents,
     pub(super) as_of: AsOf,
     shows: Shows,
     presence: Presence,
