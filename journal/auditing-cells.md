@@ -23,6 +23,7 @@ Three wrong guesses each gave false alarms:
 
 The audit's first real find was the commit that ends a journal, which was confirmed and shown with no sync at all: 29 of 60 seeds of `--kind deletes` failed, and `check_history.py` could not have seen it.
 `tests/node/cells.rs` plants three faults, by starting a twin as a lone relay, and requires the audit to name each.
+Of four bugs planted in the rounds, the audit names three, in seeds 0, 0 and 6. The fourth, `an-old-disk-is-trusted`, shows only as a stall in seed 11.
 
 ## Sites
 
@@ -31,7 +32,7 @@ On real processes a snapshot keeps every file alive under a hard link, since a r
 
 ## Figures
 
-All are of development builds, on a machine with a load of 40 to 150 on 32 cores.
+All are of development builds, on a machine with a load of 20 to 150 on 32 cores.
 
 `scenarios/faults.toml` was played with site 0 down from day 0.3 to 1.3 and site 1 from 1.8 to 2.4, in place of its relays' outages. No run had a violation.
 Its seed puts a few vaults back from copies, and those phones then refuse 9% of the due saves whatever the servers do. So it was also played with `faults.restore_everything=0`.
@@ -41,10 +42,16 @@ Its seed puts a few vaults back from copies, and those phones then refuse 9% of 
 | `sim` | 88.3% | 88.3% |
 | `run --speed 10`, with 10 s of slack | 85.8% | |
 | `sim`, no vault put back | 97.4% | |
-| `run --speed 10`, the same, beside other tests of cells | 93.7% | 98.1%, at another time |
+| `run --speed 10`, the same, beside seven tests of cells | 93.7% | 98.1%, at another time |
+| Both at once, at a load of 30 to 140 | 95.7% (93.8% with no slack) | 94.6% (93.0%) |
+| Both at once, at a load of about 25 | 98.2% (96.7%) | 98.6% (97.1%) |
 
-In that last run the cell's extra late saves all came in the first 105 s of 360, most of them while seven other tests ran.
+So the share follows the machine's load, and the cell is level with separate relays. Ten script seconds of slack are one real second.
 In `sim`, `hour-outage.toml` had 99.65% of its notes on time on one cell of three relays.
+
+The benchmark's `pauses 3` has 24 phones save through the two other sites. The longest pause in their confirmations was 20 ms when a site died, 19 ms when it froze,
+20 ms when it was cut off, and 51 ms with no fault. An earlier run gave 36, 24 and 82 ms, and failed in the cut: that began 2 s after another site had thawed, and a relay said `Elsewhere`.
+Most likely TCP had yet to resend, so the benchmark now waits between faults.
 
 ## Leaving a silent site
 
@@ -57,4 +64,5 @@ A phone kept a link to a frozen site for 10 s.
 | Probe after 0.5 s, and dial beside the link after 1 s | Chosen. Relays of every release answer a probe at once. It costs two small records when an exchange ends in silence. |
 
 The phone first allows the time that its bytes would take at 8 KiB/s, so that no slow upload is cut, and each dial doubles its patience, so that a busy service gets few.
-A guardian that only listens still probes every 15 s. With it, the slowest acknowledgement in `twins::a_site_freezes_and_wakes` was 11.0 s before and 10.8 s after, so the gain for a confirmation is not shown on real processes yet.
+With 18 real devices saving while a site froze, a save reached its first guardian within 1.47 s at worst.
+A guardian that only listens still probes every 15 s, so the slowest acknowledgement in `twins::a_site_freezes_and_wakes` was 11.0 s before and 10.8 s after.

@@ -420,7 +420,30 @@ SERVICE_BUGS: dict[str, list[Edit]] = {
         )
     ],
 }
-BUGS |= SERVICE_BUGS
+CELL_BUGS: dict[str, list[Edit]] = {
+    "confirm-before-a-twin-has-it": [
+        Edit("relay/twins/rounds.rs", "it.given.min(it.taken) >= round", "it.taken >= round")
+    ],
+    "twin-replies-before-its-sync": [
+        Edit(
+            "relay/twins/offers.rs",
+            "self.unsynced.push(holds);",
+            "self.send(super::TwinLane::Rounds, &TwinMessage::Holds(holds));",
+        )
+    ],
+    "answer-without-the-twins-goods": [
+        Edit(
+            "relay/twins/rounds.rs",
+            "let own = self.disk.certainty_of(id);",
+            "let own = self.disk.certainty_of(id);"
+            " if open.twins.values().any(|it| it.given >= round) { return Some(Verdict::Current); }",
+        )
+    ],
+    "an-old-disk-is-trusted": [
+        Edit("relay/twins/rounds.rs", "own.min(it.certainty)", "own.max(Certainty::Sure)")
+    ],
+}
+BUGS |= SERVICE_BUGS | CELL_BUGS
 # The bugs that only another kind of seed than "honest" can show.
 KINDS = {"take-back-a-receipt": "liars", "halt-for-one-liar": "liars", "never-give-way": "narrow"}
 KINDS |= {"both-phones-sign": "moves", "parcel-taken-twice": "moves", "copy-keeps-the-key": "moves"}
@@ -435,6 +458,7 @@ KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "sna
 KINDS |= {"relay-skips-a-statement": "releases"}
 KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
+KINDS |= dict.fromkeys(CELL_BUGS, "honest --cells")
 
 HOME = "node/home/journal_home.rs"
 # These need real files, or an order of wakes that no seed draws, so each has a test that must fail.

@@ -14,7 +14,7 @@ use kinfold_fleet::sites::{Service, State, Store};
 use super::Bench;
 use super::servers::{Program, Servers};
 
-/// Half of them reach only the two other sites, and half may dial the lost one first.
+/// They dial only the two other sites.
 const PHONES: usize = 24;
 const PACE: Duration = Duration::from_millis(50);
 const LEAD_IN: Duration = Duration::from_secs(2);
@@ -29,9 +29,7 @@ impl Bench {
         else {
             panic!("give the path of the `kinfold` program");
         };
-        println!(
-            "site     saves  longest pause ms  elsewhere: p50 ms  p99 ms  any site: p50 ms  p99 ms"
-        );
+        println!("site     saves  longest pause ms  p50 ms  p99 ms");
         for (turn, state) in
             [State::Up, State::Down, State::Silent, State::Cut].into_iter().enumerate()
         {
@@ -40,19 +38,13 @@ impl Bench {
                 Store::Postgres => service.primary(0).unwrap(),
             };
             let (struck, saves) = self.strike(&service, (lost, state), seconds, &mut bands);
-            let (elsewhere, anywhere) = saves.split_at(PHONES / 2);
-            let [elsewhere, anywhere] = [elsewhere, anywhere].map(|saves| {
-                saves.concat().into_iter().filter(|[_, end]| *end >= struck).collect_vec()
-            });
-            let ends = elsewhere.iter().map(|[_, end]| *end).chain([struck]).sorted();
+            let saves = saves.concat().into_iter().filter(|[_, end]| *end >= struck).collect_vec();
+            let ends = saves.iter().map(|[_, end]| *end).chain([struck]).sorted();
             let pause = ends.tuple_windows().map(|(last, next)| next - last).max().unwrap();
-            let [[p50, p99], [any_p50, any_p99]] = [&elsewhere, &anywhere].map(|saves| {
-                let waits = saves.iter().map(|[start, end]| *end - *start).sorted().collect_vec();
-                [50, 99].map(|share| waits[waits.len() * share / 100].as_millis())
-            });
-            let (count, state) = (elsewhere.len() + anywhere.len(), format!("{state:?}"));
-            let pause = pause.as_millis();
-            println!("{state:6} {count:7} {pause:17} {p50:18} {p99:7} {any_p50:17} {any_p99:7}");
+            let waits = saves.iter().map(|[start, end]| *end - *start).sorted().collect_vec();
+            let [p50, p99] = [50, 99].map(|share| waits[waits.len() * share / 100].as_millis());
+            let (count, state, pause) = (saves.len(), format!("{state:?}"), pause.as_millis());
+            println!("{state:6} {count:7} {pause:17} {p50:7} {p99:7}");
         }
     }
 
@@ -76,10 +68,7 @@ impl Bench {
         };
         std::thread::scope(|scope| {
             let phones = bands.iter_mut().enumerate().map(|(phone, band)| {
-                let contact = match phone < PHONES / 2 {
-                    true => service.contact_through(&[(lost + 1 + phone % 2) % SITES]),
-                    false => service.contact(),
-                };
+                let contact = service.contact_through(&[(lost + 1 + phone % 2) % SITES]);
                 scope.spawn(move || save(band, contact.unwrap()))
             });
             let phones = phones.collect_vec();
@@ -90,6 +79,8 @@ impl Bench {
             is_over.store(true, Relaxed);
             let saves = phones.into_iter().map(|phone| phone.join().unwrap()).collect();
             service.set_site(lost, State::Up).unwrap();
+            // TCP waits about as long again before it resends, and the next fault must not overlap that.
+            std::thread::sleep(Duration::from_secs(2 * seconds as u64));
             if service.store() == Store::Postgres {
                 service.await_copies(0).unwrap();
             }
