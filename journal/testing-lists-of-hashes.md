@@ -15,14 +15,14 @@ The others stay hidden only through a later write of their log, or through anoth
 | Its own film | A note lists it, and a device without the film lists that note. Two compactions drop the film and then the note. |
 
 It then lists the old value as current, and the other devices do not. `get` finds no body, and `export` fails.
-A cure to try: a settled write in an unforked log counts as replaced once it is compacted.
+**Fix.** A settled write counts as replaced once it is compacted. A release names only positions, so that does not hold in a forked log, where the old value can still show.
 
 ## A deleted value is never freed if it lists an orphan
 
 A compaction keeps a replaced write while its list names one that is neither an ancestor of a current write nor compacted. An orphan is never either.
 So a sleeper overwrites a thief's put with a film, and deletes that later. The delete lists the film and does not carry on its list, and the film stays.
 By reading, a thief could fill the quota in the same way, with a hash that he has made up.
-Cures to try: carry on the list of a listed write that is settled, or keep only such a value's last fact and free its chunks.
+**Fix.** A compaction keeps only such a write's last fact, and frees its chunks. An unsettled hash keeps even that only while both writes' devices have their seats. The four scripts are in `tools/cases/space/`.
 
 ## What held
 

@@ -16,7 +16,7 @@
 
 **A second reading** found the model and the two tests of snapshots as strict about the new rule, and the set-ups changed without their assertions. Three checks are looser.
 
-- The model no longer demands that a save descends from anything. It bounds descent only from above.
+- The model no longer demanded that a save descends from anything. It now demands descent from a put that is known to be settled.
 - `repairs/seeded.rs` lets a write replace any live delete that its device holds, and what that hid. The new rule needs that.
 - The six set-ups that now have a device of 0.9.0 no longer run among upgraded devices. The two new tests stand in for `stand_in` alone.
 

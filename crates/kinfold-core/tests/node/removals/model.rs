@@ -42,6 +42,7 @@ struct Told {
     had_read: bool,
     /// It knew that the put was acknowledged.
     had_receipts: bool,
+    knew_of_removal: bool,
     follows_put: bool,
 }
 
@@ -83,6 +84,7 @@ fn play(world: &mut World, steps: &[Step], key: &str) -> Told {
                 told.had_read = shows_put(world, SECOND);
                 let state = told.put.map(|put| world.call(SECOND, |node| node.save_state(&put)));
                 told.had_receipts = state == Some(Ok(SaveState::Acknowledged));
+                told.knew_of_removal = world.status(SECOND).epoch != Some(0);
                 told.save = Some(world.put(SECOND, key, b"sleeper"));
                 world.wake(&[SECOND]);
                 let place = told.save.map(|it| (it.log, it.seq));
@@ -143,6 +145,10 @@ fn check(steps: &[Step], key: &str, end: End) -> bool {
     let is_thiefs = steps.iter().find(|it| matches!(it, TabletPuts | Removal)) == Some(&Removal);
     require(!(is_thiefs && has_put), "a thief's put never settles");
     require(told.had_receipts || !told.follows_put, "a save descends from no pending put");
+    require(
+        told.follows_put || !told.had_receipts || told.knew_of_removal,
+        "a save descends from a settled put",
+    );
     if end == End::Calm {
         require(has_save, "the save of a device that stays is acknowledged");
         let is_orphan = shows_put(&mut world, phone) && world.status(phone).orphaned_saves == 1;

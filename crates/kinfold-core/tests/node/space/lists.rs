@@ -4,6 +4,7 @@ use kinfold_core::limits::UNASKED_WAIT_S;
 use kinfold_core::*;
 
 use super::{DAY_S, pass_days, space};
+use crate::consent::say_second_yeses;
 use crate::world::*;
 
 const TABLET: usize = SPARE[0];
@@ -123,11 +124,7 @@ fn a_replaced_writes_list_counts_until_all_that_it_names_is_gone() {
     world.only(&ALL);
     assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
     assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_000);
-    for wait_s in [7 * DAY_S, 21 * DAY_S, UNASKED_WAIT_S] {
-        world.only(&[]);
-        world.pass(wait_s);
-        pass_days(&mut world, 2, &ALL);
-    }
+    compact(&mut world, &ALL);
     assert!(world.get(OWNER, "note", Scope::History).unwrap() == [&b"edit"[..], b"tablet"]);
     assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 6);
     assert_eq!(recovered(&mut world), [b"edit"]);
@@ -268,4 +265,59 @@ fn an_only_device_adds_an_earlier_one_until_it_has_made_a_list() {
         let mut runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
         assert!(runs.any(|it| it.parents.contains(&film)), "it lists while that addition is open");
     }
+}
+
+/// These `phones` meet until a compaction is released.
+fn compact(world: &mut World, phones: &[usize]) {
+    for wait_s in [7 * DAY_S, 21 * DAY_S, UNASKED_WAIT_S] {
+        world.only(&[]);
+        world.pass(wait_s);
+        pass_days(world, 2, phones);
+    }
+    say_second_yeses(world);
+    pass_days(world, 1, phones);
+}
+
+#[test]
+fn a_device_that_has_slept_through_a_compaction_shows_no_value_that_it_dropped() {
+    let mut world = with_three_devices();
+    world.put(OWNER, "note", b"draft");
+    world.wake(&[OWNER, TABLET]);
+    world.only(&[OWNER, SECOND]);
+    (0..60).for_each(|_| _ = world.put(OWNER, "note", b"later"));
+    world.run();
+    world.put(SECOND, "note", b"final");
+    world.only(&ROSTER);
+    world.propose(OWNER, Operation::Compact);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    compact(&mut world, &ROSTER);
+    assert_eq!(world.get(OWNER, "note", Scope::History).unwrap(), [b"final"]);
+    world.only(&ALL);
+    world.run_for(60_000);
+    assert_eq!(world.settled(TABLET, "note"), [b"final"]);
+    assert_eq!(latest(&mut world, TABLET), [b"final"]);
+}
+
+#[test]
+fn a_deleted_film_is_freed_though_it_lists_an_orphan() {
+    let mut world = with_three_devices();
+    remove_tablet(&mut world);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.put(TABLET, "note", b"thief");
+    world.only(&[TABLET, SECOND]);
+    assert_eq!(latest(&mut world, SECOND), [b"thief"]);
+    world.only(&[]);
+    world.put(SECOND, "note", &bytes(1, 200_000));
+    world.set_online(PHONES, true);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    world.run_for(60_000);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_000);
+    compact(&mut world, &ROSTER);
+    assert!(world.status(GUARDIANS[0]).bytes < 10_000);
+    assert!(recovered(&mut world).is_empty());
 }

@@ -221,7 +221,28 @@ impl Owner<'_> {
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }
+        let compacted = self.compacted_among(journal, &kept)?;
+        replaced.extend(kept.extract_if(.., |it| compacted.contains(&it.place)));
         Ok((kept, replaced))
+    }
+
+    /// Those of several `writes` of one key that a release has let go, unless that is all of them. They
+    /// were replaced, but the write that shows this may have reached this device without its body (R17).
+    fn compacted_among(&mut self, journal: &Journal, writes: &[Write]) -> Result<Vec<Place>> {
+        let (rows, mut compacted) = (&mut self.home.rows, Vec::new());
+        if writes.len() < 2 || !journal.has_released(rows)? {
+            return Ok(compacted);
+        }
+        for write in writes.iter().filter(|it| journal.root.settled.has(it.place)) {
+            // A release names only positions.
+            let head = write.head(journal);
+            if !journal.is_forked(head.log) && journal.is_compacted(rows, &head)? {
+                compacted.push(write.place);
+            }
+        }
+        let counts =
+            (1..writes.len()).contains(&compacted.len()) && journal.has_settled_releases(rows)?;
+        Ok(if counts { compacted } else { Vec::new() })
     }
 }
 

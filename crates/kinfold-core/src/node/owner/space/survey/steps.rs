@@ -142,7 +142,7 @@ impl Owner<'_> {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
                 let (current, mut replaced) = self.rank(journal, std::mem::take(&mut settled))?;
                 for write in self.take_needed_lists(journal, &current, &mut replaced)? {
-                    step.keep(write);
+                    step.keep_only_list(write);
                 }
                 replaced.into_iter().for_each(|write| step.note_replaced(write));
                 settled = current;
@@ -172,12 +172,21 @@ impl Owner<'_> {
             for head in write.hashes().filter(|it| !current.iter().any(|by| by.lists_hash(it.fact)))
             {
                 let rows = &mut self.home.rows;
-                is_needed |= match journal.find(rows, &head)? {
-                    Some(place) => !below.has(place) && !journal.is_compacted(rows, &head)?,
-                    None => true,
-                };
+                // A thief could otherwise make up hashes, and so fill the quota for good.
+                let may_settle = [head.log.seat, journal.seat_at(write.place)]
+                    .iter()
+                    .all(|it| journal.epoch.has_device(*it));
+                is_needed |=
+                    match journal.find(rows, &head)?.filter(|it| journal.root.settled.has(*it)) {
+                        Some(place) => !below.has(place) && !journal.is_compacted(rows, &head)?,
+                        None => may_settle,
+                    };
             }
-            for stretch in write.stretches().filter(|_| !below.has(write.place)) {
+            for stretch in write.stretches().filter(|it| {
+                !below.has(write.place)
+                    && journal.epoch.has_device(it.log.seat)
+                    && journal.epoch.has_device(journal.seat_at(write.place))
+            }) {
                 let mut is_ended = self.is_within(journal, &stretch, &below)?;
                 for by in current {
                     is_ended |= by.dismisses(journal, &mut self.home.rows, &stretch)?;
@@ -224,7 +233,18 @@ impl Step<'_> {
         }
     }
 
-    fn bury(&mut self, Write { place, chunks, bytes, .. }: Write) {
+    /// Keeps the last fact of a replaced write, and lets its chunks go.
+    fn keep_only_list(&mut self, write: Write) {
+        self.keep(Write { chunks: Vec::new(), ..write.clone() });
+        self.bury_up_to(write.place.seq - 1, write);
+    }
+
+    fn bury(&mut self, write: Write) {
+        self.bury_up_to(write.place.seq, write);
+    }
+
+    /// Lets those facts of a write go that are not past position `last`.
+    fn bury_up_to(&mut self, last: u64, Write { place, chunks, bytes, .. }: Write) {
         let (branch, finds) = (&self.journal.root.branches[place.branch], &mut self.finds);
         let log = branch.tip.log;
         let mut add = |span: Span, bytes| {
@@ -245,7 +265,9 @@ impl Step<'_> {
                 add(span, bytes);
             }
         }
-        add(Span { first: place.seq, count: 1 }, left_bytes);
+        if place.seq <= last {
+            add(Span { first: place.seq, count: 1 }, left_bytes);
+        }
     }
 
     fn keep(&mut self, Write { place, chunks, .. }: Write) {
