@@ -201,7 +201,11 @@ pub fn wait_for(
         }
         let pending = counted(status.pending_facts, "fact");
         Ok(Err(match status.identity {
-            _ if matches!(status.phase, Phase::Invited | Phase::Recovering | Phase::CatchingUp) => {
+            _ if status.phase == Phase::Invited => {
+                "this phone is waiting for a seat: see `kinfold devices add` on a current device"
+                    .into()
+            }
+            _ if matches!(status.phase, Phase::Recovering | Phase::CatchingUp) => {
                 format!("this phone is catching up, with {pending} pending so far")
             }
             None => format!("{pending} saved here, and pending until `kinfold found`"),

@@ -1,0 +1,9 @@
+# `wait` says that a phone without a seat is catching up
+
+**How it showed.** A restored device accepted a new invitation and was never added. `wait` timed out with "catching up", which no sync ends.
+
+**Cause.** `wait_for` had one message for `Invited`, `Recovering` and `CatchingUp`.
+
+**Cure.** `Invited` has its own, which names `devices add`. The command still waits, since the addition may be on its way.
+
+**Open.** Other calls, such as `get`, still answer `Busy::CatchingUp` in that phase. They need a new reason in `Busy`.
