@@ -3,6 +3,7 @@
 import array
 import asyncio
 import base64
+import dataclasses
 import itertools
 import json
 import multiprocessing
@@ -631,6 +632,14 @@ class WithGuardians(OnePhone):
         self.assertEqual((await again.status(self.journal)).phase, Phase.SEAT_LOST)
         with self.assertRaisesRegex(KinfoldError.Refused, "new seat"):
             await again.put(NOTE, b"unsigned")
+
+
+class Records(unittest.TestCase):
+    def test_none_claims_to_be_a_dataclass_without_fields(self) -> None:
+        self.assertIn("Holders", dir(kinfold))
+        for name in dir(kinfold):
+            if dataclasses.is_dataclass(record := getattr(kinfold, name)):
+                self.assertTrue(dataclasses.fields(record), name)
 
 
 if __name__ == "__main__":

@@ -20,7 +20,13 @@ const LISTED: [(&str, &str); 3] = [
 
 pub fn amend(code: &str) -> String {
     let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
-    quicken_listings(&close_in_forks(&code))
+    quicken_listings(&close_in_forks(&drop_dataclasses(&code)))
+}
+
+/// UniFFI calls records and variants dataclasses, but declares no fields. `dataclasses.replace`
+/// would then reset each field that has a default.
+fn drop_dataclasses(code: &str) -> String {
+    pattern(r"(?m)^ *@dataclass\n").replace_all(code, "").into_owned()
 }
 
 /// Every method of an object begins by cloning its handle, so that is where a forked child is stopped.
