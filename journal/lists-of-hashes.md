@@ -1,5 +1,13 @@
 # A write lists what it cannot descend from
 
+**Built, and taken out again.** The commits 3c1b934b, 448caf60 and 9256a48d have the code that this entry describes. The core's tests passed, but the whole suite found two failures:
+
+- `a_recovery_that_was_asked_for_before_the_update_restores_everything`. A request that 0.9.0 had made has an old seat's card, so upgraded guardians refuse it, though its phone has upgraded too. The test is right. The guardians need another way to learn that the phone reads lists.
+- `the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept`. Its set-up needs a note that descends from a film, so it needs replacing.
+
+Before it comes back, it also needs a cure for two wrong answers that 0.9.0 does not give: a sleeper can show a compacted value of a forked log, and a pending write can show beside one that lists 38 others.
+A successor's mark still descends from pending facts, and [some checks were looser](changed-checks/lists-of-hashes.md).
+
 **Decision:** no save descends from another device's pending fact, and no note descends from a large value. A write replaces those by listing their hashes. This changes R1 and R5.
 
 ## The problem

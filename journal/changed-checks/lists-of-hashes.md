@@ -1,6 +1,6 @@
 # Checks that assumed descent from another device's pending fact
 
-[The new rule](../lists-of-hashes.md) orders that away.
+[The new rule](../lists-of-hashes.md) orders that away. That rule was taken out again, so these checks are as they were.
 
 | Check | Demanded | Demands now |
 | --- | --- | --- |

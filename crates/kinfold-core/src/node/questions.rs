@@ -61,11 +61,6 @@ impl Node {
             let found = open.iter().find(|(it, _)| it.question_id() == question);
             let (asked, _) = found.cloned().ok_or_else(|| unknown(question))?;
             let given = node.answer_given(journal, &asked)?;
-            if let (Motion::Recover(request), true, Answer::Open | Answer::Declined) =
-                (&asked.motion, yes, given)
-            {
-                journal.check_may_recover(&mut node.home.rows, &request.seat)?;
-            }
             let answer = match (given, yes) {
                 (Answer::Approved, false) => {
                     return Err(Error::Refused("a yes that was given cannot be withdrawn".into()));

@@ -12,7 +12,6 @@ mod closings;
 mod completeness;
 mod consents;
 mod deals;
-mod descent;
 mod epochs;
 mod folders;
 mod handovers;
