@@ -7,3 +7,5 @@ The audit of cells requires more of the same confirmation: two sites. Other runs
 
 **A second reading** found other runs unchanged, and runs with `--cells` looser than the rule needs. A save counts on any relay's disk, also outside its journal's cell, and whichever relay had sent the frame.
 So only the audit of cells shows that the right cell holds it.
+
+The checker has since been tightened: only the three disks of the journal's own cell count. They still count whichever relay had sent the frame.

@@ -81,6 +81,18 @@ fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
 }
 
 #[test]
+#[should_panic(expected = "pushed three times in an hour")]
+fn known_issue_a_cell_keeps_each_phones_budget_of_pushes() {
+    hold_in_cells(Kind::Pushes, 33..40);
+}
+
+#[test]
+#[should_panic(expected = "has not carried out")]
+fn known_issue_a_cell_deletes_the_objects_that_it_has_condemned() {
+    hold_in_cells(Kind::Buckets, 2..42);
+}
+
+#[test]
 fn they_hold_on_a_service_whose_sites_and_cells_fail() {
     let moves = ["acked", "recovered", "site_down", "site_cut", "answer_lost", "primary_replaced"];
     hold(Trials { kind: Kind::Honest, cells: false, service: true }, 0..40, &moves);
@@ -194,4 +206,9 @@ fn hold(kind: impl Into<Trials> + Copy, seeds: Range<u64>, moves: &[&str]) {
         }
     }
     panic!("no seed of {:?} reached {missing:?}", kind.into());
+}
+
+/// Stops at the first seed that fails. The others are for when a change to the protocol has changed what that one does.
+fn hold_in_cells(kind: Kind, seeds: Range<u64>) {
+    seeds.for_each(|seed| hold(Trials { kind, cells: true, service: false }, seed..seed + 1, &[]));
 }

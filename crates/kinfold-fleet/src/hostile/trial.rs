@@ -594,9 +594,12 @@ impl<'a> Trial<'a> {
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
             if self.plan.keeping.cells().is_some() && self.plan.relay_hosts().contains(&from) {
-                wake.sent_by_cells(
-                    self.plan.relay_hosts().map(|it| self.world.disk(it).snapshot()),
-                );
+                let keeps_journal = |relay: &HostId| {
+                    let membership = self.world.peers[*relay].membership.as_ref();
+                    membership.is_some_and(|it| it.cell == it.layout.cell_of(&self.journal.0))
+                };
+                let twins = self.plan.relay_hosts().filter(keeps_journal);
+                wake.sent_by_cells(twins.map(|it| self.world.disk(it).snapshot()));
             }
         }
         let now_s =

@@ -35,7 +35,7 @@ pub(in crate::hostile) struct Wake {
     heard: BTreeMap<HostId, Heard>,
     /// Each relay's disk as it sent each of those that have arrived.
     relay_disks: BTreeMap<HostId, Vec<Snapshot>>,
-    /// The disks of all relays of a service in cells, as it sent each frame. The sender may only have forwarded that.
+    /// The disks of the journal's cell, as a relay of its service sent each frame. The sender may only have forwarded that.
     cell_disks: Vec<Snapshot>,
     /// Changes if the phone crashes or its disk fails, either of which ends a real `sync`.
     life: u64,
