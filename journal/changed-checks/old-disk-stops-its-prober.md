@@ -8,4 +8,4 @@ The gap stays once all twins are back and hold everything. Only guardians close 
 The test still demands that no wake says "caught up" during the doubt, and that the witness finds its uploads afterwards.
 It no longer shows that a phone which saves and wakes throughout the doubt works again after it.
 
-The system has not been fixed. Once it is, remove the call of `stop_probing`.
+The system has not been fixed. `known_issue_a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_back` shows the bug. Once that passes, remove the call of `stop_probing`.

@@ -1,7 +1,7 @@
 //! Old, empty and damaged disks (rule 7).
 
 use super::*;
-use crate::wire::Witness;
+use crate::wire::{Had, Stamp, Witness};
 
 /// Long enough for a twin that is away to be given up on.
 const OUT_MS: u64 = 2_100;
@@ -180,6 +180,35 @@ fn an_empty_disk_and_one_that_may_be_old_make_nobody_sure() {
     trio.run(OUT_MS);
     assert_eq!(trio.certainties(), [Unsure, New, Sure]);
     assert!(Site::ALL.into_iter().all(|site| trio.doubts(site, &people)));
+}
+
+#[test]
+#[should_panic(expected = "the cell stays in doubt")]
+fn known_issue_a_cell_becomes_sure_though_both_twins_restart_before_an_empty_disk_is_filled() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    Site::ALL.into_iter().for_each(|site| trio.kill(site));
+    trio.disks[0].wipe();
+    Site::ALL.into_iter().for_each(|site| trio.start(site));
+    trio.run(3 * OUT_MS);
+    (0..5).for_each(|index| _ = trio.fill(A, &people, index));
+    trio.run(60_000);
+    assert_eq!(trio.certainties(), [Sure; 3], "the cell stays in doubt");
+}
+
+#[test]
+#[should_panic(expected = "the gap outlasts the doubt")]
+fn known_issue_a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_back() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    let head = trio.unsure_pair(&people);
+    let had = Had { seen: Stamp { generation: [0; 4], version: 1 }, chain: 1, heads: vec![head] };
+    assert!(trio.upload(A, &people, [Message::Had(had), save(&people, 0, None, 1).0]));
+    trio.start(B);
+    trio.run(3 * OUT_MS);
+    assert_eq!(trio.certainties(), [Sure; 3]);
+    assert_eq!(trio.synced_copies(&people, head), 3);
+    assert!(!trio.doubts(A, &people), "the gap outlasts the doubt");
 }
 
 #[test]

@@ -73,6 +73,20 @@ fn a_ban_lasts_until_no_twin_lists_it_and_then_the_mailbox_is_lost() {
 }
 
 #[test]
+#[should_panic(expected = "the journal is still banned")]
+fn known_issue_a_ban_ends_though_its_line_went_while_its_relay_was_down() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    trio.list_ban(B, Some(&people));
+    assert_eq!(trio.refuses(&people), [true; 3]);
+    trio.restart(B);
+    trio.list_ban(B, None);
+    trio.run(60_000);
+    let phone = trio.fetch(A, &people);
+    assert!(trio.is_answered(phone), "the journal is still banned");
+}
+
+#[test]
 fn a_save_that_meets_a_ban_is_not_confirmed() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);
