@@ -8,3 +8,5 @@ So the first row's second mending was due just as the test lost the second row. 
 This order is read from the log and the code, and was not reproduced.
 
 Each size now has its own cell and relay. The steps, limits and assertions are the same.
+
+**A second reading** found it as strict for each size. It no longer shows that one relay mends a second loss after a first.

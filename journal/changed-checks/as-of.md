@@ -19,3 +19,6 @@
 - The cases let no day pass, so no new word was due and a missing `as_of` passed too. `removal-passes-the-home` now wakes the two other guardians two days later, and demands an `as_of` from before the removal.
 - The test of guardians whose folders are put back had no successor. It is `a_guardian_whose_folders_are_put_back_past_its_closing_gives_no_word`.
 - The audit of twins left words out. It now compares them.
+
+A further reading found two gaps. The planted bug `one-mailbox-is-enough` was dropped, though its rule still holds: a silent mailbox is a doubt. Its test remains.
+And `spareless-phone-hides-removal` and `look-up-trusts-relay-outside-home` still let no day pass, so they accept a null `as_of`.

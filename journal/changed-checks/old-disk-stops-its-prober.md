@@ -9,3 +9,5 @@ The test still demands that no wake says "caught up" during the doubt, and that 
 It no longer shows that a phone which saves and wakes throughout the doubt works again after it.
 
 The system has not been fixed. `known_issue_a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_back` shows the bug. Once that passes, remove the call of `stop_probing`.
+
+**A second reading** agreed that it is looser, and found one more loss. The prober watched all the time for a false "caught up". During the doubt, only two wakes now do.

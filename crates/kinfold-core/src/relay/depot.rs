@@ -1,5 +1,6 @@
 //! What a relay asks of a disk: a small store for each mailbox.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
@@ -169,6 +170,14 @@ struct Shared {
     held_bytes: u64,
     losses: Losses,
     is_full: Arc<AtomicBool>,
+    /// The rows that have changed since their bin's last commit. No sync may make those changes durable.
+    uncommitted: BTreeMap<Vec<u8>, Change>,
+}
+
+/// A row as its bin last committed it, and as it is now.
+struct Change {
+    committed: Option<Vec<u8>>,
+    latest: Option<Vec<u8>>,
 }
 
 struct Prefixed {
@@ -182,8 +191,8 @@ impl StoreDepot {
 
     /// Reads the whole store, and empties it if any of it is damaged.
     pub fn new(store: Box<dyn Store>) -> Result<Self, DiskError> {
-        let mut shared =
-            Shared { store, held_bytes: 0, losses: Losses::default(), is_full: Arc::default() };
+        let (held_bytes, losses, is_full, uncommitted) = Default::default();
+        let mut shared = Shared { store, held_bytes, losses, is_full, uncommitted };
         shared.recount()?;
         Ok(Self(Arc::new(Mutex::new(shared)), Stint::default()))
     }
@@ -225,11 +234,15 @@ impl Depot for StoreDepot {
     fn forget(&self, bin: Bin) -> Result<(), DiskError> {
         let mut shared = lock(&self.0);
         shared.store.delete(&prefix(bin), &[prefix(bin), vec![u8::MAX; 64]].concat())?;
+        shared.commit_bin(&prefix(bin));
         shared.recount()
     }
 
     fn sync(&self) -> Result<(), DiskError> {
-        lock(&self.0).store.commit()
+        let Shared { store, uncommitted, .. } = &mut *lock(&self.0);
+        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.committed))?;
+        store.commit()?;
+        uncommitted.iter().try_for_each(|(key, it)| set(store.as_mut(), key, &it.latest))
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {
@@ -281,10 +294,20 @@ impl Depot for StoreDepot {
 }
 
 impl Shared {
+    fn note_change(&mut self, key: Vec<u8>, before: Option<Vec<u8>>, after: Option<Vec<u8>>) {
+        self.uncommitted.entry(key).or_insert(Change { committed: before, latest: None }).latest =
+            after;
+    }
+
+    fn commit_bin(&mut self, prefix: &[u8]) {
+        self.uncommitted.retain(|key, _| !key.starts_with(prefix));
+    }
+
     fn recount(&mut self) -> Result<(), DiskError> {
         self.held_bytes = match self.measure(&[], &[u8::MAX]) {
             Err(DiskError::Damaged(_)) => {
                 self.losses.has_unnamed = true;
+                self.uncommitted.clear();
                 self.store.delete(&[], &[u8::MAX]).map(|()| 0)?
             }
             measured => measured?,
@@ -295,7 +318,7 @@ impl Shared {
     fn measure(&mut self, from: &[u8], to: &[u8]) -> Result<u64, DiskError> {
         let mut bytes = 0;
         self.store.visit(from, to, &mut |key, value| {
-            bytes += (key.len() + value.len()).saturating_sub(StoreDepot::PREFIX_BYTES) as u64;
+            bytes += held_bytes(key, value);
             true
         })?;
         Ok(bytes)
@@ -321,22 +344,31 @@ impl Store for Prefixed {
 
     fn put(&mut self, key: &[u8], value: &[u8]) -> Result<(), DiskError> {
         let (mut shared, whole_key) = (lock(&self.depot.0), self.key(key));
-        let before = shared.store.get(&whole_key)?.map_or(0, |old| key.len() + old.len());
+        let old = shared.store.get(&whole_key)?;
+        let before = old.as_ref().map_or(0, |old| key.len() + old.len());
         shared.store.put(&whole_key, value)?;
+        shared.note_change(whole_key, old, Some(value.to_vec()));
         shared.held_bytes = shared.held_bytes + (key.len() + value.len()) as u64 - before as u64;
         Ok(())
     }
 
     fn delete(&mut self, from: &[u8], to: &[u8]) -> Result<(), DiskError> {
         let (mut shared, from, to) = (lock(&self.depot.0), self.key(from), self.key(to));
-        let bytes = shared.measure(&from, &to)?;
+        let mut rows = Vec::new();
+        shared.store.visit(&from, &to, &mut |key, value| {
+            rows.push((key.to_vec(), value.to_vec()));
+            true
+        })?;
         shared.store.delete(&from, &to)?;
-        shared.held_bytes -= bytes;
+        for (key, value) in rows {
+            shared.held_bytes -= held_bytes(&key, &value);
+            shared.note_change(key, Some(value), None);
+        }
         Ok(())
     }
 
-    /// [`Mailboxes::sync`](super::Mailboxes::sync) saves every mailbox before it syncs.
     fn commit(&mut self) -> Result<(), DiskError> {
+        lock(&self.depot.0).commit_bin(&self.prefix);
         Ok(())
     }
 
@@ -345,9 +377,55 @@ impl Store for Prefixed {
     }
 }
 
+/// What a row of the one store counts for.
+fn held_bytes(key: &[u8], value: &[u8]) -> u64 {
+    (key.len() + value.len()).saturating_sub(StoreDepot::PREFIX_BYTES) as u64
+}
+
+fn set(store: &mut dyn Store, key: &[u8], value: &Option<Vec<u8>>) -> Result<(), DiskError> {
+    match value {
+        Some(value) => store.put(key, value),
+        None => store.delete(key, &[key, &[0]].concat()),
+    }
+}
+
 fn prefix(bin: Bin) -> Vec<u8> {
     match bin {
         Bin::Mailbox(id) => [&[0][..], &id.0].concat(),
         Bin::Seats(phone) => [&[1][..], &phone.0].concat(),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::memory::MemoryDisk;
+
+    #[test]
+    fn a_sync_keeps_only_what_each_bin_has_committed() {
+        let (disk, bin) = (MemoryDisk::default(), Bin::Mailbox(JournalId([1; 32])));
+        let all = |rows: &mut dyn Store| rows.scan(b"a", b"z", 9).unwrap();
+        let synced = || {
+            let depot = StoreDepot::new(disk.snapshot().to_disk().store()).unwrap();
+            all(depot.open(bin).unwrap().as_mut())
+        };
+        let depot = StoreDepot::new(disk.store()).unwrap();
+        let mut rows = depot.open(bin).unwrap();
+        rows.put(b"changed", b"1").unwrap();
+        rows.put(b"deleted", b"1").unwrap();
+        rows.commit().unwrap();
+        let committed = all(rows.as_mut());
+
+        rows.put(b"added", b"2").unwrap();
+        rows.put(b"changed", b"2").unwrap();
+        rows.delete(b"deleted", b"e").unwrap();
+        let latest = all(rows.as_mut());
+        depot.sync().unwrap();
+        assert_eq!(synced(), committed);
+        assert_eq!(all(rows.as_mut()), latest);
+
+        rows.commit().unwrap();
+        depot.sync().unwrap();
+        assert_eq!(synced(), latest);
     }
 }

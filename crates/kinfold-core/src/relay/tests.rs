@@ -102,7 +102,8 @@ impl Store for Faulty<Box<dyn Store>> {
     fn commit(&mut self) -> Result<(), DiskError> {
         self.1.uncommitted.store(0, SeqCst);
         self.1.commits.fetch_add(1, SeqCst);
-        self.fail(COMMIT_MEETS_DAMAGE, DiskError::Damaged("rot".into()))
+        self.fail(COMMIT_MEETS_DAMAGE, DiskError::Damaged("rot".into()))?;
+        self.0.commit()
     }
 
     fn salvage(&mut self) -> Result<Option<Vec<KeyRange>>, DiskError> {

@@ -43,7 +43,9 @@ impl History {
 
     fn copy(&self, id: JournalId, before: &Content, content: &Content) -> Result<(), DiskError> {
         let depot = StoreDepot::new(self.mirror.store())?;
-        content.write_changes(before, &mut *depot.open(Bin::Mailbox(id))?)?;
+        let mut rows = depot.open(Bin::Mailbox(id))?;
+        content.write_changes(before, &mut *rows)?;
+        rows.commit()?;
         depot.sync()
     }
 }
