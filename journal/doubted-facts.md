@@ -1,6 +1,7 @@
 # A save does not descend from doubted facts
 
 **Decision:** a device that has not heard the whole home builds on another device's pending fact only by writing the same key. This changes R1.
+0.10.0 has replaced it by [lists of hashes](lists-of-hashes.md).
 
 ## The problem
 

@@ -1,13 +1,5 @@
 # A write lists what it cannot descend from
 
-**Built, and taken out again.** The commits 3c1b934b, 448caf60 and 9256a48d have the code that this entry describes. The core's tests passed, but the whole suite found two failures:
-
-- `a_recovery_that_was_asked_for_before_the_update_restores_everything`. A request that 0.9.0 had made has an old seat's card, so upgraded guardians refuse it, though its phone has upgraded too. The test is right. The guardians need another way to learn that the phone reads lists.
-- `the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept`. Its set-up needs a note that descends from a film, so it needs replacing.
-
-Before it comes back, it also needs a cure for two wrong answers that 0.9.0 does not give: a sleeper can show a compacted value of a forked log, and a pending write can show beside one that lists 38 others.
-A successor's mark still descends from pending facts, and [some checks were looser](changed-checks/lists-of-hashes.md).
-
 **Decision:** no save descends from another device's pending fact, and no note descends from a large value. A write replaces those by listing their hashes. This changes R1 and R5.
 
 ## The problem
@@ -77,9 +69,11 @@ Refusing would let one device's autosaves block the others while the guardians s
 | How is a hash encoded? | As an empty stretch, which 0.9.0 stores and passes over | A new field takes 11 bytes and not 45. But 0.9.0 would count the whole write as unreadable, and guardians of 0.9.0 cannot be stopped from recovering to such a phone. It would then lack an acknowledged save, also after its upgrade. |
 | How does a device say that it reads lists? | By one more byte in its seat's card. An earlier seat uses a letter. | With letters alone, an acceptance or a request would not show its release, and a sleeper of a new identity could lack a letter. |
 | When do lists stop? | Never | A thief could seat a phone that has not said so, and make the sleeper's edits descend again. |
-| When is an earlier release refused? | By a device once a list may exist. By a guardian once all devices read lists. | An only device knows whether it has made one, so until then it can still add an old tablet. |
+| When is an earlier release refused as a further device? | Once a list may exist | An only device knows whether it has made one, so until then it can still add an old tablet. |
+| And in a recovery? | Never. It gets the seat, and guardians keep back its key shares until it says that it reads lists. | Guardians first refused a request with an old card. That refused a phone which had asked and then upgraded, and the whole rule was reverted for it. A requester can say nothing before it has its seat, and a new request would begin the waits again. |
 
-A phone of 0.9.0 can still get a seat in two ways: a quorum of guardians of 0.9.0 recovers to it, or a device adds it before it has heard that the last other one has upgraded. It shows a listed value beside the new one until its upgrade.
+A phone of 0.9.0 that waits for its shares cannot say why, since it knows nothing of this.
+It can still get the keys in two ways: a quorum of guardians of 0.9.0 recovers to it, or a device adds it before it has heard that the last other one has upgraded. It shows a listed value beside the new one until its upgrade.
 
 Until every device has upgraded, an edit descends as before. A save of another key never does, so doubting is gone in any case.
 The refusal after 32 lost sittings used to wait until each device had heard of the new key. It now waits only for their upgrade.

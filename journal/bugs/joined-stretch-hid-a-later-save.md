@@ -32,7 +32,7 @@ The test is `a_device_that_has_missed_the_new_key_gets_no_hidden_save_acknowledg
 
 **What is left.** The library's own notes about wards still list joined stretches, since they must not wait. So does a write that dismisses orphans of over 32 sittings, or parked ones, which its phone holds.
 And the second device may itself be put back from a snapshot. In each, what is hidden is a save that a removed seat made after its removal.
-`known_issue_a_device_that_is_put_back_before_the_new_key_gets_no_hidden_save_acknowledged` shows the last. The others have no test.
+Since 0.10.0 no such save settles, because [no other device descends from it](../lists-of-hashes.md). That also ends the wait for each device.
 
 **Tests.** `past_32_lost_sittings_a_snapshots_save_shows_whatever_its_clock` and `no_number_of_sittings_refuses_a_save_if_none_is_lost_or_it_is_conditional`.
 

@@ -28,6 +28,6 @@ A phone that still has a former identity picks its parents as before, since a su
 If that other device is honest and is then removed, its pending save stays an orphan until the owner keeps it, where 0.8.0 settled it. A second reader (a model) showed that with a put of `final` and the tablet's delete of `draft`.
 The tablet cannot tell that put from a thief's. [The design note](../doubted-facts.md) has the model check.
 
-**Left.** The sleeper may edit a key that the thief has written. That settles his log up to that write (`known_issue_a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_earlier_writes`).
+**Left in 0.9.0,** and ended by [lists of hashes](../lists-of-hashes.md). The sleeper may edit a key that the thief has written. That settles his log up to that write.
 It holds the same as if nobody had been removed, and must then replace that value, which 0.8.0 understands only by descent. The bug also stays on a sleeper that runs 0.8.0, has no relays, or still has a former identity.
-What that does to a successor is in `known_issue_a_thiefs_delete_is_not_firm_though_a_sleepers_save_has_settled_it`.
+What that does to a successor is in `a_thiefs_delete_is_not_firm_though_a_sleeper_has_saved_since`.

@@ -15,6 +15,9 @@ use crate::{Card, Contact, PeerKey, SeatKey};
 const ENCRYPTED: u8 = 0xff;
 /// Cards are padded to a multiple of this, so that a length gives away no name.
 const PADDING_BYTES: usize = 32;
+/// Follows the padding of a seat's card from 0.10.0 on, which makes its length odd. Such a phone heeds the
+/// hashes that a write lists (R5).
+const READS_LISTS: &[u8] = &[0];
 const IN_SEAT: &[u8] = b"seat";
 const RESTATED: &[u8] = b"restated";
 
@@ -68,16 +71,17 @@ impl CardKey {
 
 impl SeatCardKey {
     pub fn restate(&self, restated: &Restated) -> Vec<u8> {
-        self.encrypt(RESTATED, restated)
+        self.encrypt(RESTATED, restated, &[])
     }
 
     pub fn read_restated(&self, cipher: &[u8]) -> Option<Restated> {
         self.decrypt(RESTATED, cipher)
     }
 
-    fn encrypt(&self, purpose: &[u8], words: &impl Serialize) -> Vec<u8> {
+    fn encrypt(&self, purpose: &[u8], words: &impl Serialize, end: &[u8]) -> Vec<u8> {
         let mut plain = encode(words);
         plain.resize(plain.len().next_multiple_of(PADDING_BYTES), 0);
+        plain.extend(end);
         self.0.encrypt(purpose, &plain)
     }
 
@@ -88,9 +92,23 @@ impl SeatCardKey {
 
 impl SeatCard {
     pub fn new(card: Card, key: Option<&SeatCardKey>) -> Self {
+        Self::ending_with(card, key, READS_LISTS)
+    }
+
+    pub fn ending_with(card: Card, key: Option<&SeatCardKey>, end: &[u8]) -> Self {
         let Some(key) = key else { return Self::Clear(card) };
-        let cipher = key.encrypt(IN_SEAT, &(card.name, card.contact.address));
+        let cipher = key.encrypt(IN_SEAT, &(card.name, card.contact.address), end);
         Self::Encrypted { phone: card.contact.key, cipher }
+    }
+
+    /// Whether it shows that its phone reads lists of hashes.
+    pub fn reads_lists(&self) -> bool {
+        matches!(self, Self::Encrypted { cipher, .. } if cipher.len() % 2 == 1)
+    }
+
+    /// Whether it shows that its phone did not, when it took the seat. A clear card shows neither.
+    pub fn is_of_earlier_release(&self) -> bool {
+        matches!(self, Self::Encrypted { .. }) && !self.reads_lists()
     }
 
     pub fn phone(&self) -> PeerKey {

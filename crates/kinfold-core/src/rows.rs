@@ -179,12 +179,14 @@ pub(crate) enum Table {
     ParkedWrites = 92,
     /// Number 0, on a device, by journal id, log and last position: a pending run once more.
     SecondCopy = 93,
-    /// On a device: from where each other device's log has come since it last heard the whole home.
+    /// On a device, and never read: the other devices' facts that 0.9.0 had doubted.
     Doubted = 94,
     /// Number 0, in a mailbox of a service: when a relay last answered amid a recovery's wait.
     Attended = 95,
     /// On a device: the phones that its removals did not find.
     Unwanted = 96,
+    /// On a device: that the journal may have writes which list hashes.
+    ListsBegun = 97,
     /// On a guardian, and never read: what 0.9.0 had promised the mailboxes. Those kept it under 110.
     Pledge = 111,
     /// In a mailbox: each guardian's last word.

@@ -110,7 +110,7 @@ fn tokens() {
 fn digests_and_ciphertext() {
     let cipher = DataKey::derive("snapshot", b"material").encrypt(b"aad", b"plain");
     let key = CardKey::of(&DataKey::derive("snapshot", b"material")).for_seat(AUTHOR);
-    let card = SeatCard::new(seat().first_card(None), Some(&key));
+    let card = SeatCard::ending_with(seat().first_card(None), Some(&key), &[]);
     let lines = [
         format!("journal {}", JournalId::of(AUTHOR)),
         format!("identity {}", genesis().identity()),

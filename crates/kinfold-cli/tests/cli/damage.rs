@@ -71,29 +71,32 @@ fn a_scrub_ends_although_the_disk_takes_no_repair() {
     assert!(refusals.get() > 0, "no scrub met damage, so this tests nothing");
 }
 
-/// More than a page of them.
+/// More than a page of them. Each is just large enough for the bulk lane, since no note follows a large value.
 #[test]
 fn the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept() {
     let world = World::draft();
-    let (notes, store) =
-        (world.dir.path().join("notes"), world.home(OWNER).join("data/store-tree"));
+    let (photos, store) =
+        (world.dir.path().join("photos"), world.home(OWNER).join("data/store-tree"));
     assert!(world.plain(OWNER, &["put", "film"], &vec![7; 1 << 20]).status.success());
     let middle = fs::metadata(&store).unwrap().len() / 2;
-    world.ok(OWNER, &["put", "film", "small"]);
-    fs::create_dir(&notes).unwrap();
-    (0..2_100).for_each(|it| fs::write(notes.join(it.to_string()), "note").unwrap());
-    world.ok(OWNER, &["import", str(&notes)]);
+    let (photo, file) = (vec![8; (64 << 10) + 1], world.dir.path().join("photo"));
+    assert!(world.plain(OWNER, &["put", "film"], &photo).status.success());
+    fs::write(&file, &photo).unwrap();
+    fs::create_dir(&photos).unwrap();
+    (0..2_100).for_each(|it| fs::hard_link(&file, photos.join(it.to_string())).unwrap());
+    world.ok(OWNER, &["import", str(&photos)]);
+    world.ok(OWNER, &["put", "note", "no orphan"]);
     File::options().write(true).open(&store).unwrap().write_all_at(b"rot", middle).unwrap();
     assert!(world.ok(OWNER, &["scrub"])["damage"].is_string());
 
     assert_eq!(world.ok(OWNER, &["orphans"])["orphans"].as_array().unwrap().len(), 2_101);
     let table = String::from_utf8(world.plain(OWNER, &["orphans"], b"").stdout).unwrap();
     assert_eq!((table.lines().count(), table.matches("BYTES").count()), (2_102, 1));
-    assert_eq!(world.value(OWNER, "film"), b"small");
+    assert!(world.value(OWNER, "film") == photo);
     assert_eq!(world.ok(OWNER, &["orphans", "--discard", "7"])["keys"], 1);
     assert_eq!(world.ok(OWNER, &["orphans", "--keep"])["keys"], 2_100);
     assert_eq!(world.ok(OWNER, &["orphans"]), json!({ "orphans": [] }));
-    assert_eq!(world.ok(OWNER, &["list"])["keys"].as_array().unwrap().len(), 2_100);
+    assert_eq!(world.ok(OWNER, &["list"])["keys"].as_array().unwrap().len(), 2_101);
 }
 
 #[test]

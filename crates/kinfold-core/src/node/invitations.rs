@@ -169,6 +169,9 @@ impl Node {
                 if found.role == role
                     && !journal.was_seated(&mut self.home.rows, found.seat.key)? =>
             {
+                if role == Role::Device {
+                    self.owner().check_may_seat(journal, &found.seat)?;
+                }
                 Ok(found)
             }
             _ => {

@@ -139,9 +139,6 @@ impl Node {
                 {
                     node.net.give_words(&mut node.home, journal, proof)?;
                 }
-                if node.home.own_journal() == Some(id) && node.net.has_heard_home(&node.home, id) {
-                    node.home.end_doubt(journal)?;
-                }
                 Ok(())
             })?;
             return Ok(true);
@@ -187,12 +184,7 @@ impl Node {
                     node.guardian(journal.id).note_pending(journal, &positions)
                 }
                 Notice::NoRoom(theirs) => node.owner().note_no_room(journal, &theirs),
-                Notice::Arrived(run, ids) => {
-                    if !node.net.has_heard_home(&node.home, id) {
-                        node.home.doubt_run(journal, &run)?;
-                    }
-                    node.owner().open_arrived(journal, &run, &ids)
-                }
+                Notice::Arrived(run, ids) => node.owner().open_arrived(journal, &run, &ids),
             })
         })
     }

@@ -13,6 +13,7 @@ mod contents_4;
 mod dates;
 mod folders;
 pub(crate) mod hidden_rows;
+mod lists;
 mod mailboxes_2;
 mod old_discards;
 pub(super) mod parcel_1;

@@ -12,6 +12,7 @@ mod closings;
 mod completeness;
 mod consents;
 mod deals;
+mod descent;
 mod epochs;
 mod folders;
 mod handovers;

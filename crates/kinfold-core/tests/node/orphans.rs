@@ -54,7 +54,9 @@ fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
     world.restart(SECOND);
     world.run();
     assert_eq!(world.status(SECOND).facts, facts);
-    world.assert_equal(&ROSTER);
+    // No note descends from its large orphans, so it keeps those to itself.
+    world.assert_equal(&OTHERS);
+    assert_eq!(world.view(SECOND).unwrap().state, world.view(OWNER).unwrap().state);
 }
 
 #[test]

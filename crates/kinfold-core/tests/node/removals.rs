@@ -442,8 +442,8 @@ fn an_honest_devices_saves_settle_all_the_same_and_the_sleeper_replaces_them() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's delete has settled")]
-fn known_issue_a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_earlier_writes() {
-    let [will, _] = save_on_top(Way::CutOffRelay, true, "iban");
-    assert_eq!(will, b"first", "the thief's delete has settled");
+fn a_sleepers_edit_of_a_thiefs_value_settles_none_of_his_writes() {
+    for way in WAYS {
+        assert_eq!(save_on_top(way, true, "iban"), [&b"first"[..], b"second"], "{way:?}");
+    }
 }

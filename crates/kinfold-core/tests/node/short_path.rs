@@ -53,7 +53,7 @@ fn a_guardian_gives_a_receipt_ahead_of_its_other_wards_only_if_a_device_waits_fo
     for (holders, is_online, expected) in
         [(2, true, &[1, 1][..]), (2, false, &[2]), (1, true, &[2])]
     {
-        let mut world = World::new(1);
+        let mut world = World::with_an_earlier_device(1);
         world.found(other, &[], &GUARDIANS, 0);
         world.run();
         world.only(&[OWNER, SECOND]);

@@ -14,6 +14,8 @@ pub const GUARDIANS: [usize; 5] = [2, 3, 4, 5, 6];
 /// Phones with no seat at first.
 pub const SPARE: [usize; 7] = [7, 8, 9, 10, 11, 12, 13];
 pub const PHONES: usize = 14;
+/// The spare phone that runs 0.9.0, where one does.
+pub const EARLIER: usize = SPARE[6];
 /// A header that confirms nothing.
 pub const EMPTY_FRAME: [u8; 8] = [WIRE_VERSION, 0, 0, 0, 0, 0, 0, 0];
 
@@ -105,6 +107,28 @@ impl World {
         world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
         world.only(&(0..PHONES).collect::<Vec<_>>());
         world
+    }
+
+    /// The same with a third device, which runs 0.9.0 and sleeps. So an edit descends from all that it replaces.
+    pub fn with_an_earlier_device(relays: usize) -> Self {
+        let mut world = Self::unfounded(relays, |_| {});
+        world.set_online(EARLIER, false);
+        world.journal = world.call(OWNER, Node::create_identity).unwrap();
+        let mut devices = world.enlist(OWNER, Role::Device, &[SECOND]);
+        devices.push(world.enlist_earlier(EARLIER));
+        let guardians = world.enlist(OWNER, Role::Guardian, &GUARDIANS);
+        let holders = Holders { threshold: 3, guardians, friends: Vec::new(), wait_s: 0 };
+        world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
+        world.only(&Vec::from_iter(0..EARLIER));
+        world
+    }
+
+    /// Has `phone` accept the owner's invitation to be a device, as 0.9.0 did.
+    pub fn enlist_earlier(&mut self, phone: usize) -> PeerKey {
+        let invitation = self.call(OWNER, |node| node.invite(Role::Device)).unwrap();
+        let acceptance = self.call(phone, |node| liar::earlier::accept(node, &invitation)).unwrap();
+        self.call(OWNER, |node| node.admit(&acceptance)).unwrap();
+        acceptance.phone()
     }
 
     pub fn unfounded(relays: usize, change: impl Fn(&mut Limits)) -> Self {

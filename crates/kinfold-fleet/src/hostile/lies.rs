@@ -57,7 +57,10 @@ fn send(trial: &mut Trial<'_>, index: usize, lie: &Lie, hearers: &[HostId]) -> R
     let (host, key) = (trial.turned[index].host, trial.turned[index].liar.phone());
     let names: Vec<_> = hearers.iter().map(|hearer| trial.name(*hearer)).collect();
     trial.record(lie.kind, host, format_args!("to {names:?}"));
-    lie.frames.iter().for_each(|frame| trial.words.note_parents(frame, trial.journal));
+    for frame in &lie.frames {
+        trial.words.note_parents(frame, trial.journal);
+        trial.parents.lied(frame, trial.journal);
+    }
     hearers.iter().try_for_each(|hearer| {
         trial.world.drop_in(key, *hearer, &lie.frames);
         trial.check().map(drop)

@@ -8,8 +8,8 @@ use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{FactId, JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
 use super::check::{
-    AsOf, Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Presence, Pushes, Recovery,
-    Shown, Shows, Sight, Waits, Wake, Words,
+    AsOf, Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Parents, Presence, Pushes,
+    Recovery, Shown, Shows, Sight, Waits, Wake, Words,
 };
 use super::deletion::{self, Deletion};
 use super::dice::Dice;
@@ -67,6 +67,7 @@ pub(super) struct Trial<'a> {
     recovery: Recovery,
     bounded: Bounded,
     pub(super) words: Words,
+    pub(super) parents: Parents,
     pub(super) as_of: AsOf,
     shows: Shows,
     presence: Presence,
@@ -154,6 +155,7 @@ impl<'a> Trial<'a> {
             deals: Deals::default(),
             recovery: Recovery::default(),
             words: Words::default(),
+            parents: Parents::default(),
             as_of: AsOf::default(),
             recovered: BTreeMap::new(),
             lines: 0,
@@ -498,6 +500,9 @@ impl<'a> Trial<'a> {
         {
             self.record("base_taken_back", phone, format_args!("{fact:?}"));
             gone.clear();
+        }
+        if self.devices.contains(&phone) {
+            self.parents.synced(&self.world, (phone, self.journal), &mut self.durable)?;
         }
         let has_dropped_all = !gone.is_empty() && self.durable.held(phone).now.is_empty();
         let may_repair = self.rotted.contains(&phone);

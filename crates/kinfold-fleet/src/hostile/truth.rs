@@ -68,12 +68,15 @@ pub(super) fn facts_lost_with(disk: &MemoryDisk, journal: JournalId, key: &[u8])
     runs.flat_map(|run| run.facts).collect()
 }
 
-/// The run on a phone's `disk` that holds `fact`.
-pub(super) fn run_of(disk: &MemoryDisk, fact: FactId) -> Option<StoredRun> {
+/// The runs on a phone's `disk`.
+pub(super) fn runs(disk: &MemoryDisk) -> Vec<StoredRun> {
     let rows = disk.snapshot().without_rot();
-    rows.rows()
-        .filter_map(|(key, row)| tap::run_in_row(key, row))
-        .find(|it| it.facts.contains(&fact))
+    rows.rows().filter_map(|(key, row)| tap::run_in_row(key, row)).collect()
+}
+
+/// The one that holds `fact`.
+pub(super) fn run_of(disk: &MemoryDisk, fact: FactId) -> Option<StoredRun> {
+    runs(disk).into_iter().find(|it| it.facts.contains(&fact))
 }
 
 /// The bytes of the rows on a relay's `disk`, with those that it has not synced.

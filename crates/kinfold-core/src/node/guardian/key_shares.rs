@@ -18,7 +18,9 @@ impl Guardian<'_> {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        for number in journal.root.local.shared..journal.root.chain {
+        self.review_lists(journal)?;
+        let withholds = self.awaits_upgrade(journal, &journal.epoch)?;
+        for number in journal.root.local.shared..journal.root.chain - u64::from(withholds) {
             let epoch = journal.epoch_at(&mut self.home.rows, number)?;
             self.share_epoch(journal, &epoch)?;
             journal.root.local.shared = number + 1;
@@ -26,13 +28,16 @@ impl Guardian<'_> {
         }
         if journal.epoch.generation == journal.epoch.number
             && journal.epoch.dealt < journal.epoch.number
+            && !withholds
         {
             // A recovery may still wait for shares that an unsaid statement has displaced.
             self.share_epoch(journal, &journal.epoch.clone())?;
         }
         match decided {
             // A new deal is in the store only once it is committed.
-            Some(next) if next.dealt < next.number => self.share_epoch(journal, next),
+            Some(next) if next.dealt < next.number && !self.awaits_upgrade(journal, next)? => {
+                self.share_epoch(journal, next)
+            }
             _ => Ok(()),
         }
     }

@@ -34,8 +34,8 @@ use crate::rows::{Dirty, RowKey, Rows, Table};
 use crate::{Counters, Error, JournalId, Result, SeatKey, Vault, VaultContents};
 
 /// The version that a vault is written with. It has the layout of 5, but keeps out a program that
-/// would overlook a guardian's noes.
-const WRITTEN_VERSION: u32 = 6;
+/// would overlook a guardian's noes (up to 5) or the hashes that a write lists (6).
+const WRITTEN_VERSION: u32 = 7;
 /// The version whose layout the vault's contents have.
 pub(in crate::node) const VAULT_VERSION: u32 = 5;
 
@@ -170,7 +170,7 @@ impl Keeper {
                 Self::with(vault, unbound, bound, stored)
             }
             0 => return Err(Error::Invalid("the vault is sealed: open it with its key".into())),
-            VAULT_VERSION | WRITTEN_VERSION => {
+            VAULT_VERSION..=WRITTEN_VERSION => {
                 let (mut unbound, rest) =
                     take_from_bytes::<Unbound>(rest).map_err(|_| unreadable())?;
                 let ((bound, logged), start) = (log::read(rest)?, blob.len() - rest.len());

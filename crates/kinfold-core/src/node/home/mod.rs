@@ -2,7 +2,6 @@
 
 pub(super) mod binding;
 pub(super) mod calm;
-mod doubted;
 pub(super) mod heard;
 pub(super) mod journal_home;
 pub(super) mod mailboxes;

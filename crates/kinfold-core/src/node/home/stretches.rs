@@ -67,6 +67,17 @@ impl Stretch {
         Self { log, first: seq, last: seq, which }
     }
 
+    /// Just the write at `head`, which its author must have seen. So this counts in any log, where a range
+    /// could cover saves yet to come. To releases up to 0.9.0 it is an empty range, which they pass over.
+    pub fn by_hash(head: Head) -> Self {
+        Self { log: head.log, first: 0, last: 0, which: Which::Behind(head) }
+    }
+
+    /// The write that it names [by hash](Self::by_hash).
+    pub fn hash(&self) -> Option<Head> {
+        if let (Which::Behind(head), 0) = (self.which, self.last) { Some(head) } else { None }
+    }
+
     /// This, and the writes of any sitting that are before it by both position and clock.
     pub fn and_before(&self) -> Self {
         let which = Which::Imprinted { sitting: None, from_s: 0, span_s: 0 };

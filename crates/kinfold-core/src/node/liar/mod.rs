@@ -3,6 +3,7 @@
 //! It has one seat's keys and signs what honest software never would. It switches no check off, and
 //! the `liar` feature only adds this module. Each lie stays within what the guarantees allow for.
 
+pub mod earlier;
 mod guardian;
 pub mod later;
 mod thief;

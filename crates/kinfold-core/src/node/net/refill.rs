@@ -64,16 +64,6 @@ impl Net {
         self.is_current_by(home, (id, topic), channel, |it| it.gap)
     }
 
-    /// Whether each mailbox of the home has shown all that it has, and one of them is current.
-    pub(in crate::node) fn has_heard_home(&self, home: &Home, id: JournalId) -> bool {
-        let Some(topic) = self.topics.get(&id) else { return false };
-        let shown =
-            |key| topic.channels.iter().find(|it| it.reader.peer == key && it.has_shown_all());
-        home.home_of(id).map(shown).collect::<Option<Vec<_>>>().is_some_and(|all| {
-            all.is_empty() || all.iter().any(|it| self.is_current(home, id, topic, it))
-        })
-    }
-
     /// Where a journal stands with a peer that holds what this phone does. A gap that has lasted for 30 days
     /// fails no holder's wake, or a ward with no quorum left would fail them for good.
     pub(super) fn state_of_equal(

@@ -132,6 +132,7 @@ impl Owner<'_> {
             if let Some(proof) = may_sign {
                 owner.publish_objections(journal, proof)?;
                 owner.publish_consent(journal)?;
+                owner.review_lists(journal)?;
             }
             owner.tell_of_question(journal)
         })
@@ -159,9 +160,7 @@ impl Owner<'_> {
             return Ok(());
         };
         let (base, mut parents) = journal.plan_base(&mut self.home.rows, epoch, closings)?;
-        let mut seen = self.seen(journal)?;
-        self.home.pass_over_doubted(journal, &mut seen)?;
-        parents.extend(seen);
+        parents.extend(self.seen(journal)?);
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
             Err(Error::Refused(_)) => Ok(()),

@@ -1,4 +1,4 @@
-//! R1's doubt on real nodes, in every order of a device's put, its removal, a sleeper's save and the wakes
+//! R1 on real nodes, in every order of a device's put, its removal, a sleeper's save and the wakes
 //! between them. The removal goes through one relay, and all else through the other.
 
 use itertools::{Itertools, iproduct};
@@ -40,8 +40,9 @@ struct Told {
     acknowledged: Vec<Head>,
     /// The sleeper showed the put when it saved.
     had_read: bool,
-    /// It had also heard the whole home since it got that, and knew of no removal.
-    had_no_doubt: bool,
+    /// It knew that the put was acknowledged.
+    had_receipts: bool,
+    knew_of_removal: bool,
     follows_put: bool,
 }
 
@@ -55,7 +56,7 @@ fn shows_put(world: &mut World, phone: usize) -> bool {
 }
 
 fn play(world: &mut World, steps: &[Step], key: &str) -> Told {
-    let (mut told, mut is_cleared) = (Told::default(), false);
+    let mut told = Told::default();
     for step in steps {
         reach(world, &[NEAR]);
         match step {
@@ -78,11 +79,12 @@ fn play(world: &mut World, steps: &[Step], key: &str) -> Told {
             SleeperHearsHome => {
                 reach(world, &[NEAR, FAR]);
                 world.wake(&[SECOND]);
-                is_cleared = shows_put(world, SECOND);
             }
             SleeperSaves => {
                 told.had_read = shows_put(world, SECOND);
-                told.had_no_doubt = is_cleared && world.status(SECOND).epoch == Some(0);
+                let state = told.put.map(|put| world.call(SECOND, |node| node.save_state(&put)));
+                told.had_receipts = state == Some(Ok(SaveState::Acknowledged));
+                told.knew_of_removal = world.status(SECOND).epoch != Some(0);
                 told.save = Some(world.put(SECOND, key, b"sleeper"));
                 world.wake(&[SECOND]);
                 let place = told.save.map(|it| (it.log, it.seq));
@@ -141,8 +143,12 @@ fn check(steps: &[Step], key: &str, end: End) -> bool {
     require(values.iter().sorted().eq(wanted), "a save replaces just what it was shown");
 
     let is_thiefs = steps.iter().find(|it| matches!(it, TabletPuts | Removal)) == Some(&Removal);
-    require(!(is_thiefs && has_put) || is_replaced, "only an edit settles a thief's put");
-    require(told.follows_put || !told.had_no_doubt, "a save descends from what it did not doubt");
+    require(!(is_thiefs && has_put), "a thief's put never settles");
+    require(told.had_receipts || !told.follows_put, "a save descends from no pending put");
+    require(
+        told.follows_put || !told.had_receipts || told.knew_of_removal,
+        "a save descends from a settled put",
+    );
     if end == End::Calm {
         require(has_save, "the save of a device that stays is acknowledged");
         let is_orphan = shows_put(&mut world, phone) && world.status(phone).orphaned_saves == 1;

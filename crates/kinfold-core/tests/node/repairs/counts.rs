@@ -155,7 +155,7 @@ fn a_damaged_save_that_comes_back_after_a_killed_wake_is_no_longer_lost() {
 #[test]
 fn a_parked_run_that_is_taken_in_amid_a_fetch_is_acknowledged_in_that_wake() {
     for nth in 0..3 {
-        let mut world = World::new(1);
+        let mut world = World::with_an_earlier_device(1);
         world.only(&[]);
         world.put(SECOND, "early", b"small");
         world.put(SECOND, "photo", &bytes(1, 70_000));

@@ -124,7 +124,7 @@ fn pending_runs_of_a_release_without_second_copies_get_them_in_the_first_wake() 
 
 /// Saves large values, then a small one that names them, and so gives the next none to name.
 fn large_values_and_a_run_that_names_them() -> (World, usize) {
-    let mut world = World::new(1);
+    let mut world = World::with_an_earlier_device(1);
     world.only(&[]);
     for (seed, key) in (1..).zip(["first", "secret", "other"]) {
         world.put(OWNER, key, &bytes(seed, 70_000));

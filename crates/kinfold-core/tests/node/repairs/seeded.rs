@@ -100,7 +100,7 @@ impl Story {
             self.world.call(device, |node| node.get(&key.into(), Scope::Latest)).unwrap();
         let live = shown.iter().zip(&versions).filter(|it| it.1.state != SaveState::Orphaned);
         let value = vec![self.deeds.len() as u8; if kind == "large" { 70_000 } else { 1 }];
-        let before = self.runs(device);
+        let (before, held) = (self.runs(device), self.world.fact_ids(device));
         let saved = self.world.call(device, |node| match kind {
             "delete" => node.delete(&key.into()),
             "if" => {
@@ -118,6 +118,17 @@ impl Story {
             let is_own = deed.device == device && kind != "if";
             // No read shows a delete, so even a conditional write ends one that is an orphan.
             may_replace.extend((deed.device == device && !deed.is_put).then_some(number));
+            let is_live = |world: &mut World| {
+                world.call(device, |node| node.save_state(&deed.save)) != Ok(SaveState::Orphaned)
+            };
+            // It replaces a delete and the value that this hides, even if the delete is lost later.
+            let hides = !deed.is_put && held.contains(&deed.save.fact) && is_live(&mut self.world);
+            may_replace.extend(
+                deed.replaces
+                    .iter()
+                    .filter(|it| hides && held.contains(&self.deeds[**it].save.fact)),
+            );
+            may_replace.extend(hides.then_some(number));
             if is_own || shown.contains(&number) {
                 may_replace.extend(deed.may_replace.iter().chain([&number]));
             }

@@ -92,9 +92,9 @@ fn past_32_lost_sittings_a_snapshots_save_shows_whatever_its_clock() {
     }
 }
 
-/// The owner's `snapshot` saves, and the second device builds on that before it hears of the new key.
-/// Returns the settled values of `pin` that `reader` then shows.
-fn pins_once_built_on(world: &mut World, snapshot: &Snapshot, reader: usize) -> Vec<Vec<u8>> {
+/// The owner's `snapshot` saves twice, and the second device edits the later save before it hears of the
+/// new key. The earlier one, which a joined stretch covers, must not be acknowledged.
+fn assert_no_hidden_save_settles(world: &mut World, snapshot: &Snapshot, reader: usize) {
     world.peers[OWNER].disk.restore_blocks(snapshot);
     world.restart(OWNER);
     let save = world.put(OWNER, "pin", b"second");
@@ -102,13 +102,15 @@ fn pins_once_built_on(world: &mut World, snapshot: &Snapshot, reader: usize) -> 
     world.set_online(PHONES, false);
     world.only(&[OWNER, SECOND]);
     assert_eq!(latest(world, SECOND, "pin"), [b"second"]);
-    world.put(SECOND, "other", b"on top");
+    let edit = world.put(SECOND, "other", b"on top");
     world.set_online(PHONES, true);
     world.only(&ROSTER);
     world.set_online(reader, true);
     world.run_for(60_000);
-    assert!(world.acked(reader, save));
-    world.settled(reader, "pin")
+    assert!(world.acked(reader, edit));
+    let state = world.call(reader, |node| node.save_state(&save));
+    assert!(state != Ok(SaveState::Acknowledged), "an acknowledged value is hidden");
+    assert_eq!(world.settled(reader, "pin"), [b"first"]);
 }
 
 #[test]
@@ -116,19 +118,14 @@ fn a_device_that_has_missed_the_new_key_gets_no_hidden_save_acknowledged() {
     let mut world = World::new(1);
     let (snapshot, start_s) = lose_saves(&mut world, &["pin"; 40]);
     assert_needs_a_new_key(&mut world, &[&[OWNER][..], &GUARDIANS].concat());
-    let first = world.call(OWNER, |node| node.put(&"pin".into(), b"first"));
+    world.put(OWNER, "pin", b"first");
     world.run();
     set_clock_back(&mut world, start_s);
-    let values = pins_once_built_on(&mut world, &snapshot, SECOND);
-    assert_eq!(values, [b"second"], "an acknowledged value is hidden");
-    assert!(
-        matches!(first, Err(Error::Refused(why)) if why.contains("\"phone-1\" may have missed"))
-    );
+    assert_no_hidden_save_settles(&mut world, &snapshot, SECOND);
 }
 
 #[test]
-#[should_panic(expected = "an acknowledged value is hidden")]
-fn known_issue_a_device_that_is_put_back_before_the_new_key_gets_no_hidden_save_acknowledged() {
+fn a_device_that_is_put_back_before_the_new_key_gets_no_hidden_save_acknowledged() {
     let mut world = World::new(1);
     // It reads in place of the second device, which can lose its seat once it notices the snapshot (R15).
     let third = SPARE[0];
@@ -140,17 +137,12 @@ fn known_issue_a_device_that_is_put_back_before_the_new_key_gets_no_hidden_save_
     let (snapshot, start_s) = lose_saves(&mut world, &["pin"; 40]);
     let second = world.peers[SECOND].disk.snapshot();
     assert_needs_a_new_key(&mut world, &all);
-    for device in [SECOND, third] {
-        world.call(device, Node::check_health).unwrap();
-        world.run();
-    }
     world.put(OWNER, "pin", b"first");
     world.run();
     set_clock_back(&mut world, start_s);
     world.peers[SECOND].disk.restore_blocks(&second);
     world.restart(SECOND);
-    let values = pins_once_built_on(&mut world, &snapshot, third);
-    assert!(values.contains(&b"second".to_vec()), "an acknowledged value is hidden");
+    assert_no_hidden_save_settles(&mut world, &snapshot, third);
 }
 
 #[test]

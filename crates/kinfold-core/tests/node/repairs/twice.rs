@@ -110,7 +110,7 @@ fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
 /// The owner edits the other device's `pin`, and damage on both devices parks the edit. The owner
 /// then writes `pin` again. If the first value `is_hit`, it can only come back from a guardian.
 fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) {
-    let mut world = World::new(1);
+    let mut world = World::with_an_earlier_device(1);
     let [first, second, third] = [1, 2, 3].map(|seed| bytes(seed, bytes_each));
     world.only(&[]);
     world.put(SECOND, "hit", b"lost");
@@ -195,20 +195,63 @@ fn an_orphan_is_taken_in_and_replaces_a_value_that_both_devices_lost_and_a_guard
     assert_eq!(pins, [b"new".to_vec(), b"default".to_vec()].into(), "the old value is back");
 }
 
+/// The edit lists the other device's `pin`. The owner loses both, and a guardian brings the edit back.
+#[test]
+fn what_a_lost_write_has_listed_stays_replaced_whatever_follows_it() {
+    for (later, bytes_each) in iproduct!(LATER, [8, 100_000]) {
+        let mut world = World::new(1);
+        let [first, second, third] = [1, 2, 3].map(|seed| bytes(seed, bytes_each));
+        world.only(&[]);
+        let backup = world.peers[OWNER].disk.snapshot();
+        world.put(SECOND, "pin", &first);
+        world.wake(&[SECOND]);
+        world.put(OWNER, "hit", b"lost");
+        world.wake(&[OWNER]);
+        assert_eq!(latest(&mut world, OWNER, "pin"), [first]);
+        world.only(&[]);
+        world.put(OWNER, "pin", &second);
+        world.only(&[OWNER, 6]);
+        world.only(&[]);
+        wipe_relay(&mut world);
+        world.peers[OWNER].disk.restore_data(&backup);
+        world.restart(OWNER);
+        world.wake(&[OWNER]);
+        world.only(&[]);
+        let expected = later.write(&mut world, "pin", second, third);
+        world.only(&ROSTER);
+        world.run_for(60_000);
+        for phone in [OWNER, SECOND] {
+            assert!(BTreeSet::from_iter(world.settled(phone, "pin")) == expected, "{later:?}");
+        }
+    }
+}
+
+#[test]
+fn a_parked_write_comes_before_the_value_that_it_has_listed_whatever_their_clocks() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    world.peers[SECOND].clock_s += 3600;
+    world.put(SECOND, "pin", b"first");
+    world.wake(&[SECOND, OWNER]);
+    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
+    world.put(OWNER, "pin", b"second");
+    hit(&mut world, OWNER, RUNS, row);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(latest(&mut world, OWNER, "pin"), [&b"first"[..], b"second"]);
+    assert_eq!(world.get(OWNER, "pin", Scope::History).unwrap(), [&b"second"[..], b"first"]);
+}
+
 #[test]
 fn a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowledged() {
     let mut world = World::new(1);
     world.put(OWNER, "pin", b"first");
     world.run();
     world.only(&[]);
-    let rows = [SECOND, OWNER].map(|phone| runs(&world, phone));
-    world.put(SECOND, "hit", b"lost");
-    world.wake(&[SECOND, OWNER]);
-    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
     world.put(OWNER, "pin", b"second");
-    wipe_relay(&mut world);
-    hit(&mut world, SECOND, RUNS, rows[0]);
-    hit(&mut world, OWNER, RUNS, rows[1] + 1);
+    hit(&mut world, OWNER, RUNS, row);
     world.wake(&[OWNER]);
     world.only(&[]);
     let third = bytes(3, 100_000);
@@ -220,7 +263,7 @@ fn a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowle
     world.peers[OWNER].node.as_mut().unwrap().set_metered(false);
     world.run_for(60_000);
     assert!(world.settled(SECOND, "pin") == [third]);
-    assert_eq!(world.status(OWNER).lost_facts, 0);
+    assert_eq!(world.status(OWNER).lost_facts, 1, "only the save that was hit");
 }
 
 /// The later one is conditional, so it does not dismiss the earlier.

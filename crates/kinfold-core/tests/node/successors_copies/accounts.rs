@@ -127,8 +127,7 @@ fn a_device_that_has_missed_a_removal_ends_no_copy_for_the_thief() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's delete is firm")]
-fn known_issue_a_thiefs_delete_is_not_firm_though_a_sleepers_save_has_settled_it() {
+fn a_thiefs_delete_is_not_firm_though_a_sleeper_has_saved_since() {
     let mut world = robbed(SECOND, OWNER);
     world.put(OWNER, "other", b"on top");
     meet(&mut world, &GUARDIANS, &[OWNER]);

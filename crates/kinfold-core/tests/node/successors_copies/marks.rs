@@ -63,6 +63,27 @@ fn a_mark_waits_for_the_other_devices_copies_that_it_relies_on() {
 }
 
 #[test]
+#[should_panic(expected = "the thief's write has settled")]
+fn known_issue_a_sleepers_mark_settles_nothing_of_a_thiefs() {
+    let (mut world, third) = (with_a_film(), SPARE[5]);
+    succeed(&mut world);
+    join(&mut world);
+    let phone = world.enlist(OWNER, Role::Device, &[third])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    wake(&mut world, &[OWNER, third, SECOND, OWNER]);
+    let removal = world.propose(third, Operation::RemoveDevice(world.peers[OWNER].key));
+    wake(&mut world, &[third]);
+    assert!(world.done(third, removal));
+    world.put(OWNER, "film", &bytes(2, 100_000));
+    world.call(OWNER, |node| node.succeed(true)).unwrap();
+    world.only(&[OWNER, SECOND]);
+    world.only(&[]);
+    world.call(SECOND, |node| node.succeed(true)).unwrap();
+    wake(&mut world, &[SECOND, third]);
+    assert!(world.settled(third, "film") == [bytes(1, 900_000)], "the thief's write has settled");
+}
+
+#[test]
 fn a_removed_devices_unacknowledged_copy_is_made_again() {
     let mut world = with_a_film();
     world.put(OWNER, "a note", b"only in the former journal");

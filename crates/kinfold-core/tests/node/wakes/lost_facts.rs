@@ -15,7 +15,10 @@ fn wake_in_rounds(world: &mut World, phones: &[usize]) {
 }
 
 fn without_direct_links(relays: usize) -> World {
-    let mut world = World::new(relays);
+    end_direct_links(World::new(relays))
+}
+
+fn end_direct_links(mut world: World) -> World {
     world.only(&[]);
     for phone in 0..PHONES {
         world.peers[phone].config.direct = Direct::Never;
@@ -279,8 +282,9 @@ fn nobody_waits_for_an_orphan_that_a_mailbox_has_let_go() {
     assert_eq!(sync(&mut world, NEW), []);
 }
 
+/// Each later note descends from it.
 fn with_a_replaced_photo(relays: usize) -> World {
-    let mut world = without_direct_links(relays);
+    let mut world = end_direct_links(World::with_an_earlier_device(relays));
     world.put(OWNER, "photo", &bytes(0, PHOTO_BYTES));
     wake_in_rounds(&mut world, &ROSTER);
     world.put(OWNER, "photo", b"replaced");

@@ -290,8 +290,7 @@ fn the_chunks_of_a_journal_in_an_agreement_pass_older_pending_photos() {
 }
 
 #[test]
-#[should_panic(expected = "the note waits for the film")]
-fn known_issue_a_note_after_one_that_replaces_a_film_passes_that_film() {
+fn a_note_after_one_that_replaces_a_film_passes_that_film() {
     let mut world = behind_a_film();
     world.only(&[SECOND]);
     world.put(SECOND, "film", b"gone");

@@ -81,9 +81,18 @@ impl Stage {
     /// The note's values, once the tablet has settled the orphan after the owner's upgrade.
     fn note_once_the_orphan_settles(mut self) -> Result<Vec<Vec<u8>>> {
         self.upgrade_owner()?;
-        self.node(TABLET).put(&"other".into(), b"")?;
+        self.settle_orphans()?;
         self.rounds(3)?;
         self.values(OWNER, "note")
+    }
+
+    /// The tablet saves as earlier releases did, on top of all that it holds.
+    fn settle_orphans(&mut self) -> Result<()> {
+        let (id, plain) = (self.story.journal, encode(&("", "other", 0u8, 0u8)));
+        self.node(TABLET).with(id, |node, journal| {
+            let parents = journal.tips();
+            node.owner().write_fact(journal, Lane::Main, false, &plain, parents, 0).map(drop)
+        })
     }
 
     fn wake_all_but_the_tablet(&mut self) -> Result<()> {
@@ -115,7 +124,7 @@ fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> R
     })?;
     stage.wake_all_but_the_tablet()?;
 
-    // This settles both orphans.
+    stage.settle_orphans()?;
     stage.node(TABLET).put(&"edited".into(), b"tablet")?;
     stage.rounds(3)?;
     for device in [OWNER, TABLET] {
@@ -147,6 +156,7 @@ fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;
+    stage.settle_orphans()?;
     for (name, &(_, later, behind)) in names.iter().zip(&cases) {
         for (device, write, value) in [(OWNER, later, "later"), (TABLET, behind, "tablet")] {
             let (node, key) = (stage.node(device), name.as_str().into());
@@ -205,7 +215,7 @@ fn a_key_keeps_a_value_if_its_orphan_settles_without_the_old_edit() -> Result<()
     let mut stage = Stage::with_an_old_edit(Lane::Bulk)?;
     stage.node(OWNER).set_metered(true);
     stage.upgrade_owner()?;
-    stage.node(TABLET).put(&"other".into(), b"")?;
+    stage.settle_orphans()?;
     stage.rounds(3)?;
     for device in [OWNER, TABLET] {
         assert_eq!(stage.values(device, "note")?, [b"thief"]);

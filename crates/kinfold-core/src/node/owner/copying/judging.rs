@@ -111,6 +111,7 @@ impl Owner<'_> {
         let (named, rows) = (write.stretch(former), &mut self.home.rows);
         for by in standing {
             if former.closure(rows, by.place)?.ancestors.has(write.place)
+                || by.lists_hash(write.fact)
                 || by.dismisses(former, rows, &named)?
                 || by.hides(former, rows, write, branches)?
             {
@@ -137,7 +138,9 @@ impl Owner<'_> {
         let rows = &mut self.home.rows;
         let Some((place, head)) = original.find(former, rows)? else { return Ok(false) };
         for write in verdict.firm.iter().filter(|it| it.place != place) {
-            if former.closure(rows, write.place)?.ancestors.has(place) {
+            if write.lists_hash(head.fact)
+                || former.closure(rows, write.place)?.ancestors.has(place)
+            {
                 return Ok(true);
             }
         }

@@ -44,8 +44,8 @@ pub(in crate::node) struct Mutation<'a> {
 type End = (Option<Sitting>, Option<Dismissed>, Option<Head>, Option<Origin>);
 
 /// The writes of its key that a write replaces, whether or not they are its ancestors (R5). Its author
-/// cannot name a parent that went with its data folder, nor an orphan, which would settle a thief's
-/// writes too.
+/// cannot name a parent that went with its data folder, nor another device's unsettled write, which would
+/// settle a thief's too.
 pub(in crate::node::owner) type Dismissed = Vec<Stretch>;
 
 /// Stands where a write of 0.7.0 has the length of its list, which is never this long.
@@ -57,7 +57,7 @@ pub(in crate::node::owner) const UNDATED: u64 = u64::MAX;
 /// The most logs that one write lists. If its key has writes in more, one that needs more lists none.
 pub(in crate::node) const DISMISSED_MAX: usize = 64;
 /// More stretches than a list of that many logs needs.
-const STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
+pub(super) const STRETCHES_MAX: usize = 4 * DISMISSED_MAX;
 
 #[derive(Serialize, Deserialize)]
 pub(in crate::node) enum Value<'a> {

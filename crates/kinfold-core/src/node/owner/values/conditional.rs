@@ -6,7 +6,7 @@
 use super::body::Envelope;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::{Busy, Error, Head, Result};
+use crate::{Busy, Error, Result};
 
 impl Owner<'_> {
     /// Fails while a write would replace some that wait for their data key, which no read shows yet.
@@ -34,19 +34,19 @@ impl Owner<'_> {
         Ok(true)
     }
 
-    /// The last fact of the branch of `tip` that a write descends from, if any.
+    /// The last fact of the branch of `tip` that a write takes into account, if any.
     pub(in crate::node::owner) fn last_to_follow(
         &mut self,
         journal: &Journal,
         tip: Place,
-    ) -> Result<Option<Head>> {
+    ) -> Result<Option<Place>> {
         let branch = &journal.root.branches[tip.branch];
         let is_own = self.home.device(journal).is_some_and(|own| own.number == branch.tip.log.seat);
         if is_own || !self.is_ahead(journal, tip.branch)? {
-            return Ok(Some(branch.tip));
+            return Ok(Some(tip));
         }
         let seq = journal.root.local.indexed.get(tip.branch).max(branch.start);
-        journal.below(tip, seq).map(|last| journal.head_at(&mut self.home.rows, last)).transpose()
+        Ok(journal.below(tip, seq))
     }
 
     /// Whether the index stops in `branch` at a fact under the key of an epoch that has not begun here.

@@ -1,7 +1,8 @@
 //! Every put of a key whose body is still held, latest first.
 //!
-//! Within a branch a later write has more ancestors, so each branch is in order already, and a
-//! page merges them. It reads only the writes that it passes, however long the history is.
+//! Each branch is in order already, and a page merges them. The writes that no other replaces come first.
+//! After those, each write comes before all that it replaces, and otherwise the one with more ancestors
+//! does. A page that follows the last one reads only the writes that it passes, however long the history is.
 //!
 //! Ancestors say nothing of the age of a parked orphan, of a value that a successor has set aside,
 //! or of a copy that was made late. A key with any of those is read whole. No clock has a say in the order.
@@ -15,6 +16,21 @@ use crate::{Error, FactId, Head, Key, Result, SaveState, Scope, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
 type Rank = (u64, FactId);
+
+/// Where a way through the history of one key has come to.
+pub(in crate::node::owner) struct Way {
+    key: Key,
+    /// The put that it has passed last.
+    after: Option<Head>,
+    fronts: Vec<Front>,
+}
+
+/// The next write of one branch.
+struct Front {
+    write: Write,
+    is_unreplaced: bool,
+    rank: Option<Rank>,
+}
 
 impl Owner<'_> {
     /// One page of the history of `key`, given its [`newest`](Self::newest) writes.
@@ -115,33 +131,81 @@ impl Owner<'_> {
         after: Option<&Head>,
         count: usize,
     ) -> Result<Vec<Write>> {
-        let bound = after.map(|after| self.rank_of_save(journal, after)).transpose()?;
-        let mut fronts = Vec::new();
-        for write in newest {
-            let place = match bound {
-                Some(bound) => self.last_below(journal, write.place, bound)?,
-                None => write.place,
-            };
-            let is_newest = place == write.place;
-            let first = if is_newest { Some(write) } else { self.older(journal, key, place)? };
-            fronts.extend(first.map(|write| (None, write)));
-        }
+        let last = self.reader(journal).history.take();
+        let mut way = match last
+            .filter(|it| after.is_some() && (&it.key, it.after.as_ref()) == (key, after))
+        {
+            Some(way) => way,
+            None => self.way_past(journal, key, newest, after)?,
+        };
         let mut puts = Vec::new();
-        while puts.len() < count {
-            if fronts.len() > 1 {
-                for (rank, write) in fronts.iter_mut().filter(|(rank, _)| rank.is_none()) {
-                    *rank = Some((self.ancestors(journal, write.place)?, write.fact));
-                }
-                fronts.sort_by_key(|(rank, _)| *rank);
-            }
-            let Some((_, write)) = fronts.pop() else { break };
-            let before = Place { seq: write.place.seq - 1, ..write.place };
-            fronts.extend(self.older(journal, key, before)?.map(|write| (None, write)));
+        while puts.len() < count
+            && let Some(write) = self.next_write(journal, &mut way)?
+        {
             if write.bytes.is_some() && self.is_held_whole(journal, &write)? {
+                way.after = Some(write.head(journal));
                 puts.push(write);
             }
         }
+        self.reader(journal).history = Some(way);
         Ok(puts)
+    }
+
+    /// Goes through the history of `key` from its `newest` writes, until it has passed `after`.
+    fn way_past(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+        after: Option<&Head>,
+    ) -> Result<Way> {
+        let (unreplaced, replaced) = self.rank(journal, newest)?;
+        let all = unreplaced
+            .into_iter()
+            .map(|it| (it, true))
+            .chain(replaced.into_iter().map(|it| (it, false)));
+        let fronts = all.map(|(write, is_unreplaced)| Front { write, is_unreplaced, rank: None });
+        let mut way = Way { key: key.clone(), after: after.copied(), fronts: fronts.collect() };
+        let Some(after) = after else { return Ok(way) };
+        let last = journal.find(&mut self.home.rows, after)?.ok_or_else(unknown_save)?;
+        let is_ahead =
+            |it: &Front| it.write.place.branch == last.branch && it.write.place.seq >= last.seq;
+        while way.fronts.iter().any(is_ahead) {
+            if way.fronts.len() == 1 {
+                way.fronts = Vec::from_iter(self.front_before(journal, key, last)?);
+            } else {
+                self.next_write(journal, &mut way)?;
+            }
+        }
+        Ok(way)
+    }
+
+    fn next_write(&mut self, journal: &Journal, way: &mut Way) -> Result<Option<Write>> {
+        let fronts = &mut way.fronts;
+        if fronts.len() > 1 {
+            for Front { write, rank, .. } in fronts.iter_mut().filter(|it| it.rank.is_none()) {
+                *rank = Some((self.ancestors(journal, write.place)?, write.fact));
+            }
+            fronts.sort_by_key(|it| (it.is_unreplaced, it.rank));
+        }
+        // A write that lists another need not have more ancestors.
+        let is_free = |it: &Front| !fronts.iter().any(|by| by.write.lists_hash(it.write.fact));
+        let Some(next) = fronts.iter().rposition(is_free).or(fronts.len().checked_sub(1)) else {
+            return Ok(None);
+        };
+        let Front { write, .. } = fronts.remove(next);
+        fronts.extend(self.front_before(journal, &way.key, write.place)?);
+        Ok(Some(write))
+    }
+
+    fn front_before(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        place: Place,
+    ) -> Result<Option<Front>> {
+        let older = self.older(journal, key, Place { seq: place.seq - 1, ..place })?;
+        Ok(older.map(|write| Front { write, is_unreplaced: false, rank: None }))
     }
 
     /// Whether no release has dropped any of `write`. One goes in steps, from the first chunk on.
@@ -171,20 +235,6 @@ impl Owner<'_> {
             false
         })?;
         Ok(found)
-    }
-
-    /// The last place up to `top` in its branch that ranks below `bound`, or the branch's start.
-    fn last_below(&mut self, journal: &Journal, top: Place, bound: Rank) -> Result<Place> {
-        let (mut low, mut high) = (journal.root.branches[top.branch].start, top.seq);
-        while low < high {
-            let middle = Place { seq: high - (high - low) / 2, ..top };
-            let fact = journal.head_at(&mut self.home.rows, middle)?.fact;
-            match (self.ancestors(journal, middle)?, fact) < bound {
-                true => low = middle.seq,
-                false => high = middle.seq - 1,
-            }
-        }
-        Ok(Place { seq: low, ..top })
     }
 
     pub(in crate::node::owner) fn rank_of_save(

@@ -1,8 +1,10 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
-//! A write replaces exactly the writes of its key that are its ancestors, or that it dismisses, and
+//! A write replaces exactly the writes of its key that are its ancestors, or that it lists, and
 //! the copies that a repair of 0.7.0 made of those. The index does not change when facts settle: a read picks, in each
 //! branch, the last write that its scope includes.
+
+use std::collections::BTreeSet;
 
 use super::writes::{Keys, Write};
 use crate::journal::{Cut, Journal, Place};
@@ -127,7 +129,8 @@ impl Owner<'_> {
         let mut shown = Vec::new();
         for orphan in self.rank(journal, orphans)?.0 {
             let (named, live) = (orphan.stretch(journal), self.live(journal)?);
-            let mut is_dismissed = false;
+            let mut is_dismissed =
+                current.iter().chain(&replaced).any(|it| it.lists_hash(orphan.fact));
             for write in &current {
                 is_dismissed |= (write.dismisses(journal, &mut self.home.rows, &named)?
                     && !self.may_mean_another(journal, write, &orphan)?)
@@ -194,6 +197,7 @@ impl Owner<'_> {
             return Ok((writes, Vec::new()));
         }
         let (mut current, mut replaced) = (Vec::<(Cut, Write)>::new(), Vec::new());
+        let listed = BTreeSet::from_iter(writes.iter().flat_map(Write::hashes).map(|it| it.fact));
         // The last branches are the likeliest to replace the rest, whose ancestors are then not read.
         for write in writes.into_iter().rev() {
             if current.iter().any(|(cut, _)| cut.has(write.place)) {
@@ -209,7 +213,7 @@ impl Owner<'_> {
         let (mut kept, mut view) = (Vec::new(), Cut::default());
         current.iter().for_each(|(cut, _)| _ = view.join(cut));
         for (_, write) in &current {
-            let (named, mut is_dismissed) = (write.stretch(journal), false);
+            let (named, mut is_dismissed) = (write.stretch(journal), listed.contains(&write.fact));
             for (cut, other) in &current {
                 is_dismissed |= other.dismisses(journal, &mut self.home.rows, &named)?
                     || other.dismisses_within(journal, &mut self.home.rows, &named, &view)?
@@ -217,7 +221,28 @@ impl Owner<'_> {
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }
+        let compacted = self.compacted_among(journal, &kept)?;
+        replaced.extend(kept.extract_if(.., |it| compacted.contains(&it.place)));
         Ok((kept, replaced))
+    }
+
+    /// Those of several `writes` of one key that a release has let go, unless that is all of them. They
+    /// were replaced, but the write that shows this may have reached this device without its body (R17).
+    fn compacted_among(&mut self, journal: &Journal, writes: &[Write]) -> Result<Vec<Place>> {
+        let (rows, mut compacted) = (&mut self.home.rows, Vec::new());
+        if writes.len() < 2 || !journal.has_released(rows)? {
+            return Ok(compacted);
+        }
+        for write in writes.iter().filter(|it| journal.root.settled.has(it.place)) {
+            // A release names only positions.
+            let head = write.head(journal);
+            if !journal.is_forked(head.log) && journal.is_compacted(rows, &head)? {
+                compacted.push(write.place);
+            }
+        }
+        let counts =
+            (1..writes.len()).contains(&compacted.len()) && journal.has_settled_releases(rows)?;
+        Ok(if counts { compacted } else { Vec::new() })
     }
 }
 

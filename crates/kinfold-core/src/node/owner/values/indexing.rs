@@ -25,6 +25,7 @@ pub(in crate::node) struct Indexing {
     writes: NewWrites,
     changed: Vec<Key>,
     unreadable: Unreadable,
+    has_hashes: bool,
 }
 
 impl Owner<'_> {
@@ -95,6 +96,7 @@ impl Owner<'_> {
             self.home.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
         }
         self.reader(journal).keys.clear();
+        self.reader(journal).history = None;
         *self.without_orphans(journal) = Cut::default();
         (self.state.indexing, self.state.index_waits) = (None, true);
         (journal.root.local.indexed, journal.dirty) = (Cut::default(), true);
@@ -110,6 +112,7 @@ impl Owner<'_> {
             writes: NewWrites::new(journal),
             changed: Vec::new(),
             unreadable: Unreadable::new(),
+            has_hashes: false,
         })
     }
 
@@ -164,6 +167,7 @@ impl Owner<'_> {
                 {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
+                    indexing.has_hashes |= write.hashes().next().is_some();
                     indexing.writes.add(&mut self.home.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
@@ -188,6 +192,9 @@ impl Owner<'_> {
 
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
         indexing.writes.merge(&mut self.home.rows)?;
+        if std::mem::take(&mut indexing.has_hashes) {
+            self.begin_lists(journal)?;
+        }
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
         let changed = std::mem::take(&mut indexing.changed);

@@ -136,10 +136,13 @@ impl Owner<'_> {
             && journal.take_over(&mut self.home.rows, device.joined)?.is_some())
     }
 
-    /// What is settled, and what settles with this device's next write.
+    /// What is settled, and what this device's next write takes into account.
     pub(in crate::node::owner) fn followed(&mut self, journal: &Journal) -> Result<Cut> {
-        let heads = self.seen(journal)?;
+        let heads = self.adopted(journal)?;
         let mut cut = journal.find_all(&mut self.home.rows, &heads)?.ok_or_else(missing)?.ancestors;
+        for last in self.last_in_main_lanes(journal)? {
+            cut.join(&journal.closure(&mut self.home.rows, last)?.ancestors);
+        }
         cut.join(&journal.root.settled);
         Ok(cut)
     }

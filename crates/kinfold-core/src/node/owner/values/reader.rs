@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::history::Way;
 use super::parked::ParkedCache;
 use crate::crypto::DataKey;
 use crate::fact::{Base, FactBody};
@@ -21,6 +22,8 @@ pub(in crate::node) struct Reader {
     /// The runs that were read last.
     runs: Vec<Opened>,
     pub(in crate::node::owner) parked: ParkedCache,
+    /// Where the last page of a history has ended.
+    pub(in crate::node::owner) history: Option<Way>,
     /// The data keys that were used last, by their numbers.
     pub(in crate::node::owner) keys: Vec<(u64, DataKey)>,
     pub key_check: KeyCheck,

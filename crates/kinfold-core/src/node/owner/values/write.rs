@@ -1,6 +1,7 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
 mod dismissing;
+mod parents;
 mod spare;
 mod stuck;
 
@@ -8,7 +9,6 @@ use std::collections::BTreeMap;
 
 use super::body::{Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
-use super::writes::Write;
 use crate::crypto::{Peppers, Signature};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
@@ -142,19 +142,17 @@ impl Owner<'_> {
         }
         self.index_waiting(journal)?;
         let mut parents = self.seen(journal)?;
-        let doubts = self.home.pass_over_doubted(journal, &mut parents)?;
         let device = self.writer(journal)?;
         let log = self.own_log(journal, &device, lane)?;
-        // If those heads are all the tips, and it has nothing to list, the key's writes add nothing.
-        let is_above_all = !doubts
+        // An only device that has written nothing but notes has nothing to list.
+        let is_above_all = journal.epoch.devices_seated == 1
             && parents.len() >= journal.root.branches.len()
-            && journal.epoch.removal == 0
             && journal.branches().all(|(tip, branch)| {
                 branch.tip.log.device_stream() == 0 && !dismissing::must_list(journal, log, tip)
             });
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
-        let dismissed = self.dismissed(journal, key, log, &writes, lost)?;
-        parents.extend(self.replaced(journal, key, writes, &parents)?);
+        let mut dismissed = self.dismissed(journal, key, log, &writes, lost)?;
+        self.replace(journal, (key, log), &writes, &mut parents, dismissed.as_mut())?;
         Ok((parents, dismissed))
     }
 
@@ -345,60 +343,6 @@ impl Owner<'_> {
             && journal.allotted_bytes(&mut self.home.rows, log)? + bytes <= quota_bytes;
         // Holders count it against a recovery's room too.
         Ok(fits.then(|| room.with_saves(room.save_bytes + weight_bytes, recovery_bytes)))
-    }
-
-    /// What this phone wrote from seats that it gave up itself for a new one. What it wrote before
-    /// another device removed it or seated it afresh may be a thief's, and is not adopted.
-    pub(in crate::node::owner) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
-        let mut heads = Vec::new();
-        let Some(device) = self.home.device(journal) else { return Ok(heads) };
-        for head in &self.home.keeper.record(journal.id)?.device.written {
-            if let Some(tenure) = journal.tenure(&mut self.home.rows, head.log.seat)?
-                && tenure.left.is_some()
-                && journal.has_replaced(&mut self.home.rows, &device, tenure.key)?
-                && journal.find(&mut self.home.rows, head)?.is_some()
-            {
-                heads.push(*head);
-            }
-        }
-        Ok(heads)
-    }
-
-    /// The heads that every write names: the main lanes of the current devices, and what this phone
-    /// wrote from an earlier seat.
-    pub(in crate::node::owner) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
-        let mut heads = Vec::new();
-        for (tip, _) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
-            if !self.is_replaced_base(journal, tip)? {
-                heads.extend(self.last_to_follow(journal, tip)?);
-            }
-        }
-        heads.extend(self.adopted(journal)?);
-        Ok(heads)
-    }
-
-    /// The heads that a write of `key` names besides `seen`, given the key's newest `writes`. The
-    /// unsettled ones of a seat that has left are left out, so that they do not settle (R11).
-    fn replaced(
-        &mut self,
-        journal: &Journal,
-        key: &Key,
-        mut writes: Vec<Write>,
-        seen: &[Head],
-    ) -> Result<Vec<Head>> {
-        if writes.iter().any(|write| journal.is_retired(write.place)) {
-            // Naming a write takes a row to be read, and an old key has one in many retired logs.
-            let below = journal.find_held(&mut self.home.rows, seen)?.ancestors;
-            writes.retain(|write| !below.has(write.place));
-        }
-        let mut heads = Vec::new();
-        for write in writes {
-            let log = journal.root.branches[write.place.branch].tip.log;
-            let live = journal.epoch.has_device(log.seat);
-            let write = if live { Some(write) } else { self.settled_write(journal, key, &write)? };
-            heads.extend(write.map(|write| Head { log, seq: write.place.seq, fact: write.fact }));
-        }
-        Ok(heads)
     }
 
     fn append(

@@ -79,6 +79,21 @@ impl Write {
         Stretch::of(self.head(journal), Imprint::of(self.sitting, self.saved_s))
     }
 
+    /// The writes that it replaces by their hashes.
+    pub fn hashes(&self) -> impl Iterator<Item = Head> {
+        self.dismissed.iter().flatten().filter_map(Stretch::hash)
+    }
+
+    /// Whether one of those is `fact`.
+    pub fn lists_hash(&self, fact: FactId) -> bool {
+        self.hashes().any(|it| it.fact == fact)
+    }
+
+    /// The rest of its list.
+    pub fn stretches(&self) -> impl Iterator<Item = Stretch> {
+        self.dismissed.iter().flatten().filter(|it| it.hash().is_none()).copied()
+    }
+
     /// Whether its list covers `other` in every view.
     pub fn lists(&self, other: &Stretch) -> bool {
         self.dismissed.iter().flatten().any(|it| it.covers(other))

@@ -42,7 +42,7 @@ impl Owner<'_> {
         write: &ParkedWrite,
         (other, named): (Head, Stretch),
     ) -> Result<bool> {
-        if write.lists(&named) {
+        if write.lists(other, &named) {
             return Ok(true);
         }
         if !write.is_past(&other) {

@@ -87,9 +87,10 @@ impl ParkedWrite {
         Stretch::of(self.save, Imprint::of(self.sitting, self.saved_s))
     }
 
-    /// Whether it dismisses `other`, a write of its key in another log.
-    pub(super) fn lists(&self, other: &Stretch) -> bool {
-        other.log != self.save.log && self.dismissed.iter().any(|it| it.covers(other))
+    /// Whether it lists the write of its key at `head` in another log, by hash or as `other`.
+    pub(super) fn lists(&self, head: Head, other: &Stretch) -> bool {
+        other.log != self.save.log
+            && self.dismissed.iter().any(|it| it.covers(other) || it.hash() == Some(head))
     }
 
     /// Whether it descends from a fact at the position of `other`.

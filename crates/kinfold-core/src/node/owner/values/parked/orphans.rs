@@ -244,7 +244,8 @@ impl Owner<'_> {
             let mut is_replaced =
                 self.any_replaces(journal, &all, (write.save, write.stretch()))?;
             for other in current {
-                is_replaced |= other.dismisses(journal, &mut self.home.rows, &write.stretch())?;
+                is_replaced |= other.lists_hash(write.save.fact)
+                    || other.dismisses(journal, &mut self.home.rows, &write.stretch())?;
             }
             left.extend((!is_replaced).then(|| write.clone()));
         }

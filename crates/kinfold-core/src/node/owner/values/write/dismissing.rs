@@ -11,7 +11,6 @@ use crate::node::home::stretches::{
 use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::{Write, visit_older};
-use crate::statement::{Body, Kind, Slot};
 use crate::{Error, FactId, Head, Key, Lane, LogId, Result};
 
 const TOO_MANY_LOST: &str =
@@ -35,13 +34,20 @@ impl Owner<'_> {
         for write in held.clone() {
             all.extend(self.unsettled_up_to(journal, key, write, previous)?);
         }
-        let earlier = writes.iter().flat_map(|write| write.dismissed.iter().flatten().copied());
+        let earlier = writes.iter().flat_map(Write::stretches);
         let lost = if own == Lost::Dismiss { self.lost_writes(journal, key)? } else { Vec::new() };
         for stretch in lost.iter().filter(|it| it.is_joined() && may_wait(key)) {
             if !writes.iter().any(|write| write.lists(stretch))
                 && !self.is_within(journal, stretch, &journal.root.settled)?
+                && !journal.epoch.has_device(stretch.log.seat)
+                && let Some(device) = journal.first_to_upgrade(&mut self.home.rows)?
             {
-                self.check_all_know_end_of(journal, stretch.log.seat)?;
+                // If it has missed that seat's end, it could get a snapshot's save there acknowledged.
+                let (_, name) = self.author(journal, device.number)?;
+                return Err(Error::Refused(format!(
+                    "{TOO_MANY_LOST}: upgrade {name:?} and sync it, or remove it, or make a \
+                     conditional save"
+                )));
             }
         }
         for stretch in earlier.chain(lost) {
@@ -102,7 +108,7 @@ impl Owner<'_> {
         if is_exact(&list) || !may_wait(key) {
             return Ok(list);
         }
-        // The new write descends from those that are held.
+        // The new write descends from those that are held, or lists their hashes.
         let (held, mut lost) = (journal.whole_cut(), Vec::new());
         for stretch in stretches {
             lost.extend((!self.is_within(journal, &stretch, &held)?).then_some(stretch));
@@ -116,30 +122,6 @@ impl Owner<'_> {
         }
     }
 
-    /// Fails if `seat` has left, and another device may not know that. It would build on what a snapshot
-    /// saves in that seat, and so get it acknowledged.
-    fn check_all_know_end_of(&mut self, journal: &Journal, seat: u32) -> Result<()> {
-        let (own, rows) = (self.home.device(journal).map(|it| it.number), &mut self.home.rows);
-        let Some(left) = journal.tenure(rows, seat)?.and_then(|it| it.left) else { return Ok(()) };
-        for device in journal.epoch.devices.iter().filter(|it| Some(it.number) != own) {
-            let mut heads = journal.tips();
-            heads.retain(|tip| tip.log.seat == device.number);
-            let said =
-                journal.statement(rows, Slot::new(0, Kind::Challenge, device.seat.key, 0))?;
-            if let Some(Body::Challenge { facts, .. }) = said.map(|it| it.body) {
-                heads.extend(facts);
-            }
-            if device.joined.max(journal.find_held(rows, &heads)?.based) < left {
-                let (_, name) = self.author(journal, device.number)?;
-                return Err(Error::Refused(format!(
-                    "{TOO_MANY_LOST}, and {name:?} may have missed the new key: sync that device and \
-                     check health on it, or remove it, or make a conditional save"
-                )));
-            }
-        }
-        Ok(())
-    }
-
     /// The unsettled writes of `key` in the branch of `newest`. Any of them may settle without the
     /// later ones. The `previous` write of the key in this log may have found them already.
     fn unsettled_up_to(
@@ -151,8 +133,7 @@ impl Owner<'_> {
     ) -> Result<Dismissed> {
         let last = newest.stretch(journal);
         if let Some(previous) = previous.filter(|it| it.lists(&last)) {
-            let listed = previous.dismissed.iter().flatten();
-            return Ok(listed.filter(|it| it.log == last.log).copied().collect());
+            return Ok(previous.stretches().filter(|it| it.log == last.log).collect());
         }
         let mut list = vec![(last, 0)];
         visit_older(journal, &mut self.home.rows, key, newest.place, |write| {
@@ -166,7 +147,12 @@ impl Owner<'_> {
     }
 
     /// Whether `cut` has the writes of `stretch`. A snapshot's saves at their positions do not count.
-    fn is_within(&mut self, journal: &Journal, stretch: &Stretch, cut: &Cut) -> Result<bool> {
+    pub(in crate::node::owner) fn is_within(
+        &mut self,
+        journal: &Journal,
+        stretch: &Stretch,
+        cut: &Cut,
+    ) -> Result<bool> {
         let tips = journal.branches().filter(|(_, it)| it.tip.log == stretch.log);
         let ends = Vec::from_iter(tips.map(|(tip, _)| Place { seq: stretch.last, ..tip }));
         if !ends.iter().all(|end| cut.has(*end)) {

@@ -7,6 +7,7 @@
 use super::{Lost, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Starter};
 use crate::node::Owner;
+use crate::node::home::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::{Error, Head, Key, Lane, LogId, Result};
@@ -26,7 +27,7 @@ impl Owner<'_> {
             self.seal(journal)?;
         }
         if self.may_write_in(journal, main.spare())? {
-            let (settled, has_pending) = self.settled_parents(journal, key, main.spare())?;
+            let (settled, has_pending) = self.settled_parents(journal, key, main.spare(), plain)?;
             self.spare_room(
                 journal,
                 (1 + u64::from(has_pending)) * 2 * weight_bytes(journal, plain),
@@ -114,18 +115,25 @@ impl Owner<'_> {
     }
 
     /// Settled heads that are above all settled writes of `key`, and whether it has others outside `spare`.
+    /// Those that the write `plain` lists by hash need neither.
     fn settled_parents(
         &mut self,
         journal: &Journal,
         key: &Key,
         spare: LogId,
+        plain: &[u8],
     ) -> Result<(Vec<Head>, bool)> {
+        let list = Mutation::decode(plain).and_then(|it| it.dismissed).unwrap_or_default();
+        let is_listed = |write: &Write| list.contains(&Stretch::by_hash(write.head(journal)));
         let (mut heads, mut has_pending) = (Vec::new(), false);
         for newest in self.newest(journal, key)? {
-            has_pending |=
-                !journal.root.settled.has(newest.place) && newest.head(journal).log != spare;
+            has_pending |= !journal.root.settled.has(newest.place)
+                && newest.head(journal).log != spare
+                && !is_listed(&newest);
             let Some(write) = self.settled_write(journal, key, &newest)? else { continue };
-            heads.push(self.head_above(journal, &write, &journal.root.settled)?);
+            if !is_listed(&write) {
+                heads.push(self.head_above(journal, &write, &journal.root.settled)?);
+            }
         }
         Ok((heads, has_pending))
     }

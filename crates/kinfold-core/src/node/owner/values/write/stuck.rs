@@ -8,7 +8,9 @@
 use super::weight_bytes;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
+use crate::node::home::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
+use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Error, Key, Lane, LogId, Result, Scope};
@@ -102,22 +104,25 @@ impl Owner<'_> {
             (Key::new(context, name), journal.closure(&mut self.home.rows, place)?.ancestors);
         let newest = self.newest(journal, &key)?;
         let (mut values, _) = self.current(journal, &key, newest.clone(), Scope::Settled)?;
-        values.retain(|write| write.bytes.is_some() && seen.has(write.place));
+        let listed = Vec::from_iter(dismissed.iter().flatten().filter_map(Stretch::hash));
+        let is_listed = |write: &Write| listed.contains(&write.head(journal));
+        let was_seen = |write: &Write| seen.has(write.place) || is_listed(write);
+        values.retain(|write| write.bytes.is_some() && was_seen(write));
         for write in &newest {
             let log = write.head(journal).log;
             if log.is_spare() && journal.epoch.has_device(log.seat) {
                 let replaced = journal.closure(&mut self.home.rows, write.place)?.ancestors;
-                values.retain(|value| !replaced.has(value.place));
+                values.retain(|value| !replaced.has(value.place) && !write.lists_hash(value.fact));
             }
             // It must not replace a write that the first delete never saw.
-            if self.write_within(journal, &key, write, below)?.is_some_and(|it| !seen.has(it.place))
-            {
+            if self.write_within(journal, &key, write, below)?.is_some_and(|it| !was_seen(&it)) {
                 return Ok(());
             }
         }
         if values.is_empty() {
             return Ok(());
         }
+        values.retain(|write| !is_listed(write));
         seen.meet(&journal.root.settled);
         let parents = values.iter().map(|write| self.head_above(journal, write, &seen));
         let mut parents = parents.collect::<Result<Vec<_>>>()?;

@@ -1,0 +1,31 @@
+//! The tokens of a phone that runs 0.9.0, whose seat does not show that it reads lists of hashes.
+
+use crate::roster::Seat;
+use crate::token::Accepted;
+use crate::{Acceptance, Invitation, JournalId, Node, Request, Result};
+
+/// Accepts as that release did. The phone's first wake in the seat is then one after its upgrade.
+pub fn accept(node: &mut Node, invitation: &Invitation) -> Result<Acceptance> {
+    let acceptance = node.accept(invitation)?;
+    let Accepted { journal, role, ref seat, .. } = acceptance.accepted;
+    let Some(terms) = &acceptance.terms else { return Ok(acceptance) };
+    let seat = as_earlier(node, journal, seat);
+    let (consent, phone) = (node.consent(journal, &seat)?, node.home.keeper.phone());
+    Ok(Acceptance {
+        accepted: Accepted::new(journal, role, seat, consent, terms, phone),
+        ..acceptance
+    })
+}
+
+/// The phone's `request` as that release made it.
+pub fn request(node: &mut Node, request: &Request) -> Result<Request> {
+    let seat = as_earlier(node, request.journal(), &request.seat);
+    let secret = node.home.keeper.secret(seat.key)?;
+    Ok(Request::signed((request.journal(), request.identity), request.generation, seat, secret))
+}
+
+fn as_earlier(node: &Node, journal: JournalId, seat: &Seat) -> Seat {
+    let key = node.home.card_key(journal).map(|it| it.for_seat(seat.key));
+    let card = crate::cards::SeatCard::ending_with(seat.card.read(key.as_ref()), key.as_ref(), &[]);
+    Seat { card, ..seat.clone() }
+}

@@ -1,0 +1,185 @@
+//! What a new fact descends from, and which writes of its key it lists by hash instead (R1, R5).
+//!
+//! Descent settles all that came before, so no save descends from another device's pending fact: that
+//! device may have been removed. Descent also makes a replica wait for all that came before, so no
+//! note descends from a large value.
+
+use std::cmp::Reverse;
+
+use crate::ids::encode;
+use crate::journal::{Cut, Journal, Place};
+use crate::limits::{DELETE_BYTES_MAX, LISTED_HASHES_MIN};
+use crate::node::Owner;
+use crate::node::home::stretches::Stretch;
+use crate::node::owner::values::body::{Dismissed, STRETCHES_MAX};
+use crate::node::owner::values::writes::{Write, visit_older};
+use crate::{Head, Key, Lane, LogId, Result};
+
+/// More than one hash takes in a list.
+const HASH_BYTES_MAX: usize = 48;
+/// More than a delete takes besides its key and its list.
+const DELETE_OVERHEAD_BYTES: usize = 192;
+
+impl Owner<'_> {
+    /// The heads that every fact names: this device's own main lanes, the others' as far as they are
+    /// settled, and what this phone wrote from an earlier seat.
+    pub(in crate::node::owner) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let own = self.home.device(journal).map(|it| it.number);
+        let mut heads = self.adopted(journal)?;
+        for mut last in self.last_in_main_lanes(journal)? {
+            if Some(journal.seat_at(last)) != own {
+                last.seq = last.seq.min(journal.root.settled.get(last.branch));
+            }
+            if let Some(last) = journal.below(last, last.seq) {
+                heads.push(journal.head_at(&mut self.home.rows, last)?);
+            }
+        }
+        Ok(heads)
+    }
+
+    /// The last fact in each main lane of a current device that a write takes into account.
+    pub(in crate::node::owner) fn last_in_main_lanes(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Vec<Place>> {
+        let mut places = Vec::new();
+        for (tip, _) in journal.live_branches().filter(|(_, it)| it.tip.log.lane == Lane::Main) {
+            if !self.is_replaced_base(journal, tip)? {
+                places.extend(self.last_to_follow(journal, tip)?);
+            }
+        }
+        Ok(places)
+    }
+
+    /// What this phone wrote from seats that it gave up itself for a new one. What it wrote before
+    /// another device removed it or seated it afresh may be a thief's, and is not adopted.
+    pub(in crate::node::owner) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
+        let mut heads = Vec::new();
+        let Some(device) = self.home.device(journal) else { return Ok(heads) };
+        for head in &self.home.keeper.record(journal.id)?.device.written {
+            if let Some(tenure) = journal.tenure(&mut self.home.rows, head.log.seat)?
+                && tenure.left.is_some()
+                && journal.has_replaced(&mut self.home.rows, &device, tenure.key)?
+                && journal.find(&mut self.home.rows, head)?.is_some()
+            {
+                heads.push(*head);
+            }
+        }
+        Ok(heads)
+    }
+
+    /// Has the next write of `key` in `log` replace that key's newest `writes`, by adding to its `parents`
+    /// or to its `list`. The unsettled writes of a seat that has left are in that list already (R11).
+    pub(super) fn replace(
+        &mut self,
+        journal: &Journal,
+        (key, log): (&Key, LogId),
+        writes: &[Write],
+        parents: &mut Vec<Head>,
+        list: Option<&mut Dismissed>,
+    ) -> Result<()> {
+        let mut to_list = self.descend(journal, (key, log), writes, parents)?;
+        if to_list.is_empty() && writes.iter().all(|it| it.hashes().next().is_none()) {
+            return Ok(());
+        }
+        let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log);
+        let heads = Vec::from_iter(own.chain(parents.iter().copied()));
+        let below = journal.find_held(&mut self.home.rows, &heads)?.ancestors;
+        to_list.retain(|write| !below.has(write.place));
+        let room = list.as_deref().map_or(0, |list| room_for_hashes(key, list));
+        let mut held = self.with_earlier(journal, key, to_list, &below, room)?;
+        // A settled one then holds this write up. A pending one shows beside it, if it settles
+        // without the later ones of its log.
+        for write in held.split_off(room.min(held.len())) {
+            parents.extend(is_safe(journal, log, write.place).then(|| write.head(journal)));
+        }
+        let Some(list) = list else { return Ok(()) };
+        let mut hashes = Vec::from_iter(held.iter().map(|it| it.head(journal)));
+        // Readers look only at the last write of each log, and a compaction drops the other ancestors.
+        let mut ancestors = Vec::from_iter(writes.iter().filter(|it| below.has(it.place)));
+        ancestors.sort_by_key(|it| it.head(journal).log != log);
+        for head in ancestors.into_iter().flat_map(Write::hashes) {
+            if hashes.len() < room
+                && !hashes.contains(&head)
+                && !journal.find(&mut self.home.rows, &head)?.is_some_and(|it| below.has(it))
+            {
+                hashes.push(head);
+            }
+        }
+        list.extend(hashes.into_iter().map(Stretch::by_hash));
+        Ok(())
+    }
+
+    /// Adds to `parents` those of `writes` that a write in `log` descends from, and returns the rest.
+    fn descend(
+        &mut self,
+        journal: &Journal,
+        (key, log): (&Key, LogId),
+        writes: &[Write],
+        parents: &mut Vec<Head>,
+    ) -> Result<Vec<Write>> {
+        // Naming a write takes a row to be read, and an old key has one in many retired logs.
+        let below = match writes.iter().any(|write| journal.is_retired(write.place)) {
+            true => journal.find_held(&mut self.home.rows, parents)?.ancestors,
+            false => Cut::default(),
+        };
+        let mut rest = Vec::new();
+        for newest in writes.iter().filter(|write| !below.has(write.place)) {
+            let its = newest.head(journal).log;
+            let is_live = journal.epoch.has_device(its.seat);
+            let mut last = Vec::from_iter(is_live.then(|| newest.clone()));
+            if !is_live || !is_safe(journal, log, newest.place) {
+                last.extend(self.settled_write(journal, key, newest)?);
+            }
+            for write in last {
+                let is_light = its.lane == Lane::Main || log.lane == Lane::Bulk;
+                if (is_light && is_safe(journal, log, write.place)) || !self.may_list(journal)? {
+                    parents.push(write.head(journal));
+                } else {
+                    rest.push(write);
+                }
+            }
+        }
+        Ok(rest)
+    }
+
+    /// Each of `last`, and up to `count` earlier writes of `key` in its branch that are not `below`. A replica
+    /// may hold any of those without the later ones. The last of each branch come first.
+    fn with_earlier(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        last: Vec<Write>,
+        below: &Cut,
+        count: usize,
+    ) -> Result<Vec<Write>> {
+        let mut found = Vec::new();
+        for write in last {
+            let (before, mut depth) = (Place { seq: write.place.seq - 1, ..write.place }, 0);
+            found.push((depth, write));
+            visit_older(journal, &mut self.home.rows, key, before, |older| {
+                let is_wanted = depth < count && !below.has(older.place);
+                depth += 1;
+                found.extend(is_wanted.then_some((depth, older)));
+                is_wanted
+            })?;
+        }
+        found.sort_by_key(|(depth, it)| (it.fact, *depth));
+        found.dedup_by_key(|(_, it)| it.fact);
+        found.sort_by_key(|(depth, it)| (*depth, Reverse(it.head(journal))));
+        Ok(found.into_iter().map(|(_, write)| write).collect())
+    }
+}
+
+/// Whether a fact in `log` vouches for no other device by descending from the one at `place`.
+fn is_safe(journal: &Journal, log: LogId, place: Place) -> bool {
+    journal.root.settled.has(place) || journal.seat_at(place) == log.seat
+}
+
+/// How many hashes fit beside `list`, so that holders would still know a delete of `key` by its size (R16).
+fn room_for_hashes(key: &Key, list: &Dismissed) -> usize {
+    let used_bytes =
+        DELETE_OVERHEAD_BYTES + key.context.len() + key.name.len() + encode(list).len();
+    let room = DELETE_BYTES_MAX.saturating_sub(used_bytes) / HASH_BYTES_MAX;
+    room.max(LISTED_HASHES_MIN).min(STRETCHES_MAX.saturating_sub(list.len()))
+}

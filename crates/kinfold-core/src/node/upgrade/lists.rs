@@ -1,0 +1,126 @@
+//! When a device may replace writes by listing their hashes (R5).
+//!
+//! Releases up to 0.9.0 do not heed such a list, and would show the replaced value beside the new one.
+//! So lists begin once every device reads them, and no earlier release gets the keys after that. A seat's
+//! card shows that its phone reads them. A phone that was seated before its upgrade says so in a letter.
+
+use serde::{Deserialize, Serialize};
+
+use crate::journal::Journal;
+use crate::node::home::record::Intent;
+use crate::node::{Guardian, Owner};
+use crate::roster::{Device, Epoch, Seat};
+use crate::rows::{Rows, Table};
+use crate::statement::{Letter, Topic};
+use crate::{Error, Result, Role};
+
+/// Only its slot is looked at, so a thief cannot take it back.
+#[derive(Serialize, Deserialize)]
+struct ReadsLists;
+
+impl Letter for ReadsLists {
+    const TOPIC: Topic = Topic(12);
+    const AUTHORS: &[Role] = &[Role::Device];
+}
+
+impl Journal {
+    /// The first device that is not known to read lists.
+    pub(in crate::node) fn first_to_upgrade(&self, rows: &mut Rows) -> Result<Option<&Device>> {
+        for device in &self.epoch.devices {
+            if !self.reads_lists(rows, &device.seat)? {
+                return Ok(Some(device));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether lists have begun, as far as this phone has noted.
+    fn have_lists_begun(&self, rows: &mut Rows) -> Result<bool> {
+        Ok(rows.get::<()>(&self.key(Table::ListsBegun))?.is_some())
+    }
+
+    fn note_lists_begun(&self, rows: &mut Rows) -> Result<()> {
+        rows.with_next_commit(|rows| rows.put(&self.key(Table::ListsBegun), &()))
+    }
+
+    fn reads_lists(&self, rows: &mut Rows, seat: &Seat) -> Result<bool> {
+        Ok(seat.card.reads_lists()
+            || self.item(rows, ReadsLists::TOPIC.slot(seat.key, None))?.is_some())
+    }
+}
+
+impl Owner<'_> {
+    /// Whether a write may list hashes. Once it may, no seat that a thief adds can stop that.
+    pub(in crate::node) fn may_list(&mut self, journal: &Journal) -> Result<bool> {
+        Ok(journal.have_lists_begun(&mut self.home.rows)?
+            || (journal.first_to_upgrade(&mut self.home.rows)?.is_none()
+                && !self.adds_earlier_release()))
+    }
+
+    /// Says that this device reads lists. If all do, another may make one at any time.
+    pub(in crate::node) fn review_lists(&mut self, journal: &mut Journal) -> Result<()> {
+        let Some(device) = self.home.device(journal).filter(|_| journal.root.chain > 0) else {
+            return Ok(());
+        };
+        if !journal.reads_lists(&mut self.home.rows, &device.seat)? && !self.adds_earlier_release()
+        {
+            self.home.say(journal, device.seat.key, 0, ReadsLists.body())?;
+        }
+        if journal.epoch.devices.len() > 1 { self.begin_lists(journal) } else { Ok(()) }
+    }
+
+    /// Notes that the journal has lists or may get some unasked, unless a device is still to upgrade.
+    pub(in crate::node) fn begin_lists(&mut self, journal: &Journal) -> Result<()> {
+        if journal.have_lists_begun(&mut self.home.rows)? || !self.may_list(journal)? {
+            return Ok(());
+        }
+        journal.note_lists_begun(&mut self.home.rows)
+    }
+
+    /// Fails if `seat` is of an earlier release, and lists have begun.
+    pub(in crate::node) fn check_may_seat(&mut self, journal: &Journal, seat: &Seat) -> Result<()> {
+        let may_have_lists = journal.have_lists_begun(&mut self.home.rows)?
+            || (journal.epoch.devices.len() > 1 && self.may_list(journal)?);
+        match may_have_lists && seat.card.is_of_earlier_release() {
+            true => Err(Error::Refused(
+                "that phone runs 0.9.0 or earlier, which would show values that this identity has \
+                 replaced: upgrade it, and then accept the invitation there again"
+                    .into(),
+            )),
+            false => Ok(()),
+        }
+    }
+
+    fn adds_earlier_release(&self) -> bool {
+        self.home.keeper.own().open.iter().any(
+            |it| matches!(&it.intent, Intent::SeatDevice(seat, _) if seat.card.is_of_earlier_release()),
+        )
+    }
+}
+
+impl Guardian<'_> {
+    /// Notes when every device reads lists, since any may then make one.
+    pub(in crate::node) fn review_lists(&mut self, journal: &Journal) -> Result<()> {
+        let rows = &mut self.home.rows;
+        if journal.have_lists_begun(rows)? || journal.first_to_upgrade(rows)?.is_some() {
+            return Ok(());
+        }
+        journal.note_lists_begun(rows)
+    }
+
+    /// Whether the key shares of `epoch` wait, because a recovery has begun it for a phone that may not
+    /// read the lists. The recovery itself does not wait: that phone may have upgraded since it asked,
+    /// and can say so only from its seat.
+    pub(in crate::node) fn awaits_upgrade(
+        &mut self,
+        journal: &Journal,
+        epoch: &Epoch,
+    ) -> Result<bool> {
+        let is_recovery = epoch.generation == epoch.number && epoch.dealt < epoch.number;
+        let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
+        Ok(is_recovery
+            && seat.card.is_of_earlier_release()
+            && journal.have_lists_begun(&mut self.home.rows)?
+            && !journal.reads_lists(&mut self.home.rows, seat)?)
+    }
+}

@@ -1,0 +1,312 @@
+//! A write lists the hashes of the pending writes and large values that it replaces (R1, R5).
+
+use kinfold_core::limits::UNASKED_WAIT_S;
+use kinfold_core::*;
+
+use super::{DAY_S, pass_days, space};
+use crate::consent::say_second_yeses;
+use crate::world::*;
+
+const TABLET: usize = SPARE[0];
+const NEW: usize = SPARE[1];
+const ALL: [usize; 8] = [OWNER, SECOND, TABLET, 2, 3, 4, 5, 6];
+
+fn with_three_devices() -> World {
+    let mut world = World::unfounded(1, |_| {});
+    world.journal = world.found(OWNER, &[SECOND, TABLET], &GUARDIANS, 0);
+    world.only(&ALL);
+    world.only(&[]);
+    world
+}
+
+fn latest(world: &mut World, phone: usize) -> Vec<Vec<u8>> {
+    world.get(phone, "note", Scope::Latest).unwrap()
+}
+
+fn remove_tablet(world: &mut World) {
+    let removal = world.propose(OWNER, Operation::RemoveDevice(world.peers[TABLET].key));
+    world.only(&[&[OWNER][..], &GUARDIANS].concat());
+    world.run_for(60_000);
+    assert!(world.done(OWNER, removal));
+}
+
+fn set_metered(world: &mut World, phone: usize, is_metered: bool) {
+    let set = |node: &mut Node| {
+        node.set_metered(is_metered);
+        Ok(())
+    };
+    world.call(phone, set).unwrap();
+}
+
+/// What a recovery shows, which reads only the facts that still have their bodies.
+fn recovered(world: &mut World) -> Vec<Vec<u8>> {
+    let recovery = world.recover(NEW, &GUARDIANS);
+    world.only(&[&GUARDIANS[..], &[NEW]].concat());
+    world.run_for(60_000);
+    assert!(world.done(NEW, recovery));
+    world.settled(NEW, "note")
+}
+
+#[test]
+fn an_edit_also_replaces_an_earlier_write_that_settles_without_the_later_one() {
+    let mut world = with_three_devices();
+    let first = world.put(TABLET, "note", b"first");
+    world.only(&[TABLET, SECOND]);
+    world.only(&GUARDIANS);
+    remove_tablet(&mut world);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    let second = world.put(TABLET, "note", b"second");
+    world.only(&[TABLET, SECOND]);
+    assert!(!world.acked(SECOND, first));
+    assert_eq!(latest(&mut world, SECOND), [b"second"]);
+    world.put(SECOND, "note", b"edit");
+    world.put(SECOND, "note", b"next edit");
+    world.only(&[]);
+    world.set_online(PHONES, true);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.acked(SECOND, first) && !world.acked(SECOND, second));
+    for phone in [OWNER, SECOND] {
+        assert_eq!(latest(&mut world, phone), [b"next edit"]);
+        assert_eq!(world.status(phone).orphaned_saves, 0);
+    }
+    assert_eq!(recovered(&mut world), [b"next edit"]);
+}
+
+#[test]
+fn no_note_waits_for_a_film_that_the_guardians_have_no_room_for() {
+    for instead in [None, Some(&b"a note"[..])] {
+        let mut world = World::new(1);
+        let old = world.put(OWNER, "note", &bytes(1, 100_000));
+        world.run();
+        world.set_quota(&GUARDIANS, 500_000);
+        let film = world.put(OWNER, "note", &bytes(2, 2_000_000));
+        world.run_for(60_000);
+        assert!(world.acked(OWNER, old) && !world.acked(OWNER, film));
+        for phone in [OWNER, SECOND] {
+            let save = match instead {
+                Some(value) => world.put(phone, "note", value),
+                None => world.call(phone, |node| node.delete(&"note".into())).unwrap(),
+            };
+            let later = world.put(phone, "bank", b"pin");
+            world.run_for(60_000);
+            assert!(world.acked(phone, save) && world.acked(phone, later), "{instead:?}");
+            assert_eq!(world.settled(phone, "note"), Vec::from_iter(instead));
+        }
+        world.set_quota(&GUARDIANS, 1 << 24);
+        world.only(&[]);
+        world.only(&ROSTER);
+        assert!(world.acked(OWNER, film));
+        assert_eq!(recovered(&mut world), Vec::from_iter(instead));
+    }
+}
+
+/// The tablet replaces the owner's film. The second device edits that note, and never gets the film.
+fn with_a_film_that_only_the_tablet_has_replaced(film_is_acknowledged: bool) -> World {
+    let mut world = with_three_devices();
+    set_metered(&mut world, SECOND, true);
+    world.put(OWNER, "note", &bytes(1, 200_000));
+    world.only(&[&[OWNER][..], if film_is_acknowledged { &GUARDIANS } else { &[] }].concat());
+    world.only(&[TABLET]);
+    world.put(TABLET, "note", b"tablet");
+    world.only(&[TABLET, SECOND]);
+    assert_eq!(world.get(SECOND, "note", Scope::History).unwrap(), [b"tablet"]);
+    world.put(SECOND, "note", b"edit");
+    world.only(&[]);
+    set_metered(&mut world, SECOND, false);
+    world
+}
+
+#[test]
+fn a_replaced_writes_list_counts_until_all_that_it_names_is_gone() {
+    let mut world = with_a_film_that_only_the_tablet_has_replaced(false);
+    world.only(&ALL);
+    assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_000);
+    compact(&mut world, &ALL);
+    assert!(world.get(OWNER, "note", Scope::History).unwrap() == [&b"edit"[..], b"tablet"]);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 6);
+    assert_eq!(recovered(&mut world), [b"edit"]);
+}
+
+#[test]
+fn an_edit_does_not_vouch_for_the_list_of_a_write_that_becomes_an_orphan() {
+    let mut world = with_a_film_that_only_the_tablet_has_replaced(true);
+    world.peers[PHONES].disk.wipe();
+    world.restart(PHONES);
+    remove_tablet(&mut world);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    let mut values = world.settled(OWNER, "note");
+    values.sort_by_key(Vec::len);
+    assert!(
+        values == [b"edit".to_vec(), bytes(1, 200_000)],
+        "a film that the editor never saw is hidden"
+    );
+}
+
+/// In pages of one, and with a restart after each if it `restarts`.
+fn history(world: &mut World, phone: usize, restarts: bool) -> Vec<Head> {
+    let mut saves = Vec::new();
+    while let [version] =
+        &world.call(phone, |it| it.history(&"note".into(), saves.last(), 1)).unwrap()[..]
+    {
+        saves.push(version.save);
+        if restarts {
+            world.restart(phone);
+        }
+    }
+    saves
+}
+
+#[test]
+fn the_history_has_each_write_before_those_that_it_replaces() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, SECOND]);
+    (0..20).for_each(|_| _ = world.put(OWNER, "other", b"more ancestors"));
+    let mut saves = Vec::new();
+    for phone in [OWNER, OWNER, SECOND, SECOND, OWNER, SECOND] {
+        saves.insert(0, world.put(phone, "note", b"value"));
+        world.run();
+    }
+    for (phone, restarts) in [(OWNER, false), (SECOND, true)] {
+        assert_eq!(history(&mut world, phone, restarts), saves);
+    }
+}
+
+#[test]
+fn the_history_has_each_current_value_before_any_replaced_one() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    (0..3).for_each(|_| _ = world.put(OWNER, "other", b"more ancestors"));
+    let [first, second, third] = [OWNER, OWNER, SECOND].map(|it| world.put(it, "note", b"value"));
+    world.only(&ROSTER);
+    for (phone, restarts) in [(OWNER, false), (SECOND, true)] {
+        assert_eq!(history(&mut world, phone, restarts), [second, third, first]);
+    }
+}
+
+#[test]
+fn a_delete_of_a_key_with_many_pending_writes_is_still_small_enough_for_a_full_journal() {
+    let mut world = World::new(1);
+    world.only(&[OWNER, SECOND]);
+    (0..200).for_each(|_| _ = world.put(OWNER, "note", b"value"));
+    world.run();
+    let before = space(&mut world, SECOND).used_bytes;
+    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    let bytes = space(&mut world, SECOND).used_bytes - before;
+    assert!((1_000..limits::DELETE_BYTES_MAX as u64).contains(&bytes), "{bytes}");
+    world.only(&ROSTER);
+    assert!(world.settled(OWNER, "note").is_empty());
+}
+
+/// Whether the second device's edit of the owner's pending note descends from that.
+fn edit_descends(world: &mut World) -> bool {
+    world.only(&[OWNER, SECOND]);
+    let put = world.put(OWNER, "note", b"first");
+    world.run();
+    world.frames.clear();
+    world.put(SECOND, "note", b"edit");
+    world.run();
+    assert_eq!(latest(world, OWNER), [b"edit"]);
+    let mut runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+    runs.any(|it| it.parents.contains(&put))
+}
+
+fn add_earlier(world: &mut World) -> Result<OperationId> {
+    let phone = world.enlist_earlier(NEW);
+    world.call(OWNER, |node| node.propose(Operation::AddDevice(phone)))
+}
+
+#[track_caller]
+fn assert_too_early<T>(result: Result<T>) {
+    assert!(matches!(result, Err(Error::Refused(why)) if why.contains("runs 0.9.0")));
+}
+
+#[test]
+fn lists_begin_once_the_last_device_has_upgraded_and_then_no_earlier_one_is_seated() {
+    let mut world = World::with_an_earlier_device(1);
+    assert!(edit_descends(&mut world));
+    world.only(&[&ROSTER[..], &[EARLIER]].concat());
+    assert!(!edit_descends(&mut world));
+    assert_too_early(add_earlier(&mut world));
+}
+
+#[test]
+fn an_only_device_adds_an_earlier_one_until_it_has_made_a_list() {
+    for has_listed in [false, true] {
+        let mut world = World::unfounded(1, |_| {});
+        world.journal = world.found(OWNER, &[], &GUARDIANS, 0);
+        world.put(OWNER, "note", &bytes(1, 100_000));
+        if has_listed {
+            world.put(OWNER, "note", b"small");
+            assert_too_early(add_earlier(&mut world));
+            continue;
+        }
+        world.only(&ROSTER);
+        world.only(&[OWNER]);
+        let addition = add_earlier(&mut world).unwrap();
+        let film = world.put(OWNER, "note", &bytes(2, 100_000));
+        world.put(OWNER, "note", b"small");
+        world.only(&ROSTER);
+        assert!(world.done(OWNER, addition));
+        let mut runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+        assert!(runs.any(|it| it.parents.contains(&film)), "it lists while that addition is open");
+    }
+}
+
+/// These `phones` meet until a compaction is released.
+fn compact(world: &mut World, phones: &[usize]) {
+    for wait_s in [7 * DAY_S, 21 * DAY_S, UNASKED_WAIT_S] {
+        world.only(&[]);
+        world.pass(wait_s);
+        pass_days(world, 2, phones);
+    }
+    say_second_yeses(world);
+    pass_days(world, 1, phones);
+}
+
+#[test]
+fn a_device_that_has_slept_through_a_compaction_shows_no_value_that_it_dropped() {
+    let mut world = with_three_devices();
+    world.put(OWNER, "note", b"draft");
+    world.wake(&[OWNER, TABLET]);
+    world.only(&[OWNER, SECOND]);
+    (0..60).for_each(|_| _ = world.put(OWNER, "note", b"later"));
+    world.run();
+    world.put(SECOND, "note", b"final");
+    world.only(&ROSTER);
+    world.propose(OWNER, Operation::Compact);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    compact(&mut world, &ROSTER);
+    assert_eq!(world.get(OWNER, "note", Scope::History).unwrap(), [b"final"]);
+    world.only(&ALL);
+    world.run_for(60_000);
+    assert_eq!(world.settled(TABLET, "note"), [b"final"]);
+    assert_eq!(latest(&mut world, TABLET), [b"final"]);
+}
+
+#[test]
+fn a_deleted_film_is_freed_though_it_lists_an_orphan() {
+    let mut world = with_three_devices();
+    remove_tablet(&mut world);
+    world.only(&[]);
+    world.set_online(PHONES, false);
+    world.put(TABLET, "note", b"thief");
+    world.only(&[TABLET, SECOND]);
+    assert_eq!(latest(&mut world, SECOND), [b"thief"]);
+    world.only(&[]);
+    world.put(SECOND, "note", &bytes(1, 200_000));
+    world.set_online(PHONES, true);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    world.run_for(60_000);
+    assert_eq!(space(&mut world, OWNER).reclaimable_bytes, 200_000);
+    compact(&mut world, &ROSTER);
+    assert!(world.status(GUARDIANS[0]).bytes < 10_000);
+    assert!(recovered(&mut world).is_empty());
+}
