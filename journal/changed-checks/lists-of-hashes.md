@@ -11,7 +11,7 @@
 | `a_key_keeps_its_acknowledged_value_until_the_write_that_stands_in_is_acknowledged` | Another device's lost save parked the write. | The owner's own lost save does, which counts as one lost fact. |
 | `repairs/seeded.rs` | A write may replace the values that it was shown, and what those had replaced. | Also a held delete, and a held value that it hid. In seed 587 that delete is lost later, and the write used to become an orphan with it. The simulator's `seen` has always allowed this. |
 | `a_phone_that_was_added_again_while_away_saves_its_orphans_again_once` | All hold the same. | The same but for that phone, which shows the same state. It shares no large orphan unless a fact descends from it. |
-| `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,050. Each copy of a seat's card has one more byte, which makes 20,044. |
+| `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,056. Each copy of a seat's card has one more byte, and a guardian notes in 6 that lists have begun, which makes 20,050. |
 | `the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept` | 2,100 notes descended from the film, through a note that replaced it. | The same counts, of 2,100 large values behind the film. A later note is no orphan. |
 | The simulator's new `parents` checker | Its first version judged every run, and failed `liars` seeds 92023 and 92045 on runs that the thief's altered software had signed. | It passes over just the parents that those frames name. |
 

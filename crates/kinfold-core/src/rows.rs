@@ -280,6 +280,7 @@ impl Growth {
             Stamps,
             SaidPending,
             HandedOver,
+            ListsBegun,
             HandoversAwaited,
             Pledge,
             Allotments,

@@ -207,7 +207,7 @@ fn whoever_deletes_their_identity_still_guards_their_wards() {
     pass_days(&mut world, 0, &all);
     pass_days(&mut world, 30, &all);
     assert_eq!(world.status(OWNER).phase, Phase::Deleted);
-    assert!(!holds_photo(&world, OWNER) && world.counters(OWNER).held_bytes < 20_050);
+    assert!(!holds_photo(&world, OWNER) && world.counters(OWNER).held_bytes < 20_056);
     world.only(&[NEW, OWNER, 3, 4]);
     let save = world.put(NEW, "note", b"still guarded");
     world.run();

@@ -18,8 +18,8 @@ impl Guardian<'_> {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        self.review_lists(journal)?;
-        let withholds = self.awaits_upgrade(journal, &journal.epoch)?;
+        journal.watch_for_lists(&mut self.home.rows)?;
+        let withholds = journal.awaits_upgrade(&mut self.home.rows, &journal.epoch)?;
         for number in journal.root.local.shared..journal.root.chain - u64::from(withholds) {
             let epoch = journal.epoch_at(&mut self.home.rows, number)?;
             self.share_epoch(journal, &epoch)?;
@@ -35,7 +35,10 @@ impl Guardian<'_> {
         }
         match decided {
             // A new deal is in the store only once it is committed.
-            Some(next) if next.dealt < next.number && !self.awaits_upgrade(journal, next)? => {
+            Some(next)
+                if next.dealt < next.number
+                    && !journal.awaits_upgrade(&mut self.home.rows, next)? =>
+            {
                 self.share_epoch(journal, next)
             }
             _ => Ok(()),

@@ -1,6 +1,8 @@
 //! The tokens of a phone that runs 0.9.0, whose seat does not show that it reads lists of hashes.
 
+use crate::node::home::record::Intent;
 use crate::roster::Seat;
+use crate::rows::missing;
 use crate::token::Accepted;
 use crate::{Acceptance, Invitation, JournalId, Node, Request, Result};
 
@@ -17,11 +19,18 @@ pub fn accept(node: &mut Node, invitation: &Invitation) -> Result<Acceptance> {
     })
 }
 
-/// The phone's `request` as that release made it.
-pub fn request(node: &mut Node, request: &Request) -> Result<Request> {
-    let seat = as_earlier(node, request.journal(), &request.seat);
+/// Turns the phone's open request into the one that that release made.
+pub fn request(node: &mut Node) -> Result<Request> {
+    let new = node.home.keeper.own().request().ok_or_else(missing)?;
+    let seat = as_earlier(node, new.journal(), &new.seat);
     let secret = node.home.keeper.secret(seat.key)?;
-    Ok(Request::signed((request.journal(), request.identity), request.generation, seat, secret))
+    let old = Request::signed((new.journal(), new.identity), new.generation, seat, secret);
+    for operation in &mut node.home.keeper.own_mut().open {
+        if let Intent::Recover { request, .. } = &mut operation.intent {
+            request.clone_from(&old);
+        }
+    }
+    Ok(old)
 }
 
 fn as_earlier(node: &Node, journal: JournalId, seat: &Seat) -> Seat {

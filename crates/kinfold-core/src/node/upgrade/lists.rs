@@ -7,8 +7,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
+use crate::node::Owner;
 use crate::node::home::record::Intent;
-use crate::node::{Guardian, Owner};
 use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table};
 use crate::statement::{Letter, Topic};
@@ -32,6 +32,26 @@ impl Journal {
             }
         }
         Ok(None)
+    }
+
+    /// Notes that lists have begun if every device reads them, since any may then make one.
+    pub(in crate::node) fn watch_for_lists(&self, rows: &mut Rows) -> Result<()> {
+        if self.have_lists_begun(rows)? || self.first_to_upgrade(rows)?.is_some() {
+            return Ok(());
+        }
+        self.note_lists_begun(rows)
+    }
+
+    /// Whether the key shares of `epoch` wait, because a recovery has begun it for a phone that may not
+    /// read the lists. The recovery itself does not wait: that phone may have upgraded since it asked,
+    /// and can say so only from its seat.
+    pub(in crate::node) fn awaits_upgrade(&self, rows: &mut Rows, epoch: &Epoch) -> Result<bool> {
+        let is_recovery = epoch.generation == epoch.number && epoch.dealt < epoch.number;
+        let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
+        Ok(is_recovery
+            && seat.card.is_of_earlier_release()
+            && self.have_lists_begun(rows)?
+            && !self.reads_lists(rows, seat)?)
     }
 
     /// Whether lists have begun, as far as this phone has noted.
@@ -95,32 +115,5 @@ impl Owner<'_> {
         self.home.keeper.own().open.iter().any(
             |it| matches!(&it.intent, Intent::SeatDevice(seat, _) if seat.card.is_of_earlier_release()),
         )
-    }
-}
-
-impl Guardian<'_> {
-    /// Notes when every device reads lists, since any may then make one.
-    pub(in crate::node) fn review_lists(&mut self, journal: &Journal) -> Result<()> {
-        let rows = &mut self.home.rows;
-        if journal.have_lists_begun(rows)? || journal.first_to_upgrade(rows)?.is_some() {
-            return Ok(());
-        }
-        journal.note_lists_begun(rows)
-    }
-
-    /// Whether the key shares of `epoch` wait, because a recovery has begun it for a phone that may not
-    /// read the lists. The recovery itself does not wait: that phone may have upgraded since it asked,
-    /// and can say so only from its seat.
-    pub(in crate::node) fn awaits_upgrade(
-        &mut self,
-        journal: &Journal,
-        epoch: &Epoch,
-    ) -> Result<bool> {
-        let is_recovery = epoch.generation == epoch.number && epoch.dealt < epoch.number;
-        let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
-        Ok(is_recovery
-            && seat.card.is_of_earlier_release()
-            && journal.have_lists_begun(&mut self.home.rows)?
-            && !journal.reads_lists(&mut self.home.rows, seat)?)
     }
 }
