@@ -111,6 +111,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A relay of a cell is unsure after each start](unsure-disks.md)
 - [Trying to break the cells](breaking-cells.md)
 - [Playing and auditing cells](auditing-cells.md)
+- [What a cell of twins costs](what-a-cell-costs.md)
 - [Mailboxes in PostgreSQL](cells-in-postgres.md)
 - [What twins exchange besides goods](the-slip.md)
 - [Moving partitions, and putting them back](moving-partitions.md)
