@@ -230,6 +230,10 @@ pub const TWIN_BULK_WINDOW_BYTES: usize = 4 << 20;
 pub const TWIN_PULLS_MAX: usize = 4096;
 /// The damaged mailboxes that a relay of a cell refills one by one. With more, its whole disk counts as new.
 pub const TWIN_DAMAGED_MAX: usize = 4096;
+/// The mailboxes in which a relay that writes off its lost disk opens a gap each second. The others wait, in doubt.
+pub const TWIN_WRITE_OFF_MAILBOXES: usize = 1024;
+/// What a relay of a cell leaves free on its disk for its twins' goods, or an eighth of a small disk. Phones then hear `full`.
+pub const TWIN_HEADROOM_BYTES_MAX: u64 = 256 << 20;
 /// The pulls that catching up with one twin runs at a time. Further mailboxes wait.
 pub const TWIN_TOUR_PULLS_MAX: usize = 256;
 /// The mailboxes that one message lists for a twin that catches up. For more, it has sums.

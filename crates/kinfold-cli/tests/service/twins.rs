@@ -131,8 +131,6 @@ fn an_old_disk_and_a_twin_that_was_away_never_say_caught_up() {
         rig.snapshot_site(0).unwrap();
         rig.set_site(2, State::Down).unwrap();
     });
-    // A phone that finds its own upload missing opens a gap, which only guardians close. The prober's never wake.
-    drill.stop_probing();
     drill.survive("the only disk with the last uploads is away for a while", |_| {
         witness.upload("note", 100);
         rig.set_site(1, State::Down).and_then(|()| rig.put_site_back(0)).unwrap();

@@ -10,6 +10,9 @@ use crate::{JournalId, Result, Time};
 /// The map of mailboxes is cut into this many parts, each with a lock.
 const SHARDS: usize = 1024;
 
+/// Most work holds a mailbox's lock for a moment, and this many tries outlast that.
+const LOCK_TRIES: usize = 8;
+
 pub(super) type Shared = Arc<Mutex<Mailbox>>;
 
 pub(super) struct Cache {
@@ -91,6 +94,30 @@ impl Cache {
 }
 
 impl Mailboxes {
+    /// Runs `work` on each of these mailboxes that no other thread keeps locked, and returns the rest.
+    pub(super) fn for_each_unless_busy<T>(
+        &self,
+        mut left: Vec<(JournalId, T)>,
+        mut work: impl FnMut(JournalId, &T, &mut Mailbox) -> Result<()>,
+    ) -> Result<Vec<(JournalId, T)>> {
+        for _ in 0..LOCK_TRIES {
+            for (id, item) in std::mem::take(&mut left) {
+                let shared = self.cache.mailbox(id);
+                let done = shared.try_lock().ok().map(|mut mailbox| {
+                    mailbox.drop_if_void(self);
+                    work(id, &item, &mut mailbox)
+                });
+                self.cache.release(id, shared);
+                left.extend(done.transpose()?.is_none().then_some((id, item)));
+            }
+            if left.is_empty() {
+                break;
+            }
+            std::thread::yield_now();
+        }
+        Ok(left)
+    }
+
     /// Unloads mailboxes until the rest fit. One that was used again since it came has a second turn.
     pub(super) fn shrink(&self, now: Time) -> Result<()> {
         let cache = &self.cache;

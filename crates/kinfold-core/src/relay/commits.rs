@@ -269,10 +269,17 @@ impl Mailboxes {
         };
         for (checkout, shared) in joined {
             // In a shared store each visit has saved its own work, and may now be waiting for a leaf.
-            let mut mailbox = (!self.depot.is_shared()).then(|| lock(&shared));
+            let mut mailbox = match self.twins {
+                // Each round and each reply to a twin has saved what it stands for.
+                Some(_) => shared.try_lock().ok(),
+                None => (!self.depot.is_shared()).then(|| lock(&shared)),
+            };
             let saved = mailbox.iter_mut().try_for_each(|it| it.save_or_forget(self, now));
             self.commits.watch(saved)?;
             let swap = checkout.send(now.monotonic_ms);
+            if mailbox.take().is_none() && self.twins.is_some() {
+                self.join(&checkout, false);
+            }
             drop(mailbox);
             match swap {
                 Some(swap) => {

@@ -122,6 +122,11 @@ pub trait Depot: Send + Sync {
         false
     }
 
+    /// Whether it has no more room than its relay keeps for what twins have taken, or less.
+    fn is_short(&self) -> bool {
+        self.is_full()
+    }
+
     /// The first mailbox after `id`, in an order of the depot's choice.
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError>;
 

@@ -20,7 +20,7 @@ use super::inbox::Prompt;
 use super::objects::{Arrival, Refill};
 use super::offers::Offers;
 use super::refill::{Gaps, Term};
-use super::slip::Openings;
+use super::slip::{Openings, Slip};
 use super::twins::Passed;
 use super::{Blocking, Inbox, Mailboxes, Waking};
 use super::{forgetting, members};
@@ -134,7 +134,7 @@ impl Caller<'_> {
 
     fn send_full(&mut self, id: JournalId, is_final: bool) {
         self.counters.full_sent += 1;
-        if self.relay.is_disk_full() {
+        if self.relay.lacks_disk_room() {
             self.session.send(id, &Message::DiskFull);
         }
         self.session.send(id, &Message::Full { is_final });
@@ -181,7 +181,9 @@ impl Mailbox {
                     Message::Vouch(_) => {}
                     Message::Full { is_final: false } | Message::NeedsUpgrade(_) => {}
                     Message::Pass(pass) => {
-                        if mailbox.lacks_pass(&replica.journal, caller.relay) {
+                        if mailbox
+                            .lacks_pass((&replica.journal, &mut replica.rows), caller.relay)?
+                        {
                             mailbox.pass =
                                 caller.relay.passes.accepts(&pass, mailbox.id).then(|| pass.into());
                         }
@@ -281,7 +283,7 @@ impl Mailbox {
         let access = listener.reader.access;
         caller.inbox.forget_change(self.id);
         caller.session.parked.retain(|(id, _)| *id != self.id);
-        if is_banned || self.lacks_pass(journal, relay) {
+        if is_banned || self.lacks_pass((journal, rows), relay)? {
             caller.counters.unadmitted_sent += 1;
             if let Some(former) = relay.passes.former_mailboxes(self.id).filter(|_| !is_banned) {
                 caller.session.send(self.id, &Message::Former(former));
@@ -430,7 +432,7 @@ impl Mailbox {
     ) -> Result<()> {
         // With no pass the genesis that follows is refused, and a founder may bring it again as new.
         if journal.root.chain == 0 {
-            self.is_old = !self.lacks_pass(journal, caller.relay);
+            self.is_old = !self.lacks_pass((journal, rows), caller.relay)?;
         }
         if self.listener(journal, rows, caller)?.reader.access == Access::Full {
             if self.check_missed((journal, rows), caller, heads)?
@@ -452,7 +454,7 @@ impl Mailbox {
     ) -> Result<bool> {
         let has_missed = forgetting::has_missed(journal, rows, heads)?;
         if has_missed && let Some(cell) = InCell::of(caller.relay, caller.now) {
-            self.open_gap_in_cell(rows, cell, Gap::Missed)?;
+            self.note_missing(rows, (cell, caller), Gap::Missed)?;
         } else if has_missed {
             let mut gaps = caller.gaps(self.as_read()?, rows)?;
             gaps.begin(rows, Gap::Missed, caller.now)?;
@@ -519,7 +521,7 @@ impl Mailbox {
         let is_banned = self.is_banned((journal, rows), relay, now)?;
         let access = self.listener(journal, rows, caller)?.reader.access;
         let waking = relay.waking.get().map(|waking| (waking, journal.root.settled.clone()));
-        if is_banned || self.lacks_pass(journal, relay) {
+        if is_banned || self.lacks_pass((journal, rows), relay)? {
             // The phone then asks, and hears why.
             goods.for_each(drop);
             caller.session.send(self.id, &Message::Missed);
@@ -551,7 +553,7 @@ impl Mailbox {
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
         caller.counters.refused += taken.refused;
         if chain == 0 && journal.root.chain > 0 {
-            self.found(rows, relay, now)?;
+            self.found(rows, caller)?;
         }
         if taken.has_stored || taken.has_stored_facts {
             if relay.twins.is_none() {
@@ -613,9 +615,10 @@ impl Mailbox {
     }
 
     /// Call it when a phone has given the genesis.
-    fn found(&mut self, rows: &mut Rows, relay: &Mailboxes, now: Time) -> Result<()> {
+    fn found(&mut self, rows: &mut Rows, caller: &Caller) -> Result<()> {
+        let (relay, now) = (caller.relay, caller.now);
         if let Some(cell) = InCell::of(relay, now) {
-            return self.found_in_cell(rows, cell);
+            return self.found_in_cell(rows, (cell, caller));
         }
         self.pass.iter().try_for_each(|pass| relay.passes.keep(rows, pass))?;
         let mut gaps = Gaps::found(rows, relay, self.as_read()?, now)?;
@@ -711,8 +714,15 @@ impl Mailbox {
     }
 
     /// Whether it has yet to be founded, and may not be.
-    fn lacks_pass(&self, journal: &Journal, relay: &Mailboxes) -> bool {
-        journal.root.chain == 0 && self.pass.is_none() && relay.passes.is_needed_by(self.id)
+    fn lacks_pass(
+        &self,
+        (journal, rows): (&Journal, &mut Rows),
+        relay: &Mailboxes,
+    ) -> Result<bool> {
+        Ok(journal.root.chain == 0
+            && self.pass.is_none()
+            && relay.passes.is_needed_by(self.id)
+            && !Slip::load(rows)?.pass.is_some_and(|it| relay.passes.accepts(&it, self.id)))
     }
 
     fn listener(

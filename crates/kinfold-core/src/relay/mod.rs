@@ -299,7 +299,17 @@ impl Mailboxes {
     /// What counts against `total_bytes_max`. A disk that something else has filled is full too.
     fn used_bytes(&self) -> u64 {
         let held_bytes = self.depot.held_bytes() + self.uncommitted.bytes();
-        if self.is_disk_full() { held_bytes.max(self.limits.total_bytes_max) } else { held_bytes }
+        if self.lacks_disk_room() {
+            held_bytes.max(self.limits.total_bytes_max)
+        } else {
+            held_bytes
+        }
+    }
+
+    /// Whether phones must hear `full`, whatever the limits allow. A relay of a cell can show only what a twin has
+    /// room for too, so it stops before its own disk or theirs is full.
+    fn lacks_disk_room(&self) -> bool {
+        self.twins.as_ref().map_or_else(|| self.is_disk_full(), twins::Twins::is_short)
     }
 
     /// Counts one more channel, unless there are too many. Then an idle link ends, for the next try.

@@ -4,11 +4,13 @@
 //! so that any of them can found the mailbox again, here or on another relay.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{OnceLock, PoisonError, RwLock, RwLockReadGuard};
 
 use super::commits::unless_passing;
+use super::mailbox::Replica;
 use super::slip::Slip;
-use super::{Mailboxes, Membership};
+use super::{Certainty, Mailboxes};
 use crate::crypto::SigningSecret;
 use crate::rows::{RowKey, Rows, Table};
 use crate::wire::FORMER_RELAYS_MAX;
@@ -29,6 +31,8 @@ pub(super) struct Passes {
     terms: OnceLock<PassTerms>,
     /// In order.
     admitted: RwLock<Vec<JournalId>>,
+    /// In a cell: whether the slips may have yet to say so.
+    has_unshared: AtomicBool,
     /// The relays whose passes count.
     relays: RwLock<BTreeSet<PeerKey>>,
     /// Those of them that phones no longer pick.
@@ -48,6 +52,24 @@ impl Mailboxes {
     pub fn admit(&self, mut journals: Vec<JournalId>) {
         journals.sort_unstable();
         *self.passes.admitted.write().unwrap_or_else(PoisonError::into_inner) = journals;
+        self.passes.has_unshared.store(true, SeqCst);
+    }
+
+    /// Tells its twins of the admitted journals that have no mailbox. Until it is sure, it cannot know which those are.
+    pub(super) fn share_admissions(&self, now: Time) -> Result<()> {
+        let is_sure = self.cell_figures(now).is_some_and(|it| it.certainty == Certainty::Sure);
+        if !is_sure || !self.passes.has_unshared.swap(false, SeqCst) {
+            return Ok(());
+        }
+        let is_empty = |id: &JournalId| self.leads(*id) && self.indexed_digest(*id).is_none();
+        let empty = Vec::from_iter(read(&self.passes.admitted).iter().copied().filter(is_empty));
+        for id in empty {
+            self.look_into(id, now, |mailbox, Replica { journal, rows, .. }| {
+                mailbox.note_admission((journal, rows), (self, now))
+            })?;
+            self.shrink(now)?;
+        }
+        Ok(())
     }
 
     /// Takes the passes of these relays too, in place of the last that it was told of.
@@ -69,15 +91,22 @@ impl Mailboxes {
         let mut banned = self.passes.banned.write().unwrap_or_else(PoisonError::into_inner);
         let before = banned.take().unwrap_or_default();
         let new = Vec::from_iter(journals.difference(&before).copied());
+        if let Some(twins) = &self.twins {
+            // By its disk it also knows the lines that have gone while it was down.
+            let listed = BTreeSet::from_iter(twins.depot.listed_bans()?);
+            let lifted = Vec::from_iter(listed.difference(&journals).copied());
+            twins.depot.set_listed(&Vec::from_iter(journals.difference(&listed).copied()), true)?;
+            *banned = Some(journals);
+            drop(banned);
+            for id in new.iter().chain(&lifted).copied().filter(|id| self.leads(*id)) {
+                self.look_into(id, now, |it, replica| it.review_ban(replica, self, now))?;
+                self.locked(id, |mailbox| mailbox.save_or_forget(self, now))?;
+            }
+            return Ok(twins.depot.set_listed(&lifted, false)?);
+        }
         let lifted = Vec::from_iter(before.difference(&journals).copied());
         *banned = Some(journals);
         drop(banned);
-        if let Some(Membership { layout, cell, .. }) = self.membership() {
-            let ours = new.into_iter().chain(lifted).filter(|id| layout.cell_of(&id.0) == *cell);
-            let review =
-                |id| self.look_into(id, now, |it, replica| it.review_ban(replica, self, now));
-            return ours.map(review).try_for_each(|reviewed| reviewed.map(drop));
-        }
         lifted.into_iter().for_each(|id| self.locked(id, |mailbox| mailbox.call_all()));
         // One whose cell is out of reach is refused all the same, and so the sweep forgets it in time.
         let forget = |id| self.forget_if(id, now, |_, _| Ok(self.is_still_banned(id)));
@@ -107,6 +136,16 @@ impl Passes {
 
     pub fn is_needed_by(&self, id: JournalId) -> bool {
         self.terms.get().is_some() && read(&self.admitted).binary_search(&id).is_err()
+    }
+
+    pub fn has_unshared(&self) -> bool {
+        self.has_unshared.load(SeqCst)
+    }
+
+    /// A pass that any relay with this one's key takes, if its list admits the journal.
+    pub fn for_admitted(&self, id: JournalId) -> Option<Pass> {
+        let terms = self.terms.get().filter(|_| !self.is_needed_by(id))?;
+        Some(Pass::issue(id, &terms.secret))
     }
 
     /// The former relays that are the likeliest to have held the journal, if there are any.

@@ -7,11 +7,13 @@
 //! A move is checked in two halves, and in each the other cell is one relay that never fails.
 
 mod layouts;
+mod new_disks;
 mod rounds;
 mod state;
 
 use stateright::{Model, Property};
 
+use self::new_disks::WayOut;
 use self::state::{A, Change, Fills, P, State, Step, X};
 use super::{exhaust, refute};
 
@@ -24,6 +26,7 @@ struct Cell {
     without: Without,
     change: Change,
     fills: Fills,
+    ways_out: &'static [WayOut],
     uploads: u8,
     /// How often relays restart, in all.
     starts: u8,
@@ -59,6 +62,13 @@ enum Without {
     NewDisks,
     NoNewSource,
     SureSourcesForNew,
+    GapsOfWriteOff,
+    BothLevel,
+    SureWhileLevelling,
+    SyncAfterLevelling,
+    LevelSinceStart,
+    /// What a new disk has taken or asked before its twins were level does not count with an unsure twin.
+    AfreshOnceLevelled,
     FilledSinceStart,
     LinkSinceStart,
     NewGeneration,
@@ -81,6 +91,7 @@ const CALM: Cell = Cell {
     without: Without::Nothing,
     change: Change::None,
     fills: Fills::No,
+    ways_out: &[],
     uploads: 1,
     starts: 0,
     old: None,
@@ -91,6 +102,9 @@ const CALM: Cell = Cell {
 const OLD: Cell = Cell { old: Some(A), ..CALM };
 const BAD: Cell = Cell { empty: &[A], ..OLD };
 const FILLED: Cell = Cell { fills: Fills::OfAcknowledged, syncs_at_once: true, ..OLD };
+const STRANDED: Cell =
+    Cell { old: Some(X), empty: &[A], ways_out: &[WayOut::WriteOff], syncs_at_once: true, ..CALM };
+const LEVELLED: Cell = Cell { ways_out: &[WayOut::Levelling], ..STRANDED };
 const REPLACE: Cell = Cell { change: Change::Replace, syncs_at_once: true, ..OLD };
 const RUNNING: Cell = Cell { change: Change::ReplaceRunning, ..CALM };
 const LOST: Cell = Cell { change: Change::LoseTwo, old: None, ..FILLED };
@@ -103,6 +117,22 @@ fn no_start_or_bad_disk_gives_a_stale_answer_or_loses_an_upload() {
     exhaust(Cell { must_heal: true, ..BAD });
     exhaust(Cell { starts: 1, must_heal: true, ..OLD });
     exhaust(Cell { old: None, empty: &[A], ..FILLED });
+}
+
+#[test]
+fn a_new_disk_whose_twins_restart_needs_no_operator() {
+    exhaust(Cell { must_heal: true, ..STRANDED });
+    exhaust(Cell { old: None, empty: &[A, X], must_heal: true, ..STRANDED });
+    exhaust(LEVELLED);
+    // As in 0.9.0.
+    refute(Cell { ways_out: &[], must_heal: true, ..STRANDED }, HEALS);
+}
+
+#[test]
+fn each_condition_of_a_new_disks_ways_out_is_needed() {
+    use Without::*;
+    leave_out(STRANDED, &[GapsOfWriteOff], FRESH);
+    leave_out(LEVELLED, &[BothLevel, SureWhileLevelling, AfreshOnceLevelled], FRESH);
 }
 
 #[test]
@@ -141,9 +171,8 @@ fn each_condition_of_a_new_layout_is_needed() {
 
 /// What the rules do not promise.
 #[test]
-fn a_fill_lacks_pending_saves_an_empty_disk_needs_sure_twins_and_a_replaced_machine_must_stop() {
+fn a_fill_lacks_pending_saves_and_a_replaced_machine_must_stop() {
     refute(Cell { fills: Fills::OfPending, ..OLD }, FRESH);
-    refute(Cell { starts: 1, must_heal: true, ..BAD }, HEALS);
     refute(Cell { old: Some(A), ..RUNNING }, FRESH);
 }
 
@@ -161,6 +190,12 @@ mod wide {
     #[ignore = "takes a minute"]
     fn each_condition_with_a_long_counterexample_is_needed() {
         use Without::*;
+        leave_out(LEVELLED, &[LevelSinceStart], FRESH);
+        leave_out(
+            Cell { starts: 1, syncs_at_once: false, ..LEVELLED },
+            &[SyncAfterLevelling],
+            FRESH,
+        );
         leave_out(AGAIN, &[FreshReports], FRESH);
         leave_out(Cell { empty: &[X], ..LEAVE }, &[LayoutForEmptyDisk], FRESH);
         leave_out(
@@ -177,6 +212,17 @@ mod wide {
         exhaust(Cell { uploads: 2, starts: 2, ..BAD });
         exhaust(Cell { starts: 4, must_heal: true, ..OLD });
         exhaust(Cell { starts: 2, empty: &[0, 1, 2], ..OLD });
+    }
+
+    #[test]
+    #[ignore = "takes minutes"]
+    fn new_disks() {
+        let ways_out = &[WayOut::Levelling, WayOut::WriteOff];
+        let cell = Cell { ways_out, must_heal: true, ..STRANDED };
+        exhaust(Cell { starts: 1, ..cell });
+        exhaust(Cell { old: None, empty: &[0, 1, 2], ..cell });
+        exhaust(Cell { starts: 1, syncs_at_once: false, ..LEVELLED });
+        exhaust(Cell { empty: &[A, 1], ..LEVELLED });
     }
 
     #[test]
@@ -242,6 +288,7 @@ impl Model for Cell {
         self.steps_of_layouts(state, steps);
         for at in self.running(state) {
             self.steps_of_relay(state, at, steps);
+            self.steps_of_new_disk(state, at, steps);
         }
         self.steps_of_rounds(state, steps);
     }
@@ -251,6 +298,7 @@ impl Model for Cell {
         match step {
             Step::Layout(step) => self.follow_layouts(&mut next, step),
             Step::Relay(at, step) => self.move_relay(&mut next, at, step),
+            Step::NewDisk(at, step) => self.move_new_disk(&mut next, at, step),
             Step::Round(kind, step) => self.move_round(&mut next, kind, step),
         }
         if self.syncs_at_once {

@@ -596,20 +596,22 @@ impl<'a> Trial<'a> {
             self.wakes.values_mut().for_each(|wake| wake.emptied(from));
             self.emptied.insert(from, life_and_syncs(&self.world, from));
         }
+        let keeps_journal = |relay: &HostId| {
+            let membership = self.world.peers[*relay].membership.as_ref();
+            membership.is_some_and(|it| it.cell == it.layout.cell_of(&self.journal.0))
+        };
+        let twins = Vec::from_iter(self.plan.relay_hosts().filter(keeps_journal));
         if let Some(wake) = self.wakes.get_mut(&to) {
             wake.sent(from, frame, self.world.disk(from), is_loss);
             if self.plan.keeping.cells().is_some() && self.plan.relay_hosts().contains(&from) {
-                let keeps_journal = |relay: &HostId| {
-                    let membership = self.world.peers[*relay].membership.as_ref();
-                    membership.is_some_and(|it| it.cell == it.layout.cell_of(&self.journal.0))
-                };
-                let twins = self.plan.relay_hosts().filter(keeps_journal);
-                wake.sent_by_cells(twins.map(|it| self.world.disk(it).snapshot()));
+                wake.sent_by_cells(twins.iter().map(|it| self.world.disk(*it).snapshot()));
             }
         }
         let now_s =
             self.world.time(from).wall_s.saturating_add_signed(-self.world.peers[from].clock_s);
-        if self.as_of.sent((frame, self.journal), [from, to], now_s)? > 0 {
+        let is_forwarded = !twins.is_empty() && self.plan.relay_hosts().contains(&to);
+        let answering = if is_forwarded { &twins[..] } else { &[to] };
+        if self.as_of.sent((frame, self.journal), (from, answering), now_s)? > 0 {
             self.record("word", from, format_args!(""));
         }
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));

@@ -6,6 +6,7 @@ use crate::cluster::{SITES, talk};
 use crate::journal::Journal;
 use crate::memory::{MemoryDisk, Snapshot};
 use crate::rows::Rows;
+use crate::statement::Statement;
 use crate::wire::{Digest, Message};
 use crate::{Bin, Depot, Hash, JournalId, StoreDepot};
 
@@ -54,7 +55,8 @@ enum Absence {
     /// Store it, at least once it has what comes before it.
     Lacked,
     Refused,
-    /// It is a statement that a later commit has made void, such as a proof for a removed device.
+    /// It is a statement that a later commit has made void, such as a proof for a removed device. Or it is a
+    /// liar's receipt, whose place one with a lower version has taken that counts for more.
     Outlived,
 }
 
@@ -191,6 +193,11 @@ impl Copies {
                 {
                     Absence::Outlived
                 }
+                Some((Some(Message::Statement(it)), _))
+                    if is_bettered(&seen.rows, self.id, &it) =>
+                {
+                    Absence::Outlived
+                }
                 _ => Absence::Refused,
             },
             Some(_) => return item.sites.extend([site]),
@@ -205,6 +212,11 @@ impl State {
     pub fn has(&self, item: ItemId) -> bool {
         item < self.known && !self.absent.contains_key(&item)
     }
+}
+
+fn is_bettered(rows: &Snapshot, id: JournalId, receipt: &Statement) -> bool {
+    open(rows, id)
+        .is_some_and(|(it, mut rows)| it.has_better_receipt(&mut rows, receipt) == Ok(true))
 }
 
 /// A mailbox on a copy of `rows`.

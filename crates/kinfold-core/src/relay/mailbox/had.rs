@@ -20,7 +20,7 @@ impl Mailbox {
         }
         if let Some(cell) = InCell::of(caller.relay, caller.now) {
             let knows = cell.slip(self.id, rows)?.worst_gap() == Some(Gap::Lost);
-            return if knows { Ok(()) } else { self.open_gap_in_cell(rows, cell, Gap::Lost) };
+            return if knows { Ok(()) } else { self.note_missing(rows, (cell, caller), Gap::Lost) };
         }
         // One that has started again, under a new prefix, has let go of facts on purpose.
         let mut gaps = caller.gaps(self.as_read()?, rows)?;

@@ -76,14 +76,20 @@ impl<'a> InCell<'a> {
 
 impl Mailbox {
     /// Call it when a phone has given the genesis.
-    pub(super) fn found_in_cell(&mut self, rows: &mut Rows, cell: InCell) -> Result<()> {
-        let (id, is_old) = (self.id, self.is_old);
+    pub(super) fn found_in_cell(
+        &mut self,
+        rows: &mut Rows,
+        (cell, caller): (InCell, &Caller),
+    ) -> Result<()> {
+        let (id, is_old, is_doubted) = (self.id, self.is_old, caller.is_doubted(self.id));
         let pass = self.pass.as_deref().copied().filter(|it| cell.relay.passes.is_operators(it));
         let listed = cell.relay.listing(id, (0, None), &Record::default()).and_then(listed);
         let found = |slip: &mut Slip| {
             let device = (!is_old).then_some(DeviceUse::Seen);
             slip.merge(Slip::of_founding(device, listed, pass));
             match is_old {
+                // It is lost for want of a founding, unless the twin that is away brings the first one.
+                true if is_doubted => {}
                 true => slip.gaps.open(Gap::Lost, cell.author()),
                 false => slip.gaps.found(cell.generation_of(id)),
             }
@@ -120,6 +126,32 @@ impl Mailbox {
         // After the stamp, so that the time until the next answer does not count either.
         if is_awaited && caller.is_doubted(id) {
             self.change_slip(rows, cell, |slip| slip.breaks.count(cell.author()))?;
+        }
+        Ok(())
+    }
+
+    /// Call it when the mailbox lacks what the caller says that it has had. During a doubt that shows no loss, since
+    /// the twin that is away may have it. The caller's answers say `Refilling` all the same.
+    pub(super) fn note_missing(
+        &mut self,
+        rows: &mut Rows,
+        (cell, caller): (InCell, &Caller),
+        gap: Gap,
+    ) -> Result<()> {
+        if caller.is_doubted(self.id) { Ok(()) } else { self.open_gap_in_cell(rows, cell, gap) }
+    }
+
+    /// Lets a phone found the mailbox through any twin, if it is empty and this relay's list admits the journal.
+    pub(in crate::relay) fn note_admission(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<()> {
+        if let Some(cell) = InCell::of(relay, now).filter(|_| journal.root.chain == 0)
+            && Slip::load(rows)?.pass.is_none()
+            && let Some(pass) = relay.passes.for_admitted(self.id)
+        {
+            self.change_slip(rows, cell, |slip| slip.pass = Some(pass))?;
         }
         Ok(())
     }

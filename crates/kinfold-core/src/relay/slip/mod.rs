@@ -41,7 +41,7 @@ pub(super) struct Slip {
     pub device: Option<DeviceUse>,
     /// The newest list that any of the three has taken into account.
     pub listed: Option<Listed>,
-    /// The operator's pass, with which the mailbox was founded.
+    /// The operator's pass, with which the mailbox was founded. Or the service's own, if a twin's list admits the journal.
     pub pass: Option<Pass>,
     /// How often the journal has been banned and admitted again. It is odd while the journal is banned.
     bans: u64,

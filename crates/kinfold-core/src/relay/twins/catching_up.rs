@@ -22,6 +22,10 @@ pub(super) struct CatchingUp {
     pub tour: Option<Tour>,
     /// Whether one has ended that counts toward being sure.
     pub is_done: bool,
+    /// For a new disk: whether one has brought all that the twin held, however sure that was.
+    pub has_taken_all: bool,
+    /// And whether the twin has said that it is level with the third.
+    pub is_level: bool,
     /// When the last one ended.
     pub ended_ms: Option<u64>,
     /// Whether this disk has changed since the last one began, and whether the twin's may have.
@@ -94,8 +98,8 @@ impl Twin {
     /// When the next tour is due, for a relay with this `own` certainty.
     pub(super) fn tour_due_ms(&self, own: Certainty) -> Option<u64> {
         let it = &self.catching_up;
-        let is_needed =
-            own < Certainty::Sure && !it.is_done && own.may_rely_on(self.report.certainty);
+        let is_needed = (own == Certainty::New && !it.has_taken_all)
+            || (own < Certainty::Sure && !it.is_done && own.may_rely_on(self.report.certainty));
         let is_linked = TwinLane::ALL.into_iter().all(|lane| self.is_greeted(lane));
         let due_ms = match it.ended_ms {
             Some(ended_ms) if is_needed => it.next_ms.min(ended_ms + RETRY_MS),
@@ -207,7 +211,9 @@ impl TwinLink {
                     }
                 },
                 Next::Finish => {
-                    self.finish_tour(now);
+                    if let Some(number) = self.finish_tour(now) {
+                        self.tell_of_levelling(twins, number)?;
+                    }
                     self.relay.save_disk_note(twins)?;
                 }
             }
@@ -243,22 +249,28 @@ impl TwinLink {
         }
     }
 
-    fn finish_tour(&self, now: Time) {
+    /// Returns its number, if both relays were sure throughout.
+    fn finish_tour(&self, now: Time) -> Option<u64> {
         self.with_state(|twins, state| {
-            let own = state.disk.certainty;
+            let (own, owed) = (state.disk.certainty, state.owed_levelling(self.site));
             let it = &mut state.twins.get_mut(&self.site)?.catching_up;
-            let source =
-                it.tour.take_if(|tour| matches!(tour.next(), Some(Next::Finish)))?.source?;
+            let tour = it.tour.take_if(|tour| matches!(tour.next(), Some(Next::Finish)))?;
+            let source = tour.source?;
+            it.has_taken_all |= source > Certainty::Damaged;
             it.is_done |= own.may_rely_on(source);
             it.is_asked_for |= source == Certainty::Damaged;
             (it.ended_ms, it.next_ms) = (Some(now.monotonic_ms), now.monotonic_ms + REPEAT_MS);
+            // One that began too early to make the two level is followed by another at once.
+            if owed.is_some_and(|(_, after)| tour.number < after) {
+                (it.is_asked_for, it.next_ms) = (true, now.monotonic_ms);
+            }
             if own < Certainty::Sure && state.twins.values().all(|twin| twin.catching_up.is_done) {
                 state.disk.become_sure();
                 self.relay.review_twins(twins, state, now);
                 self.relay.answer_doubted_again();
             }
-            Some(())
-        });
+            (own.min(source) == Certainty::Sure).then_some(tour.number)
+        })?
     }
 
     fn with_tour<T>(&self, number: u64, work: impl FnOnce(&mut Tour) -> T) -> Option<T> {

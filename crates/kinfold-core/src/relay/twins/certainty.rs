@@ -8,6 +8,7 @@ use std::sync::{Arc, MutexGuard};
 
 use serde::{Deserialize, Serialize};
 
+use super::new_disks::WriteOff;
 use super::wire::Origin;
 use super::{Site, State, TwinEnd, TwinLane, Twins};
 use crate::ids::{decode, encode};
@@ -36,6 +37,7 @@ pub enum Certainty {
 pub(super) struct Disk {
     pub certainty: Certainty,
     pub damaged: BTreeMap<JournalId, Damage>,
+    pub write_off: Option<WriteOff>,
     founding: Founding,
     /// The run of the process, as of the last look. It changes when the machine may have been resumed from a snapshot.
     run: Option<u64>,
@@ -95,7 +97,7 @@ impl Disk {
     pub fn new(note: Option<&Note>) -> Self {
         let Some(note) = note else { return Self::default() };
         let damaged = note.damaged.iter().map(|id| (*id, Damage::default())).collect();
-        Self { certainty: Certainty::Unsure, damaged, founding: note.founding, run: None }
+        Self { certainty: Certainty::Unsure, damaged, founding: note.founding, ..Self::default() }
     }
 
     pub fn certainty_of(&self, id: JournalId) -> Certainty {
@@ -154,7 +156,7 @@ impl State {
 
     /// Does as a relay that has just started with at most this `certainty`.
     fn start_again(&mut self, certainty: Certainty, at: Tick) {
-        self.restarted_at = at;
+        (self.restarted_at, self.disk.write_off) = (at, None);
         self.disk.certainty = self.disk.certainty.min(certainty);
         if certainty == Certainty::New {
             (self.disk.damaged, self.disk.founding) = Default::default();

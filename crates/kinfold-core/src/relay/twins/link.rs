@@ -211,6 +211,7 @@ impl TwinLink {
             }
             (TwinMessage::Got { bytes }, TwinLane::Bulk) => lock(&self.gifts).note_got(bytes),
             (TwinMessage::Report(report), TwinLane::Rounds) => self.on_report(report, now),
+            (TwinMessage::Level, TwinLane::Rounds) => self.on_level(now),
             (TwinMessage::Filled(filler), TwinLane::Rounds) => self.on_filled(filler),
             (TwinMessage::Look { tour, span, has_changed }, TwinLane::Bulk) => {
                 self.on_look(tour, span, has_changed)?
@@ -241,7 +242,7 @@ impl TwinLink {
             if self.lane == TwinLane::Rounds {
                 twin.met_at = self.relay.tick();
             }
-            (twin.catching_up.is_asked_for, twin.catching_up.next_ms) = (true, now.monotonic_ms);
+            twin.tour_soon(now);
             self.relay.review_twins(twins, state, now);
             state.begin_due_tours(now);
             // What the last link has left unfinished is tried again.
@@ -291,7 +292,7 @@ impl Twin {
         self.catching_up.tour = None;
         if lane == TwinLane::Rounds {
             (self.unsynced, self.syncing, self.fills) = Default::default();
-            (self.report, self.told, self.spells) = Default::default();
+            (self.report, self.told, self.spells, self.levelling) = Default::default();
             self.replied = self.offered;
         }
     }

@@ -7,6 +7,7 @@
 //! | `pulls.rs`, `gifts.rs` | The two sides of a comparison: taking what a twin holds, and giving it |
 //! | `spells.rs` | For how long each of the three has been in reach |
 //! | `certainty.rs`, `fills.rs` | Whether a disk has all that it has confirmed, and the guardians' word if it may not |
+//! | `new_disks.rs` | How a disk stops being new if a twin restarts before it is filled |
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
 //! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
@@ -21,6 +22,7 @@ mod fills;
 mod gifts;
 mod inflow;
 mod link;
+mod new_disks;
 mod offers;
 mod pulls;
 mod reach;
@@ -74,7 +76,7 @@ pub struct Membership {
 
 pub(super) struct Twins {
     membership: Membership,
-    depot: Alone,
+    pub depot: Alone,
     state: Mutex<State>,
     /// Held by the thread that writes the disk's note.
     saving_note: Mutex<()>,
@@ -83,6 +85,8 @@ pub(super) struct Twins {
     cut_off_ms: AtomicU64,
     /// How often it has come back from that.
     returns: AtomicU64,
+    /// Whether each twin in reach has said that it is short of room.
+    are_others_short: AtomicBool,
 }
 
 #[derive(Default)]
@@ -125,6 +129,7 @@ struct Twin {
     report: wire::Report,
     told: Option<wire::Report>,
     catching_up: catching_up::CatchingUp,
+    levelling: new_disks::Levelling,
     fills: BTreeMap<JournalId, fills::Fill>,
 }
 
@@ -141,12 +146,27 @@ impl Twins {
         let state = Mutex::new(State { twins, disk, saved_note, ..State::default() });
         let (saving_note, has_changed, cut_off_ms) =
             (Mutex::new(()), false.into(), u64::MAX.into());
-        Self { membership, depot, state, saving_note, has_changed, cut_off_ms, returns: 0.into() }
+        let (returns, are_others_short) = Default::default();
+        Self {
+            membership,
+            depot,
+            state,
+            saving_note,
+            has_changed,
+            cut_off_ms,
+            returns,
+            are_others_short,
+        }
     }
 
     /// Whether its phones are better off with another relay.
     pub fn is_cut_off(&self, now: Time) -> bool {
         self.cut_off_ms.load(Relaxed) <= now.monotonic_ms
+    }
+
+    /// Whether no two disks in reach, its own among them, have room for more from phones.
+    pub fn is_short(&self) -> bool {
+        self.depot.disk().is_short() || self.are_others_short.load(Relaxed)
     }
 
     /// Says that the digest of a mailbox has changed in the depot's index.
@@ -219,6 +239,8 @@ impl Mailboxes {
         for id in untold {
             self.locked(id, |mailbox| mailbox.have_all_compare());
         }
+        self.write_off(twins, now)?;
+        self.share_admissions(now)?;
         self.refill_damaged(twins, now)
     }
 
@@ -230,6 +252,8 @@ impl Mailboxes {
         let is_linked = state.twins.values().any(|twin| twin.is_greeted(TwinLane::Rounds));
         let has_chores = self.is_disk_note_stale(twins, &state)
             || state.evicted_at != state.restarted_at
+            || state.write_off().is_some()
+            || (state.disk.certainty == Certainty::Sure && self.passes.has_unshared())
             || (is_linked && !state.disk.damaged.is_empty());
         let of_twins = state.twins.values().flat_map(|twin| {
             let out_ms = twin.silent_ms.filter(|_| !twin.is_out).map(|it| it + CELL_WAIT_MS);

@@ -15,6 +15,8 @@ impl TwinLink {
         let certainty = relay.certainty_of(id);
         let ours = relay.locked(id, |mailbox| {
             mailbox.take_from_twin(relay, (goods, Share::Offered(digest)), now)?;
+            // The next sync must cover all that the digest stands for, even if the mailbox is busy then.
+            mailbox.save_or_forget(relay, now)?;
             mailbox.twin_digest(relay, now)
         })?;
         if ours == Some(digest) {

@@ -127,6 +127,7 @@ impl TwinLink {
                 {
                     step = Step::End(Pulled::Part);
                 }
+                relay.locked(id, |mailbox| mailbox.save_or_forget(relay, now))?;
                 self.go_on((id, number), (step, certainty), now)?;
             }
         }

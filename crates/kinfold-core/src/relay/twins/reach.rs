@@ -76,8 +76,11 @@ impl Mailboxes {
         }
         let all_out_ms = state.twins.values().map(Twin::out_ms).max().unwrap_or(0);
         state.is_full = self.is_disk_full();
-        let is_room_elsewhere = state.twins.values().all(|it| !it.is_out && !it.report.is_full);
-        let cut_off_ms = if state.should_make_way() || (state.is_full && is_room_elsewhere) {
+        let is_short = twins.depot.disk().is_short();
+        let roomy = state.twins.values().filter(|it| !it.is_out && !it.report.is_short).count();
+        let is_any_short = state.twins.values().any(|it| it.report.is_short);
+        twins.are_others_short.store(roomy == 0 && is_any_short, Relaxed);
+        let cut_off_ms = if state.should_make_way() || (is_short && roomy == state.twins.len()) {
             0
         } else {
             all_out_ms
@@ -92,7 +95,7 @@ impl Mailboxes {
         for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
             let has_sure_third =
                 certainty == Certainty::Sure && sure_twins > twin.is_sure_and_in_reach().into();
-            let report = Report { certainty, has_sure_third, is_full: state.is_full };
+            let report = Report { certainty, has_sure_third, is_short };
             if twin.told.replace(report) != Some(report) {
                 twin.send(TwinLane::Rounds, &TwinMessage::Report(report));
             }
@@ -117,6 +120,7 @@ impl TwinLink {
             if std::mem::replace(&mut twin.report, report).certainty < report.certainty {
                 self.relay.answer_doubted_again();
             }
+            (report.certainty == Certainty::New).then(|| state.begin_levelling(self.site, now));
             self.relay.review_twins(twins, state, now);
             state.settle_all();
             state.begin_due_tours(now);

@@ -27,6 +27,8 @@ pub(super) struct Rounds {
     /// The last round that has begun, and the last that this relay has synced.
     begun: u64,
     synced: u64,
+    /// The last that began while its disk was new.
+    new_until: u64,
     /// The mailboxes in the next round.
     next: BTreeMap<JournalId, Arc<Stake>>,
     /// Those in the round that is being synced.
@@ -73,6 +75,10 @@ impl Rounds {
         self.begun
     }
 
+    pub fn note_end_of_newness(&mut self) {
+        self.new_until = self.begun;
+    }
+
     pub fn open_count(&self) -> usize {
         self.open.len()
     }
@@ -106,6 +112,13 @@ impl Rounds {
             open.stakes.front().is_some_and(|first| first.round <= round)
                 && open.twins.get(&site).is_none_or(|it| it.taken < round)
         })
+    }
+
+    /// Moves the mailbox's stakes from the round that has just begun to the next.
+    fn put_off(&mut self, id: JournalId) {
+        let stakes = self.open.get_mut(&id).into_iter().flat_map(|open| &mut open.stakes);
+        stakes.filter(|it| it.round == self.begun).for_each(|it| it.round += 1);
+        self.next.entry(id).or_default();
     }
 
     fn begin(&mut self, now: Time) -> (u64, BTreeMap<JournalId, Arc<Stake>>) {
@@ -198,7 +211,10 @@ impl State {
             Certainty::Damaged => false,
             _ => matches!(twin.fills.get(&id), Some(Fill::Whole { since }) if *since <= it.taken),
         };
-        let has_both = twins().all(|(_, it)| it.taken >= round && own.may_rely_on(it.certainty));
+        let has_both = twins().all(|(_, it)| {
+            let own = if round > self.rounds.new_until { own } else { own.min(Certainty::New) };
+            it.taken >= round && own.may_rely_on(it.certainty)
+        });
         if twins().filter(|(_, it)| it.taken >= round).any(is_good_pair) || has_both {
             return Some(Verdict::Current);
         }
@@ -236,15 +252,21 @@ impl Mailboxes {
             offers.clear();
         };
         let mut offers = Vec::new();
-        for (id, stake) in stakes {
-            let offered = self.locked(id, |mailbox| mailbox.begin_round(self, stake, now))?;
-            let Some((digest, unsent)) = offered else { continue };
+        let busy = self.for_each_unless_busy(Vec::from_iter(stakes), |id, stake, mailbox| {
+            let Some((digest, unsent)) = mailbox.begin_round(self, stake.clone(), now)? else {
+                return Ok(());
+            };
             let goods = Goods { messages: &unsent.messages, slip: &unsent.slip };
             let lane = if unsent.is_partial { TwinLane::Bulk } else { TwinLane::Rounds };
             encode_into(&mut offers, &TwinMessage::Offer(Offer { round, id, digest, goods, lane }));
             (offers.len() >= TWIN_FRAME_BYTES_FULL).then(|| send(&mut offers));
-        }
+            Ok(())
+        })?;
         (!offers.is_empty()).then(|| send(&mut offers));
+        for (id, _) in busy {
+            twins.state().rounds.put_off(id);
+            self.urge_round();
+        }
         Ok(())
     }
 

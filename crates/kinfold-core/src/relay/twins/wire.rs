@@ -58,6 +58,8 @@ pub(super) enum TwinMessage<'a> {
         certainty: Certainty,
         contents: Contents,
     },
+    /// To a relay whose disk is new: since this link began, the sender has caught up with the third and synced, while both were sure.
+    Level,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -65,8 +67,8 @@ pub(super) struct Report {
     pub certainty: Certainty,
     /// The sender is sure, and reaches a third relay that is too.
     pub has_sure_third: bool,
-    /// Its disk takes no more facts.
-    pub is_full: bool,
+    /// Its disk has no room for more from phones.
+    pub is_short: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -1,5 +1,6 @@
 //! Uploads, questions and fills, each of which waits for a round.
 
+use super::new_disks::WRITTEN_OFF;
 use super::state::{Change, Fills, State, Step};
 use super::{Cell, Without};
 
@@ -126,7 +127,7 @@ impl Cell {
             (RoundStep::IsRefusedBy(_), Some(round)) => Some(Round { stage: Stage::Held, ..round }),
             (RoundStep::Ends, Some(round)) => {
                 (state.is_stale, state.promised) = (round.must != 0, state.promised | round.sent);
-                state.promised &= !GENERATION_FILLED;
+                state.promised &= !(GENERATION_FILLED | WRITTEN_OFF);
                 (kind == Kind::Fill).then(|| self.count_filled(state, round));
                 None
             }
@@ -180,6 +181,7 @@ impl Cell {
         let has_gap = (self.change, round.layout) == (Change::LoseTwo, 1)
             && relay.has & GENERATION_FILLED == 0
             && self.keeps(Without::NewGeneration);
+        let has_gap = has_gap || relay.has & WRITTEN_OFF != 0;
         let is_current = (ground == Ground::Whole || (has_sure_twin && is_sure)) && !has_gap;
 
         let sent = relay.has;

@@ -1,6 +1,7 @@
 //! Relays, their disks, and how they start and catch up. Sets of uploads and of relays are bits.
 
 use super::layouts::LayoutStep;
+use super::new_disks::NewDiskStep;
 use super::rounds::{Kind, Round, RoundStep};
 use super::{Cell, Without};
 
@@ -67,6 +68,8 @@ pub struct Relay {
     /// The former relays that have said that they have synced its layout.
     pub fenced: u8,
     pub vouches_for: u8,
+    /// While its disk is new: the twins that have caught up with each other.
+    pub levelled: u8,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -83,6 +86,7 @@ pub struct Disk {
 pub enum Step {
     Layout(LayoutStep),
     Relay(usize, RelayStep),
+    NewDisk(usize, NewDiskStep),
     Round(Kind, RoundStep),
 }
 
@@ -107,7 +111,10 @@ impl Change {
 impl Step {
     /// Whether it needs neither a fault nor a phone.
     pub fn mends(&self) -> bool {
-        matches!(self, Self::Layout(_) | Self::Relay(_, RelayStep::CatchesUpWith(_)))
+        matches!(
+            self,
+            Self::Layout(_) | Self::NewDisk(..) | Self::Relay(_, RelayStep::CatchesUpWith(_))
+        )
     }
 }
 
@@ -187,7 +194,7 @@ impl Cell {
                     || is_vouched_for
                 {
                     (relay.disk.has, relay.disk.is_used) = (relay.has, true);
-                    (relay.is_sure, relay.merged) = (true, 0);
+                    (relay.is_sure, relay.merged, relay.levelled) = (true, 0, 0);
                 }
             }
             RelayStep::VouchesFor(twin) => {
@@ -219,12 +226,13 @@ impl Cell {
     }
 
     fn start(&self, state: &mut State, at: usize, disk: Disk) {
-        let mut filled_with = state.relays[at].filled_with;
+        let Relay { mut filled_with, levelled, .. } = state.relays[at];
+        let levelled = if self.keeps(Without::LevelSinceStart) { 0 } else { levelled };
         if self.keeps(Without::FilledSinceStart) {
             filled_with = 0;
             state.relays.iter_mut().for_each(|it| it.filled_with &= !(1 << at));
         }
-        state.relays[at] = Relay { disk, has: disk.has, filled_with, ..Relay::default() };
+        state.relays[at] = Relay { disk, has: disk.has, filled_with, levelled, ..Relay::default() };
         state.end_rounds(at);
         if let Some(fill) = &mut state.rounds[Kind::Fill as usize] {
             fill.started |= u8::from(self.keeps(Without::LinkSinceStart)) << at;

@@ -25,11 +25,12 @@ impl AsOf {
         *ahead_s = (*ahead_s).max(clock_s.try_into().unwrap_or(0));
     }
 
-    /// Checks the words in a frame that is sent at `now_s`, and returns how many it has.
+    /// Checks the words in a frame that is sent at `now_s`, and returns how many it has. One of the
+    /// `answering` hosts serves its link: a relay of cells forwards to those of the journal's cell.
     pub(in crate::hostile) fn sent(
         &mut self,
         (frame, journal): (&[u8], JournalId),
-        ends: [HostId; 2],
+        (from, answering): (HostId, &[HostId]),
         now_s: u64,
     ) -> Result<usize> {
         let closings = tap::said(frame, journal).into_iter();
@@ -37,7 +38,8 @@ impl AsOf {
             self.closed_s.entry((closing.author, closing.epoch)).or_insert(now_s);
         }
         // A date may be as late as the better of the two clocks has been.
-        let [own_s, relays_s] = ends.map(|it| self.ahead_s.get(&it).copied().unwrap_or(0));
+        let ahead_s = |host: &HostId| self.ahead_s.get(host).copied().unwrap_or(0);
+        let (own_s, relays_s) = (ahead_s(&from), answering.iter().map(ahead_s).max().unwrap_or(0));
         let words = tap::words(frame, journal);
         for word in &words {
             let closed =

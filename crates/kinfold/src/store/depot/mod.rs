@@ -21,6 +21,7 @@ mod cleaning;
 pub(super) mod fuzzing;
 mod gathered;
 mod head;
+mod headroom;
 mod index;
 mod logged;
 mod opening;
@@ -61,6 +62,7 @@ pub struct FileDepot {
     /// Only one cleaning runs at a time.
     saved: Mutex<Saved>,
     stint: OnceLock<Stint>,
+    headroom: headroom::Headroom,
 }
 
 struct Shared {
@@ -120,7 +122,13 @@ impl FileDepot {
         let shared = Shared { shards, log, salt, held_bytes, mailbox_count, sums, losses, purge };
         let lost: usize = shared.shards.iter().map(|it| shared.take_stock(&mut it.lock())).sum();
         saved.is_spoilt = has_unnamed || lost > 0;
-        Ok(Self { shared: Arc::new(shared), saved: Mutex::new(saved), stint: OnceLock::new() })
+        let headroom = headroom::Headroom::of(shared.log.folder.path());
+        Ok(Self {
+            shared: Arc::new(shared),
+            saved: Mutex::new(saved),
+            stint: OnceLock::new(),
+            headroom,
+        })
     }
 
     /// Shows that the disk takes writes, which opening does not, and syncs what a killed process left.
@@ -154,11 +162,15 @@ impl Depot for FileDepot {
     }
 
     fn sync(&self) -> Result<(), DiskError> {
-        self.shared.log.sync()
+        self.shared.log.sync()?;
+        self.headroom.look(self.shared.log.folder.path(), self.held_bytes());
+        Ok(())
     }
 
     fn tidy(&self) -> Result<(), DiskError> {
-        self.shared.clean_and_sync(&mut self.saved.lock())
+        self.shared.clean_and_sync(&mut self.saved.lock())?;
+        self.headroom.look(self.shared.log.folder.path(), self.held_bytes());
+        Ok(())
     }
 
     fn purge(&self) -> Result<(), DiskError> {
@@ -167,6 +179,10 @@ impl Depot for FileDepot {
 
     fn is_full(&self) -> bool {
         self.shared.log.reserve.is_spent()
+    }
+
+    fn is_short(&self) -> bool {
+        self.is_full() || self.headroom.is_reached(self.held_bytes())
     }
 
     fn next_mailbox(&self, id: Option<JournalId>) -> Result<Option<JournalId>, DiskError> {

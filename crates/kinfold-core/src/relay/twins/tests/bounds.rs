@@ -195,3 +195,44 @@ fn full_disks_go_on_answering_and_agreeing_and_one_alone_makes_way() {
         assert_eq!(trio.relay(site).mailboxes().look_into(people.id, now, read), Ok(Some(1)));
     }
 }
+
+#[test]
+fn a_mailbox_that_is_busy_holds_up_no_others_round_and_confirms_nothing_meanwhile() {
+    let (people, others) = (People::new(1), People::new(2));
+    let mut trio = Trio::with(&people);
+    trio.found(&others);
+    let (goods, head) = save(&people, 0, None, 1);
+    let phone = trio.give(A, &people, [goods]);
+    trio.run(1);
+    let mailbox = trio.relay(A).mailboxes().cache.mailbox(people.id);
+    let (has_ended, end) = std::sync::mpsc::channel::<()>();
+    let is_locked = std::sync::Barrier::new(2);
+    std::thread::scope(|scope| {
+        // A round that waited for the lock would get it only after this time, and confirm the first save too.
+        let (mailbox, is_locked) = (&mailbox, &is_locked);
+        scope.spawn(move || {
+            let _locked = mailbox.lock();
+            is_locked.wait();
+            end.recv_timeout(std::time::Duration::from_secs(20)).ok();
+        });
+        is_locked.wait();
+        assert!(trio.upload(A, &others, [save(&others, 0, None, 1).0]));
+        assert!(!trio.is_confirmed(phone));
+        drop(has_ended);
+    });
+    trio.run(MOMENT_MS);
+    assert!(trio.is_confirmed(phone) && trio.synced_copies(&people, head) == 3);
+}
+
+#[test]
+fn a_relay_takes_no_save_that_neither_twin_has_room_for_and_goes_on_answering() {
+    let people = People::new(1);
+    let mut trio = Trio::with(&people);
+    trio.full[1..].iter().for_each(|it| it.store(true, SeqCst));
+    trio.run(MOMENT_MS);
+    let phone = trio.give(A, &people, [save(&people, 0, None, 1).0]);
+    trio.run(MOMENT_MS);
+    assert!(trio.has_heard(phone, |it| matches!(it, Message::Full { .. })));
+    let phone = trio.fetch(A, &people);
+    assert!(trio.is_answered(phone));
+}

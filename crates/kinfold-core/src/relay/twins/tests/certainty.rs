@@ -4,11 +4,11 @@ use super::*;
 use crate::wire::{Had, Stamp, Witness};
 
 /// Long enough for a twin that is away to be given up on.
-const OUT_MS: u64 = 2_100;
+pub(super) const OUT_MS: u64 = 2_100;
 
 impl Trio {
     /// A and B confirm a save that C misses. Then A is down, with the disk that it had before.
-    fn save_that_only_b_has(&mut self, people: &People) -> Head {
+    pub(super) fn save_that_only_b_has(&mut self, people: &People) -> Head {
         let (old, (goods, head)) = (self.disks[0].snapshot(), save(people, 0, None, 1));
         self.isolate(C);
         assert!(self.upload(A, people, [goods]));
@@ -35,7 +35,7 @@ impl Trio {
         phone
     }
 
-    fn doubts(&mut self, site: Site, people: &People) -> bool {
+    pub(super) fn doubts(&mut self, site: Site, people: &People) -> bool {
         let phone = self.fetch(site, people);
         self.is_doubted(phone)
     }
@@ -170,35 +170,7 @@ fn an_empty_disk_is_refilled_by_two_sure_twins_and_is_then_as_good_as_any() {
 }
 
 #[test]
-fn an_empty_disk_and_one_that_may_be_old_make_nobody_sure() {
-    let people = People::new(1);
-    let mut trio = Trio::with(&people);
-    trio.save_that_only_b_has(&people);
-    trio.kill(B);
-    trio.disks[1].wipe();
-    [A, B].into_iter().for_each(|site| trio.start(site));
-    trio.run(OUT_MS);
-    assert_eq!(trio.certainties(), [Unsure, New, Sure]);
-    assert!(Site::ALL.into_iter().all(|site| trio.doubts(site, &people)));
-}
-
-#[test]
-#[should_panic(expected = "the cell stays in doubt")]
-fn known_issue_a_cell_becomes_sure_though_both_twins_restart_before_an_empty_disk_is_filled() {
-    let people = People::new(1);
-    let mut trio = Trio::with(&people);
-    Site::ALL.into_iter().for_each(|site| trio.kill(site));
-    trio.disks[0].wipe();
-    Site::ALL.into_iter().for_each(|site| trio.start(site));
-    trio.run(3 * OUT_MS);
-    (0..5).for_each(|index| _ = trio.fill(A, &people, index));
-    trio.run(60_000);
-    assert_eq!(trio.certainties(), [Sure; 3], "the cell stays in doubt");
-}
-
-#[test]
-#[should_panic(expected = "the gap outlasts the doubt")]
-fn known_issue_a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_back() {
+fn a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_back() {
     let people = People::new(1);
     let mut trio = Trio::with(&people);
     let head = trio.unsure_pair(&people);
@@ -209,6 +181,27 @@ fn known_issue_a_save_that_was_missed_during_a_doubt_leaves_no_gap_once_it_is_ba
     assert_eq!(trio.certainties(), [Sure; 3]);
     assert_eq!(trio.synced_copies(&people, head), 3);
     assert!(!trio.doubts(A, &people), "the gap outlasts the doubt");
+}
+
+#[test]
+fn nor_does_an_acknowledged_one_or_a_whole_mailbox() {
+    let (people, others) = (People::new(1), People::new(2));
+    let mut trio = Trio::with(&people);
+    let old = trio.disks[0].snapshot();
+    trio.isolate(C);
+    trio.found(&others);
+    let head = trio.save_that_only_b_has(&people);
+    trio.disks[0].restore_data(&old);
+    trio.kill(B);
+    trio.start(A);
+    trio.run(OUT_MS);
+    assert!(trio.upload(A, &people, [Message::Outdated(vec![head])]));
+    let genesis = Message::Commit(0, Box::new(Beginning::Genesis(others.genesis.clone())));
+    assert!(trio.upload(A, &others, [Message::Outdated(Vec::new()), genesis]));
+    assert!(trio.doubts(A, &people) && trio.doubts(A, &others));
+    trio.start(B);
+    trio.run(OUT_MS);
+    assert_eq!([&people, &others].map(|it| trio.gap_at(A, it)), [None; 2]);
 }
 
 #[test]
@@ -227,8 +220,8 @@ fn a_disk_that_is_taken_for_a_new_cells_is_new_once_it_meets_a_twin_that_knows_b
     trio.start(C);
     trio.run(MOMENT_MS);
     [(A, B), (A, C), (B, C)].into_iter().for_each(|(one, other)| trio.link(one, other));
-    trio.run(OUT_MS);
     assert_eq!(trio.certainties(), [New, New, Unsure]);
+    trio.run(2 * OUT_MS);
     assert!(Site::ALL.into_iter().all(|site| trio.doubts(site, &people)));
 }
 

@@ -3,6 +3,7 @@
 use super::*;
 use crate::fact::Run;
 use crate::proposal::{Compaction, Span};
+use crate::relay::PassTerms;
 
 impl Trio {
     /// Gives one relay a list of bans that has this journal, or an empty one.
@@ -65,7 +66,6 @@ fn a_ban_lasts_until_no_twin_lists_it_and_then_the_mailbox_is_lost() {
     // The line goes while the relay is down.
     trio.restart(B);
     trio.list_ban(B, None);
-    trio.fetch(B, &people);
     assert_eq!(trio.refuses(&people), [false; 3]);
     // Not even a founder who takes it for new makes it current.
     trio.found(&people);
@@ -73,17 +73,46 @@ fn a_ban_lasts_until_no_twin_lists_it_and_then_the_mailbox_is_lost() {
 }
 
 #[test]
-#[should_panic(expected = "the journal is still banned")]
-fn known_issue_a_ban_ends_though_its_line_went_while_its_relay_was_down() {
+fn a_ban_ends_though_its_line_went_while_its_relay_was_down() {
     let people = People::new(1);
     let (mut trio, _) = Trio::with_save(&people);
     trio.list_ban(B, Some(&people));
     assert_eq!(trio.refuses(&people), [true; 3]);
     trio.restart(B);
     trio.list_ban(B, None);
-    trio.run(60_000);
     let phone = trio.fetch(A, &people);
-    assert!(trio.is_answered(phone), "the journal is still banned");
+    assert!(trio.has_heard(phone, |it| matches!(it, Message::Denied { .. })), "it is still banned");
+}
+
+#[test]
+fn nor_does_it_begin_on_the_twins_of_a_relay_that_was_cut_off_all_that_time() {
+    let people = People::new(1);
+    let (mut trio, _) = Trio::with_save(&people);
+    trio.isolate(B);
+    trio.list_ban(B, Some(&people));
+    trio.restart(B);
+    trio.list_ban(B, None);
+    let phone = trio.fetch(A, &people);
+    assert!(trio.is_answered(phone));
+}
+
+#[test]
+fn a_journal_that_one_twins_list_admits_can_be_founded_through_any_also_after_a_ban() {
+    let [people, early, stranger] = [1, 2, 3].map(People::new);
+    let mut trio = Trio::with(&early);
+    for site in Site::ALL {
+        let admitted = if site == B { vec![people.id, early.id] } else { Vec::new() };
+        let (issuers, secret) = (Vec::new(), SigningSecret::from_bytes([9; 32]));
+        trio.relay(site).mailboxes().require_passes(PassTerms { issuers, secret, admitted });
+    }
+    trio.run(2_000);
+    trio.found(&people);
+    trio.list_ban(C, Some(&early));
+    trio.list_ban(C, None);
+    trio.kill(B);
+    trio.found(&early);
+    let genesis = Message::Commit(0, Box::new(Beginning::Genesis(stranger.genesis.clone())));
+    assert!(!trio.upload(A, &stranger, [genesis]));
 }
 
 #[test]

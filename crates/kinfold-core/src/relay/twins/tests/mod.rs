@@ -5,6 +5,7 @@ mod catching_up;
 mod certainty;
 mod comparisons;
 mod drops;
+mod new_disks;
 mod objects;
 mod removals;
 mod rounds;
