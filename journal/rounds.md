@@ -58,7 +58,9 @@ These were argued, and not timed against each other.
 | A twin synced for each round that it was sent. | Its replies wait for its own next commit. | One sync serves its own round and both twins'. A twin with a slow disk cannot fall ever further behind. |
 | What did not fit a twin's queue was dropped. | The link ends. | Meeting again starts the catching up, so one rule covers a full queue and a silent twin. |
 | A full disk ended a relay's part in rounds. | It stays, and takes no facts. Phones hear `full` at half the disk's size. | Twins hold the same, so all three filled at once. On three disks of 24 MiB, the seventh photo stopped reads and deletions for good. |
-| One thread handled a twin's rounds. | Up to 8 do, each a mailbox at a time. | Both twins compact a mailbox at the same moment, which would have held up all others. A relay's own commit still waits for the lock of each mailbox in it. |
+| One thread handled a twin's rounds. | Up to 8 do, each a mailbox at a time. | Both twins compact a mailbox at the same moment, which would have held up all others. |
+| A relay's own commit waited for the lock of each mailbox in it. | It tries 8 times, and then moves that mailbox's stakes to the next round. | One long compaction stalled every journal of its relay. A reply to a twin now saves the mailbox first, since the commit may pass it over. |
+| Phones heard `full` when a disk was. | They hear it 256 MiB sooner, and also if both twins are that short. | When other files filled all three disks amid an upload, each held another part of it, no two could get level, and the journal could not be read. Letting twins write into the reserve was the other option, but that is 1 MiB on a small depot and is needed to free room. Files that take the last 256 MiB of two disks amid an upload still do that. |
 
 ## What was easy to get wrong
 

@@ -73,8 +73,12 @@ Each relay reads its own list of bans, and the design did not say who lifts one.
 | Raise the number only when a line comes or goes | A ban and a lift that cross can leave a listed journal admitted. |
 | **Listed means banned. Only a relay that has listed this very ban lifts it.** | Chosen. It needs no clock. |
 
-Still open: a relay notes its ban in each mailbox, so at a start it has no list of the lines that have gone. It lifts those only as it next looks at each mailbox.
-If it was cut off when it listed the journal, its return even bans that on both twins first. One list of the journals that it has banned, on its disk, would cure both.
+At first a relay noted its ban only in each mailbox, so at a start it had no list of the lines that had gone, and lifted those only as it next looked at each. It now keeps that list on its disk.
+
+Admission needs no field of its own. A relay whose list admits a journal signs a pass with the service's key, and puts it where the operator's would be.
+Doing so for every admitted journal would rewrite millions of mailboxes. It matters only while a mailbox is empty, so it is done for those, and when a ban empties one.
+
+`tests/drops.rs` there is the model of all three numbers. It fails without the refusal of older goods, the second ban, the list on disk, or the name of the lost object.
 
 The design opened the gap at the lift. It opens at the ban, so that one rule covers all dropping: a relay with an old disk may repeat a ban's number, drop its rows, and then meet the lift.
 

@@ -35,6 +35,15 @@ A relay tours both twins at once, from opposite ends, and checks each span again
 - **Long work commits in steps,** so a crash can leave the index a digest that stands for less than is held. A round would match it, and the mailbox would then show goods from one disk. Loading now checks the digest.
 - **A notice that a gap has closed would end a doubt too,** without a new answer. A link that has had a doubted answer is told to ask again instead.
 
-## Still open
+## What a phone misses during a doubt
 
-A new disk needs two sure twins. If one restarts before the new disk has caught up with it, all three stay in doubt until the operator acts. Going on by itself is unsafe: the twin that restarted may be old too, and only a new generation tells phones of that.
+A phone that missed its confirmed save during a doubt said `Had` or `Outdated`, or founded the mailbox again. Each opened a gap, which stayed after the absent twin had brought the save back.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the missed heads in the slip, and let a twin that holds them close that gap | It also notices a whole cell that is put back and starts one relay at a time. It needs heads in the slip, and a merge for several phones' claims. Not built. |
+| **A doubted round opens no gap** | Chosen. The answer says `Lost` anyway, so the phone gives all that it holds. A mailbox that is founded again has no founding in its slip, which counts as lost until the absent twin brings the first. |
+
+The price: if two disks are put back, and a phone wakes in the seconds before the third relay is up, that phone no longer warns the others. It was chance before too, since it had to wake first.
+
+[new-disks.md](new-disks.md) has how a new disk stops being new if a twin restarts.
