@@ -22,7 +22,14 @@ const PHONE: LinkId = LinkId(1);
 
 static LAYOUT: LazyLock<Arc<Layout>> = LazyLock::new(|| {
     let relays = (0..6).map(|it| (PeerKey([it; 32]), format!("relay-{it}.test:1")));
-    Layout::sign(1, Plan::in_turn(2, relays), &SigningSecret::from_bytes([9; 32])).unwrap().into()
+    Layout::sign(
+        1,
+        Plan::in_turn(2, relays),
+        PeerKey([0xee; 32]),
+        &SigningSecret::from_bytes([9; 32]),
+    )
+    .unwrap()
+    .into()
 });
 
 /// A `Seek`, and a word about a journal in each cell. Then what either relay makes of that for the other.

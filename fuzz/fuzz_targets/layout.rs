@@ -15,7 +15,7 @@ fn secret() -> SigningSecret {
 
 fn genuine() -> Layout {
     let relays = (0..7).map(|it| (PeerKey([it; 32]), format!("relay-{it}.test:1")));
-    Layout::sign(1, Plan::in_turn(2, relays), &secret()).unwrap()
+    Layout::sign(1, Plan::in_turn(2, relays), PeerKey([0xee; 32]), &secret()).unwrap()
 }
 
 fn seeds() -> Vec<Vec<u8>> {
@@ -36,7 +36,8 @@ fn run(input: &[u8]) {
     for layout in read::<Layout>(input) {
         assert_eq!(layout, genuine(), "a forged layout is read");
     }
-    for layout in read(input).flat_map(|plan| Layout::sign(1, plan, &secret())) {
+    for layout in read(input).flat_map(|plan| Layout::sign(1, plan, PeerKey([0xee; 32]), &secret()))
+    {
         for partition in Partition::all() {
             let cell = layout.holding(partition).cell;
             assert!(Site::ALL.iter().all(|site| layout.relay_of(cell, *site).is_some()));

@@ -62,13 +62,13 @@ pub use node::liar;
 pub use node::{Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
-    Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells, Certainty,
-    Committed, Delivery, Depot, DialRank, Dialler, Draft, Edit, ForwardCounts, Forwarder, Front,
-    HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
-    ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget,
-    PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, Stopped, StoreDepot,
-    Swap, SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, Turns, TwinEnd,
-    TwinFigures, TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
+    Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
+    Certainty, Committed, Delivery, Depot, DialRank, Dialler, Draft, Edit, ForwardCounts,
+    Forwarder, Front, HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes,
+    Membership, Miss, ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush,
+    Pipe, PushBudget, PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint,
+    Stopped, StoreDepot, Swap, SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput,
+    Turns, TwinEnd, TwinFigures, TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;

@@ -190,6 +190,10 @@ pub const LEG_WINDOW_BYTES: u64 = 256 << 10;
 pub const FRONT_FRAMES_MAX: usize = 1 << 16;
 /// The most relays in a service's layout, which then takes about 300 KiB. One with more is refused.
 pub const LAYOUT_RELAYS_MAX: usize = 1024;
+/// The mailboxes of other cells that a relay drops each second after a move. The rest wait.
+pub const TWIN_DROPS_MAX: usize = 1024;
+/// The most partitions in one move, whose phones wait together at its handover. A command moves the rest afterwards.
+pub const MOVE_PARTITIONS_MAX: usize = 256;
 /// The longest name of a relay or a site in a layout. A longer one is refused.
 pub const LAYOUT_NAME_BYTES_MAX: usize = 30;
 /// The most operations that wait on one device. A further one is answered `busy`.

@@ -1,24 +1,32 @@
 //! `service`, for a service of cells.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::path::Path;
+use std::time::Instant;
 
 use itertools::Itertools;
 use kinfold::cells::{CellState, Description, Operator, RelayReport, RelayStatus, SETTINGS};
-use kinfold::layout::Layout;
+use kinfold::layout::{Goal, Layout, Move, Partition, Stage};
 use kinfold::{Cell, CellFigures, Certainty};
 use serde_json::json;
 
+use crate::arguments::Globals;
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted};
 
-pub fn init(path: &Path) -> Result<Report> {
+pub fn init(path: &Path, lost: &[String], globals: &Globals) -> Result<Report> {
     if !Description::is_in(path)? {
         let why = "these are a relay's settings, and `init` takes the service's description";
         return Err(Kind::Invalid.because(why)).at(path);
     }
     let folder = path.parent().filter(|it| it != &"").unwrap_or(".".as_ref());
-    let layout = Description::load(path)?.init(folder).at(path)?;
+    let description = Description::load(path)?;
+    let lost = match lost.iter().any(|it| it == "all") {
+        true => description.relays.iter().filter_map(|relay| relay.cell).collect(),
+        false => numbers(lost)?,
+    };
+    let layout = description.init_after_loss(folder, lost, progress(globals)).at(path)?;
     let relays = Vec::from_iter(layout.relays().iter().map(|it| folder.join(&it.name)));
     let json = json!({ "key": layout.service(), "layout": layout.number(), "relays": relays });
     Ok(Report::new(json)
@@ -35,12 +43,62 @@ pub fn init(path: &Path) -> Result<Report> {
         )))
 }
 
-pub async fn status(operator: &Operator) -> Report {
-    let (layout, relays) = (operator.layout(), operator.status().await);
+/// `service move`.
+pub fn to_move(partitions: Vec<RangeInclusive<u16>>, to: &str) -> Result<Goal> {
+    let partitions = partitions.into_iter().flatten().map(Partition::try_from);
+    let partitions = partitions.collect::<kinfold::Result<_>>()?;
+    Ok(Goal::Move(partitions, number(to)?))
+}
+
+/// `service balance`.
+pub fn to_balance(empty: &[String]) -> Result<Goal> {
+    numbers(empty).map(Goal::Balance)
+}
+
+pub async fn carry_out(mut operator: Operator, goal: Goal, globals: &Globals) -> Result<Report> {
+    operator.follow(&operator.status().await);
+    let (before, after) = (operator.layout(), operator.carry_out(goal, progress(globals)).await?);
+    let has_moved = |it: &Partition| before.holding(*it).cell != after.holding(*it).cell;
+    let moved = Partition::all().filter(has_moved).count();
+    let share = |cell| {
+        format!("Cell {cell} has {}.", counted(after.partitions_of(cell).count(), "partition"))
+    };
+    Ok(Report::new(json!({ "moved": moved, "layout": after.number() }))
+        .line(format!("Partitions moved: {moved}."))
+        .lines(after.cells().into_iter().map(share)))
+}
+
+/// Shows at most one line a second.
+fn progress(globals: &Globals) -> impl FnMut(&str) + Send {
+    let mut last = None::<Instant>;
+    move |what| {
+        if last.is_none_or(|at| at.elapsed().as_secs() > 0) {
+            last = Some(Instant::now());
+            globals.output.hint(what);
+        }
+    }
+}
+
+fn number(cell: &str) -> Result<Cell> {
+    cell.parse()
+        .map_err(|_| Kind::Invalid.because(format!("a cell has a number, and not {cell:?}")))
+}
+
+fn numbers(cells: &[String]) -> Result<BTreeSet<Cell>> {
+    cells.iter().map(|cell| number(cell)).collect()
+}
+
+pub async fn status(mut operator: Operator) -> Report {
+    let mut relays = operator.status().await;
+    if operator.follow(&relays) {
+        relays = operator.status().await;
+    }
+    let layout = operator.layout();
     let state = |cell| (cell, CellState::of(cell, layout, &relays));
     let states = BTreeMap::from_iter(layout.cells().into_iter().map(state));
-    let mut report =
-        Report::new(json!({ "layout": layout.number(), "cells": states, "relays": relays }));
+    let mut report = Report::new(json!({
+        "layout": layout.number(), "cells": states, "moving": layout.moving(), "relays": relays,
+    }));
     for cell in layout.cells().into_iter().map(Some).chain([None]) {
         let own = Vec::from_iter(relays.iter().filter(|relay| relay.cell == cell));
         report = match cell {
@@ -53,7 +111,16 @@ pub async fn status(operator: &Operator) -> Report {
         };
         report = report.lines(own.iter().flat_map(|relay| relay_lines(relay, layout)));
     }
-    report
+    report.lines(layout.moving().map(move_line))
+}
+
+fn move_line(moving: &Move) -> String {
+    let stage = match moving.stage {
+        Stage::Copying => "are being copied",
+        Stage::Leaving => "are about to be handed over",
+        Stage::HandedOver => "have been handed over",
+    };
+    format!("Partitions {moving} {stage}. If that command was killed, run it again.")
 }
 
 fn in_words(state: CellState) -> &'static str {
@@ -64,9 +131,6 @@ fn in_words(state: CellState) -> &'static str {
         CellState::Doubted => {
             "confirms, but wakes fail until guardians fill its mailboxes or all three are back:"
         }
-        CellState::Stuck => {
-            "cannot fill its new disk, since both twins must have caught up first. It needs you:"
-        }
         CellState::Down => "confirms nothing, as far as its relays answer:",
     }
 }
@@ -76,11 +140,12 @@ fn catching_up_lines(cell: Cell, figures: &CellFigures, layout: &Layout) -> Vec<
     let mut lines = Vec::from_iter(match figures.certainty {
         Certainty::Sure => None,
         Certainty::Unsure => Some("It has not caught up with both twins since it started.".into()),
-        _ => Some("Its disk is new, and two twins that have caught up must fill it.".into()),
+        _ => Some("Its disk is new, and both twins must fill it.".into()),
     });
     if let count @ 1.. = figures.damaged_mailboxes {
         lines.push(format!("Damaged mailboxes that its twins have yet to refill: {count}."));
     }
+    lines.extend(figures.arrival.map(|arrival| format!("In the move, it {arrival}.")));
     for twin in figures.twins.iter().filter(|twin| twin.partitions_behind > 0) {
         let name = layout.relay_of(cell, twin.site).map_or("", |post| &post.name);
         let (behind, pulled) = (twin.partitions_behind as usize, twin.mailboxes_pulled);

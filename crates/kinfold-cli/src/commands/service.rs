@@ -15,7 +15,7 @@ use crate::output::Report;
 
 #[derive(clap::Subcommand)]
 pub enum Service {
-    /// Make the service's keys, its layout and its relays' settings, or PostgreSQL's tables. It is safe to run again
+    /// Make the service's keys, layout and settings, or change its relays while they run. It is safe to run again
     Init(Remaining),
     /// Show how each cell and its relays are
     Status(Settings),
@@ -85,7 +85,7 @@ impl Settings {
 
 #[derive(clap::Args)]
 pub struct Remaining {
-    /// A cell that is gone for good, and that the settings lack. Stop all relays first. Repeat it for each
+    /// A cell that has lost two relays for good, or `all`. In PostgreSQL, one that the settings lack. Repeat it for each
     #[arg(long, value_name = "CELL")]
     lost: Vec<String>,
     #[command(flatten)]
@@ -121,10 +121,8 @@ impl Service {
             Report::new(json!({ "renewed": true })).line(what).hint(hint)
         };
         Ok(match self {
-            Self::Init(Remaining { lost, settings })
-                if lost.is_empty() && settings.is_of_cells()? =>
-            {
-                cells::init(&settings.config)?
+            Self::Init(Remaining { lost, settings }) if settings.is_of_cells()? => {
+                cells::init(&settings.config, &lost, globals)?
             }
             Self::Init(settings) => {
                 let given = settings.operator()?.init().await?;
@@ -133,14 +131,21 @@ impl Service {
             }
             Self::Import(_) => unreachable!("it needs no runtime"),
             Self::Status(settings) => match Operator::load(&settings.config)? {
-                Some(operator) => cells::status(&operator).await,
+                Some(operator) => cells::status(operator).await,
                 None => status_report(&settings.operator()?.status().await?),
             },
             Self::Move { partitions, to, settings } => {
+                if let Some(operator) = Operator::load(&settings.config)? {
+                    return cells::carry_out(operator, cells::to_move(partitions, &to)?, globals)
+                        .await;
+                }
                 let numbers = Vec::from_iter(partitions.into_iter().flatten().map(usize::from));
                 moved(settings.operator()?.move_partitions(&numbers, &to, note_move).await?)
             }
             Self::Balance { empty, settings } => {
+                if let Some(operator) = Operator::load(&settings.config)? {
+                    return cells::carry_out(operator, cells::to_balance(&empty)?, globals).await;
+                }
                 moved(settings.operator()?.balance(&empty, note_move).await?)
             }
             Self::Backup { file, settings } => {

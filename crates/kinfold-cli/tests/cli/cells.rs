@@ -51,6 +51,13 @@ fn up_starts_many_cells_and_relays_that_only_forward() {
     run("--home local/ann put note hello --wait --timeout 120");
     let said = run("service status --config local/relay-6/relay.toml");
     assert!(said.contains("Cell 1, with 512 partitions") && said.contains("forward:\n  relay-6"));
+
+    let said = run("service balance --empty 0 --config local/service.toml");
+    assert!(said.starts_with("Partitions moved: 512.\nCell 0 has 0 partitions."), "{said}");
+    run("--home local/ann put other again --wait --timeout 120");
+    let said = run("service move 0-1023 --to 0 --config local/service.toml");
+    assert!(said.starts_with("Partitions moved: 1024."), "{said}");
+    run("--home local/ann put third time --wait --timeout 120");
 }
 
 #[test]
@@ -65,7 +72,7 @@ fn the_manuals_description_makes_a_service() {
     assert!(said.starts_with("Layout 1 has 1 cell and 3 relays."));
     assert_eq!(run("service init --config service.toml"), said);
     assert!(said.contains(&run("relay --contact --config b0/relay.toml")[..64]));
-    for line in ["service init --config b0/relay.toml", "service balance --config service.toml"] {
+    for line in ["service init --config b0/relay.toml", "service balance --config b0/relay.toml"] {
         assert_eq!(kinfold(dir.path(), line).output().unwrap().status.code(), Some(2), "{line}");
     }
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use super::service::Audit;
 use super::{Arrival, MILLISECOND_US, SECOND_US, Service, Tie};
-use crate::layout::{Layout, Post};
+use crate::layout::{Kept, Layout, Post};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::{
@@ -69,7 +69,9 @@ pub struct Host {
     pub(super) audit: Audit,
     pub(super) twin_links: BTreeMap<Tie, LinkId>,
     openings: u32,
-    has_been_in_cell: bool,
+    pub(super) has_been_in_cell: bool,
+    /// What a relay of a service has synced of its layout.
+    pub(super) kept: Option<Kept>,
     /// Until when a phone tries each of these relays last.
     pub(super) shuns_us: BTreeMap<HostId, u64>,
     /// When it next flushes.
@@ -125,6 +127,7 @@ impl Host {
         let (store, config) = (self.disk.store(), self.config.clone());
         if self.is_relay {
             self.audit = Audit::default();
+            self.load_layout()?;
             let mut relay = match (&self.service, self.membership.clone()) {
                 (Some((service, site)), _) => {
                     RelayNode::on(service.connect(id, *site), config.limits, now)

@@ -57,6 +57,7 @@ pub struct Cluster<W, A> {
     cut_sites: [bool; SITES],
     /// If its relays form cells.
     audit: Option<cells::Audit>,
+    operator: Option<cells::Operator>,
 }
 
 /// How much of a runtime's own timing a cluster plays.
@@ -75,8 +76,8 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub fn new(mode: Mode, start: Time, weather: W, apps: A) -> Self {
         let silence_us = (mode == Mode::Lifelike).then_some(SILENCE_US);
         let (peers, network, keys) = (Vec::new(), Network::new(silence_us), BTreeMap::new());
-        let (cut_sites, audit) = Default::default();
-        Self { peers, weather, apps, mode, start, network, keys, cut_sites, audit }
+        let (cut_sites, audit, operator) = Default::default();
+        Self { peers, weather, apps, mode, start, network, keys, cut_sites, audit, operator }
     }
 
     /// Adds a host, whose node is not yet open, with the speed and round trip of its connection.
@@ -141,7 +142,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 
     /// Has a host learn something now.
     pub fn arrive(&mut self, id: HostId, arrival: Arrival) {
-        self.learn(id, arrival);
+        match arrival {
+            Arrival::Operator => self.operate(),
+            arrival => self.learn(id, arrival),
+        }
         self.serve_apps();
     }
 

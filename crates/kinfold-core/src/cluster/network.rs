@@ -31,6 +31,8 @@ pub enum Arrival {
     TwinUp(LinkId, Tie),
     /// It dials the twins to which it has no link.
     Redial,
+    /// The operator's command takes a step. It concerns no host.
+    Operator,
     /// A timer of its own.
     Turn,
 }
@@ -231,6 +233,7 @@ impl Network {
     pub(super) fn next_before(&mut self, until_us: u64) -> Option<(HostId, Arrival)> {
         while let Some(Due { host, life, what }) = self.agenda.next_before(until_us) {
             let arrival = match what {
+                What::Arrival(Arrival::Operator) => Some(Arrival::Operator),
                 _ if life != self.ports[host].life => None,
                 What::Reach(id, frame) => self.pass(host, id, Some(frame)),
                 What::Resend(id) => self.pass(host, id, None),

@@ -2,7 +2,18 @@
 //!
 //! An operator writes a [`Plan`]. Checking and signing it makes a [`Layout`], and there is no other way to get
 //! one: decoding checks it again. Two relays work together only under the same layout.
+//!
+//! | File | Job |
+//! | --- | --- |
+//! | `plan.rs`, `partition.rs` | What a layout says, and what makes it sound |
+//! | `changes.rs`, `moves.rs` | The plans that may follow one |
+//! | `command.rs`, `kept.rs`, `lock.rs` | The operator's and the relays' sides of a change, and the lock between them |
 
+mod changes;
+mod command;
+mod kept;
+mod lock;
+mod moves;
 mod partition;
 mod plan;
 #[cfg(test)]
@@ -12,10 +23,15 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::changes::Staffing;
+pub use self::command::{Command, Goal, Step};
+pub use self::kept::{Change, Kept, Reply, Request};
+pub use self::lock::{Ballot, Pledge};
+pub use self::moves::{Custody, Move, Stage};
 pub use self::partition::{Partition, Partitions};
-pub use self::plan::{Holding, Plan, PlannedRelay};
+pub use self::plan::{Holding, Plan, PlannedRelay, Retired};
 use crate::crypto::{Signature, SigningSecret};
-use crate::{Cell, Error, Hash, PeerKey, Result};
+use crate::{Cell, Error, Hash, PeerKey, Result, TwinLane};
 
 /// The version of the layout's own form.
 const FORMAT: u32 = 1;
@@ -78,7 +94,7 @@ impl Post {
     }
 }
 
-/// A plan that is sound, and that its service's key has signed.
+/// A plan that is sound, and that its operator has signed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "Signed", into = "Signed")]
 pub struct Layout {
@@ -96,16 +112,16 @@ struct Signed {
     format: u32,
     number: u64,
     service: PeerKey,
+    signer: PeerKey,
     signature: Signature,
     plan: Plan,
 }
 
 impl Layout {
-    /// Checks `plan`, and signs it as layout `number` of the service whose key is `secret`.
-    pub fn sign(number: u64, plan: Plan, secret: &SigningSecret) -> Result<Self> {
-        let service = PeerKey(secret.public());
-        let mut signed =
-            Signed { format: FORMAT, number, service, signature: Signature::NONE, plan };
+    /// Checks `plan`, and signs it as layout `number` of `service`. Only the operator has `secret`.
+    pub fn sign(number: u64, plan: Plan, service: PeerKey, secret: &SigningSecret) -> Result<Self> {
+        let (signer, signature) = (PeerKey(secret.public()), Signature::NONE);
+        let mut signed = Signed { format: FORMAT, number, service, signer, signature, plan };
         signed.signature = secret.sign(&signed.digest());
         signed.try_into()
     }
@@ -115,9 +131,20 @@ impl Layout {
         self.signed.number
     }
 
-    /// The key that signed it, and that phones know. Whoever reads a layout must compare it with its own.
+    /// The key that phones know. Whoever reads a layout must compare it with its own.
     pub fn service(&self) -> PeerKey {
         self.signed.service
+    }
+
+    /// The key that signed it. A relay trusts that of the layout which it was given.
+    pub fn signer(&self) -> PeerKey {
+        self.signed.signer
+    }
+
+    /// Whether a relay that has `other` takes this one in its place.
+    pub fn is_later_than(&self, other: &Self) -> bool {
+        (self.service(), self.signer()) == (other.service(), other.signer())
+            && self.number() > other.number()
     }
 
     /// Two layouts are the same if their digests are.
@@ -150,6 +177,25 @@ impl Layout {
         self.relays.iter().find(|relay| (relay.cell, relay.site) == (Some(cell), site))
     }
 
+    /// The three relays of `cell`.
+    pub fn relays_of(&self, cell: Cell) -> impl Iterator<Item = &Post> + use<'_> {
+        self.relays.iter().filter(move |relay| relay.cell == Some(cell))
+    }
+
+    /// The lanes that `own` has with `other`.
+    pub fn lanes_between(&self, own: &Post, other: &Post) -> &'static [TwinLane] {
+        match own.cell.zip(other.cell).filter(|_| own.key != other.key) {
+            Some((ours, theirs)) if ours == theirs => &TwinLane::ALL,
+            Some((ours, theirs)) if self.partner_of(ours) == Some(theirs) => &[TwinLane::Move],
+            _ => &[],
+        }
+    }
+
+    /// The cell to or from which `cell` is moving partitions.
+    pub fn partner_of(&self, cell: Cell) -> Option<Cell> {
+        self.moving()?.partner_of(cell)
+    }
+
     /// The two other relays of `relay`'s cell, or none if it only forwards.
     pub fn twins_of(&self, relay: &Post) -> impl Iterator<Item = &Post> + use<'_> {
         let cell = relay.cell;
@@ -159,6 +205,12 @@ impl Layout {
     /// All cells, with or without partitions.
     pub fn cells(&self) -> BTreeSet<Cell> {
         self.relays.iter().filter_map(|relay| relay.cell).collect()
+    }
+
+    /// The cells that hold partitions, or take part in a move.
+    pub fn busy_cells(&self) -> BTreeSet<Cell> {
+        let moving = self.moving().into_iter().flat_map(|it| [it.from, it.to]);
+        self.plan().holdings.iter().map(|holding| holding.cell).chain(moving).collect()
     }
 
     /// Who holds `partition`, and in which generation.
@@ -180,11 +232,25 @@ impl Layout {
     pub fn partitions_of(&self, cell: Cell) -> impl Iterator<Item = Partition> + use<'_> {
         Partition::all().filter(move |partition| self.holding(*partition).cell == cell)
     }
+
+    /// The fewest holdings that give each partition the cell and the generation which `holder` returns.
+    fn holdings_where(&self, holder: impl Fn(Partition, &Holding) -> (Cell, u64)) -> Vec<Holding> {
+        let all = Vec::from_iter(Partition::all().map(|it| (it, holder(it, self.holding(it)))));
+        let holdings = all.chunk_by(|one, next| one.1 == next.1).flat_map(|same| {
+            let ((cell, generation), runs) =
+                (same[0].1, Partitions::runs(same.iter().map(|it| it.0)));
+            runs.into_iter().map(move |partitions| Holding { partitions, cell, generation })
+        });
+        holdings.collect()
+    }
 }
 
 impl Signed {
     fn digest(&self) -> Hash {
-        Hash::of("kinfold layout", &(self.format, self.number, self.service, &self.plan))
+        Hash::of(
+            "kinfold layout",
+            &(self.format, self.number, self.service, self.signer, &self.plan),
+        )
     }
 }
 
@@ -201,7 +267,7 @@ impl TryFrom<Signed> for Layout {
         }
         let (relays, holdings) = signed.plan.check(signed.service)?;
         let digest = signed.digest();
-        if !signed.signature.verify(&signed.service.0, &digest) {
+        if !signed.signature.verify(&signed.signer.0, &digest) {
             return invalid(
                 "this layout was changed after it was signed: only `kinfold service` may write it",
             );

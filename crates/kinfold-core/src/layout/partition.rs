@@ -24,6 +24,12 @@ impl Partition {
         (0..PARTITIONS as u16).map(Self)
     }
 
+    /// The lowest name in it.
+    pub fn first_name(self) -> [u8; 32] {
+        let start = (self.0 << 6).to_be_bytes();
+        std::array::from_fn(|at| start.get(at).copied().unwrap_or(0))
+    }
+
     /// Below [`PARTITIONS`].
     pub fn index(self) -> usize {
         self.0.into()
@@ -60,6 +66,18 @@ impl Partitions {
     pub(super) fn part(index: usize, count: usize) -> Self {
         let start = |index: usize| (index * PARTITIONS / count) as u16;
         Self { first: Partition(start(index)), last: Partition(start(index + 1) - 1) }
+    }
+
+    /// The fewest that have just these, which must be in order.
+    pub(super) fn runs(partitions: impl IntoIterator<Item = Partition>) -> Vec<Self> {
+        let all = Vec::from_iter(partitions);
+        let runs = all.chunk_by(|one, next| one.0 + 1 == next.0);
+        runs.map(|run| Self { first: run[0], last: run[run.len() - 1] }).collect()
+    }
+
+    /// Whether `partition` is one of them.
+    pub fn has(self, partition: Partition) -> bool {
+        (self.first..=self.last).contains(&partition)
     }
 
     /// Each of them, in order.

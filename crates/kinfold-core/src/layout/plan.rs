@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{Partition, Partitions, Post, Site};
+use super::{Move, Partition, Partitions, Post, Site};
 use crate::limits::{LAYOUT_NAME_BYTES_MAX, LAYOUT_RELAYS_MAX, PARTITIONS};
 use crate::{Cell, Contact, Error, PeerKey, Result};
 
@@ -21,6 +21,20 @@ pub struct Plan {
     pub relays: Vec<PlannedRelay>,
     /// Each partition must be in exactly one.
     pub holdings: Vec<Holding>,
+    /// The partitions that are on their way to another cell.
+    pub moving: Option<Move>,
+    /// The last [`LAYOUT_RELAYS_MAX`] relays that have left. One that dials is shown the layout, and stops.
+    pub retired: Vec<Retired>,
+}
+
+/// A relay that has been removed or replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retired {
+    /// No later relay may have it.
+    pub name: String,
+    /// Nor this.
+    pub key: PeerKey,
 }
 
 /// A [`Post`] whose site is still a name.
@@ -61,7 +75,8 @@ impl Plan {
             cell,
             generation: 1,
         };
-        Self { sites, relays, holdings: (0..count).zip(cells).map(share).collect() }
+        let holdings = (0..count).zip(cells).map(share).collect();
+        Self { sites, relays, holdings, moving: None, retired: Vec::new() }
     }
 
     /// The same for relays with these keys and addresses, in the sites `a`, `b` and `c` by turns. Each three make
@@ -85,7 +100,7 @@ impl Plan {
         }
         self.sites.iter().try_for_each(|site| check_name("site", site))?;
         check_distinct("two sites have the name", &self.sites)?;
-        if self.relays.len() > LAYOUT_RELAYS_MAX {
+        if self.relays.len().max(self.retired.len()) > LAYOUT_RELAYS_MAX {
             return refuse(format!("a service has at most {LAYOUT_RELAYS_MAX} relays"));
         }
         let relays = self.relays.iter().map(|relay| self.post(relay, service));
@@ -95,7 +110,9 @@ impl Plan {
         let addresses = relays.iter().map(|it| it.address.to_ascii_lowercase());
         check_distinct("two relays have the address", addresses)?;
         let cells = self.check_cells(&relays)?;
-        Ok((relays, self.check_holdings(&cells)?))
+        let places = self.check_holdings(&cells)?;
+        self.moving.iter().try_for_each(|moving| self.check_move(moving, &cells, &places))?;
+        Ok((relays, places))
     }
 
     fn post(&self, relay: &PlannedRelay, service: PeerKey) -> Result<Post> {
@@ -158,9 +175,25 @@ impl Plan {
         let unheld = |partition| Error::Invalid(format!("no cell holds partition {partition}"));
         Partition::all().map(|it| places[it.index()].ok_or_else(|| unheld(it))).collect()
     }
+
+    fn check_move(&self, moving: &Move, cells: &BTreeSet<Cell>, places: &[u16]) -> Result<()> {
+        if let Some(cell) = [moving.from, moving.to].iter().find(|cell| !cells.contains(cell)) {
+            return refuse(format!("cell {cell} takes part in a move, but has no relays"));
+        }
+        let holder = |it: Partition| self.holdings[usize::from(places[it.index()])].cell;
+        let mut going = moving.partitions.iter().flat_map(|some| some.iter());
+        let is_sound = moving.from != moving.to
+            && (1..=PARTITIONS).contains(&moving.partitions.len())
+            && going.all(|partition| holder(partition) == moving.holder());
+        if is_sound {
+            Ok(())
+        } else {
+            refuse(format!("the holdings do not go with a move of {moving}"))
+        }
+    }
 }
 
-fn refuse<T>(why: String) -> Result<T> {
+pub(super) fn refuse<T>(why: String) -> Result<T> {
     Err(Error::Invalid(why))
 }
 

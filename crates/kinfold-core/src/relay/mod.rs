@@ -63,7 +63,8 @@ pub use self::node::{RelayNode, TwinOutput};
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
 pub use self::passes::PassTerms;
 pub use self::twins::{
-    CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane, TwinLink,
+    Arrival, CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane,
+    TwinLink,
 };
 pub use self::visit::{Blocking, Visit};
 pub use self::waking::{
@@ -263,7 +264,7 @@ impl Mailboxes {
 
     /// Whether this relay sweeps the cell of journal `id`, and has its other duties.
     pub fn leads(&self, id: JournalId) -> bool {
-        let is_held = |it: &Membership| it.layout.cell_of(&id.0) == it.cell;
+        let is_held = |it: Membership| it.layout.cell_of(&id.0) == it.cell;
         self.depot.leads(self.depot.cell_of(id)) && self.membership().is_none_or(is_held)
     }
 

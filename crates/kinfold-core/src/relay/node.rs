@@ -134,6 +134,14 @@ impl RelayNode {
             Some(Exchange::new(Forwarder::new(&self.mailboxes, layout, own, links_max)));
     }
 
+    /// Has it work under `layout` from now on, if that is a later one.
+    pub fn adopt_layout(&self, layout: &Arc<Layout>) {
+        match self.forwarder() {
+            Some(forwarder) => forwarder.adopt(layout, self.now),
+            None => self.mailboxes.adopt_layout(layout, self.now),
+        }
+    }
+
     /// Unless it does not forward.
     pub fn forwarder(&self) -> Option<&Forwarder> {
         self.exchange.as_ref().map(|exchange| &*exchange.forwarder)

@@ -98,7 +98,7 @@ impl Mailboxes {
             twins.depot.set_listed(&Vec::from_iter(journals.difference(&listed).copied()), true)?;
             *banned = Some(journals);
             drop(banned);
-            for id in new.iter().chain(&lifted).copied().filter(|id| self.leads(*id)) {
+            for id in new.iter().chain(&lifted).copied().filter(|id| !self.is_foreign(*id)) {
                 self.look_into(id, now, |it, replica| it.review_ban(replica, self, now))?;
                 self.locked(id, |mailbox| mailbox.save_or_forget(self, now))?;
             }

@@ -12,12 +12,18 @@ pub const TWINS: [usize; SITES] = [PHONES, PHONES + 1, PHONES + 2];
 
 /// A world with no identity yet. No phone listens, and phone `i` goes to site `i % 3`.
 pub fn unfounded() -> World {
+    unfounded_with(1)
+}
+
+/// The same with this many cells, of which the first has the [`TWINS`].
+pub fn unfounded_with(cells: usize) -> World {
+    let relays = Vec::from_iter(PHONES..PHONES + SITES * cells);
     let (mut world, service) = (World::unfounded(0, |_| {}), SigningSecret::from_bytes([7; 32]));
     let list = vec![Contact { key: PeerKey(service.public()), address: Some("relay:1".into()) }];
-    for _ in TWINS {
+    for _ in &relays {
         world.add(Host::relay(list[0].key, Limits::relay(), list.clone()));
     }
-    world.form_cells(&TWINS, 1, &service).unwrap();
+    world.form_cells(&relays, cells, &service).unwrap();
     for phone in 0..PHONES {
         let host = &mut world.peers[phone];
         (host.config.address, host.config.relays) = (None, list.clone());

@@ -22,6 +22,7 @@ mod health;
 mod history;
 mod imports;
 mod index;
+mod layouts;
 mod life;
 mod links;
 mod live;

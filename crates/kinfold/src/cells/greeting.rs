@@ -1,7 +1,7 @@
 //! The first frame each way on a connection to a relay's port for other relays.
 //!
 //! TLS has by then proved both keys. The dialler says what it has come for and under which layout, and the other
-//! side answers with its own layout. Unless they agree, nothing else is said.
+//! side answers with its own layout. Unless they agree, the later layout is all that follows.
 
 use std::io;
 
@@ -17,18 +17,22 @@ const VERSION: u8 = 1;
 /// What a connection is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// One lane between two twins.
+    /// One lane between two twins, or between the two cells of a move.
     Twin(TwinLane),
     /// The legs that either relay has to the other.
     Trunk,
     /// An operator asks how the relay is, with the service's key.
     Status,
+    /// An operator sends one request of a command, with the key that signs layouts.
+    Command,
+    /// A relay only compares layouts.
+    Layout,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Greeting {
     pub purpose: Purpose,
-    layout_number: u64,
+    pub layout_number: u64,
     layout: Hash,
 }
 

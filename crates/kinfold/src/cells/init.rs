@@ -3,33 +3,43 @@
 //! Each file is written whole or not at all, and a key before anything that names it. So a run that was killed is
 //! finished by the next.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::layout::{Layout, Plan, Post};
-use kinfold_core::{Hash, PeerKey};
+use kinfold_core::layout::{Goal, Layout, Post, Staffing};
+use kinfold_core::{Cell, Hash, PeerKey};
 
 use super::{
-    DescribedRelay, Description, LAYOUT, NEW_CELL, OWN_KEY, SERVICE_KEY, SETTINGS, load_layout,
-    merge_settings,
+    DescribedRelay, Description, LAYOUT, LAYOUT_KEY, NEW_CELL, OWN_KEY, Operator, SERVICE_KEY,
+    SETTINGS, load_layout, merge_settings, save_layout,
 };
 use crate::files::{self, cannot, open_key_file};
 use crate::{Error, RelayOptions, Result};
 
-const LAYOUT_HEADING: &str =
-    "# `kinfold service` has signed this file. Any change makes it void.\n";
 const SETTINGS_HEADING: &str =
     "# `kinfold service init` writes this file anew from the service's description.\n";
 const NEW_CELL_TEXT: &str =
     "This relay's cell has never held anything. The relay deletes this file at its first start.\n";
 
 impl Description {
-    /// Writes the service's key and layout into `folder`, and a folder of each relay's name with all that this relay
+    /// Writes the service's keys and layout into `folder`, and a folder of each relay's name with all that this relay
     /// needs. It keeps the keys that are there, and blocks.
     ///
-    /// If the description has changed since an earlier run, the layout gets the next number.
+    /// If the relays have changed since an earlier run, it first gives those that run a new layout.
     pub fn init(&self, folder: &Path) -> Result<Layout> {
+        self.init_after_loss(folder, BTreeSet::new(), |_| {})
+    }
+
+    /// The same, but the partitions of the `lost` cells get a new generation, and any of their relays may be replaced
+    /// at once. It tells `progress` what it waits for.
+    pub fn init_after_loss(
+        &self,
+        folder: &Path,
+        lost: BTreeSet<Cell>,
+        progress: impl FnMut(&str) + Send,
+    ) -> Result<Layout> {
         let settings = self.check()?;
         let lock = fs::create_dir_all(folder).and_then(|()| File::open(folder));
         let _only = lock
@@ -38,21 +48,34 @@ impl Description {
         let (secret, last) = self.open_service(folder)?;
         let keys = self.relays.iter().map(|relay| own_key(folder, relay, last.as_ref()));
         let plan = self.plan(keys.collect::<Result<Vec<_>>>()?);
-        let layout = match last {
+        let layout = match last.clone() {
             None => {
-                for relay in self.relays.iter().filter(|relay| relay.cell.is_some()) {
-                    files::replace(&folder.join(&relay.name).join(NEW_CELL), NEW_CELL_TEXT)?;
-                }
-                Layout::sign(1, plan, &secret)?
+                let signer = open_key_file(&folder.join(LAYOUT_KEY))?;
+                Layout::sign(1, plan, PeerKey(secret.public()), &signer)?
             }
-            Some(last) => follow(last, plan, &secret)?,
+            Some(last)
+                if lost.is_empty()
+                    && (&plan.sites, &plan.relays) == (&last.plan().sites, &last.plan().relays) =>
+            {
+                last
+            }
+            Some(layout) => {
+                let goal = Goal::Staff(Staffing { sites: plan.sites, relays: plan.relays, lost });
+                let secret = SigningSecret::from_bytes(secret.to_bytes());
+                let operator = Operator { secret, layout, layout_file: folder.join(LAYOUT) };
+                block_on(|| operator.run(goal, progress, |_| Ok(())))?
+            }
         };
-        let text = LAYOUT_HEADING.to_owned() + &files::to_toml(&layout)?;
-        files::replace(&folder.join(LAYOUT), &text)?;
+        // Only now, since a new relay must not start before its twins have this layout.
+        let is_new = |cell| last.as_ref().is_none_or(|it| !it.cells().contains(&cell));
+        for relay in self.relays.iter().filter(|relay| relay.cell.is_some_and(is_new)) {
+            files::replace(&folder.join(&relay.name).join(NEW_CELL), NEW_CELL_TEXT)?;
+        }
+        save_layout(&folder.join(LAYOUT), &layout)?;
         for (relay, settings) in self.relays.iter().zip(settings) {
             let folder = folder.join(&relay.name);
             files::copy_key(&secret, &folder.join(SERVICE_KEY))?;
-            files::replace(&folder.join(LAYOUT), &text)?;
+            save_layout(&folder.join(LAYOUT), &layout)?;
             files::replace(&folder.join(SETTINGS), &settings)?;
         }
         Ok(layout)
@@ -61,7 +84,12 @@ impl Description {
     /// Finds every mistake that needs no file, and returns each relay's settings.
     fn check(&self) -> Result<Vec<String>> {
         let stand_ins = (0u32..).map(|index| PeerKey(Hash::of("stand-in", &index).0));
-        let layout = Layout::sign(1, self.plan(stand_ins), &SigningSecret::from_bytes([0; 32]))?;
+        let layout = Layout::sign(
+            1,
+            self.plan(stand_ins),
+            PeerKey::default(),
+            &SigningSecret::from_bytes([0; 32]),
+        )?;
         let settings = |(relay, post): (&DescribedRelay, &Post)| {
             self.settings_of(relay, post).map_err(|error| {
                 Error::Invalid(format!("the settings of relay {}: {error}", relay.name))
@@ -86,10 +114,11 @@ impl Description {
         Ok(text)
     }
 
-    /// The service's key, and the newest layout that an earlier run has left in any folder.
+    /// The service's key, and the operator's layout. Without one, it is the newest in any relay's folder.
     fn open_service(&self, folder: &Path) -> Result<(SigningSecret, Option<Layout>)> {
         let folders = self.relays.iter().map(|it| folder.join(&it.name)).chain([folder.into()]);
-        let paths = Vec::from_iter(folders.map(|it| it.join(LAYOUT)).filter(|it| it.exists()));
+        let mut paths = Vec::from_iter(folders.map(|it| it.join(LAYOUT)).filter(|it| it.exists()));
+        paths.retain(|it| *it == folder.join(LAYOUT) || !folder.join(LAYOUT).exists());
         let key_file = folder.join(SERVICE_KEY);
         if !paths.is_empty() && !key_file.exists() {
             return Err(Error::Invalid(format!(
@@ -122,26 +151,12 @@ fn own_key(folder: &Path, relay: &DescribedRelay, last: Option<&Layout>) -> Resu
     }
 }
 
-/// The layout that follows `last`, or that one if nothing has changed.
-///
-/// Each cell must keep its relays. Then any two relays that work together under either layout include one of any
-/// other two, so the relays may restart with it one by one.
-fn follow(last: Layout, plan: Plan, secret: &SigningSecret) -> Result<Layout> {
-    let plan = Plan { holdings: last.plan().holdings.clone(), ..plan };
-    if plan == *last.plan() {
-        return Ok(last);
-    }
-    let next = Layout::sign(last.number() + 1, plan, secret)?;
-    for (one, other) in [(&last, &next), (&next, &last)] {
-        let has_changed = |post: &&Post| {
-            let same = post.cell.map(|cell| other.relay_of(cell, post.site));
-            same.is_some_and(|it| it.is_none_or(|it| it.key != post.key))
-        };
-        if let Some(Post { name, .. }) = one.relays().iter().find(has_changed) {
-            return Err(Error::Refused(format!(
-                "relay {name} would join or leave a cell, and a service's cells cannot change yet"
-            )));
-        }
-    }
-    Ok(next)
+/// On a thread of its own, since the caller may be a runtime's.
+fn block_on<T: Send, F: Future<Output = Result<T>>>(start: impl FnOnce() -> F + Send) -> Result<T> {
+    let run = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        runtime.map_err(cannot("start a runtime"))?.block_on(start())
+    };
+    std::thread::scope(|scope| scope.spawn(run).join())
+        .unwrap_or_else(|it| std::panic::resume_unwind(it))
 }

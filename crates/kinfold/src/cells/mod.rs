@@ -1,10 +1,12 @@
-//! A service of cells, as its operator sees it: the settings, `init` and `status`.
+//! A service of cells, as its operator sees it: the settings, `init`, `status` and moves.
 //!
 //! The relays' own side is in `relay/between/`, and the rules are in the core.
 
+mod commands;
 mod description;
 pub(crate) mod greeting;
 mod init;
+pub(crate) mod kept;
 pub(crate) mod mark;
 mod options;
 mod state;
@@ -24,6 +26,7 @@ use crate::{Error, Result, files};
 
 /// The names that `init` gives its files.
 const SERVICE_KEY: &str = "service.key";
+const LAYOUT_KEY: &str = "layout.key";
 const OWN_KEY: &str = "own.key";
 const NEW_CELL: &str = "new-cell";
 const LAYOUT: &str = "layout.toml";
@@ -40,6 +43,15 @@ fn load_layout(path: &Path, service: PeerKey) -> Result<Layout> {
         )));
     }
     Ok(layout)
+}
+
+/// Writes a layout, unless the file has that one or a later one.
+fn save_layout(path: &Path, layout: &Layout) -> Result<()> {
+    if files::read_toml::<Layout>(path).is_ok_and(|it| it == *layout || it.is_later_than(layout)) {
+        return Ok(());
+    }
+    let heading = "# `kinfold service` has signed this file. Any change makes it void.\n";
+    files::replace(path, &(heading.to_owned() + &files::to_toml(layout)?))
 }
 
 /// Opens a key that only `init` may make.

@@ -3,19 +3,18 @@
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
-use kinfold_core::crypto::SigningSecret;
-use kinfold_core::layout::{Layout, Post};
-use kinfold_core::{Keep, Mailboxes, PeerKey};
+use kinfold_core::layout::Post;
+use kinfold_core::{Keep, Mailboxes};
 use serde::{Deserialize, Serialize};
 
-use super::{LAYOUT, NEW_CELL, OWN_KEY, load_layout, open_given_key};
+use super::{LAYOUT, NEW_CELL, OWN_KEY};
 use crate::{Error, RelayOptions, Result};
 
 /// The table `[cells]` of a relay's settings. With it, `key_file` is the key of the whole service.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct CellsOptions {
-    /// The service's layout: `layout.toml`.
+    /// The service's layout: `layout.toml`. The relay writes each later one to it.
     pub layout_file: PathBuf,
     /// The key by which the layout knows this relay, and which no other machine may have: `own.key`.
     pub own_key_file: PathBuf,
@@ -50,20 +49,6 @@ impl CellsOptions {
             );
         }
         Ok(())
-    }
-
-    /// The layout, the relay in it that this one is, and that relay's own key.
-    pub(crate) fn open(&self, service: PeerKey) -> Result<(Layout, Post, SigningSecret)> {
-        let layout = load_layout(&self.layout_file, service)?;
-        let secret = open_given_key(&self.own_key_file)?;
-        let Some(post) = layout.relay_with(PeerKey(secret.public())).cloned() else {
-            return Err(Error::Invalid(format!(
-                "layout {} has no relay with the key in {}",
-                layout.number(),
-                self.own_key_file.display()
-            )));
-        };
-        Ok((layout, post, secret))
     }
 
     /// Exempts the first disk of a relay of a new cell, and no later one, from being refilled by sure twins.

@@ -19,8 +19,6 @@ pub enum CellState {
     Reduced,
     /// Two relays work together, but no two sure ones.
     Doubted,
-    /// A disk is new, and a twin is not sure. Neither ends by itself.
-    Stuck,
     /// No two relays are known to work together.
     Down,
 }
@@ -29,18 +27,12 @@ impl CellState {
     /// That of `cell`, by the `reports` of the relays of `layout`.
     pub fn of(cell: Cell, layout: &Layout, reports: &[RelayReport]) -> Self {
         let own = Vec::from_iter(reports.iter().filter(|report| report.cell == Some(cell)));
-        let count = |certainty| own.iter().filter(|it| it.is(certainty)).count();
         let pairs = own.iter().tuple_combinations();
         let pairs = Vec::from_iter(
             pairs.filter(|(a, b)| a.link_to(&b.name).or(b.link_to(&a.name)).is_some()),
         );
         match pairs.len() {
             0 => Self::Down,
-            _ if count(Certainty::New) > 0
-                && count(Certainty::New) + count(Certainty::Unsure) > 1 =>
-            {
-                Self::Stuck
-            }
             3 if own.iter().all(|report| report.is_level(cell, layout)) => Self::Whole,
             3 => Self::CatchingUp,
             _ if pairs.iter().any(|(a, b)| a.is(Certainty::Sure) && b.is(Certainty::Sure)) => {
@@ -92,7 +84,8 @@ mod tests {
     fn state(changes: &[(usize, &str, Value)]) -> CellState {
         let relays = (0..3).map(|it| (PeerKey([it; 32]), format!("host-{it}:1")));
         let secret = SigningSecret::from_bytes([9; 32]);
-        let layout = Layout::sign(1, Plan::in_turn(1, relays), &secret).unwrap();
+        let layout =
+            Layout::sign(1, Plan::in_turn(1, relays), PeerKey([0xee; 32]), &secret).unwrap();
         let report = |(index, post): (usize, &Post)| {
             let twins = layout.twins_of(post).map(|twin| {
                 let figures = json!({
@@ -131,9 +124,9 @@ mod tests {
     }
 
     #[test]
-    fn a_cell_that_cannot_mend_itself_is_not_said_to_catch_up() {
+    fn a_cell_without_a_relay_is_not_said_to_catch_up() {
         let is = |relay, certainty: &str| (relay, "/cell/certainty", json!(certainty));
-        assert_eq!(state(&[is(0, "New"), is(1, "Unsure")]), CellState::Stuck);
+        assert_eq!(state(&[is(0, "New"), is(1, "Unsure")]), CellState::CatchingUp);
         let without = |relay, twin| (relay, twin, json!({}));
         let away = [(2, "", Value::Null), without(0, "/twins/1"), without(1, "/twins/0")];
         assert_eq!(state(&away), CellState::Reduced);

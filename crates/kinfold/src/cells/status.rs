@@ -1,7 +1,7 @@
 //! Asking each relay of a service how it is.
 
 use std::io;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,6 +9,7 @@ use futures_util::future::join_all;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::{Layout, Post};
 use kinfold_core::{Cell, CellFigures, Hash, PeerKey};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
@@ -23,8 +24,9 @@ const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Whoever has a service's key and its layout.
 pub struct Operator {
-    secret: SigningSecret,
-    layout: Layout,
+    pub(super) secret: SigningSecret,
+    pub(super) layout: Layout,
+    pub(super) layout_file: PathBuf,
 }
 
 /// A relay of the layout, and what it has said or why it has not.
@@ -52,6 +54,9 @@ pub struct RelayStatus {
     pub layout_number: u64,
     /// The digest of its layout.
     pub layout: Hash,
+    /// That layout, if it is later than the asker's.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub later_layout: Option<Layout>,
     /// Why its `/health` fails, if it does.
     pub unhealthy: Option<String>,
     /// The mailboxes on its disk.
@@ -99,22 +104,27 @@ impl Operator {
         };
         let secret = open_given_key(&key_file)?;
         let layout = load_layout(&layout_file, PeerKey(secret.public()))?;
-        Ok(Some(Self { secret, layout }))
+        Ok(Some(Self { secret, layout, layout_file }))
     }
 
-    /// The layout that it has read.
+    /// The layout that it has read, or the later one that it has [followed](Self::follow).
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
 
+    /// Goes by the latest layout in these reports from now on. Returns whether that is news.
+    pub fn follow(&mut self, reports: &[RelayReport]) -> bool {
+        let theirs = reports.iter().filter_map(|it| it.status.as_ref()?.later_layout.as_ref());
+        let latest =
+            theirs.filter(|it| it.is_later_than(&self.layout)).max_by_key(|it| it.number());
+        latest.map(|latest| self.layout = latest.clone()).is_some()
+    }
+
     /// Asks all relays at once, and returns within 3 s.
     pub async fn status(&self) -> Vec<RelayReport> {
-        let settings = Settings::between_relays();
-        let host = Host::new(&settings, Credentials::new(&self.secret), &CancellationToken::new());
+        let asker = Asker::new(&self.secret);
         let report = async |post: &Post| {
-            let silence = || io::Error::other(format!("no answer in {} s", PATIENCE.as_secs()));
-            let answer = timeout(PATIENCE, self.ask(&host, post)).await;
-            let answer = answer.unwrap_or_else(|_| Err(silence()));
+            let answer = asker.ask(post, &self.layout, (Purpose::Status, None)).await;
             RelayReport {
                 name: post.name.clone(),
                 site: self.layout.site_name(post.site).into(),
@@ -125,14 +135,35 @@ impl Operator {
         };
         join_all(self.layout.relays().iter().map(report)).await
     }
+}
 
-    async fn ask(&self, host: &Arc<Host>, post: &Post) -> io::Result<RelayStatus> {
-        let mut reader = host.dial_relay(post).await?;
-        let connection = reader.connection.clone();
+/// An operator's side of the relays' own port.
+pub(super) struct Asker(Arc<Host>);
+
+impl Asker {
+    pub fn new(secret: &SigningSecret) -> Self {
+        let credentials = Credentials::new(secret);
+        Self(Host::new(&Settings::between_relays(), credentials, &CancellationToken::new()))
+    }
+
+    /// Sends the relay at `post` a greeting and perhaps a frame, and returns its answer.
+    pub async fn ask<T: DeserializeOwned>(
+        &self,
+        post: &Post,
+        layout: &Layout,
+        (purpose, frame): (Purpose, Option<Vec<u8>>),
+    ) -> io::Result<T> {
         let ask = async {
-            Greeting::new(Purpose::Status, &self.layout).exchange(&mut reader).await?;
-            Ok(serde_json::from_slice(&reader.next_frame().await?)?)
+            let mut reader = self.0.dial_relay(post).await?;
+            let connection = reader.connection.clone();
+            let talk = async {
+                Greeting::new(purpose, layout).exchange(&mut reader).await?;
+                frame.into_iter().for_each(|frame| reader.connection.send_now(frame));
+                Ok(serde_json::from_slice(&reader.next_frame().await?)?)
+            };
+            connection.run(talk).await
         };
-        connection.run(ask).await
+        let silence = || io::Error::other(format!("no answer in {} s", PATIENCE.as_secs()));
+        timeout(PATIENCE, ask).await.unwrap_or_else(|_| Err(silence()))
     }
 }

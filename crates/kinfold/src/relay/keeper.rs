@@ -68,6 +68,8 @@ pub struct Opening {
 pub enum Stop {
     Close,
     Disk(Error),
+    /// A layout says that it has left its service.
+    Dismissed(Error),
     Panic,
 }
 
@@ -197,6 +199,7 @@ impl Keeper {
                 Ok(mailboxes.close(now).and_then(|()| mailboxes.close_pushes(now)))
             }
             Stop::Panic => Ok(Err(Error::Io("the relay panicked".into()))),
+            Stop::Dismissed(error) => Ok(Err(error)),
             Stop::Disk(error) => Err(error),
         }
     }

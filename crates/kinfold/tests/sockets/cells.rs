@@ -1,6 +1,7 @@
 //! Services of cells: their files, and the connections between their relays.
 
 mod files;
+mod layouts;
 pub mod service;
 
 use kinfold::cells::Operator;
@@ -75,22 +76,7 @@ async fn a_relay_without_twins_is_not_healthy_until_one_returns() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn relays_work_together_only_under_the_same_layout() {
-    let mut service = Service::start(1, 3).await;
-    let mut description = service.description.clone();
-    description.relays[0].address = description.relays[0].address.replace("127.0.0.1", "localhost");
-    assert_eq!(description.init(&service.folder()).unwrap().number(), 2);
-    service.restart(1).await;
-    service.fault(0, "relay-1", "it has layout 2, and this relay has layout 1").await;
-    service.fault(1, "relay-0", "it has layout 1, and this relay has layout 2").await;
-    service.fault(1, "relay-2", "it has layout 1, and this relay has layout 2").await;
-    service.restart(0).await;
-    service.restart(2).await;
-    service.whole().await;
-}
-
-/// It has the service's key, as every relay has, and so can sign a layout that names it.
+/// It has the service's key, as every relay has, and a layout of its own making that names it.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_with_another_key_cannot_stand_in_for_a_twin() {
     let service = Service::start(1, 3).await;

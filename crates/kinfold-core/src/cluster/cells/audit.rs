@@ -12,20 +12,20 @@
 //! `Filled`, or if no copy is left.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use super::copies::{self, Copies, ItemId, Tick};
 use crate::cluster::talk::Talk;
-use crate::cluster::{Arrival, HostId, SITES, network};
+use crate::cluster::{Arrival, HostId, network};
 use crate::journal::Journal;
-use crate::layout::{Layout, Post, Site};
+use crate::layout::{Custody, Layout, Partition, Post, Site, Stage};
 use crate::memory::MemoryDisk;
 use crate::wire::{Digest, Done, Gap, Message};
 use crate::{Depot, Hash, JournalId, LinkId, Output, StoreDepot};
 
 /// The audit of one service.
 pub(in crate::cluster) struct Audit {
-    layout: Arc<Layout>,
+    /// The latest that any relay has been shown.
+    layout: Layout,
     /// Each relay's disk, and its version when it was last followed.
     disks: BTreeMap<HostId, (MemoryDisk, u64)>,
     links: BTreeMap<(HostId, LinkId), Link>,
@@ -77,7 +77,7 @@ struct Record {
 }
 
 impl Audit {
-    pub fn new(layout: Arc<Layout>, disks: Vec<(HostId, MemoryDisk)>) -> Self {
+    pub fn new(layout: Layout, disks: Vec<(HostId, MemoryDisk)>) -> Self {
         let disks = disks.into_iter().map(|(id, disk)| (id, (disk, 0))).collect();
         let (links, journals, now, counts) = Default::default();
         Self { layout, disks, links, journals, now, counts }
@@ -89,6 +89,16 @@ impl Audit {
 
     pub fn counts(&self) -> Audited {
         self.counts
+    }
+
+    /// Call it before any relay has `layout`.
+    pub fn note_layout(&mut self, layout: &Layout) {
+        if layout.is_later_than(&self.layout) {
+            self.layout = layout.clone();
+            Vec::from_iter(self.journals.keys().copied())
+                .into_iter()
+                .for_each(|id| _ = self.record(id));
+        }
     }
 
     /// Call it when a relay has started.
@@ -222,12 +232,12 @@ impl Audit {
         asked: Tick,
         admits_loss: bool,
     ) -> Result<(), String> {
-        let own = self.post(relay).filter(|post| post.cell == Some(self.layout.cell_of(&id.0)));
-        let own = own.map(|post| post.site.index());
+        let own = Some(relay).filter(|it| self.custody(*it, id) == Custody::Held);
         let Some(Record { copies, filled, .. }) = self.journals.get(&id) else { return Ok(()) };
         self.counts.answers += 1;
         self.counts.answers_between_syncs += u64::from(copies.state_of(digest).is_none());
-        let Some(state) = copies.state_of(digest).or(own.map(|site| copies.state_in(site))) else {
+        let Some(state) = copies.state_of(digest).or(own.and_then(|it| copies.state_of_host(it)))
+        else {
             return Ok(());
         };
         let is_owed = |(id, item): &(ItemId, &copies::Item)| {
@@ -245,29 +255,39 @@ impl Audit {
     }
 
     fn follow(&mut self, relay: HostId, has_started: bool) {
-        let Some(Post { site, cell, .. }) = self.post(relay).cloned() else { return };
-        for (id, Record { copies, .. }) in &mut self.journals {
-            let is_its_own = cell == Some(self.layout.cell_of(&id.0));
-            if is_its_own && (has_started || copies.is_behind(site.index())) {
-                copies.follow(site.index(), has_started, self.now);
+        for Record { copies, .. } in self.journals.values_mut() {
+            if has_started || copies.is_behind(relay) {
+                copies.follow(relay, has_started, self.now);
             }
         }
     }
 
     /// That of a journal, level with the disks.
     fn record(&mut self, id: JournalId) -> &mut Record {
-        let disks = self.disks_of(id);
-        let new = || Record { copies: Copies::new(id, disks), filled: None, unsynced: Vec::new() };
+        let places = Vec::from_iter(self.disks.iter().filter_map(|(relay, (disk, _))| {
+            Some((*relay, self.post(*relay)?.site.index(), disk.clone(), self.custody(*relay, id)))
+        }));
+        let new = || Record { copies: Copies::new(id), filled: None, unsynced: Vec::new() };
         let record = self.journals.entry(id).or_insert_with(new);
-        (0..SITES).for_each(|site| record.copies.follow(site, false, self.now));
+        for (relay, site, disk, custody) in places {
+            (custody != Custody::Foreign).then(|| record.copies.watch((relay, site), disk));
+            let is_copy = matches!(custody, Custody::New(Stage::Copying | Stage::Leaving));
+            record.copies.set_owing(relay, custody != Custody::Foreign && !is_copy);
+            record.copies.follow(relay, false, self.now);
+        }
         record
+    }
+
+    fn custody(&self, relay: HostId, id: JournalId) -> Custody {
+        let cell = self.post(relay).and_then(|post| post.cell);
+        cell.map_or(Custody::Foreign, |cell| self.layout.custody(cell, Partition::of(&id.0)))
     }
 
     fn post(&self, relay: HostId) -> Option<&Post> {
         self.layout.relays().iter().find(|post| network::host_at(&post.address) == Some(relay))
     }
 
-    fn disks_of(&self, id: JournalId) -> [MemoryDisk; SITES] {
+    fn disks_of(&self, id: JournalId) -> [MemoryDisk; Site::ALL.len()] {
         Site::ALL.map(|site| {
             let post = self.layout.relay_of(self.layout.cell_of(&id.0), site);
             let disk = post.and_then(|post| self.disks.get(&network::host_at(&post.address)?));

@@ -1,8 +1,8 @@
-//! What the three disks of a cell have synced of one journal, and what they had before.
+//! What the disks of the cells that have had one journal have synced of it, and what they had before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::cluster::{SITES, talk};
+use crate::cluster::{HostId, SITES, talk};
 use crate::journal::Journal;
 use crate::memory::{MemoryDisk, Snapshot};
 use crate::rows::Rows;
@@ -18,8 +18,7 @@ pub(super) type ItemId = usize;
 /// One journal's goods, as far as phones have sent or been sent them, and the states of its mailboxes.
 pub(super) struct Copies {
     id: JournalId,
-    disks: [MemoryDisk; SITES],
-    seen: [Seen; SITES],
+    seen: BTreeMap<HostId, Seen>,
     pub items: Vec<Item>,
     ids: BTreeMap<Hash, ItemId>,
     /// Each state that any of the disks has had.
@@ -63,6 +62,10 @@ enum Absence {
 /// A disk's mailbox when it was last read.
 #[derive(Default)]
 struct Seen {
+    disk: MemoryDisk,
+    site: usize,
+    /// Whether the layout counts on it. What any other disk drops is no loss, and excuses nothing.
+    is_owing: bool,
     version: Option<u64>,
     rows: Snapshot,
     digest: Digest,
@@ -72,13 +75,26 @@ struct Seen {
 }
 
 impl Copies {
-    pub fn new(id: JournalId, disks: [MemoryDisk; SITES]) -> Self {
+    pub fn new(id: JournalId) -> Self {
         let (seen, items, ids) = Default::default();
         let states = BTreeMap::from([(Journal::empty(id).digest(), State::default())]);
-        Self { id, disks, seen, items, ids, states }
+        Self { id, seen, items, ids, states }
     }
 
-    /// Adds `goods`, unless they are known. Call [`follow`](Self::follow) for each site first.
+    /// Adds the disk of a relay in a site, unless it has that.
+    pub fn watch(&mut self, (host, site): (HostId, usize), disk: MemoryDisk) {
+        let absent = (0..self.items.len()).map(|item| (item, Absence::Lacked));
+        self.seen.entry(host).or_insert_with(|| {
+            let state = State { known: absent.len(), absent: absent.collect() };
+            Seen { disk, site, state, ..Seen::default() }
+        });
+    }
+
+    pub fn set_owing(&mut self, host: HostId, is_owing: bool) {
+        self.seen.entry(host).and_modify(|seen| seen.is_owing = is_owing);
+    }
+
+    /// Adds `goods`, unless they are known. Call [`follow`](Self::follow) for each disk first.
     pub fn note(&mut self, goods: &Message) -> ItemId {
         let mut bytes = Vec::new();
         goods.write(&mut bytes);
@@ -87,19 +103,20 @@ impl Copies {
         if item == new {
             let (sites, was_refused, told, lost) = Default::default();
             self.items.push(Item { bytes, sites, was_refused, told, lost, was_new: false });
-            for site in 0..SITES {
-                self.seen[site].state.known += 1;
-                self.look_for(item, site);
-                self.states.insert(self.seen[site].digest, self.seen[site].state.clone());
+            for seen in self.seen.values_mut() {
+                seen.state.known += 1;
+                seen.look_for(self.id, (item, &mut self.items[item]));
+                self.states.insert(seen.digest, seen.state.clone());
             }
             self.items[item].was_new = self.items[item].sites.is_empty();
         }
         item
     }
 
-    /// Reads what a site has synced, if that may have changed. After a start it may have lost anything.
-    pub fn follow(&mut self, site: usize, has_started: bool, now: Tick) {
-        let (disk, seen) = (&self.disks[site], &mut self.seen[site]);
+    /// Reads what a relay has synced, if that may have changed. After a start it may have lost anything.
+    pub fn follow(&mut self, host: HostId, has_started: bool, now: Tick) {
+        let Some(seen) = self.seen.get_mut(&host) else { return };
+        let disk = &seen.disk;
         if seen.version.replace(disk.version()) == Some(disk.version()) && !has_started {
             return;
         }
@@ -117,22 +134,22 @@ impl Copies {
             false => absent.keys().copied().collect(),
         };
         for item in doubted {
-            self.look_for(item, site);
-            if !self.seen[site].state.has(item) && !absent.contains_key(&item) {
+            seen.look_for(self.id, (item, &mut self.items[item]));
+            if seen.is_owing && !seen.state.has(item) && !absent.contains_key(&item) {
                 self.items[item].lost = Some(now);
             }
         }
-        self.states.insert(digest, self.seen[site].state.clone());
+        self.states.insert(digest, seen.state.clone());
     }
 
-    /// Whether a site has yet to sync some item.
-    pub fn is_behind(&self, site: usize) -> bool {
-        !self.seen[site].state.absent.is_empty()
+    /// Whether a relay has yet to sync some item.
+    pub fn is_behind(&self, host: HostId) -> bool {
+        self.seen.get(&host).is_some_and(|seen| !seen.state.absent.is_empty())
     }
 
-    /// What a site has synced.
-    pub fn state_in(&self, site: usize) -> &State {
-        &self.seen[site].state
+    /// What a relay has synced.
+    pub fn state_of_host(&self, host: HostId) -> Option<&State> {
+        self.seen.get(&host).map(|seen| &seen.state)
     }
 
     /// The state with this digest, if some disk has had it.
@@ -150,25 +167,27 @@ impl Copies {
     /// refuse it, as it does a liar's rival.
     pub fn is_safe(&self, item: ItemId) -> bool {
         let sites = &self.items[item].sites;
-        let counts = |site: &usize| match self.seen[*site].state.absent.get(&item) {
+        let counts = |seen: &Seen| match seen.state.absent.get(&item) {
             Some(Absence::Outlived) => true,
             Some(Absence::Refused) => !sites.is_empty(),
-            _ => sites.contains(site),
+            _ => sites.contains(&seen.site),
         };
-        (0..SITES).filter(counts).count() >= 2
+        (0..SITES).filter(|site| self.seen_in(*site).any(counts)).count() >= 2
     }
 
     /// Whether any disk has `item` now.
     pub fn is_anywhere(&self, item: ItemId) -> bool {
-        self.seen.iter().any(|seen| seen.state.has(item))
+        self.seen.values().any(|seen| seen.state.has(item))
     }
 
     /// Whether `item` is a receipt that a site would keep only in memory, until its facts come.
     pub fn is_early(&self, site: usize, item: ItemId) -> bool {
-        let offer = || talk::offer(open(&self.seen[site].rows, self.id)?, &self.items[item].bytes);
-        !self.seen[site].state.has(item)
-            && self.items[item].bytes.first() != Some(&Message::RUN)
-            && offer().is_some_and(|taken| !taken.early.is_empty() || taken.has_missed)
+        self.seen_in(site).filter(|seen| seen.is_owing).any(|seen| {
+            let offer = || talk::offer(open(&seen.rows, self.id)?, &self.items[item].bytes);
+            !seen.state.has(item)
+                && self.items[item].bytes.first() != Some(&Message::RUN)
+                && offer().is_some_and(|taken| !taken.early.is_empty() || taken.has_missed)
+        })
     }
 
     /// Names an item and its sites, for an error.
@@ -178,9 +197,14 @@ impl Copies {
         format!("which the sites {sites:?} have synced: {goods:.200}")
     }
 
-    fn look_for(&mut self, id: ItemId, site: usize) {
-        let (item, seen) = (&mut self.items[id], &mut self.seen[site]);
-        let taken = open(&seen.rows, self.id).map(|mailbox| talk::offer(mailbox, &item.bytes));
+    fn seen_in(&self, site: usize) -> impl Iterator<Item = &Seen> {
+        self.seen.values().filter(move |seen| seen.site == site)
+    }
+}
+
+impl Seen {
+    fn look_for(&mut self, journal: JournalId, (id, item): (ItemId, &mut Item)) {
+        let taken = open(&self.rows, journal).map(|mailbox| talk::offer(mailbox, &item.bytes));
         let absence = match taken {
             None => Absence::Lacked,
             Some(Some(it)) if it.has_stored || it.has_missed || it.is_short_of_room => {
@@ -189,21 +213,21 @@ impl Copies {
             Some(Some(it)) if !it.early.is_empty() => Absence::Lacked,
             Some(Some(it)) if it.refused > 0 => match Message::read(&item.bytes) {
                 Some((Some(Message::Statement(it)), _))
-                    if it.epoch < seen.counts[0].saturating_sub(1) =>
+                    if it.epoch < self.counts[0].saturating_sub(1) =>
                 {
                     Absence::Outlived
                 }
                 Some((Some(Message::Statement(it)), _))
-                    if is_bettered(&seen.rows, self.id, &it) =>
+                    if is_bettered(&self.rows, journal, &it) =>
                 {
                     Absence::Outlived
                 }
                 _ => Absence::Refused,
             },
-            Some(_) => return item.sites.extend([site]),
+            Some(_) => return item.sites.extend([self.site]),
         };
         item.was_refused |= absence != Absence::Lacked;
-        seen.state.absent.insert(id, absence);
+        self.state.absent.insert(id, absence);
     }
 }
 

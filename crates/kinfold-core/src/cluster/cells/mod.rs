@@ -5,19 +5,16 @@
 
 mod audit;
 mod copies;
-
-use std::sync::Arc;
+mod layouts;
 
 pub(super) use self::audit::Audit;
 pub use self::audit::{Audited, Compared};
-use super::{
-    Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, Mode, Weather, address, network,
-};
+pub(super) use self::layouts::Operator;
+use super::{Apps, Arrival, Cluster, Host, HostId, MILLISECOND_US, Mode, Weather, address};
 use crate::crypto::SigningSecret;
 use crate::layout::{Layout, Plan, Post, Site};
 use crate::{
-    Error, Hash, LinkId, Membership, Output, PeerKey, RelayNode, Result, TrunkOutput, TwinLane,
-    TwinOutput,
+    Error, Hash, LinkId, Output, PeerKey, RelayNode, Result, TrunkOutput, TwinLane, TwinOutput,
 };
 
 /// How long a frame takes from one site to another, in a lifelike cluster.
@@ -36,11 +33,11 @@ pub enum Tie {
 
 impl Tie {
     /// All that `own` needs with `other`, each as the one sees it and as the other does.
-    fn between(own: &Post, other: &Post) -> Vec<[Self; 2]> {
-        let is_twin = own.cell.is_some() && own.cell == other.cell && own.site != other.site;
-        let lanes = TwinLane::ALL.map(|lane| [other, own].map(|it| Self::Twin(it.site, lane)));
+    fn between(layout: &Layout, own: &Post, other: &Post) -> Vec<[Self; 2]> {
+        let lanes = layout.lanes_between(own, other).iter();
+        let lanes = lanes.map(|lane| [other, own].map(|it| Self::Twin(it.site, *lane)));
         let trunk = own.shares_trunk(other).then(|| [other, own].map(|it| Self::Trunk(it.key)));
-        lanes.into_iter().filter(|_| is_twin).chain(trunk).collect()
+        lanes.chain(trunk).collect()
     }
 
     fn up(self, relay: &mut RelayNode) {
@@ -74,14 +71,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     ) -> Result<()> {
         let own_key = |id: &HostId| PeerKey(Hash::of("kinfold simulated relay", id).0);
         let plan = Plan::in_turn(cells, relays.iter().map(|id| (own_key(id), address(*id))));
-        let layout = Arc::new(Layout::sign(1, plan, service)?);
-        for (id, post) in relays.iter().zip(layout.relays()) {
-            let (host, site) = (&mut self.peers[*id], post.site);
-            (host.key, host.site) = (layout.service(), Some(site.index()));
-            host.membership =
-                post.cell.map(|cell| Membership { layout: layout.clone(), cell, site });
-            host.post = Some((layout.clone(), post.clone()));
-        }
+        let layout = Layout::sign(1, plan, PeerKey(service.public()), &layouts::signer())?;
+        relays.iter().zip(layout.relays()).for_each(|(id, post)| self.install(*id, &layout, post));
+        self.operator = Some(Operator::new(layout.clone()));
         let disks = relays.iter().map(|id| (*id, self.peers[*id].disk.clone()));
         self.audit = Some(Audit::new(layout, disks.collect()));
         relays.iter().for_each(|id| self.restart(*id));
@@ -158,13 +150,21 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     }
 
     fn dial_twins(&mut self, from: HostId) {
-        let Some((layout, own)) = self.peers[from].post.clone() else { return };
+        let Some((_, own)) = self.peers[from].post.clone() else { return };
+        for to in self.audit.iter().flat_map(Audit::relays).collect::<Vec<_>>() {
+            let is_up = |id: HostId| self.peers[id].answers_for(self.peers[id].key);
+            (is_up(from) && is_up(to) && self.network.joins(from, to))
+                .then(|| self.compare_layouts([from, to]));
+        }
+        let Some((layout, _)) = self.peers[from].post.clone() else { return };
         for other in layout.relays().iter().filter(|other| own.dials(other)) {
-            let is_up = |id: HostId| self.peers[id].answers_for(layout.service());
-            let is_reached =
-                |to: &HostId| is_up(from) && is_up(*to) && self.network.joins(from, *to);
-            let Some(to) = network::host_at(&other.address).filter(is_reached) else { continue };
-            for [ours, theirs] in Tie::between(&own, other) {
+            let is_up = self.peers[from].answers_for(layout.service());
+            let agrees = |to: HostId| {
+                self.peers[to].post.as_ref().is_some_and(|it| it.0.digest() == layout.digest())
+            };
+            let is_reached = |to: &HostId| is_up && agrees(*to) && self.network.joins(from, *to);
+            let Some(to) = self.host_of(other).filter(is_reached) else { continue };
+            for [ours, theirs] in Tie::between(&layout, &own, other) {
                 if !self.peers[from].twin_links.contains_key(&ours) {
                     let (link, [from_us, to_us]) = self.network.connect([from, to]);
                     self.peers[from].twin_links.insert(ours, link);

@@ -76,7 +76,9 @@ impl Twin {
 fn open(scene: &Scene, disk: &MemoryDisk, index: usize) -> Result<RelayNode> {
     static LAYOUT: LazyLock<Arc<Layout>> = LazyLock::new(|| {
         let relays = (1..=3).map(|it| (PeerKey([it; 32]), format!("host-{it}:1")));
-        Layout::sign(1, Plan::in_turn(1, relays), &samples::secret()).expect("it is sound").into()
+        Layout::sign(1, Plan::in_turn(1, relays), PeerKey([0xee; 32]), &samples::secret())
+            .expect("it is sound")
+            .into()
     });
     let membership = Membership { layout: LAYOUT.clone(), cell: 0, site: Site::in_turn(index) };
     RelayNode::in_cell(disk.store(), Limits::relay(), membership, scene.now)

@@ -63,8 +63,9 @@ impl Exchange {
     }
 
     pub fn trunk_up(&mut self, far: PeerKey) {
-        let post = self.forwarder.layout.relay_with(far);
-        self.trunks.extend(post.map(|post| (far, Trunk::new(&self.forwarder, post, None))));
+        let layout = self.forwarder.layout();
+        let trunk = |post| (far, Trunk::new(&self.forwarder, (post, &layout), None));
+        self.trunks.extend(layout.relay_with(far).map(trunk));
     }
 
     pub fn trunk_down(&mut self, far: PeerKey) {

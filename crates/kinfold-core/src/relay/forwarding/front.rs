@@ -12,6 +12,7 @@ use super::search::Gathering;
 use super::tally::{Down, Unconfirmed, Up};
 use super::{Call, Dialler, Forwarder, LOST_AFTER_MS, Pipe, Unserved};
 use crate::Time;
+use crate::layout::Layout;
 use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, LINK_SMALL_BYTES_MIN};
 use crate::relay::{Cell, Inbox, lock};
 use crate::sync::{BUSY_MS, CREDIT_BYTES_MIN};
@@ -27,6 +28,8 @@ const ALIVE_EVERY_MS: u64 = 1_000;
 /// [`next_timer`](Self::next_timer). Dropping it ends its legs, after the frames that it has given them.
 pub struct Front {
     forwarder: Arc<Forwarder>,
+    /// It ends with this, since no visit could join a link halfway.
+    layout: Arc<Layout>,
     dialler: Dialler,
     waker: Option<Waker>,
     /// Its place among the relay's fronts, unless it was turned away.
@@ -93,6 +96,7 @@ impl Front {
         let credit_kib = (CREDIT_BYTES_MIN >> 10) as u16;
         let mut front = Self {
             forwarder: forwarder.clone(),
+            layout: forwarder.layout(),
             dialler,
             waker,
             number,
@@ -125,6 +129,7 @@ impl Front {
 
     /// Takes one frame. A malformed one ends the link.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
+        self.check_layout();
         if !self.is_over && self.forward(frame, now).is_none() {
             lock(&self.forwarder.relay.counters).refused += 1;
             self.is_over = true;
@@ -148,6 +153,7 @@ impl Front {
 
     /// The frames to send, in order.
     pub fn take_frames(&mut self, now: Time) -> Vec<Vec<u8>> {
+        self.check_layout();
         if let Some(found) = self.search.as_mut().and_then(|search| search.poll(now)) {
             self.search = None;
             if !found.is_empty() {
@@ -194,6 +200,12 @@ impl Front {
         self.is_over
     }
 
+    fn check_layout(&mut self) {
+        if self.layout.number() != self.forwarder.layout().number() {
+            self.end_with(&Message::Elsewhere);
+        }
+    }
+
     /// When to send the phone elsewhere for a cell that is refused. No visit could join in halfway, since it would not
     /// know the names that the link has used.
     fn retry_ms(&self) -> Option<u64> {
@@ -203,7 +215,7 @@ impl Front {
     /// `None` means that the phone has broken the protocol.
     fn forward(&mut self, frame: &[u8], now: Time) -> Option<()> {
         let (header, messages) = Header::read(frame).filter(|_| frame.len() <= FRAME_BYTES_MAX)?;
-        let Cut { general, cells } = cutting::cut(messages, &self.forwarder.layout)?;
+        let Cut { general, cells } = cutting::cut(messages, &self.layout)?;
         let has_moved = self.downloads.note_confirmed(header, |cell, offset| {
             self.legs.entry(cell).and_modify(|leg| leg.down.note_confirmed(offset));
         })?;
@@ -279,7 +291,7 @@ impl Front {
         let mut parts =
             BTreeMap::from_iter(all.map(|cell| (*cell, [&new_frame(), &for_all[..]].concat())));
         // The home says whether it takes tokens, and spares a phone that is online its pushes.
-        let home = self.forwarder.layout.cell_of(&self.dialler.peer.0);
+        let home = self.layout.cell_of(&self.dialler.peer.0);
         let is_due = |leg: &Leg| leg.sent_ms + ALIVE_EVERY_MS <= now.monotonic_ms;
         let greets =
             self.forwarder.relay.waking.get().is_some() && self.legs.get(&home).is_none_or(is_due);
@@ -396,7 +408,7 @@ impl Front {
                     .then_some(Message::Next(next))
             }
             Message::TakesTokens { .. } => {
-                (cell == self.forwarder.layout.cell_of(&self.dialler.peer.0)).then_some(message)
+                (cell == self.layout.cell_of(&self.dialler.peer.0)).then_some(message)
             }
             _ => Some(message),
         }

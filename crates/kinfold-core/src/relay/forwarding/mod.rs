@@ -27,7 +27,7 @@ mod tests;
 mod trunk;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::task::Waker;
 
 use serde::{Deserialize, Serialize};
@@ -48,7 +48,7 @@ const LOST_AFTER_MS: u64 = 5_000;
 /// What the fronts and trunks of one relay share.
 pub struct Forwarder {
     relay: Arc<Mailboxes>,
-    layout: Arc<Layout>,
+    layout: RwLock<Arc<Layout>>,
     own: Post,
     links_max: usize,
     fronts: Mutex<Visits>,
@@ -118,8 +118,26 @@ impl Forwarder {
         links_max: usize,
     ) -> Arc<Self> {
         let (fronts, trunks, unserved, counts) = Default::default();
-        let relay = relay.clone();
+        let (relay, layout) = (relay.clone(), RwLock::new(layout));
         Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts })
+    }
+
+    /// The one under which it works.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.layout.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Has the whole relay work under `layout` from now on, if that is a later one. It must have been synced. This ends
+    /// its open rounds, its links to other relays, and those of its phones.
+    pub fn adopt(&self, layout: &Arc<Layout>, now: Time) {
+        self.relay.adopt_layout(layout, now);
+        let mut trunks = lock(&self.trunks);
+        if layout.is_later_than(&self.layout()) {
+            *self.layout.write().unwrap_or_else(PoisonError::into_inner) = layout.clone();
+            std::mem::take(&mut *trunks).values().for_each(|it| it.close(TrunkEnd::NewLayout));
+            drop(trunks);
+            lock(&self.fronts).inboxes.values().for_each(|inbox| inbox.wake());
+        }
     }
 
     /// Has each front and visit send its phone to another relay, once it has answered what it has read.
@@ -131,7 +149,7 @@ impl Forwarder {
 
     /// The cells of which no relay serves this one's phones.
     pub fn unserved_cells(&self, now: Time) -> Vec<Cell> {
-        self.layout.cells().into_iter().filter(|cell| self.route(*cell, now).is_none()).collect()
+        self.layout().cells().into_iter().filter(|cell| self.route(*cell, now).is_none()).collect()
     }
 
     /// Counts since it was made.
@@ -147,9 +165,13 @@ impl Forwarder {
     }
 
     /// The cell's relay in this site, or else the first of its twins that serves.
-    fn route(&self, cell: Cell, now: Time) -> Option<&Post> {
-        let sites = [self.own.site].into_iter().chain(self.own.site.others());
-        sites.filter_map(|site| self.layout.relay_of(cell, site)).find(|it| self.reaches(it, now))
+    fn route(&self, cell: Cell, now: Time) -> Option<Post> {
+        let (layout, sites) =
+            (self.layout(), [self.own.site].into_iter().chain(self.own.site.others()));
+        sites
+            .filter_map(|site| layout.relay_of(cell, site))
+            .find(|it| self.reaches(it, now))
+            .cloned()
     }
 
     fn reaches(&self, holder: &Post, now: Time) -> bool {
@@ -178,7 +200,7 @@ impl Forwarder {
             _ => &mut counts.far_legs,
         } += 1;
         drop(counts);
-        Ok(self.open(holder, Errand::Visit(dialler), (waker, calls)))
+        Ok(self.open(&holder, Errand::Visit(dialler), (waker, calls)))
     }
 
     /// If `holder` is this relay, the work is added to `calls`. If it is out of reach, the pipe has ended.
@@ -208,7 +230,7 @@ impl Forwarder {
         }
         let has_lasted = *first_ms + LOST_AFTER_MS <= now_ms;
         drop(unserved);
-        match has_lasted && self.unserved_cells(now).len() < self.layout.cells().len() {
+        match has_lasted && self.unserved_cells(now).len() < self.layout().cells().len() {
             true => Unserved::Lost,
             false => Unserved::Here,
         }

@@ -59,7 +59,9 @@ impl Forwarder {
     fn has_whole_lists(&self, now: Time) -> bool {
         let is_whole =
             |it: CellFigures| it.certainty == Certainty::Sure && it.damaged_mailboxes == 0;
-        self.serves(now) && self.relay.cell_figures(now).is_none_or(is_whole)
+        self.serves(now)
+            && !self.relay.awaits_partitions()
+            && self.relay.cell_figures(now).is_none_or(is_whole)
     }
 }
 
@@ -70,15 +72,19 @@ impl Gathering {
         (waker, calls): (&Option<Waker>, &mut Vec<Call>),
         now: Time,
     ) -> Self {
-        let holders = forwarder.layout.relays().iter().filter(|it| forwarder.reaches(it, now));
+        let layout = forwarder.layout();
+        let holders = layout.relays().iter().filter(|it| forwarder.reaches(it, now));
         let errand = Errand::Search { phone, from };
-        let asked = holders
-            .filter_map(|it| Some((it.cell?, forwarder.open(it, errand, (waker.clone(), calls)))));
+        let lists = BTreeMap::from_iter(layout.busy_cells().into_iter().map(|cell| (cell, 0)));
+        let asked = holders.filter_map(|it| {
+            let cell = it.cell.filter(|cell| lists.contains_key(cell))?;
+            Some((cell, forwarder.open(it, errand, (waker.clone(), calls))))
+        });
         Self {
             start,
             due_ms: now.monotonic_ms + CELL_WAIT_MS,
             asked: asked.collect(),
-            lists: forwarder.layout.cells().into_iter().map(|cell| (cell, 0)).collect(),
+            lists,
             page: Page::default(),
         }
     }

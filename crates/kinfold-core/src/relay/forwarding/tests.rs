@@ -34,7 +34,9 @@ impl Rig {
     fn new() -> Self {
         let relays = (0..7).map(|it| (PeerKey([it; 32]), format!("host-{it}:1")));
         let secret = SigningSecret::from_bytes([9; 32]);
-        let layout = Arc::new(Layout::sign(1, Plan::in_turn(2, relays), &secret).unwrap());
+        let layout = Arc::new(
+            Layout::sign(1, Plan::in_turn(2, relays), PeerKey([0xee; 32]), &secret).unwrap(),
+        );
         let forwarders = Vec::from_iter(layout.relays().iter().map(|post| {
             let depot = Box::new(StoreDepot::new(MemoryDisk::default().store()).unwrap());
             let relay = Mailboxes::new(depot, Limits::relay(), usize::MAX, 1);
@@ -49,7 +51,8 @@ impl Rig {
 
     fn connect(&mut self, relay: usize) {
         let trunk = |[near, far]: [usize; 2]| {
-            Trunk::new(&self.forwarders[near], &self.forwarders[far].own, None)
+            let far = &self.forwarders[far];
+            Trunk::new(&self.forwarders[near], (&far.own, &far.layout()), None)
         };
         self.trunks.insert(relay, [[FRONT, relay], [relay, FRONT]].map(trunk));
         self.pump();

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::pipe::TAKEN_STEP_BYTES;
 use super::{Call, Errand, Forwarder, Pipe};
 use crate::ids::encode_into;
-use crate::layout::Post;
+use crate::layout::{Layout, Post};
 use crate::limits::FRAME_BYTES_FULL;
 use crate::relay::{CELL_WAIT_MS, lock};
 use crate::{PeerKey, Time};
@@ -38,6 +38,9 @@ pub enum TrunkEnd {
     /// A newer one leads to the same relay.
     #[error("a newer connection has taken its place")]
     Replaced,
+    /// This relay has taken a later one.
+    #[error("this relay has a new layout")]
+    NewLayout,
     /// The other relay has broken the protocol.
     #[error("it has sent a malformed frame")]
     Malformed,
@@ -106,13 +109,23 @@ enum TrunkMessage<'a> {
 }
 
 impl Trunk {
-    /// Takes the place of any earlier trunk to `far`. `waker` is woken when it has a frame to send, or has ended.
-    pub fn new(forwarder: &Arc<Forwarder>, far: &Post, waker: Option<Waker>) -> Self {
+    /// Takes the place of any earlier trunk to `far`, which has said that it has `layout`.
+    /// `waker` is woken when it has a frame to send, or has ended.
+    pub fn new(
+        forwarder: &Arc<Forwarder>,
+        (far, layout): (&Post, &Layout),
+        waker: Option<Waker>,
+    ) -> Self {
         let state = State { next_leg: (forwarder.own.key < far.key).into(), ..State::default() };
         let stirred = Arc::new(Stirred { legs: Mutex::default(), waker });
         let shared = Arc::new(Shared { state: Mutex::new(state), stirred });
-        let older = lock(&forwarder.trunks).insert(far.key, shared.clone());
-        older.inspect(|older| older.close(TrunkEnd::Replaced));
+        let mut trunks = lock(&forwarder.trunks);
+        if layout.digest() != forwarder.layout().digest() {
+            shared.close(TrunkEnd::NewLayout);
+        } else if let Some(older) = trunks.insert(far.key, shared.clone()) {
+            older.close(TrunkEnd::Replaced);
+        }
+        drop(trunks);
         Self { forwarder: forwarder.clone(), far: far.key, shared }
     }
 
@@ -275,7 +288,7 @@ impl Shared {
         state.legs.insert(number, Leg { pipe, errand, told_taken: 0, has_turn: false });
     }
 
-    fn close(&self, end: TrunkEnd) {
+    pub fn close(&self, end: TrunkEnd) {
         let mut state = lock(&self.state);
         state.end.get_or_insert(end);
         (state.legs, state.turns, state.silence) = Default::default();

@@ -4,11 +4,12 @@
 
 use super::{Caller, Mailbox};
 use crate::journal::Journal;
+use crate::layout::Site;
+use crate::relay::Mailboxes;
 use crate::relay::absence::Listing;
 use crate::relay::import::Record;
 use crate::relay::inbox::Prompt;
 use crate::relay::slip::{Author, Listed, Slip, is_recent};
-use crate::relay::{Mailboxes, Membership};
 use crate::rows::Rows;
 use crate::sync::Access;
 use crate::wire::{DeviceUse, Gap, Message, OpenGaps, Stamp, Witness};
@@ -19,20 +20,20 @@ use crate::{JournalId, Result, Time};
 pub(super) struct InCell<'a> {
     pub relay: &'a Mailboxes,
     pub now: Time,
-    membership: &'a Membership,
+    site: Site,
 }
 
 impl<'a> InCell<'a> {
     pub fn of(relay: &'a Mailboxes, now: Time) -> Option<Self> {
-        relay.membership().map(|membership| Self { relay, now, membership })
+        relay.membership().map(|membership| Self { relay, now, site: membership.site })
     }
 
     pub fn author(self) -> Author {
-        Author { site: self.membership.site, wall_s: self.now.wall_s }
+        Author { site: self.site, wall_s: self.now.wall_s }
     }
 
     fn generation_of(self, id: JournalId) -> u64 {
-        self.membership.layout.generation_of(&id.0)
+        self.relay.membership().map_or(0, |it| it.layout.generation_of(&id.0))
     }
 
     /// The slip under the present layout. A new generation opens its gap without a write.

@@ -230,7 +230,7 @@ impl Mailboxes {
     /// Takes part of a listing of the whole bucket, and plans a haul if it shows a stray object.
     /// This finds what is left when a mailbox is forgotten in a crash, or a write arrives very late.
     pub fn note_listed(&self, id: JournalId, names: &[ObjectName], now: Time) -> Result<()> {
-        if self.leads(id)
+        if self.leads_alone(id)
             && self.look_into(id, now, |_, replica| {
                 let ledger = Ledger::load(&replica.journal, &mut replica.rows)?;
                 Ok(names.iter().all(|name| ledger.has(name)))

@@ -71,15 +71,19 @@ impl Mailboxes {
         }
         // A twin that is away or unsure could not object.
         let is_whole = self.is_cell_whole();
-        let is_watched = |id| self.twins.is_none() || (is_whole && self.leads(id));
+        let is_watched = |id| self.twins.is_none() || (is_whole && self.leads_alone(id));
         let Ok(warrants) = patrol.count(&**bucket, clock, is_watched) else { return Ok(()) };
         for of_one in warrants.chunk_by(|one, next| one.journal == next.journal) {
             let id = of_one[0].journal;
-            if !self.leads(id) || of_one.iter().all(|it| patrol.has_compared(it)) {
+            let may_object =
+                if self.twins.is_some() { !self.is_foreign(id) } else { self.leads(id) };
+            if !may_object || of_one.iter().all(|it| patrol.has_compared(it)) {
                 continue;
             }
             let haul = Haul { relay: self, bucket: &**bucket, id, clock };
-            match haul.judge(of_one, |it| patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000) {
+            match haul.judge(of_one, |it| {
+                self.leads_alone(id) && patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000
+            }) {
                 Ok(()) => of_one.iter().for_each(|it| patrol.note_compared(it)),
                 Err(Halt::Later) => {}
                 Err(Halt::Failed(error)) => return Err(error),

@@ -7,8 +7,7 @@ use std::collections::BTreeSet;
 
 use super::spans::{Contents, Span};
 use super::wire::TwinMessage;
-use super::{Certainty, State, Twin, TwinEnd, TwinLane, TwinLink, Twins};
-use crate::layout::Site;
+use super::{Certainty, Peer, State, Twin, TwinEnd, TwinLane, TwinLink, Twins};
 use crate::limits::{TWIN_DAMAGED_MAX, TWIN_TOUR_PULLS_MAX};
 use crate::{DiskError, JournalId, Result, Time};
 
@@ -95,6 +94,19 @@ impl Tour {
 }
 
 impl Twin {
+    pub(super) fn begin_tour(&mut self, number: u64) {
+        let it = &mut self.catching_up;
+        let (source, spans, due, awaited, pulled) = Default::default();
+        it.tour =
+            Some(Tour { number, source, asked: Some(Span::ALL), spans, due, awaited, pulled });
+        it.is_asked_for = false;
+        let has_changed = std::mem::take(&mut it.has_changed);
+        self.send(
+            TwinLane::Bulk,
+            &TwinMessage::Look { tour: number, span: Span::ALL, has_changed },
+        );
+    }
+
     /// When the next tour is due, for a relay with this `own` certainty.
     pub(super) fn tour_due_ms(&self, own: Certainty) -> Option<u64> {
         let it = &self.catching_up;
@@ -117,30 +129,22 @@ impl State {
         }
         let (number, own) = (self.next_number(), self.disk.certainty);
         let is_due = |it: &&mut Twin| it.tour_due_ms(own).is_some_and(|at| at <= now.monotonic_ms);
-        for twin in self.twins.values_mut().filter(is_due) {
-            let it = &mut twin.catching_up;
-            let (source, spans, due, awaited, pulled) = Default::default();
-            it.tour =
-                Some(Tour { number, source, asked: Some(Span::ALL), spans, due, awaited, pulled });
-            it.is_asked_for = false;
-            let has_changed = std::mem::take(&mut it.has_changed);
-            twin.send(
-                TwinLane::Bulk,
-                &TwinMessage::Look { tour: number, span: Span::ALL, has_changed },
-            );
-        }
+        self.twins.values_mut().filter(is_due).for_each(|twin| twin.begin_tour(number));
+        self.begin_due_copies(now);
     }
 
     /// Notes the end of a pull that began during the tour with this `number`.
     pub(super) fn note_pulled(
         &mut self,
-        (site, number): (Site, u64),
+        (peer, number): (Peer, u64),
         id: JournalId,
         pulled: Pulled,
     ) -> bool {
-        let has_room = self.disk.damaged.len() < TWIN_DAMAGED_MAX / 2;
+        // Only twins refill a damaged mailbox.
+        let has_room =
+            self.disk.damaged.len() < TWIN_DAMAGED_MAX / 2 && matches!(peer, Peer::Twin(_));
         let is_sure = self.disk.certainty == Certainty::Sure;
-        let Some(tour) = self.tour(site, number).filter(|tour| tour.awaited.contains(&id)) else {
+        let Some(tour) = self.tour(peer, number).filter(|tour| tour.awaited.contains(&id)) else {
             return false;
         };
         tour.awaited.remove(&id);
@@ -153,8 +157,8 @@ impl State {
         is_damaged && !is_sure
     }
 
-    fn tour(&mut self, site: Site, number: u64) -> Option<&mut Tour> {
-        self.twins.get_mut(&site)?.catching_up.tour.as_mut().filter(|it| it.number == number)
+    fn tour(&mut self, peer: Peer, number: u64) -> Option<&mut Tour> {
+        self.peer(peer)?.catching_up.tour.as_mut().filter(|it| it.number == number)
     }
 }
 
@@ -232,9 +236,13 @@ impl TwinLink {
                     let mut ours = ours.into_iter();
                     parts.retain(|(_, theirs)| ours.next() != Some(*theirs));
                 }
-                parts.retain(|(_, theirs)| *theirs != 0);
+                let state = twins.state();
+                parts.retain(|(it, theirs)| {
+                    *theirs != 0 && state.moves.tours(self.peer, it.partition())
+                });
+                drop(state);
                 // The two tours begin at opposite ends, so that each twin gives half of what is missing.
-                (self.site == twins.membership.site.others()[0]).then(|| parts.reverse());
+                (self.site == twins.membership().site.others()[0]).then(|| parts.reverse());
                 Ok((parts, Vec::new()))
             }
             Contents::Mailboxes(theirs) => {
@@ -253,9 +261,13 @@ impl TwinLink {
     fn finish_tour(&self, now: Time) -> Option<u64> {
         self.with_state(|twins, state| {
             let (own, owed) = (state.disk.certainty, state.owed_levelling(self.site));
-            let it = &mut state.twins.get_mut(&self.site)?.catching_up;
+            let it = &mut state.peer(self.peer)?.catching_up;
             let tour = it.tour.take_if(|tour| matches!(tour.next(), Some(Next::Finish)))?;
             let source = tour.source?;
+            if self.peer == Peer::Other(self.site) {
+                self.finish_copy(state, source, now);
+                return None;
+            }
             it.has_taken_all |= source > Certainty::Damaged;
             it.is_done |= own.may_rely_on(source);
             it.is_asked_for |= source == Certainty::Damaged;
@@ -274,7 +286,7 @@ impl TwinLink {
     }
 
     fn with_tour<T>(&self, number: u64, work: impl FnOnce(&mut Tour) -> T) -> Option<T> {
-        self.with_state(|_, state| state.tour(self.site, number).map(work))?
+        self.with_state(|_, state| state.tour(self.peer, number).map(work))?
     }
 
     /// An index that cannot be read ends the link. The damage shows again when its mailbox is used.

@@ -12,6 +12,7 @@ use super::new_disks::WriteOff;
 use super::wire::Origin;
 use super::{Site, State, TwinEnd, TwinLane, Twins};
 use crate::ids::{decode, encode};
+use crate::layout::Partition;
 use crate::limits::TWIN_DAMAGED_MAX;
 use crate::relay::alone::Alone;
 use crate::relay::checkout::{Outcome, Stake, Tick};
@@ -69,6 +70,8 @@ pub(super) struct Note {
     folder: u64,
     damaged: Vec<JournalId>,
     founding: Founding,
+    /// The number of the last move whose partitions have arrived.
+    arrived: Option<u64>,
 }
 
 /// A question whose round has ended.
@@ -117,19 +120,28 @@ impl Disk {
         }
     }
 
-    fn note(&self, folder: u64) -> Option<Note> {
+    fn note(&self, folder: u64, arrived: Option<u64>) -> Option<Note> {
         let damaged = self.damaged.keys().copied().collect();
         (self.certainty > Certainty::New).then_some(Note {
             folder,
             damaged,
             founding: self.founding,
+            arrived,
         })
     }
 }
 
 impl State {
+    pub(super) fn saved_arrival(&self) -> Option<u64> {
+        self.saved_note.as_ref()?.arrived
+    }
+
     /// Takes back all that was built on the mailbox's rows.
     pub(super) fn note_damage(&mut self, id: JournalId, noted_at: Tick) {
+        self.moves.note_loss(Some(id));
+        if !self.moves.is_shared_by_twins(Partition::of(&id.0)) {
+            return;
+        }
         if self.disk.damaged.len() >= TWIN_DAMAGED_MAX {
             return self.start_again(Certainty::New, noted_at);
         }
@@ -160,6 +172,7 @@ impl State {
         self.disk.certainty = self.disk.certainty.min(certainty);
         if certainty == Certainty::New {
             (self.disk.damaged, self.disk.founding) = Default::default();
+            self.moves.note_loss(None);
         }
         self.rounds.fail_all();
         for twin in self.twins.values_mut() {
@@ -261,7 +274,7 @@ impl Mailboxes {
     }
 
     pub(super) fn is_disk_note_stale(&self, twins: &Twins, state: &State) -> bool {
-        state.disk.note(twins.depot.stint().folder) != state.saved_note
+        state.disk.note(twins.depot.stint().folder, state.moves.arrived) != state.saved_note
     }
 
     pub(super) fn save_disk_note(&self, twins: &Twins) -> Result<()> {
@@ -270,7 +283,7 @@ impl Mailboxes {
         if !self.is_disk_note_stale(twins, &state) {
             return Ok(());
         }
-        let note = state.disk.note(twins.depot.stint().folder);
+        let note = state.disk.note(twins.depot.stint().folder, state.moves.arrived);
         drop(state);
         let saved = twins.depot.set_own_note(note.as_ref().map(encode).as_deref());
         self.commits.watch(saved.map_err(Into::into))?;

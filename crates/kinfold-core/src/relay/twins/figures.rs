@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Certainty, TwinLane};
+use super::{Arrival, Certainty, TwinLane};
 use crate::Time;
 use crate::layout::Site;
 use crate::relay::Mailboxes;
@@ -22,6 +22,8 @@ pub struct CellFigures {
     pub counts: CellCounts,
     /// Both its twins.
     pub twins: Vec<TwinFigures>,
+    /// Unless no partitions are on their way to its cell.
+    pub arrival: Option<Arrival>,
 }
 
 /// Each counts one for each mailbox.
@@ -83,6 +85,7 @@ impl Mailboxes {
             waiting_mailboxes: state.rounds.open_count() as u64,
             counts: state.counts,
             twins: figures.collect(),
+            arrival: state.moves.arrival(state.saved_arrival()),
         })
     }
 }

@@ -7,7 +7,7 @@ use std::task::Waker;
 use super::gifts::Gifts;
 use super::inflow::Inflow;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
-use super::{Site, State, Twin, TwinLane, Twins};
+use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
 use crate::relay::{Mailboxes, lock};
 use crate::{Result, Time};
@@ -19,6 +19,7 @@ use crate::{Result, Time};
 pub struct TwinLink {
     pub(super) relay: Arc<Mailboxes>,
     pub(super) site: Site,
+    pub(super) peer: Peer,
     pub(super) lane: TwinLane,
     /// The twin's outbox for its lane shares this for as long as the link lasts.
     end: Arc<OnceLock<TwinEnd>>,
@@ -35,6 +36,9 @@ pub enum TwinEnd {
     /// The twin has this layout, and this relay has another.
     #[error("the twin has another layout, number {0}")]
     OtherLayout(u64),
+    /// This relay has taken a later one.
+    #[error("this relay has a new layout")]
+    NewLayout,
     /// The twin speaks this version, and this relay does not.
     #[error("the twin speaks version {0} of the protocol between twins")]
     OtherVersion(u32),
@@ -78,7 +82,11 @@ impl TwinLink {
         now: Time,
     ) -> Self {
         let (end, gifts, inflow) = Default::default();
-        let link = Self { relay: relay.clone(), site, lane, end, gifts, inflow };
+        let (peer, lane) = match lane {
+            TwinLane::Move => (Peer::Other(site), TwinLane::Bulk),
+            lane => (Peer::Twin(site), lane),
+        };
+        let link = Self { relay: relay.clone(), site, peer, lane, end, gifts, inflow };
         if let Err(end) = link.open(waker, now) {
             link.end.get_or_init(|| end);
         }
@@ -168,18 +176,18 @@ impl TwinLink {
     }
 
     pub(super) fn with_twin<T>(&self, work: impl FnOnce(&mut Twin) -> T) -> Option<T> {
-        self.with_state(|_, state| state.twins.get_mut(&self.site).map(work))?
+        self.with_state(|_, state| state.peer(self.peer).map(work))?
     }
 
     fn open(&self, waker: Option<Waker>, now: Time) -> Result<(), TwinEnd> {
         let twins = self.relay.twins.as_ref().ok_or(TwinEnd::NoTwin)?;
         self.relay.notice_resumption(twins, now);
         let mut state = self.relay.reviewed_state(twins);
-        let hello = TwinMessage::Hello(
-            self.hello(twins, twins.membership.site),
-            state.disk.origin_for(self.site),
-        );
-        let twin = state.twins.get_mut(&self.site).ok_or(TwinEnd::NoTwin)?;
+        let Membership { layout, cell, site } = twins.membership();
+        let hello =
+            Hello { version: VERSION, layout: layout.number(), cell, site, lane: self.lane };
+        let hello = TwinMessage::Hello(hello, state.disk.origin_for(self.site));
+        let twin = state.peer(self.peer).ok_or(TwinEnd::NoTwin)?;
         twin.end_link(self.lane, TwinEnd::Replaced);
         let (quiet_ms, frames, bytes, is_greeted) = Default::default();
         let (opened_ms, end) = (now.monotonic_ms, self.end.clone());
@@ -191,8 +199,12 @@ impl TwinLink {
         Ok(())
     }
 
-    fn hello(&self, twins: &Twins, site: Site) -> Hello {
-        Hello { version: VERSION, layout: twins.membership.layout.number(), site, lane: self.lane }
+    /// What the far end has to say first.
+    fn expected_hello(&self, twins: &Twins) -> Hello {
+        let (Membership { layout, cell, .. }, Self { site, lane, .. }) = (twins.membership(), self);
+        let other = layout.partner_of(cell).filter(|_| self.peer == Peer::Other(*site));
+        let (layout, cell) = (layout.number(), other.unwrap_or(cell));
+        Hello { version: VERSION, layout, cell, site: *site, lane: *lane }
     }
 
     fn handle(&self, message: TwinMessage, now: Time) -> Result<()> {
@@ -226,8 +238,8 @@ impl TwinLink {
 
     fn on_hello(&self, theirs: Hello, origin: Origin, now: Time) {
         self.with_state(|twins, state| {
-            let ours = self.hello(twins, self.site);
-            let Some(twin) = state.twins.get_mut(&self.site) else { return };
+            let ours = self.expected_hello(twins);
+            let Some(twin) = state.peer(self.peer) else { return };
             if theirs != ours {
                 let end = match theirs {
                     Hello { version, .. } if version != VERSION => TwinEnd::OtherVersion(version),
@@ -236,8 +248,11 @@ impl TwinLink {
                 };
                 return twin.end_link(self.lane, end);
             }
-            state.meet(self.site, origin, self.relay.tick());
-            let Some(twin) = state.twins.get_mut(&self.site) else { return };
+            match self.peer {
+                Peer::Twin(site) => state.meet(site, origin, self.relay.tick()),
+                Peer::Other(site) => state.moves.note_met(site),
+            }
+            let Some(twin) = state.peer(self.peer) else { return };
             twin.links.entry(self.lane).and_modify(|outbox| outbox.is_greeted = true);
             if self.lane == TwinLane::Rounds {
                 twin.met_at = self.relay.tick();

@@ -11,6 +11,7 @@
 //! | `catching_up.rs`, `spans.rs` | Finding the mailboxes that differ from a twin's, by sums of digests |
 //! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
+//! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
@@ -21,7 +22,9 @@ mod figures;
 mod fills;
 mod gifts;
 mod inflow;
+mod layouts;
 mod link;
+mod moves;
 mod new_disks;
 mod offers;
 mod pulls;
@@ -36,7 +39,7 @@ mod wire;
 use std::collections::BTreeMap;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -45,6 +48,8 @@ pub(super) use self::certainty::Passed;
 pub use self::figures::{CellCounts, CellFigures, TwinFigures};
 pub(super) use self::fills::{Counted, Filler};
 pub use self::link::{TwinEnd, TwinLink};
+pub use self::moves::Arrival;
+use self::moves::Peer;
 pub(super) use self::wire::Goods;
 use self::wire::TwinMessage;
 use super::alone::Alone;
@@ -54,13 +59,15 @@ use crate::layout::{Layout, Site};
 use crate::wire::Digest;
 use crate::{JournalId, Result, Time};
 
-/// Two twins have one connection for each of these.
+/// What one connection between two relays of cells is for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum TwinLane {
     /// Rounds and small comparisons.
     Rounds,
     /// Chunks and catching up, which must not delay those.
     Bulk,
+    /// In place of both, to a relay of the other cell of a move. It works as the bulk lane does.
+    Move,
 }
 
 /// One relay's place in a cell.
@@ -75,7 +82,8 @@ pub struct Membership {
 }
 
 pub(super) struct Twins {
-    membership: Membership,
+    /// It changes only under the lock of the [`State`], and only in its layout.
+    membership: RwLock<Membership>,
     pub depot: Alone,
     state: Mutex<State>,
     /// Held by the thread that writes the disk's note.
@@ -93,6 +101,9 @@ pub(super) struct Twins {
 struct State {
     twins: BTreeMap<Site, Twin>,
     rounds: rounds::Rounds,
+    moves: moves::Moves,
+    /// Whether the disk may have mailboxes that the layout gives to other cells.
+    may_have_foreign: bool,
     disk: certainty::Disk,
     saved_note: Option<certainty::Note>,
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
@@ -134,7 +145,7 @@ struct Twin {
 }
 
 impl TwinLane {
-    /// Both.
+    /// Both that two twins have.
     pub const ALL: [Self; 2] = [Self::Rounds, Self::Bulk];
 }
 
@@ -143,7 +154,10 @@ impl Twins {
         let twins = membership.site.others().map(|site| (site, Twin::default())).into();
         let saved_note = certainty::Note::load(&depot);
         let disk = certainty::Disk::new(saved_note.as_ref());
-        let state = Mutex::new(State { twins, disk, saved_note, ..State::default() });
+        let mut state = State { twins, disk, saved_note, ..State::default() };
+        state.moves.arrived = state.saved_arrival();
+        state.enter(&membership);
+        let (membership, state) = (RwLock::new(membership), Mutex::new(state));
         let (saving_note, has_changed, cut_off_ms) =
             (Mutex::new(()), false.into(), u64::MAX.into());
         let (returns, are_others_short) = Default::default();
@@ -180,6 +194,11 @@ impl Twins {
 }
 
 impl State {
+    /// Its twins, and the relays of the other cell of a move.
+    fn peers(&mut self) -> impl Iterator<Item = &mut Twin> {
+        self.twins.values_mut().chain(self.moves.others.values_mut())
+    }
+
     fn next_number(&mut self) -> u64 {
         self.numbered += 1;
         self.numbered
@@ -204,8 +223,8 @@ impl Twin {
 
 impl Mailboxes {
     /// What the layout says of this relay, if it is one of a cell.
-    pub fn membership(&self) -> Option<&Membership> {
-        self.twins.as_ref().map(|twins| &twins.membership)
+    pub fn membership(&self) -> Option<Membership> {
+        self.twins.as_ref().map(Twins::membership)
     }
 
     /// The digest of a mailbox's last commit, if the depot knows it.
@@ -221,7 +240,7 @@ impl Mailboxes {
         self.notice_resumption(twins, now);
         let mut state = self.reviewed_state(twins);
         self.look_round(twins, &mut state, now);
-        for twin in state.twins.values_mut() {
+        for twin in state.peers() {
             for lane in TwinLane::ALL {
                 if twin.give_up_ms(lane).is_some_and(|at_ms| at_ms <= now.monotonic_ms) {
                     twin.end_link(lane, TwinEnd::Silent);
@@ -241,6 +260,7 @@ impl Mailboxes {
         }
         self.write_off(twins, now)?;
         self.share_admissions(now)?;
+        self.drop_foreign(twins, now)?;
         self.refill_damaged(twins, now)
     }
 
@@ -254,6 +274,7 @@ impl Mailboxes {
             || state.evicted_at != state.restarted_at
             || state.write_off().is_some()
             || (state.disk.certainty == Certainty::Sure && self.passes.has_unshared())
+            || state.may_have_foreign
             || (is_linked && !state.disk.damaged.is_empty());
         let of_twins = state.twins.values().flat_map(|twin| {
             let out_ms = twin.silent_ms.filter(|_| !twin.is_out).map(|it| it + CELL_WAIT_MS);
@@ -266,13 +287,19 @@ impl Mailboxes {
             ]
         });
         let chores_ms = has_chores.then_some(now.monotonic_ms + TEND_MS);
-        of_twins.chain([chores_ms, state.rounds.give_up_ms()]).flatten().min()
+        let of_others = state.moves.others.values().map(|it| it.give_up_ms(TwinLane::Bulk));
+        let copy_ms = state.copy_due_ms();
+        of_twins
+            .chain(of_others)
+            .chain([chores_ms, copy_ms, state.rounds.give_up_ms()])
+            .flatten()
+            .min()
     }
 
     /// Takes note of what has happened since the last call, and needs no haste.
     fn look_round(&self, twins: &Twins, state: &mut State, now: Time) {
         let has_changed = twins.has_changed.swap(false, Relaxed);
-        for twin in state.twins.values_mut() {
+        for twin in state.peers() {
             twin.catching_up.has_changed |= has_changed;
             twin.time_bulk_lane(now);
         }

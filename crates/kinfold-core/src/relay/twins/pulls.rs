@@ -6,9 +6,8 @@
 
 use super::catching_up::Pulled;
 use super::wire::{End, Goods, Holds, TwinMessage, Want};
-use super::{Certainty, State, TwinLane, TwinLink};
+use super::{Certainty, Peer, State, TwinLane, TwinLink};
 use crate::journal::Journal;
-use crate::layout::Site;
 use crate::limits::{ITEMS_MAX, TWIN_PULLS_MAX, TWIN_SHELVES_MAX};
 use crate::relay::mailbox::{Fate, Replica, Share};
 use crate::rows::Rows;
@@ -63,13 +62,13 @@ enum Step {
 impl State {
     fn begin_pull(
         &mut self,
-        site: Site,
+        peer: Peer,
         id: JournalId,
         owed: Option<u64>,
         lane: TwinLane,
     ) -> Option<Pass> {
         let (pass, after) = (Pass::new(self.next_number(), Depth::Quick), self.rounds.last_begun());
-        let twin = self.twins.get_mut(&site)?;
+        let twin = self.peer(peer)?;
         let tour = twin.catching_up.tour.as_ref().map(|tour| tour.number);
         twin.pulls.insert(id, Pull { lane, pass, after, tour, owed, next: None });
         self.counts.pulls += 1;
@@ -89,7 +88,7 @@ impl TwinLink {
         let Some(twins) = &self.relay.twins else { return Ok(()) };
         let mut state = twins.state();
         let is_wanted = cause == Cause::Tour || self.end().is_none();
-        let Some(twin) = state.twins.get_mut(&self.site).filter(|_| is_wanted) else {
+        let Some(twin) = state.peer(self.peer).filter(|_| is_wanted) else {
             return Ok(());
         };
         if let Some(running) = twin.pulls.get_mut(&id) {
@@ -97,7 +96,7 @@ impl TwinLink {
             return Ok(());
         }
         let has_room = twin.pulls.len() < TWIN_PULLS_MAX || cause == Cause::Tour;
-        let pass = has_room.then(|| state.begin_pull(self.site, id, owed, lane)).flatten();
+        let pass = has_room.then(|| state.begin_pull(self.peer, id, owed, lane)).flatten();
         drop(state);
         pass.map_or(Ok(()), |pass| self.send_want(id, pass, now))
     }
@@ -141,7 +140,7 @@ impl TwinLink {
         let want = self.relay.look_into(id, now, |_, replica| pass.want(replica))?;
         let is_sent = want.zip(self.relay.twins.as_ref()).and_then(|(want, twins)| {
             let mut state = twins.state();
-            let twin = state.twins.get_mut(&self.site)?;
+            let twin = state.peer(self.peer)?;
             let pull = twin.pulls.get_mut(&id).filter(|it| it.pass.number == pass.number)?;
             pull.pass.chain = want.chain;
             let lane = pull.lane;
@@ -163,7 +162,7 @@ impl TwinLink {
         let Some(twins) = &self.relay.twins else { return Ok(()) };
         let mut state = self.relay.reviewed_state(twins);
         let next_number = state.next_number();
-        let Some(twin) = state.twins.get_mut(&self.site) else { return Ok(()) };
+        let Some(twin) = state.peer(self.peer) else { return Ok(()) };
         let Some(pull) = twin.pulls.get_mut(&id).filter(|it| it.pass.number == number) else {
             return Ok(());
         };
@@ -189,21 +188,21 @@ impl TwinLink {
         // Room may come back, so that shows nothing of the mailbox.
         let is_for_room = pulled == Pulled::Part && self.relay.is_disk_full();
         let pulled = if is_for_room { Pulled::Interrupted } else { pulled };
-        let twin = state.twins.get_mut(&self.site)?;
+        let twin = state.peer(self.peer)?;
         let Pull { after, tour, owed, next, .. } = twin.pulls.remove(&id)?;
         if let Some(round) = owed.filter(|_| pulled == Pulled::All) {
             twin.tell_once_synced(&self.relay, Holds { round, id, equal: None });
         }
-        match pulled {
-            Pulled::All => state.note_taken(id, self.site, after, certainty),
-            Pulled::Part => state.note_withheld(id, self.site, after),
-            Pulled::Interrupted => {}
+        match (pulled, self.peer) {
+            (Pulled::All, Peer::Twin(site)) => state.note_taken(id, site, after, certainty),
+            (Pulled::Part, Peer::Twin(site)) => state.note_withheld(id, site, after),
+            _ => {}
         }
         state.counts.failed_pulls += u64::from(pulled != Pulled::All);
-        let next = next.and_then(|owed| state.begin_pull(self.site, id, owed, TwinLane::Rounds));
+        let next = next.and_then(|owed| state.begin_pull(self.peer, id, owed, TwinLane::Rounds));
         // A twin that has lost the mailbox meanwhile no longer has what the tour came for.
         let pulled = if certainty == Certainty::Damaged { Pulled::Interrupted } else { pulled };
-        if tour.is_some_and(|tour| state.note_pulled((self.site, tour), id, pulled)) {
+        if tour.is_some_and(|tour| state.note_pulled((self.peer, tour), id, pulled)) {
             state.note_damage(id, self.relay.tick());
         }
         next

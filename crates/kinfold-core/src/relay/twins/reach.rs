@@ -18,7 +18,7 @@ impl Twin {
         let outbox = self.links.get(&lane)?;
         Some(match lane {
             TwinLane::Rounds => outbox.opened_ms.max(self.silent_ms?) + SILENT_MS_MAX,
-            TwinLane::Bulk => outbox.quiet_ms? + BULK_SILENT_MS_MAX,
+            TwinLane::Bulk | TwinLane::Move => outbox.quiet_ms? + BULK_SILENT_MS_MAX,
         })
     }
 

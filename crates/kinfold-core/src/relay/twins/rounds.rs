@@ -205,7 +205,9 @@ impl State {
         let own = self.disk.certainty_of(id);
         let progress = |site| open.twins.get(site).copied().unwrap_or_default();
         let twins = || self.twins.iter().map(|(site, twin)| (twin, progress(site)));
-        twins().find(|(_, it)| it.given.min(it.taken) >= round)?;
+        let needed = self.moves.needed_certainty(id)?;
+        twins()
+            .find(|(_, it)| it.given.min(it.taken) >= round && it.certainty.min(own) >= needed)?;
         let is_good_pair = |(twin, it): (&Twin, Progress)| match own.min(it.certainty) {
             Certainty::Sure => true,
             Certainty::Damaged => false,

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 
+use crate::layout::Partition;
 use crate::limits::{PARTITIONS, TWIN_LISTED_MAX};
 use crate::relay::{Depot, Indexed};
 use crate::{DiskError, JournalId};
@@ -30,6 +31,15 @@ pub(super) enum Contents {
 
 impl Span {
     pub const ALL: Self = Self { start: 0, bits: 0 };
+
+    pub fn of(partition: Partition) -> Self {
+        Self { start: prefix(JournalId(partition.first_name())), bits: PARTITION_BITS }
+    }
+
+    /// The one in which it begins.
+    pub fn partition(self) -> Partition {
+        Partition::of(&self.ids().start().0)
+    }
 
     pub fn is_well_formed(self) -> bool {
         let is_level =
@@ -79,7 +89,7 @@ impl Span {
         Ok(sum)
     }
 
-    fn ids(self) -> RangeInclusive<JournalId> {
+    pub fn ids(self) -> RangeInclusive<JournalId> {
         let id = |prefix: u64, rest| {
             let mut id = [rest; 32];
             id[..8].copy_from_slice(&prefix.to_be_bytes());

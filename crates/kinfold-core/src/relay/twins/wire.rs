@@ -6,11 +6,11 @@ use serde_bytes::ByteBuf;
 use super::fills::Filler;
 use super::spans::{Contents, Span};
 use super::{Certainty, Site, TwinLane};
-use crate::JournalId;
 use crate::journal::Holding;
 use crate::limits::{HEADS_MAX, ITEMS_MAX, PARTITIONS, TWIN_LISTED_MAX, TWIN_SHELVES_MAX};
 use crate::relay::slip::Spell;
 use crate::wire::Digest;
+use crate::{Cell, JournalId};
 
 /// The version of this format.
 pub(super) const VERSION: u32 = 1;
@@ -75,6 +75,7 @@ pub(super) struct Report {
 pub(super) struct Hello {
     pub version: u32,
     pub layout: u64,
+    pub cell: Cell,
     pub site: Site,
     pub lane: TwinLane,
 }

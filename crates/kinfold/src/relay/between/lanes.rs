@@ -4,7 +4,6 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use kinfold_core::TwinLane;
 use kinfold_core::layout::{Layout, Post};
 use parking_lot::Mutex;
 use tokio::sync::{Mutex as AsyncMutex, OwnedMutexGuard};
@@ -50,9 +49,13 @@ pub struct Turn {
 }
 
 impl Lanes {
-    /// All that the relay at `own` needs.
-    pub fn new(layout: &Layout, own: &Post) -> Self {
+    /// All that the relay at `own` needs. Those that it had under the `last` layout keep their records.
+    pub fn new(layout: &Layout, own: &Post, last: Option<&Self>) -> Self {
         let lane = |relay: &Post, purpose| {
+            let mut kept = last.into_iter().flat_map(Self::all);
+            if let Some(lane) = kept.find(|it| (&it.relay, it.purpose) == (relay, purpose)) {
+                return lane.clone();
+            }
             let state = State::Down { cause: "it has not connected".into(), since: Instant::now() };
             let record = Mutex::new(Record {
                 state,
@@ -63,15 +66,20 @@ impl Lanes {
             });
             Arc::new(Lane { relay: relay.clone(), purpose, record, worker: Arc::default() })
         };
-        let twins = layout
-            .twins_of(own)
-            .flat_map(|it| TwinLane::ALL.map(|kind| lane(it, Purpose::Twin(kind))));
+        let others = layout.relays().iter().filter(|other| other.cell != own.cell);
+        let twins = layout.twins_of(own).chain(others).flat_map(|other| {
+            layout.lanes_between(own, other).iter().map(|kind| lane(other, Purpose::Twin(*kind)))
+        });
         let others = layout.relays().iter().filter(|other| own.shares_trunk(other));
         Self(twins.chain(others.map(|other| lane(other, Purpose::Trunk))).collect())
     }
 
     pub fn all(&self) -> impl Iterator<Item = &Arc<Lane>> {
         self.0.iter()
+    }
+
+    pub fn has(&self, lane: &Arc<Lane>) -> bool {
+        self.all().any(|it| Arc::ptr_eq(it, lane))
     }
 
     /// For each relay, the worst of its lanes that are `wanted`.
@@ -98,6 +106,10 @@ impl Lanes {
 impl Lane {
     pub fn begin(self: &Arc<Self>) -> Turn {
         Turn { lane: self.clone(), connection: None }
+    }
+
+    pub fn is_down(&self) -> bool {
+        matches!(self.record.lock().state, State::Down { .. })
     }
 
     /// What is wrong, and for how many seconds it has been.

@@ -4,6 +4,7 @@
 //! is dropped before a byte of theirs is read. Each connection is one task, so none can hold up another.
 
 mod lanes;
+mod layouts;
 mod trunk;
 mod twin;
 
@@ -12,15 +13,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use kinfold_core::layout::{Layout, Post};
-use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Time};
+use kinfold_core::layout::{Kept, Layout, Post};
+use kinfold_core::{Forwarder, Mailboxes, Membership, PeerKey, Time, TwinLane};
+use parking_lot::{Mutex, RwLock};
+use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::lanes::{Lane, Lanes, Turn};
 use super::keeper::{Opening, Service};
 use super::metrics::check_health;
 use crate::cells::greeting::{Greeting, Purpose};
-use crate::cells::{PeerStatus, RelayStatus};
+use crate::cells::kept::KeptFiles;
+use crate::cells::{PeerStatus, RelayStatus, open_given_key};
 use crate::net::{Credentials, Entry, Host, Reader, Settings};
 use crate::{Error, Listener, RelayOptions, Result, Traffic};
 
@@ -30,11 +34,20 @@ const REDIAL_MAX: Duration = Duration::from_millis(500);
 
 /// A relay's part in its service, for as long as it runs.
 pub struct Between {
-    pub layout: Arc<Layout>,
+    /// No layout changes any of it but the address.
     pub post: Post,
+    view: RwLock<Arc<View>>,
+    /// Held while it is synced and takes effect.
+    kept: Mutex<Kept>,
+    files: KeptFiles,
     credentials: Credentials,
     settings: Settings,
     listener: Listener,
+}
+
+/// What follows from one layout.
+struct View {
+    layout: Arc<Layout>,
     lanes: Lanes,
 }
 
@@ -47,44 +60,48 @@ struct Context {
     service: Arc<Service>,
     between: Arc<Between>,
     opening: Arc<Opening>,
+    host: Arc<Host>,
 }
 
 impl Between {
     /// Reads the layout and takes the port, if the relay is part of cells.
     pub fn open(options: &RelayOptions, service: PeerKey) -> Result<Option<Arc<Self>>> {
         let Some(cells) = &options.cells else { return Ok(None) };
-        let (layout, post, secret) = cells.open(service)?;
+        let files = KeptFiles::of(cells, options);
+        let (kept, secret) = (files.load(service)?, open_given_key(&cells.own_key_file)?);
+        let post = layouts::post_in(&kept.layout, PeerKey(secret.public()))?;
+        let lanes = Lanes::new(&kept.layout, &post, None);
         Ok(Some(Arc::new(Self {
             listener: Listener::bind_for(Entry::BETWEEN_RELAYS, cells.listen_for(&post, options)?)?,
             credentials: Credentials::new(&secret),
             settings: Settings::between_relays(),
-            lanes: Lanes::new(&layout, &post),
-            layout: Arc::new(layout),
+            view: RwLock::new(Arc::new(View { layout: Arc::new(kept.layout.clone()), lanes })),
+            kept: Mutex::new(kept),
+            files,
             post,
         })))
     }
 
+    /// The one under which it works.
+    pub fn layout(&self) -> Arc<Layout> {
+        self.view().layout.clone()
+    }
+
     /// Its place among its twins, unless it only forwards.
     pub fn membership(&self) -> Option<Membership> {
-        Some(Membership {
-            layout: self.layout.clone(),
-            cell: self.post.cell?,
-            site: self.post.site,
-        })
+        Some(Membership { layout: self.layout(), cell: self.post.cell?, site: self.post.site })
     }
 
     pub fn forwarder(&self, mailboxes: &Arc<Mailboxes>, options: &RelayOptions) -> Arc<Forwarder> {
-        Forwarder::new(mailboxes, self.layout.clone(), self.post.clone(), options.phones_max())
+        Forwarder::new(mailboxes, self.layout(), self.post.clone(), options.phones_max())
     }
 
     /// Begins to take connections for `opening`, and to dial the relays that do not dial this one.
     pub fn join(self: &Arc<Self>, service: &Arc<Service>, opening: &Arc<Opening>) -> Joined {
         let host = Host::new(&self.settings, self.credentials.clone(), &service.killed);
-        let context =
-            Context { service: service.clone(), between: self.clone(), opening: opening.clone() };
-        for lane in self.lanes.all().filter(|lane| self.post.dials(&lane.relay)) {
-            host.spawn(context.clone().keep_dialling(host.clone(), lane.clone()));
-        }
+        let (service, between, opening) = (service.clone(), self.clone(), opening.clone());
+        let context = Context { service, between, opening, host: host.clone() };
+        self.view().lanes.all().for_each(|lane| context.watch(lane));
         self.listener.add(&host, move |reader| Box::pin(context.clone().answer(reader)));
         Joined(host, self.clone())
     }
@@ -95,12 +112,12 @@ impl Between {
     }
 
     pub fn twins(&self) -> Vec<PeerStatus> {
-        self.lanes.status(|purpose| matches!(purpose, Purpose::Twin(_)))
+        self.view().lanes.status(|purpose| TwinLane::ALL.map(Purpose::Twin).contains(&purpose))
     }
 
     /// The relays that it has trunks to.
     pub fn trunks(&self) -> Vec<PeerStatus> {
-        self.lanes.status(|purpose| purpose == Purpose::Trunk)
+        self.view().lanes.status(|purpose| purpose == Purpose::Trunk)
     }
 
     pub fn traffic(&self) -> Traffic {
@@ -115,15 +132,20 @@ impl Between {
             Some(faults) if !faults.is_empty() => {
                 Err(Error::Io(format!("it reaches no twin ({})", faults.join("; "))))
             }
-            _ if unserved == Some(self.layout.cells().len()) => {
+            _ if unserved == Some(self.layout().cells().len()) => {
                 Err(Error::Io("it reaches no relay that serves, in any cell".into()))
             }
             _ => Ok(()),
         }
     }
 
-    fn greeting(&self, purpose: Purpose) -> Greeting {
-        Greeting::new(purpose, &self.layout)
+    fn view(&self) -> Arc<View> {
+        self.view.read().clone()
+    }
+
+    /// The present one, for as long as that has `lane`.
+    fn view_with(&self, lane: &Arc<Lane>) -> Option<Arc<View>> {
+        Some(self.view()).filter(|view| view.lanes.has(lane))
     }
 }
 
@@ -135,22 +157,36 @@ impl Drop for Joined {
 }
 
 impl Context {
-    async fn keep_dialling(self, host: Arc<Host>, lane: Arc<Lane>) {
+    /// Begins the task that a lane needs on this side.
+    fn watch(&self, lane: &Arc<Lane>) {
+        if self.between.post.dials(&lane.relay) {
+            self.host.spawn(self.clone().keep_dialling(lane.clone()));
+        } else if lane.purpose == Purpose::Trunk {
+            self.host.spawn(self.clone().keep_asking(lane.clone()));
+        }
+    }
+
+    async fn keep_dialling(self, lane: Arc<Lane>) {
         let mut pause = REDIAL_MIN;
-        loop {
+        while let Some(view) = self.between.view_with(&lane) {
             let (start, mut turn) = (Instant::now(), lane.begin());
             let dial = async {
-                let mut reader = host.dial_relay(&lane.relay).await?;
+                let mut reader = self.host.dial_relay(&lane.relay).await?;
                 let connection = reader.connection.clone();
                 let talk = async {
-                    let own = self.between.greeting(lane.purpose);
-                    own.agree_with(own.exchange(&mut reader).await?)?;
-                    self.pump(&mut turn, reader).await
+                    let theirs =
+                        Greeting::new(lane.purpose, &view.layout).exchange(&mut reader).await?;
+                    self.agree((&view.layout, theirs), &mut reader).await?;
+                    self.pump((&mut turn, &view.layout), reader).await
                 };
                 connection.run(talk).await
             };
             let Err(error) = dial.await;
             turn.end(&error);
+            if self.between.layout().number() != view.layout.number() {
+                pause = REDIAL_MIN;
+                continue;
+            }
             pause =
                 if start.elapsed() > REDIAL_MAX { REDIAL_MIN } else { REDIAL_MAX.min(2 * pause) };
             sleep(pause).await;
@@ -158,26 +194,30 @@ impl Context {
     }
 
     async fn answer(self, mut reader: Reader) {
-        let Between { layout, lanes, .. } = &*self.between;
-        let (peer, connection) = (reader.peer, reader.connection.clone());
-        let is_operator = peer == layout.service();
-        if !is_operator && layout.relay_with(peer).is_none() {
+        let (view, peer, connection) =
+            (self.between.view(), reader.peer, reader.connection.clone());
+        let View { layout, lanes } = &*view;
+        let is_operator = [layout.service(), layout.signer()].contains(&peer);
+        let is_retired = layout.plan().retired.iter().any(|it| it.key == peer);
+        if !is_operator && !is_retired && layout.relay_with(peer).is_none() {
             return tracing::debug!(?peer, "dropped a stranger on the port for relays");
         }
         connection.watch_closely();
         let mut turn = None;
         let talk = async {
             let theirs = Greeting::receive(&mut reader).await?;
-            let own = self.between.greeting(theirs.purpose);
-            own.send(&connection).await?;
-            if is_operator && theirs.purpose == Purpose::Status {
-                return self.tell_status(reader).await;
+            Greeting::new(theirs.purpose, layout).send(&connection).await?;
+            let refusal = || io::Error::other("that key may not come for that");
+            match theirs.purpose {
+                Purpose::Status if is_operator => return self.tell_status(theirs, reader).await,
+                Purpose::Command if peer == layout.signer() => return self.obey(reader).await,
+                _ if is_operator => return Err(refusal()),
+                _ => {}
             }
             let lane = lanes.all().find(|it| (it.relay.key, it.purpose) == (peer, theirs.purpose));
-            let refusal = || io::Error::other("that key may not come for that");
-            let turn = turn.insert(lane.ok_or_else(refusal)?.begin());
-            own.agree_with(theirs)?;
-            self.pump(turn, reader).await
+            turn = lane.map(Lane::begin);
+            self.agree((layout, theirs), &mut reader).await?;
+            self.pump((turn.as_mut().ok_or_else(refusal)?, layout), reader).await
         };
         let Err(error) = connection.run(talk).await;
         match turn {
@@ -186,21 +226,29 @@ impl Context {
         }
     }
 
-    async fn pump(&self, turn: &mut Turn, reader: Reader) -> io::Result<Infallible> {
+    /// `layout` is the one that both sides have named.
+    async fn pump(
+        &self,
+        (turn, layout): (&mut Turn, &Layout),
+        reader: Reader,
+    ) -> io::Result<Infallible> {
         match turn.purpose() {
             Purpose::Twin(lane) => twin::pump(self, (turn, lane), reader).await,
-            Purpose::Trunk => trunk::pump(self, turn, reader).await,
-            Purpose::Status => Err(io::ErrorKind::Unsupported.into()),
+            Purpose::Trunk => trunk::pump(self, (turn, layout), reader).await,
+            Purpose::Status | Purpose::Command | Purpose::Layout => {
+                Err(io::ErrorKind::Unsupported.into())
+            }
         }
     }
 
-    /// Answers, and waits until the operator hangs up.
-    async fn tell_status(&self, mut reader: Reader) -> io::Result<Infallible> {
-        let Self { service, between, opening } = self;
+    async fn tell_status(&self, theirs: Greeting, reader: Reader) -> io::Result<Infallible> {
+        let Self { service, between, opening, .. } = self;
+        let layout = between.layout();
         let status = RelayStatus {
             release: env!("CARGO_PKG_VERSION").into(),
-            layout_number: between.layout.number(),
-            layout: between.layout.digest(),
+            layout_number: layout.number(),
+            layout: layout.digest(),
+            later_layout: (layout.number() > theirs.layout_number).then(|| Layout::clone(&layout)),
             unhealthy: check_health(service).err().map(|error| error.to_string()),
             mailboxes: opening.mailboxes.journal_count().unwrap_or(0),
             held_bytes: opening.mailboxes.counters().held_bytes,
@@ -210,8 +258,13 @@ impl Context {
             twins: between.twins(),
             trunks: between.trunks(),
         };
-        reader.connection.send_now(serde_json::to_vec(&status)?);
-        reader.next_frame().await?;
-        Err(io::Error::other("the operator said more than a greeting"))
+        tell_operator(reader, &status).await
     }
+}
+
+/// Answers, and waits until the operator hangs up.
+async fn tell_operator(mut reader: Reader, answer: &impl Serialize) -> io::Result<Infallible> {
+    reader.connection.send_now(serde_json::to_vec(answer)?);
+    reader.next_frame().await?;
+    Err(io::Error::other("the operator has said more than one question"))
 }

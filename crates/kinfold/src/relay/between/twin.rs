@@ -77,7 +77,7 @@ async fn read(
     };
     loop {
         let frame = reader.next_frame().await?;
-        if lane == TwinLane::Bulk {
+        if lane != TwinLane::Rounds {
             spawn(Work::Frame(frame)).await??;
             continue;
         }

@@ -38,7 +38,7 @@ fn init_makes_again_what_is_missing_and_keeps_every_key() {
     let (folder, description) = (tempfile::tempdir().unwrap(), description());
     let layout = description.init(folder.path()).unwrap();
     let whole = files(folder.path());
-    assert_eq!(whole.len(), 2 + 3 * 5);
+    assert_eq!(whole.len(), 3 + 3 * 5);
     for (path, bytes) in &whole {
         let is_key = path.extension().is_some_and(|it| it == "key");
         assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o077 == 0, is_key);
@@ -49,7 +49,9 @@ fn init_makes_again_what_is_missing_and_keeps_every_key() {
         } else {
             assert_eq!(again.unwrap(), layout);
             // A relay's own key may have moved to its machine, and its cell may be in use.
-            assert_eq!(path.exists(), !path.ends_with("own.key") && !path.ends_with("new-cell"));
+            let is_made_once =
+                ["own.key", "new-cell", "layout.key"].iter().any(|it| path.ends_with(it));
+            assert_eq!(path.exists(), !is_made_once);
         }
         if !path.exists() {
             fs::write(path, bytes).unwrap();
@@ -77,13 +79,22 @@ fn a_bad_description_is_refused_before_anything_is_written() {
 }
 
 #[test]
-fn a_cell_keeps_its_relays() {
-    let (folder, mut description) = (tempfile::tempdir().unwrap(), description());
+fn a_change_that_could_lose_saves_is_refused_with_its_cause() {
+    let (folder, description) = (tempfile::tempdir().unwrap(), description_of(2));
     let layout = description.init(folder.path()).unwrap();
-    description.relays[1].name = "new".into();
-    assert!(description.init(folder.path()).unwrap_err().to_string().contains("relay-1 would"));
-    description.relays[1].name = "relay-1".into();
-    assert_eq!(description.init(folder.path()).unwrap(), layout);
+    type Mistake = fn(&mut Description);
+    let cases: [(Mistake, &str); 3] = [
+        (|it| it.relays[..2].iter_mut().for_each(|it| it.name += "-new"), "add `--lost 0`"),
+        (|it| it.relays.truncate(3), "cell 1 holds 512-1023, but has no relays"),
+        (|it| (it.relays[0].cell, it.relays[3].cell) = (Some(1), Some(0)), "relay-0 cannot change"),
+    ];
+    for (mistake, cause) in cases {
+        let mut changed = description.clone();
+        mistake(&mut changed);
+        let error = changed.init(folder.path()).unwrap_err().to_string();
+        assert!(error.contains(cause), "{error}");
+        assert_eq!(description.init(folder.path()).unwrap(), layout);
+    }
 }
 
 #[tokio::test]

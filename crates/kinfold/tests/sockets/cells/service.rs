@@ -34,11 +34,9 @@ impl Service {
     pub async fn start(cells: usize, relays: usize) -> Self {
         let (mut ports, mut gates) = (Vec::new(), Vec::new());
         for _ in 0..relays {
-            let [listen, metrics, relays_listen] = [(); 3].map(|()| own_address());
-            let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            let address = listener.local_addr().unwrap();
-            ports.push(LocalRelay { listen, metrics: Some(metrics), relays_listen, address });
-            gates.push(Gate::open(listener, relays_listen));
+            let (own, gate) = gated_ports().await;
+            ports.push(own);
+            gates.push(gate);
         }
         let (phones, description) =
             (Cluster::start(0).await, Description::local(cells, ports.clone()));
@@ -62,7 +60,25 @@ impl Service {
     }
 
     pub fn settings(&self, index: usize) -> PathBuf {
-        self.folder().join(format!("relay-{index}/relay.toml"))
+        self.folder().join(&self.description.relays[index].name).join("relay.toml")
+    }
+
+    /// Describes a new relay on ports of its own, in place of relay `index` or after the last.
+    pub async fn describe(&mut self, index: usize, name: &str, cell: Option<u16>) {
+        let (ports, gate) = gated_ports().await;
+        let mut relay = Description::local(0, [ports]).relays.remove(0);
+        (relay.name, relay.site, relay.cell) =
+            (name.into(), self.description.sites[index % 3].clone(), cell);
+        let place = index..self.ports.len().min(index + 1);
+        self.description.relays.splice(place.clone(), [relay]);
+        self.ports.splice(place.clone(), [ports]);
+        self.gates.splice(place, [gate]);
+    }
+
+    pub fn operator(&self) -> Operator {
+        let path = self.folder().join("service.toml");
+        self.description.save(&path).unwrap();
+        Operator::load(&path).unwrap().unwrap()
     }
 
     pub fn metrics(&self, index: usize) -> SocketAddr {
@@ -77,11 +93,6 @@ impl Service {
 
     pub async fn start_relay(&self, index: usize) -> Relay {
         Relay::start(RelayOptions::load(&self.settings(index)).unwrap()).await.unwrap()
-    }
-
-    pub async fn restart(&mut self, index: usize) {
-        self.relays[index].kill().await;
-        self.relays[index] = self.start_relay(index).await;
     }
 
     /// What a relay that runs says of its twins.
@@ -147,6 +158,14 @@ impl Gate {
     pub fn set(&self, flow: Flow) {
         self.0.send_replace(flow);
     }
+}
+
+async fn gated_ports() -> (LocalRelay, Gate) {
+    let [listen, metrics, relays_listen] = [(); 3].map(|()| own_address());
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let ports = LocalRelay { listen, metrics: Some(metrics), relays_listen, address };
+    (ports, Gate::open(listener, relays_listen))
 }
 
 /// It stays free while its relay is down.

@@ -59,7 +59,7 @@ fn a_link_ends_if_its_twin_owes_a_reply_for_long_but_not_if_it_is_idle() {
 
 /// A link to B, of a relay like A.
 fn lone_link(trio: &mut Trio) -> TwinLink {
-    let (now, membership) = (trio.now(), trio.relay(A).mailboxes().membership().cloned().unwrap());
+    let (now, membership) = (trio.now(), trio.relay(A).mailboxes().membership().unwrap());
     let depot = crate::relay::StoreDepot::new(MemoryDisk::default().store()).unwrap();
     let relay = crate::Mailboxes::in_cell(Box::new(depot), Limits::relay(), 1 << 20, 1, membership);
     TwinLink::new(&relay, (B, TwinLane::Rounds), None, now)
@@ -91,7 +91,7 @@ fn a_mailbox_that_is_busy_holds_up_no_others_reply() {
     };
     let (busy, other) = (JournalId([1; 32]), JournalId([2; 32]));
     receive(&TwinMessage::Hello(
-        Hello { version: VERSION, layout: 1, site: B, lane },
+        Hello { version: VERSION, layout: 1, cell: 0, site: B, lane },
         Origin::Unknown,
     ));
     let mailbox = link.relay.cache.mailbox(busy);
@@ -115,7 +115,7 @@ fn a_link_ends_with_its_cause_unless_it_begins_with_the_twins_greeting() {
     let mut trio = Trio::new();
     let hello = |version, layout, site| {
         encode(&TwinMessage::Hello(
-            Hello { version, layout, site, lane: TwinLane::Rounds },
+            Hello { version, layout, cell: 0, site, lane: TwinLane::Rounds },
             Origin::Unknown,
         ))
     };

@@ -83,7 +83,12 @@ impl Trio {
     /// Three first disks, whose relays have yet to start.
     fn unlinked(limits: [Limits; 3]) -> Self {
         let relays = (0..3).map(|it| (PeerKey([it + 1; 32]), format!("host-{it}:1")));
-        let layout = Layout::sign(1, Plan::in_turn(1, relays), &SigningSecret::from_bytes([9; 32]));
+        let layout = Layout::sign(
+            1,
+            Plan::in_turn(1, relays),
+            PeerKey([0xee; 32]),
+            &SigningSecret::from_bytes([9; 32]),
+        );
         let (disks, relays, wires, stalled, carried_bytes, phones, now_ms) = Default::default();
         let layout = Arc::new(layout.unwrap());
         let trio = Self {

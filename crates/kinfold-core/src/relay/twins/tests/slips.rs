@@ -141,7 +141,9 @@ fn a_new_generation_is_a_loss_that_no_second_founding_hides() {
     trio.found(&people);
     let mut plan = trio.layout.plan().clone();
     plan.holdings.iter_mut().for_each(|it| it.generation += 1);
-    trio.layout = Layout::sign(2, plan, &SigningSecret::from_bytes([9; 32])).unwrap().into();
+    trio.layout = Layout::sign(2, plan, PeerKey([0xee; 32]), &SigningSecret::from_bytes([9; 32]))
+        .unwrap()
+        .into();
     Site::ALL.into_iter().for_each(|site| trio.kill(site));
     Site::ALL.into_iter().for_each(|site| trio.start(site));
     // C does not have the journal yet, and anyone who has the genesis can bring it.

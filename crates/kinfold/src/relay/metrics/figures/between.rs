@@ -17,7 +17,7 @@ impl Figures {
         between: &Between,
         opening: Option<&Opening>,
     ) {
-        let (layout, post, tcp) = (&between.layout, &between.post, between.traffic());
+        let (layout, post, tcp) = (between.layout(), &between.post, between.traffic());
         let place = Info::new([
             ("relay", post.name.clone()),
             ("site", layout.site_name(post.site).into()),
@@ -36,7 +36,8 @@ impl Figures {
             .inspect(|it| self.of_cell(it, between));
     }
 
-    fn of_cell(&mut self, cell: &CellFigures, Between { layout, post, .. }: &Between) {
+    fn of_cell(&mut self, cell: &CellFigures, between: &Between) {
+        let (layout, post) = (between.layout(), &between.post);
         let (certainty, it) = (cell.certainty, cell.counts);
         self.gauge(
             "disk_sure",

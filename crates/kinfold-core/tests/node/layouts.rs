@@ -1,0 +1,191 @@
+//! Commands that change the layout of cells. The cluster audits every frame that a relay sends to a phone.
+
+use kinfold_core::cluster::{Compared, SiteHealth};
+use kinfold_core::layout::{Goal, Partition, Stage};
+use kinfold_core::*;
+
+use crate::cells::unfounded_with;
+use crate::world::*;
+
+/// Two cells, and an identity whose members are online.
+struct Service {
+    world: World,
+    /// The cell that had the journal at first, and the other.
+    from: Cell,
+    to: Cell,
+}
+
+impl Service {
+    fn new() -> Self {
+        let mut world = unfounded_with(2);
+        world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+        world.only(&ROSTER);
+        let from = world.layout().unwrap().cell_of(&world.journal.0);
+        Self { world, from, to: 1 - from }
+    }
+
+    fn relay(&self, cell: Cell, site: usize) -> usize {
+        PHONES + 3 * usize::from(cell) + site
+    }
+
+    fn move_to(&mut self, cell: Cell) {
+        let partition = Partition::of(&self.world.journal.0);
+        self.world.command(Some(Goal::Move([partition].into(), cell)));
+    }
+
+    fn stage_on(&self, relay: usize) -> Option<Stage> {
+        Some(self.world.peers[relay].post.as_ref()?.0.moving()?.stage)
+    }
+
+    fn run_until(&mut self, is_there: impl Fn(&Self) -> bool) {
+        let until_us = self.world.now_us() + 3_600_000_000;
+        while !is_there(self) {
+            assert!(
+                self.world.step_before(until_us).is_some(),
+                "{:?}",
+                self.world.command_outcome()
+            );
+        }
+    }
+
+    fn finish(&mut self) {
+        self.run_until(|it| it.world.command_outcome().is_some());
+        assert_eq!(self.world.command_outcome(), Some(&Ok(())));
+        self.world.run_for(5_000);
+    }
+
+    /// The owner alone saves, and then the second device alone reads, so only the relays can have passed it on.
+    fn passes_on(&mut self, value: &[u8], between: impl FnOnce(&mut Self)) {
+        self.world.only(&[OWNER]);
+        self.world.put(OWNER, "note", value);
+        self.world.run_for(5_000);
+        self.world.only(&[]);
+        between(self);
+        self.world.only(&[SECOND]);
+        assert_eq!(self.world.get(SECOND, "note", Scope::Latest).unwrap(), [value]);
+    }
+
+    fn mailboxes(&self, cell: Cell) -> [u64; 3] {
+        let relay = |site| self.world.peers[self.relay(cell, site)].relay.as_ref().unwrap();
+        [0, 1, 2].map(|site| relay(site).mailboxes().journal_count().unwrap())
+    }
+}
+
+#[test]
+fn a_move_takes_a_pending_save_along_and_the_former_cell_drops_it() {
+    let mut it = Service::new();
+    for (value, cell) in [(b"one", it.to), (b"two", it.from)] {
+        it.passes_on(value, |it| {
+            it.move_to(cell);
+            it.finish();
+        });
+        assert_eq!([it.mailboxes(cell), it.mailboxes(1 - cell)], [[1; 3], [0; 3]]);
+        assert_eq!(it.world.unequal_twins(Compared::All), None);
+    }
+}
+
+#[test]
+fn a_command_may_be_killed_after_any_step_and_run_again() {
+    for steps in 0.. {
+        let mut it = Service::new();
+        it.world.only(&[]);
+        it.move_to(it.to);
+        it.world.run_for(steps * 14);
+        if it.world.command_outcome().is_some() {
+            return assert!(steps > 8, "{steps}");
+        }
+        it.world.command(None);
+        it.passes_on(b"one", |it| {
+            it.move_to(it.to);
+            it.finish();
+        });
+        assert_eq!([it.mailboxes(it.to), it.mailboxes(it.from)], [[1; 3], [0; 3]]);
+    }
+}
+
+#[test]
+fn with_a_site_lost_amid_a_move_only_the_command_waits() {
+    for stage in [Stage::Copying, Stage::Leaving, Stage::HandedOver] {
+        let mut it = Service::new();
+        it.world.only(&[]);
+        it.move_to(it.to);
+        // The command asks the last relay first.
+        it.run_until(|it| it.stage_on(it.relay(1, 2)) == Some(stage));
+        it.world.set_site(1, SiteHealth::Down);
+        it.passes_on(b"one", |it| it.world.run_for(60_000));
+        assert_eq!(it.world.command_outcome(), None);
+        let withdrawn = if stage == Stage::Leaving { Stage::Copying } else { stage };
+        assert_eq!(it.stage_on(it.relay(0, 0)), Some(withdrawn));
+        it.passes_on(b"two", |it| {
+            it.world.set_site(1, SiteHealth::Up);
+            it.finish();
+        });
+    }
+}
+
+#[test]
+fn a_save_that_comes_after_the_copy_arrives_before_the_new_cell_answers() {
+    let mut it = Service::new();
+    it.world.only(&[]);
+    it.move_to(it.to);
+    it.run_until(|it| it.stage_on(it.relay(0, 0)) == Some(Stage::Leaving));
+    it.world.command(None);
+    // The new relay in the reader's site is then the last to get it.
+    let (slow, formers) =
+        (it.relay(it.to, SECOND % 3), [0, 1, 2].map(|site| it.relay(it.from, site)));
+    it.world.only(&[OWNER]);
+    formers.iter().for_each(|former| it.world.set_parted(*former, slow, true));
+    it.world.put(OWNER, "note", b"one");
+    it.world.run_for(1_000);
+    it.world.only(&[]);
+    it.move_to(it.to);
+    it.run_until(|it| it.stage_on(slow) == Some(Stage::HandedOver));
+    for twin in [0, 1, 2].map(|site| it.relay(it.to, site)) {
+        formers.iter().for_each(|former| it.world.set_parted(*former, twin, true));
+    }
+    it.world.connect(SECOND);
+    it.world.run_for(1_000);
+    it.world.set_site(0, SiteHealth::Up);
+    it.finish();
+    it.world.only(&[SECOND]);
+    assert_eq!(it.world.get(SECOND, "note", Scope::Latest).unwrap(), [b"one"]);
+}
+
+#[test]
+fn moving_partitions_to_the_cell_that_has_them_withdraws_a_move() {
+    let mut it = Service::new();
+    it.move_to(it.to);
+    it.run_until(|it| it.stage_on(it.relay(0, 0)) == Some(Stage::Leaving));
+    assert_eq!(it.mailboxes(it.to), [1; 3]);
+    it.move_to(it.from);
+    it.finish();
+    assert_eq!([it.mailboxes(it.from), it.mailboxes(it.to)], [[1; 3], [0; 3]]);
+    it.passes_on(b"one", |_| {});
+}
+
+#[test]
+fn each_relay_of_a_cell_is_replaced_in_turn_and_nothing_is_lost() {
+    let mut it = Service::new();
+    it.passes_on(b"one", |it| {
+        for site in 0..3 {
+            let staffing =
+                it.world.staffing(&[(it.relay(it.from, site), Some(it.from))], [].into());
+            it.world.command(staffing.map(Goal::Staff));
+            it.finish();
+        }
+    });
+}
+
+#[test]
+fn a_second_relay_is_not_replaced_before_the_first_has_been_filled() {
+    let mut it = Service::new();
+    let [first, second, third] = [0, 1, 2].map(|site| it.relay(it.from, site));
+    it.world.set_parted(first, third, true);
+    for relay in [first, second] {
+        let staffing = it.world.staffing(&[(relay, Some(it.from))], [].into());
+        it.world.command(staffing.map(Goal::Staff));
+        it.run_until(|it| it.world.command_outcome().is_some());
+    }
+    let error = it.world.command_outcome().cloned().unwrap().unwrap_err().to_string();
+    assert!(error.contains("has not caught up"), "{error}");
+}

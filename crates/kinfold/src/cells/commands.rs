@@ -1,0 +1,67 @@
+//! Running a command that changes the layout of relays which run.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use kinfold_core::layout::{Command, Goal, Layout, Post, Reply, Step};
+
+use super::greeting::Purpose;
+use super::status::Asker;
+use super::{LAYOUT_KEY, Operator, save_layout};
+use crate::files::{entropy, open_key_file};
+use crate::{Error, Result};
+
+/// Between two questions while it waits.
+const PAUSE: Duration = Duration::from_millis(100);
+
+impl Operator {
+    /// Changes the layout until `goal` is reached, and returns the last. It tells `progress` what it waits for,
+    /// whenever that changes. If it is dropped or killed, the relays go on serving, and the next run finishes it.
+    pub async fn carry_out(&self, goal: Goal, progress: impl FnMut(&str)) -> Result<Layout> {
+        self.run(goal, progress, |layout| save_layout(&self.layout_file, layout)).await
+    }
+
+    /// `keep` is given each layout that the operator should have from then on.
+    pub(super) async fn run(
+        &self,
+        goal: Goal,
+        mut progress: impl FnMut(&str),
+        keep: impl Fn(&Layout) -> Result<()>,
+    ) -> Result<Layout> {
+        let key_file = self.layout_file.with_file_name(LAYOUT_KEY);
+        if !key_file.exists() {
+            let why =
+                "only the folder in which `kinfold service init` has run can change the layout";
+            return Err(Error::Invalid(format!("{} is missing: {why}", key_file.display())));
+        }
+        let (secret, run) =
+            (open_key_file(&key_file)?, u32::from_le_bytes(entropy()?.as_chunks().0[0]));
+        let asker = Asker::new(&secret);
+        let mut command = Command::new(goal, self.layout().clone(), secret, run)?;
+        let (start, mut kept, mut said) = (Instant::now(), self.layout().digest(), String::new());
+        loop {
+            let request = command.request();
+            let frame = serde_json::to_vec(&request).map_err(|it| Error::Io(it.to_string()))?;
+            let ask = async |post: Post| {
+                let question = (Purpose::Command, Some(frame.clone()));
+                Some((post.key, asker.ask::<Reply>(&post, &request.layout, question).await.ok()?))
+            };
+            let replies = join_all(command.relays().into_iter().map(ask)).await;
+            let replies = BTreeMap::from_iter(replies.into_iter().flatten());
+            let step = command.hear(&replies, start.elapsed().as_millis() as u64);
+            if std::mem::replace(&mut kept, command.settled().digest()) != kept {
+                keep(command.settled())?;
+            }
+            match step? {
+                Step::Next => {}
+                Step::Done => return Ok(command.settled().clone()),
+                Step::Wait(what) => {
+                    (what != said).then(|| progress(&what));
+                    said = what;
+                    tokio::time::sleep(PAUSE).await;
+                }
+            }
+        }
+    }
+}

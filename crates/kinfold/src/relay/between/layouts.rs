@@ -1,0 +1,119 @@
+//! Passing layouts on between relays that run, and taking the requests of commands.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use kinfold_core::PeerKey;
+use kinfold_core::layout::{Kept, Layout, Post, Reply, Request};
+use tokio::time::sleep;
+
+use super::lanes::{Lane, Lanes};
+use super::{Context, View};
+use crate::cells::greeting::{Greeting, Purpose};
+use crate::net::Reader;
+use crate::relay::keeper::Stop;
+use crate::{Error, Result};
+
+/// How often a relay asks one that should have dialled it, and has not, for its layout.
+const ASK_EVERY: Duration = Duration::from_secs(2);
+
+/// The relay of `layout` whose own key is `key`.
+pub fn post_in(layout: &Layout, key: PeerKey) -> Result<Post> {
+    let number = layout.number();
+    let absent = || match layout.plan().retired.iter().find(|it| it.key == key) {
+        Some(it) => format!(
+            "relay {} has been replaced or removed, as layout {number} says, and must never run again",
+            it.name
+        ),
+        None => format!("layout {number} has no relay with the key in `cells.own_key_file`"),
+    };
+    layout.relay_with(key).cloned().ok_or_else(|| Error::Refused(absent()))
+}
+
+impl Context {
+    /// Fails unless both greetings have the same layout. The side with the later one first shows it to the other.
+    pub(super) async fn agree(
+        &self,
+        (layout, theirs): (&Layout, Greeting),
+        reader: &mut Reader,
+    ) -> io::Result<()> {
+        if layout.number() > theirs.layout_number {
+            reader.connection.send_now(postcard::to_stdvec(layout).map_err(io::Error::other)?);
+            reader.connection.flushed().await;
+            // A hang-up might overtake it.
+            reader.next_frame().await.ok();
+        } else if layout.number() < theirs.layout_number {
+            let later: Layout =
+                postcard::from_bytes(&reader.next_frame().await?).map_err(io::Error::other)?;
+            self.change_kept(move |kept| kept.meet(&later)).await?;
+        }
+        Greeting::new(theirs.purpose, layout).agree_with(theirs)
+    }
+
+    /// Nobody dials a relay that has been replaced, or whose address has changed while it was away.
+    pub(super) async fn keep_asking(self, lane: Arc<Lane>) {
+        while let Some(view) = self.between.view_with(&lane) {
+            if lane.is_down()
+                && let Ok(mut reader) = self.host.dial_relay(&lane.relay).await
+            {
+                let connection = reader.connection.clone();
+                let ask = async {
+                    let theirs =
+                        Greeting::new(Purpose::Layout, &view.layout).exchange(&mut reader).await?;
+                    self.agree((&view.layout, theirs), &mut reader).await
+                };
+                connection.run(ask).await.ok();
+            }
+            sleep(ASK_EVERY).await;
+        }
+    }
+
+    /// Replies to one request, and waits until the command hangs up.
+    pub(super) async fn obey(&self, mut reader: Reader) -> io::Result<Infallible> {
+        let request: Request = serde_json::from_slice(&reader.next_frame().await?)?;
+        let kept = self.change_kept(move |kept| kept.obey(&request)).await?;
+        let figures = self.opening.mailboxes.cell_figures(self.service.clock.now());
+        super::tell_operator(reader, &Reply { kept, figures }).await
+    }
+
+    /// Returns once the result is synced, and the relay works under its layout.
+    async fn change_kept(
+        &self,
+        change: impl FnOnce(&mut Kept) + Send + 'static,
+    ) -> io::Result<Kept> {
+        let context = self.clone();
+        let work = move || {
+            let mut kept = context.between.kept.lock();
+            let mut next = kept.clone();
+            change(&mut next);
+            if next != *kept {
+                context.between.files.save(&next)?;
+                *kept = next.clone();
+            }
+            context.adopt(&next.layout).map(|()| next)
+        };
+        self.service.waits.spawn(work).await?.map_err(|error| {
+            tracing::error!(%error, "cannot take a layout, or a command's lock");
+            io::Error::other(error.to_string())
+        })
+    }
+
+    fn adopt(&self, layout: &Layout) -> Result<()> {
+        let (Self { service, between, opening, .. }, last) = (self, self.between.view());
+        if !layout.is_later_than(&last.layout) {
+            return Ok(());
+        }
+        let dismiss = |error: &Error| drop(service.stop.send(Stop::Dismissed(error.clone())));
+        let post = post_in(layout, between.post.key).inspect_err(dismiss)?;
+        let (layout, lanes) =
+            (Arc::new(layout.clone()), Lanes::new(layout, &post, Some(&last.lanes)));
+        opening.forwarder.iter().for_each(|it| it.adopt(&layout, service.clock.now()));
+        tracing::info!(number = layout.number(), "new layout");
+        let view = Arc::new(View { layout, lanes });
+        *between.view.write() = view.clone();
+        view.lanes.all().filter(|lane| !last.lanes.has(lane)).for_each(|lane| self.watch(lane));
+        Ok(())
+    }
+}

@@ -1,0 +1,117 @@
+//! Changing the layout of relays that run.
+
+use std::collections::BTreeSet;
+use std::fs;
+
+use kinfold::cells::Operator;
+use kinfold::layout::{Goal, Partition};
+use kinfold::{Relay, RelayOptions};
+
+use super::owners_in_two_cells;
+use super::service::Service;
+use crate::cluster::{eventually, save};
+
+async fn mailboxes(service: &Service, expected: &[u64]) {
+    for (index, count) in expected.iter().enumerate() {
+        let has = async || (service.status(index).await.mailboxes == *count).then_some(());
+        eventually(&format!("relay {index} to have {count} mailboxes"), has).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_relay_that_has_missed_a_layout_gets_it_from_the_others_and_keeps_it() {
+    let mut service = Service::start(1, 4).await;
+    let (file, settings) = (service.folder().join("relay-3/layout.toml"), service.settings(3));
+    let first = fs::read(&file).unwrap();
+    service.relays[3].kill().await;
+    // Nobody dials it at an address at which it listens any more, so it has to ask.
+    service.description.relays[3].address = "127.0.0.1:1".into();
+    assert_eq!(service.description.init(&service.folder()).unwrap().number(), 2);
+    for number in [1, 2] {
+        fs::write(&file, &first).unwrap();
+        service.relays[3] = service.start_relay(3).await;
+        let metrics = service.metrics(3);
+        let has_it =
+            async || crate::relays::get(metrics, "/metrics").await.contains("layout_number 2");
+        eventually("the layout to arrive", async || has_it().await.then_some(())).await;
+        assert_eq!(Operator::load(&settings).unwrap().unwrap().layout().number(), 3 - number);
+        for relay in &service.relays {
+            relay.kill().await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_cell_gets_its_share_and_the_former_drops_it() {
+    let mut service = Service::start(1, 3).await;
+    let (owners, _guardians) = owners_in_two_cells(&mut service, 0).await;
+    for owner in &owners {
+        save(owner, "photo", &vec![7; 3 << 20]).await;
+    }
+    let count = service.status(0).await.mailboxes;
+    for index in 3..6 {
+        service.describe(index, &format!("new-{index}"), Some(1)).await;
+    }
+    service.description.init(&service.folder()).unwrap();
+    for index in 3..6 {
+        service.relays.push(service.start_relay(index).await);
+    }
+    let layout = service.operator().carry_out(Goal::Balance([].into()), |_| {}).await.unwrap();
+    assert_eq!((layout.partitions_of(1).count(), layout.moving()), (512, None));
+    // No phone has given it again.
+    assert_eq!(service.relays[5].counters().await.unwrap().held_bytes >> 20, 3);
+    for owner in &owners {
+        save(owner, "note", b"after").await;
+    }
+
+    let all = Goal::Move(Partition::all().collect(), 1);
+    service.operator().carry_out(all, |_| {}).await.unwrap();
+    mailboxes(&service, &[0, 0, 0, count, count, count]).await;
+    save(&owners[0], "last", b"in the other cell").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replaced_relay_stops_and_never_starts_again() {
+    let mut service = Service::start(1, 3).await;
+    service.phones.contacts = vec![service.contact(&[0])];
+    let (ann, _guardians, _) = service.phones.family().await;
+    // The relay in the last site is dialled by both twins, and dials nobody.
+    let settings = RelayOptions::load(&service.settings(2)).unwrap();
+    service.relays[2].kill().await;
+    service.describe(2, "new", Some(0)).await;
+    service.description.init(&service.folder()).unwrap();
+    save(&ann, "note", b"on two").await;
+
+    let old = Relay::start(settings.clone()).await.unwrap();
+    let refusal = "relay relay-2 has been replaced or removed, as layout 2 says";
+    assert!(old.stopped().await.unwrap_err().to_string().contains(refusal));
+    assert!(Relay::start(settings).await.err().unwrap().to_string().contains(refusal));
+
+    service.relays[2] = service.start_relay(2).await;
+    service.whole().await;
+    mailboxes(&service, &[1, 1, 1]).await;
+    service.relays[1].kill().await;
+    save(&ann, "other", b"through the new relay").await;
+
+    service.describe(2, "relay-2", Some(0)).await;
+    let error = service.description.init(&service.folder()).unwrap_err().to_string();
+    assert!(error.contains("relay-2 has left the service"), "{error}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_lost_sites_are_replaced_under_a_new_generation() {
+    let mut service = Service::start(1, 3).await;
+    service.phones.contacts = vec![service.contact(&[0])];
+    let (ann, _guardians, journal) = service.phones.family().await;
+    for index in [1, 2] {
+        service.relays[index].kill().await;
+        service.describe(index, &format!("new-{index}"), Some(0)).await;
+    }
+    let lost = BTreeSet::from([0]);
+    let layout = service.description.init_after_loss(&service.folder(), lost, |_| {}).unwrap();
+    assert!(layout.generation_of(&journal.0) > 1);
+    for index in [1, 2] {
+        service.relays[index] = service.start_relay(index).await;
+    }
+    save(&ann, "note", b"after").await;
+}
