@@ -56,11 +56,25 @@ A write that lists another may have fewer ancestors. The history therefore passe
 A page used to find its start by a binary search on the number of ancestors. It now goes on where the last page ended, and after a restart it passes the earlier pages again if the key has several branches.
 A rank in each write would have kept the search. But a thief could then make a branch's ranks fall, and so have pages repeat for ever or skip his victim's values.
 
-## The bound
+## More than a list holds
 
-A hash takes about 45 bytes, and holders know a delete by its size of up to 2 KiB. So a write lists up to 38, and leaves out the oldest. It descends from those if they are settled or its own device's.
-Any other shows beside the new value if it settles while no later write of its key in that log does. That lasts only if its device is removed just then, and it loses nothing.
-Refusing would let one device's autosaves block the others while the guardians sleep. Descending would give the thief his way back.
+A hash takes about 45 bytes, and holders know a delete by its size of up to 2 KiB. So a list holds 38. At first a write just left out the oldest pending writes of another device, and descended from its own.
+The 39th draft then showed beside the edit if it settled without the later ones, and a note over 39 stuck versions of a film held up all later notes.
+
+| Option | Why not |
+| --- | --- |
+| Descend from the rest | The thief has his way back, with 39 writes. |
+| Refuse | One device's autosaves block the others while the guardians sleep. |
+| Longer lists, or shorter hashes | It only moves the bound, and each later write carries the list on. |
+| A range that counts once its author has outlived that seat | A recovery ends both seats at once, and the draft shows. |
+| A reverse hash chain, so that one token covers all earlier writes | It adds 16 bytes to every write, for a rare case. |
+| Earlier deletes of the same key, with 38 hashes each | One that settles alone deletes a value that nobody deleted. |
+| **A rider for each** | Chosen. |
+
+A rider is a delete of a reserved key that is named after one write. It needs no new format and no new index, and is written once: the next write stops at the first rider that it finds.
+A read looks for riders only if a key still has several current writes. A rider counts only below a write of that key, so one that settles alone hides nothing.
+It costs about 200 bytes for each pending write past the 38th, until a compaction. In a full journal it takes the room for deletes, and a delete whose riders do not fit there is refused.
+The model has no bound on a list, so it is of this rule and never was of the first.
 
 ## Earlier releases
 

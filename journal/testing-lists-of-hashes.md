@@ -15,7 +15,8 @@ The others stay hidden only through a later write of their log, or through anoth
 | Its own film | A note lists it, and a device without the film lists that note. Two compactions drop the film and then the note. |
 
 It then lists the old value as current, and the other devices do not. `get` finds no body, and `export` fails.
-**Fix.** A settled write counts as replaced once it is compacted. A release names only positions, so that does not hold in a forked log, where the old value can still show.
+**Fix.** A settled write counts as replaced once it is compacted. That first went by position, and so left out forked logs, where the old value still showed.
+It now asks whether this very fact was released: its body is dropped, or a release that is not yet applied names it below one of its heads. A compaction asks the same before it drops a list.
 
 ## A deleted value is never freed if it lists an orphan
 

@@ -13,12 +13,14 @@
 | `a_phone_that_was_added_again_while_away_saves_its_orphans_again_once` | All hold the same. | The same but for that phone, which shows the same state. It shares no large orphan unless a fact descends from it. |
 | `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,056. Each copy of a seat's card has one more byte, and a guardian notes in 6 that lists have begun, which makes 20,050. |
 | `the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept` | 2,100 notes descended from the film, through a note that replaced it. | The same counts, of 2,100 large values behind the film. A later note is no orphan. |
+| `a_delete_of_a_key_with_many_pending_writes_is_still_small_enough_for_a_full_journal` | The journal grows by under 2 KiB. | The same of the delete itself, and under 200 bytes for each rider. A new test deletes from a journal that is really full. |
 | The simulator's new `parents` checker | Its first version judged every run, and failed `liars` seeds 92023 and 92045 on runs that the thief's altered software had signed. | It passes over just the parents that those frames name. |
 
 **A second reading** found the model and the two tests of snapshots as strict about the new rule, and the set-ups changed without their assertions. Three checks are looser.
 
 - The model no longer demanded that a save descends from anything. It now demands descent from a put that is known to be settled.
 - `repairs/seeded.rs` lets a write replace any live delete that its device holds, and what that hid. The new rule needs that.
-- The six set-ups that now have a device of 0.9.0 no longer run among upgraded devices. The two new tests stand in for `stand_in` alone.
+- The six set-ups that have a device of 0.9.0 no longer ran among upgraded devices. Now `stand_in` and the test in `counts.rs` run in both, and `second_copies.rs` has a test of a listed value.
+  Those in `short_path.rs` and `lost_facts.rs` are about a save that waits for its ancestor, which only such an identity has.
 
 No check had a device sleep through a compaction of a listing write, or demanded that such a write is freed in the end. [Both failed](../testing-lists-of-hashes.md).

@@ -48,7 +48,7 @@ pub const KEY_BYTES_MAX: usize = 1024;
 /// More than the body of a delete takes, with the longest key. Holders keep some room for such facts.
 pub const DELETE_BYTES_MAX: usize = 2 << 10;
 /// A write lists as many hashes as fit in such a body, which is 38 with a short key, and at least this many:
-/// one for each lane of each device. It leaves out the oldest writes that it replaces.
+/// one for each lane of each device. Each further pending write that it replaces takes a fact of its own.
 pub const LISTED_HASHES_MIN: usize = 2 * DEVICES_MAX;
 /// The longest context, display name or address, in UTF-8.
 pub const NAME_BYTES_MAX: usize = 128;

@@ -2,7 +2,7 @@
 
 use crate::fact::{FactBody, Run};
 use crate::ids::{decode, encode};
-use crate::journal::Journal;
+use crate::journal::{Journal, Place};
 use crate::proposal::{Change, Compaction, Span};
 use crate::rows::{RowKey, Rows, Table, unreadable};
 use crate::{FactId, Head, LogId, Result};
@@ -62,7 +62,31 @@ impl Journal {
         Ok(false)
     }
 
-    /// Whether the body of `head` has been released.
+    /// Whether a release has let go the fact at `place`, and not just its rival in another fork.
+    pub fn is_released(&self, rows: &mut Rows, place: Place) -> Result<bool> {
+        let log = self.root.branches[place.branch].tip.log;
+        if self.released_at(rows, log, place.seq)?.is_none() {
+            return Ok(false);
+        }
+        if !self.is_forked(log) {
+            return Ok(true);
+        }
+        for &epoch in &self.root.compactions.released {
+            for (head, spans) in self.compaction(rows, epoch)?.named() {
+                if head.log == log
+                    && spans.has(place.seq)
+                    && self.find(rows, &head)?.and_then(|it| self.below(it, place.seq))
+                        == Some(place)
+                {
+                    return Ok(true);
+                }
+            }
+        }
+        let run = self.segment(rows, place)?.run;
+        Ok(matches!(run.bodies.get((place.seq - run.first) as usize), Some(FactBody::Dropped(_))))
+    }
+
+    /// Whether a release names the position of `head`.
     pub fn is_compacted(&self, rows: &mut Rows, head: &Head) -> Result<bool> {
         Ok(self.released_at(rows, head.log, head.seq)?.is_some())
     }

@@ -154,8 +154,9 @@ fn a_damaged_save_that_comes_back_after_a_killed_wake_is_no_longer_lost() {
 /// The receipts come first, then the chunks, and the parked edit is in before it comes again.
 #[test]
 fn a_parked_run_that_is_taken_in_amid_a_fetch_is_acknowledged_in_that_wake() {
-    for nth in 0..3 {
-        let mut world = World::with_an_earlier_device(1);
+    let earlier = (0..3).map(|nth| (nth, World::with_an_earlier_device(1)));
+    // Among upgraded devices the edit lists the photo, and may come without it.
+    for (nth, mut world) in earlier.chain((0..2).map(|nth| (nth, World::new(1)))) {
         world.only(&[]);
         world.put(SECOND, "early", b"small");
         world.put(SECOND, "photo", &bytes(1, 70_000));

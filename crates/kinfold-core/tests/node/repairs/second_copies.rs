@@ -181,6 +181,23 @@ fn a_parked_delete_hides_its_value_though_the_run_that_orders_them_is_lost() {
     assert_secret_is_deleted(&mut world);
 }
 
+/// Among upgraded devices the delete lists the large value, so damage to that one does not park it.
+#[test]
+fn a_delete_hides_a_parked_value_that_it_has_listed() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    for (seed, key) in (1..).zip(["first", "secret"]) {
+        world.put(OWNER, key, &bytes(seed, 70_000));
+    }
+    let delete = world.call(OWNER, |node| node.delete(&"secret".into())).unwrap();
+    let chunk = first_chunk(&world);
+    hit_one(&mut world, RUNS, chunk);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.acked(OWNER, delete) && latest(&mut world, OWNER, "secret").is_empty());
+    assert!(world.call(OWNER, |node| node.orphans_of(&"secret".into())).unwrap().is_empty());
+}
+
 #[test]
 fn a_parked_orphan_comes_before_the_held_one_that_it_replaced_whatever_their_clocks() {
     for old in [b"old".to_vec(), bytes(1, 70_000)] {

@@ -47,8 +47,9 @@ fn recovered(world: &mut World) -> Vec<Vec<u8>> {
     world.settled(NEW, "note")
 }
 
-#[test]
-fn an_edit_also_replaces_an_earlier_write_that_settles_without_the_later_one() {
+/// The tablet's first draft is acknowledged, and its `later` ones become orphans. The second device knows
+/// of neither, and has read them all.
+fn with_drafts_of_which_only_the_first_settles(later: usize) -> (World, [Head; 2]) {
     let mut world = with_three_devices();
     let first = world.put(TABLET, "note", b"first");
     world.only(&[TABLET, SECOND]);
@@ -56,22 +57,78 @@ fn an_edit_also_replaces_an_earlier_write_that_settles_without_the_later_one() {
     remove_tablet(&mut world);
     world.only(&[]);
     world.set_online(PHONES, false);
-    let second = world.put(TABLET, "note", b"second");
+    let last = (0..later).map(|_| world.put(TABLET, "note", b"later")).max().unwrap();
     world.only(&[TABLET, SECOND]);
     assert!(!world.acked(SECOND, first));
-    assert_eq!(latest(&mut world, SECOND), [b"second"]);
-    world.put(SECOND, "note", b"edit");
-    world.put(SECOND, "note", b"next edit");
+    assert_eq!(latest(&mut world, SECOND), [b"later"]);
+    (world, [first, last])
+}
+
+fn reconnect(world: &mut World) {
     world.only(&[]);
     world.set_online(PHONES, true);
     world.only(&ROSTER);
     world.run_for(60_000);
-    assert!(world.acked(SECOND, first) && !world.acked(SECOND, second));
-    for phone in [OWNER, SECOND] {
-        assert_eq!(latest(&mut world, phone), [b"next edit"]);
-        assert_eq!(world.status(phone).orphaned_saves, 0);
+}
+
+#[test]
+fn an_edit_also_replaces_an_earlier_write_that_settles_without_the_later_ones() {
+    for later in [1, 36, 37, 38, 39, 300] {
+        let (mut world, [first, last]) = with_drafts_of_which_only_the_first_settles(later);
+        let edit = world.put(SECOND, "note", b"edit");
+        let next = world.put(SECOND, "note", b"next edit");
+        assert!(next.seq - edit.seq <= 2, "the second edit lists all {later} again");
+        reconnect(&mut world);
+        assert!(world.acked(SECOND, first) && !world.acked(SECOND, last));
+        for phone in [OWNER, SECOND] {
+            assert_eq!(latest(&mut world, phone), [b"next edit"], "{later}");
+            assert_eq!(world.status(phone).orphaned_saves, 0);
+        }
+        assert_eq!(recovered(&mut world), [b"next edit"]);
     }
-    assert_eq!(recovered(&mut world), [b"next edit"]);
+}
+
+#[test]
+fn a_large_value_and_a_delete_replace_more_drafts_than_a_list_holds() {
+    for instead in [None, Some(bytes(1, 100_000))] {
+        let (mut world, _) = with_drafts_of_which_only_the_first_settles(60);
+        match &instead {
+            Some(value) => world.put(SECOND, "note", value),
+            None => world.call(SECOND, |node| node.delete(&"note".into())).unwrap(),
+        };
+        reconnect(&mut world);
+        assert!(world.settled(OWNER, "note") == Vec::from_iter(instead));
+    }
+}
+
+#[test]
+fn riders_stay_as_long_as_the_drafts_that_they_hide_and_no_longer() {
+    let (mut world, _) = with_drafts_of_which_only_the_first_settles(300);
+    world.put(SECOND, "note", b"edit");
+    reconnect(&mut world);
+    let before = world.status(GUARDIANS[0]).bytes;
+    for _ in 0..2 {
+        compact_as_asked(&mut world);
+        assert_eq!(world.settled(OWNER, "note"), [b"edit"]);
+    }
+    let freed_bytes = before - world.status(GUARDIANS[0]).bytes;
+    assert!(freed_bytes > 260 * 80, "{freed_bytes} of {before}");
+    assert_eq!(recovered(&mut world), [b"edit"]);
+}
+
+#[test]
+fn no_note_waits_for_more_stuck_versions_of_a_film_than_a_list_holds() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", &bytes(0, 100_000));
+    world.run();
+    world.set_quota(&GUARDIANS, 500_000);
+    let film = world.put(OWNER, "note", &bytes(1, 2_000_000));
+    (0..45).for_each(|_| _ = world.put(OWNER, "note", &bytes(2, 70_000)));
+    world.put(OWNER, "note", b"small");
+    let later = world.put(OWNER, "bank", b"pin");
+    world.run_for(60_000);
+    assert!(world.acked(OWNER, later) && !world.acked(OWNER, film));
+    assert_eq!(world.settled(OWNER, "note"), [b"small"]);
 }
 
 #[test]
@@ -193,12 +250,27 @@ fn a_delete_of_a_key_with_many_pending_writes_is_still_small_enough_for_a_full_j
     world.only(&[OWNER, SECOND]);
     (0..200).for_each(|_| _ = world.put(OWNER, "note", b"value"));
     world.run();
-    let before = space(&mut world, SECOND).used_bytes;
-    world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
-    let bytes = space(&mut world, SECOND).used_bytes - before;
+    let [with_riders, bytes] = [(); 2].map(|()| {
+        let before = space(&mut world, SECOND).used_bytes;
+        world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+        space(&mut world, SECOND).used_bytes - before
+    });
     assert!((1_000..limits::DELETE_BYTES_MAX as u64).contains(&bytes), "{bytes}");
+    assert!(with_riders - bytes < 200 * (200 - 38), "{with_riders}");
     world.only(&ROSTER);
     assert!(world.settled(OWNER, "note").is_empty());
+}
+
+#[test]
+fn a_journal_that_is_full_of_one_keys_pending_drafts_takes_its_delete() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = super::QUOTA_BYTES);
+    world.only(&[OWNER, SECOND]);
+    while world.call(OWNER, |node| node.put(&"note".into(), &bytes(1, 5_000))).is_ok() {}
+    world.run();
+    let delete = world.call(SECOND, |node| node.delete(&"note".into())).unwrap();
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert!(world.acked(SECOND, delete) && world.settled(OWNER, "note").is_empty());
 }
 
 /// Whether the second device's edit of the owner's pending note descends from that.
@@ -231,6 +303,32 @@ fn lists_begin_once_the_last_device_has_upgraded_and_then_no_earlier_one_is_seat
     world.only(&[&ROSTER[..], &[EARLIER]].concat());
     assert!(!edit_descends(&mut world));
     assert_too_early(add_earlier(&mut world));
+}
+
+#[test]
+fn a_phone_of_an_earlier_release_recovers_and_gets_the_keys_once_it_says_that_it_reads_lists() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", &bytes(1, 100_000));
+    world.put(OWNER, "note", b"small");
+    world.run();
+    let journal = world.journal;
+    let link = world.call(GUARDIANS[0], |node| node.recovery_link(journal)).unwrap();
+    world.only(&GUARDIANS);
+    let (recovery, _) = world.call(NEW, |node| node.recover(&link)).unwrap();
+    let request = world.call(NEW, liar::earlier::request).unwrap();
+    for guardian in GUARDIANS {
+        let question = world.call(guardian, |node| node.hand_request(&request)).unwrap();
+        world.call(guardian, |node| node.answer(journal, question, true)).unwrap();
+    }
+    world.run_for(60_000);
+    world.only(&[NEW]);
+    world.run_for(60_000);
+    assert_eq!(world.status(NEW).phase, Phase::Recovering);
+    assert!(world.get(NEW, "note", Scope::Latest).is_err());
+    world.only(&[&GUARDIANS[..], &[NEW]].concat());
+    world.run_for(60_000);
+    assert!(world.done(NEW, recovery));
+    assert_eq!(world.settled(NEW, "note"), [b"small"]);
 }
 
 #[test]
@@ -267,26 +365,74 @@ fn compact(world: &mut World, phones: &[usize]) {
     pass_days(world, 1, phones);
 }
 
-#[test]
-fn a_device_that_has_slept_through_a_compaction_shows_no_value_that_it_dropped() {
-    let mut world = with_three_devices();
-    world.put(OWNER, "note", b"draft");
-    world.wake(&[OWNER, TABLET]);
-    world.only(&[OWNER, SECOND]);
-    (0..60).for_each(|_| _ = world.put(OWNER, "note", b"later"));
-    world.run();
-    world.put(SECOND, "note", b"final");
+fn compact_as_asked(world: &mut World) {
     world.only(&ROSTER);
-    world.propose(OWNER, Operation::Compact);
+    world.propose(SECOND, Operation::Compact);
     world.run_for(60_000);
     world.approve_all(&GUARDIANS);
     world.run_for(60_000);
-    compact(&mut world, &ROSTER);
-    assert_eq!(world.get(OWNER, "note", Scope::History).unwrap(), [b"final"]);
+    compact(world, &ROSTER[1..]);
+}
+
+#[test]
+fn a_device_that_has_slept_through_a_compaction_shows_no_value_that_it_dropped() {
+    for forks in [false, true] {
+        let mut world = with_three_devices();
+        world.put(OWNER, "note", b"draft");
+        world.wake(&[OWNER, TABLET]);
+        world.only(&[OWNER, SECOND]);
+        (0..60).for_each(|_| _ = world.put(OWNER, "note", b"later"));
+        world.run();
+        world.put(SECOND, "note", b"final");
+        if forks {
+            fork(&mut world);
+        }
+        compact_as_asked(&mut world);
+        assert_eq!(world.get(SECOND, "note", Scope::History).unwrap(), [b"final"]);
+        world.only(&ALL);
+        world.run_for(60_000);
+        assert_eq!(world.settled(TABLET, "note"), [b"final"], "{forks}");
+        assert_eq!(latest(&mut world, TABLET), [b"final"]);
+    }
+}
+
+/// The owner's phone saves a note that the second device gets. A snapshot of its disk then saves another at that position.
+fn fork(world: &mut World) {
+    let clone = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "forked", b"original");
+    world.run();
+    world.only(&[]);
+    world.peers[OWNER].disk = clone.to_disk();
+    world.restart(OWNER);
+    world.put(OWNER, "forked", b"clone");
+}
+
+#[test]
+fn a_compaction_hides_no_value_at_the_same_position_of_another_fork() {
+    let mut world = with_three_devices();
+    world.only(&[OWNER, SECOND]);
+    let clone = world.peers[OWNER].disk.snapshot();
+    world.put(OWNER, "note", b"original");
+    world.only(&ALL);
+    world.only(&[]);
+    world.peers[OWNER].disk = clone.to_disk();
+    world.restart(OWNER);
+    world.put(OWNER, "note", b"clone");
+    world.put(SECOND, "note", b"edit");
+    world.only(&ROSTER[1..]);
+    world.propose(SECOND, Operation::Compact);
+    world.run_for(60_000);
+    world.approve_all(&GUARDIANS);
+    world.run_for(60_000);
+    compact(&mut world, &ROSTER[1..]);
+    assert_eq!(world.get(SECOND, "note", Scope::History).unwrap(), [b"edit"]);
     world.only(&ALL);
     world.run_for(60_000);
-    assert_eq!(world.settled(TABLET, "note"), [b"final"]);
-    assert_eq!(latest(&mut world, TABLET), [b"final"]);
+    for phone in [SECOND, TABLET] {
+        let mut values = latest(&mut world, phone);
+        values.sort();
+        assert_eq!(values, [&b"clone"[..], b"edit"]);
+    }
 }
 
 #[test]

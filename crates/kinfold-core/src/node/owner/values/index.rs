@@ -1,6 +1,6 @@
 //! A device's index from keys to the facts that wrote them, and the reducer over it (R5).
 //!
-//! A write replaces exactly the writes of its key that are its ancestors, or that it lists, and
+//! A write replaces exactly the writes of its key that are its ancestors, or that it or a rider lists, and
 //! the copies that a repair of 0.7.0 made of those. The index does not change when facts settle: a read picks, in each
 //! branch, the last write that its scope includes.
 
@@ -221,8 +221,13 @@ impl Owner<'_> {
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }
-        let compacted = self.compacted_among(journal, &kept)?;
-        replaced.extend(kept.extract_if(.., |it| compacted.contains(&it.place)));
+        let mut gone = self.compacted_among(journal, &kept)?;
+        for write in kept.iter().filter(|_| kept.len() > 1) {
+            gone.extend(
+                self.has_rider(journal, &write.head(journal), &view)?.then_some(write.place),
+            );
+        }
+        replaced.extend(kept.extract_if(.., |it| gone.contains(&it.place)));
         Ok((kept, replaced))
     }
 
@@ -234,11 +239,7 @@ impl Owner<'_> {
             return Ok(compacted);
         }
         for write in writes.iter().filter(|it| journal.root.settled.has(it.place)) {
-            // A release names only positions.
-            let head = write.head(journal);
-            if !journal.is_forked(head.log) && journal.is_compacted(rows, &head)? {
-                compacted.push(write.place);
-            }
+            compacted.extend(journal.is_released(rows, write.place)?.then_some(write.place));
         }
         let counts =
             (1..writes.len()).contains(&compacted.len()) && journal.has_settled_releases(rows)?;

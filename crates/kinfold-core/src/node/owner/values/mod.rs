@@ -10,6 +10,7 @@ mod orphans;
 pub(in crate::node) mod parked;
 pub(in crate::node) mod read;
 pub(in crate::node) mod reader;
+pub(in crate::node::owner) mod riders;
 mod stale;
 mod unreadable;
 mod unsettled;

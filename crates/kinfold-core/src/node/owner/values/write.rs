@@ -5,7 +5,7 @@ mod parents;
 mod spare;
 mod stuck;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::body::{Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
@@ -41,6 +41,14 @@ pub(in crate::node) enum Budget {
     Quota,
     /// That, or what holders keep for this seat. A save that an earlier seat has accepted can no longer be refused.
     Allotment,
+}
+
+/// How the next write of a key replaces that key's other writes.
+struct Placed {
+    parents: Vec<Head>,
+    dismissed: Option<Dismissed>,
+    /// Those that need a rider first.
+    unlisted: BTreeSet<Head>,
 }
 
 /// The facts that wait for their signature.
@@ -91,9 +99,9 @@ impl Owner<'_> {
         value: Value<'_>,
         lost: Lost,
     ) -> Result<Head> {
-        let (parents, dismissed) = self.place_write(journal, key, lane, lost)?;
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
+        let (parents, dismissed) = self.prepare_write(journal, key, lane, lost, must_fit)?;
         let is_delete = matches!(value, Value::Deleted);
         let imprint = self.home.imprint(self.home.now.wall_s);
         let mut plain = Mutation::encode(key, value, imprint, dismissed.as_ref());
@@ -122,21 +130,37 @@ impl Owner<'_> {
         chunk: &[u8],
     ) -> Result<()> {
         let parents = match spans.is_empty() {
-            true => self.place_write(journal, key, Lane::Bulk, Lost::Keep)?.0,
+            true => self.place_write(journal, key, Lane::Bulk, Lost::Keep)?.parents,
             false => Vec::new(),
         };
         Span::extend(spans, self.write_fact(journal, Lane::Bulk, true, chunk, parents, 0)?.seq);
         Ok(())
     }
 
-    /// The parents of the next write of `key` in `lane`, and what it dismisses.
+    /// Writes the riders for the next write of `key` in `lane`, and returns its parents and its list.
+    fn prepare_write(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        lost: Lost,
+        must_fit: bool,
+    ) -> Result<(Vec<Head>, Option<Dismissed>)> {
+        let mut placed = self.place_write(journal, key, lane, lost)?;
+        if !placed.unlisted.is_empty() {
+            self.write_riders(journal, &placed.unlisted, must_fit)?;
+            placed.parents.extend(self.seen(journal)?);
+        }
+        Ok((placed.parents, placed.dismissed))
+    }
+
     fn place_write(
         &mut self,
         journal: &mut Journal,
         key: &Key,
         lane: Lane,
         lost: Lost,
-    ) -> Result<(Vec<Head>, Option<Dismissed>)> {
+    ) -> Result<Placed> {
         if self.state.unsigned.as_ref().is_some_and(|unsigned| unsigned.run.log.lane != lane) {
             self.seal(journal)?;
         }
@@ -152,8 +176,9 @@ impl Owner<'_> {
             });
         let writes = if is_above_all { Vec::new() } else { self.newest(journal, key)? };
         let mut dismissed = self.dismissed(journal, key, log, &writes, lost)?;
-        self.replace(journal, (key, log), &writes, &mut parents, dismissed.as_mut())?;
-        Ok((parents, dismissed))
+        let unlisted =
+            self.replace(journal, (key, log), &writes, &mut parents, dismissed.as_mut())?;
+        Ok(Placed { parents, dismissed, unlisted })
     }
 
     pub(in crate::node) fn seal(&mut self, journal: &mut Journal) -> Result<()> {

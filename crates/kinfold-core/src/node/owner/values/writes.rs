@@ -220,6 +220,13 @@ impl<'a> AllWrites<'a> {
         Some(entry[..entry.len().saturating_sub(BRANCH_BYTES)].to_vec())
     }
 
+    /// The name of the key that it has just visited, if that is in `context`.
+    pub fn name_in(&self, context: &str) -> Option<String> {
+        let start = self.text.iter().copied().take(context.len() + 1);
+        let is_in = start.eq(context.bytes().map(|byte| byte + 1).chain([0]));
+        is_in.then(|| parse_key(&self.text))?.map(|key| key.name)
+    }
+
     /// Visits the writes of the next key, branch by branch and the latest first. Returns false
     /// after the last key.
     pub fn visit_key(&mut self, rows: &mut Rows, mut visit: impl FnMut(Write)) -> Result<bool> {

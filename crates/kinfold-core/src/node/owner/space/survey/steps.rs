@@ -12,10 +12,11 @@ use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
 use crate::node::owner::copying::origin::{Ended, SaveId};
+use crate::node::owner::values::riders;
 use crate::node::owner::values::writes::{AllWrites, Write};
 use crate::proposal::Span;
 use crate::rows::{Table, unreadable};
-use crate::{Lane, Result};
+use crate::{Head, Lane, Result};
 
 /// A step ends with the key at which it has done this much: some tens of milliseconds.
 const STEP_WORK: u64 = 1 << 16;
@@ -138,6 +139,16 @@ impl Owner<'_> {
                 }
             })?
         {
+            if let Some(head) =
+                writes.name_in(riders::CONTEXT).as_deref().and_then(riders::named_by)
+            {
+                for rider in std::mem::take(&mut settled) {
+                    match self.needs_hiding(journal, &head, &rider, &Cut::default())? {
+                        true => step.keep(rider),
+                        false => step.bury(rider),
+                    }
+                }
+            }
             if settled.len() > 1 {
                 work = work.saturating_sub(RANK_WORK * settled.len() as u64);
                 let (current, mut replaced) = self.rank(journal, std::mem::take(&mut settled))?;
@@ -171,16 +182,7 @@ impl Owner<'_> {
             let mut is_needed = false;
             for head in write.hashes().filter(|it| !current.iter().any(|by| by.lists_hash(it.fact)))
             {
-                let rows = &mut self.home.rows;
-                // A thief could otherwise make up hashes, and so fill the quota for good.
-                let may_settle = [head.log.seat, journal.seat_at(write.place)]
-                    .iter()
-                    .all(|it| journal.epoch.has_device(*it));
-                is_needed |=
-                    match journal.find(rows, &head)?.filter(|it| journal.root.settled.has(*it)) {
-                        Some(place) => !below.has(place) && !journal.is_compacted(rows, &head)?,
-                        None => may_settle,
-                    };
+                is_needed |= self.needs_hiding(journal, &head, &write, &below)?;
             }
             for stretch in write.stretches().filter(|it| {
                 !below.has(write.place)
@@ -197,6 +199,25 @@ impl Owner<'_> {
             if is_needed { &mut needed } else { &mut *replaced }.push(write);
         }
         Ok(needed)
+    }
+
+    /// Whether the write `head` would show, now or once it settles, if `by` no longer named it. The current
+    /// writes of its key descend from `below`.
+    fn needs_hiding(
+        &mut self,
+        journal: &Journal,
+        head: &Head,
+        by: &Write,
+        below: &Cut,
+    ) -> Result<bool> {
+        let rows = &mut self.home.rows;
+        Ok(match journal.find(rows, head)?.filter(|it| journal.root.settled.has(*it)) {
+            Some(place) => !below.has(place) && !journal.is_released(rows, place)?,
+            // A thief could otherwise make up hashes, and so fill the quota for good.
+            None => [head.log.seat, journal.seat_at(by.place)]
+                .iter()
+                .all(|it| journal.epoch.has_device(*it)),
+        })
     }
 }
 

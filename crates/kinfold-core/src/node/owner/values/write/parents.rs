@@ -5,6 +5,7 @@
 //! note descends from a large value.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use crate::ids::encode;
 use crate::journal::{Cut, Journal, Place};
@@ -70,6 +71,7 @@ impl Owner<'_> {
 
     /// Has the next write of `key` in `log` replace that key's newest `writes`, by adding to its `parents`
     /// or to its `list`. The unsettled writes of a seat that has left are in that list already (R11).
+    /// Returns those that still need a rider.
     pub(super) fn replace(
         &mut self,
         journal: &Journal,
@@ -77,10 +79,10 @@ impl Owner<'_> {
         writes: &[Write],
         parents: &mut Vec<Head>,
         list: Option<&mut Dismissed>,
-    ) -> Result<()> {
+    ) -> Result<BTreeSet<Head>> {
         let mut to_list = self.descend(journal, (key, log), writes, parents)?;
         if to_list.is_empty() && writes.iter().all(|it| it.hashes().next().is_none()) {
-            return Ok(());
+            return Ok(BTreeSet::new());
         }
         let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log);
         let heads = Vec::from_iter(own.chain(parents.iter().copied()));
@@ -88,25 +90,56 @@ impl Owner<'_> {
         to_list.retain(|write| !below.has(write.place));
         let room = list.as_deref().map_or(0, |list| room_for_hashes(key, list));
         let mut held = self.with_earlier(journal, key, to_list, &below, room)?;
-        // A settled one then holds this write up. A pending one shows beside it, if it settles
-        // without the later ones of its log.
+        let mut unlisted = BTreeSet::new();
         for write in held.split_off(room.min(held.len())) {
-            parents.extend(is_safe(journal, log, write.place).then(|| write.head(journal)));
+            match journal.root.settled.has(write.place) {
+                true => parents.push(write.head(journal)),
+                false => self.add_without_rider(journal, key, write, &below, &mut unlisted)?,
+            }
         }
-        let Some(list) = list else { return Ok(()) };
         let mut hashes = Vec::from_iter(held.iter().map(|it| it.head(journal)));
         // Readers look only at the last write of each log, and a compaction drops the other ancestors.
         let mut ancestors = Vec::from_iter(writes.iter().filter(|it| below.has(it.place)));
         ancestors.sort_by_key(|it| it.head(journal).log != log);
         for head in ancestors.into_iter().flat_map(Write::hashes) {
-            if hashes.len() < room
-                && !hashes.contains(&head)
-                && !journal.find(&mut self.home.rows, &head)?.is_some_and(|it| below.has(it))
-            {
+            if hashes.contains(&head) {
+                continue;
+            }
+            let place = journal.find(&mut self.home.rows, &head)?;
+            if place.is_some_and(|it| below.has(it)) {
+                continue;
+            }
+            if hashes.len() < room {
                 hashes.push(head);
+            } else if place.is_some_and(|it| journal.root.settled.has(it)) {
+                parents.push(head);
+            } else if !self.has_rider(journal, &head, &below)? {
+                unlisted.insert(head);
             }
         }
-        list.extend(hashes.into_iter().map(Stretch::by_hash));
+        if let Some(list) = list {
+            list.extend(hashes.into_iter().map(Stretch::by_hash));
+        }
+        Ok(unlisted)
+    }
+
+    /// Adds to `unlisted` the pending writes of `key` from `last` back, as far as `below` has neither them nor a rider.
+    fn add_without_rider(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        last: Write,
+        below: &Cut,
+        unlisted: &mut BTreeSet<Head>,
+    ) -> Result<()> {
+        let mut next = Some(last);
+        while let Some(write) = next
+            && !(below.has(write.place) || journal.root.settled.has(write.place))
+            && !self.has_rider(journal, &write.head(journal), below)?
+            && unlisted.insert(write.head(journal))
+        {
+            next = self.older(journal, key, Place { seq: write.place.seq - 1, ..write.place })?;
+        }
         Ok(())
     }
 
@@ -127,13 +160,14 @@ impl Owner<'_> {
         for newest in writes.iter().filter(|write| !below.has(write.place)) {
             let its = newest.head(journal).log;
             let is_live = journal.epoch.has_device(its.seat);
+            let is_light = its.lane == Lane::Main || log.lane == Lane::Bulk;
+            let may_follow = |write: &Write| is_light && is_safe(journal, log, write.place);
             let mut last = Vec::from_iter(is_live.then(|| newest.clone()));
-            if !is_live || !is_safe(journal, log, newest.place) {
+            if !is_live || !(may_follow(newest) || journal.root.settled.has(newest.place)) {
                 last.extend(self.settled_write(journal, key, newest)?);
             }
             for write in last {
-                let is_light = its.lane == Lane::Main || log.lane == Lane::Bulk;
-                if (is_light && is_safe(journal, log, write.place)) || !self.may_list(journal)? {
+                if may_follow(&write) || !self.may_list(journal)? {
                     parents.push(write.head(journal));
                 } else {
                     rest.push(write);

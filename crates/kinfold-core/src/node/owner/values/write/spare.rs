@@ -6,6 +6,7 @@
 
 use super::{Lost, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Starter};
+use crate::limits::LISTED_HASHES_MIN;
 use crate::node::Owner;
 use crate::node::home::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
@@ -66,7 +67,7 @@ impl Owner<'_> {
         key: &Key,
         lane: Lane,
     ) -> Result<Head> {
-        let (parents, dismissed) = self.place_write(journal, key, lane, Lost::Keep)?;
+        let (parents, dismissed) = self.prepare_write(journal, key, lane, Lost::Keep, true)?;
         let imprint = self.home.imprint(self.home.now.wall_s);
         let plain = Mutation::encode(key, Value::Deleted, imprint, dismissed.as_ref());
         self.write_even_if_full(journal, lane, &plain, parents)
@@ -125,11 +126,13 @@ impl Owner<'_> {
     ) -> Result<(Vec<Head>, bool)> {
         let list = Mutation::decode(plain).and_then(|it| it.dismissed).unwrap_or_default();
         let is_listed = |write: &Write| list.contains(&Stretch::by_hash(write.head(journal)));
+        // A write in the spare log does not descend from its riders.
+        let may_have_riders = list.iter().filter_map(Stretch::hash).count() >= LISTED_HASHES_MIN;
         let (mut heads, mut has_pending) = (Vec::new(), false);
         for newest in self.newest(journal, key)? {
             has_pending |= !journal.root.settled.has(newest.place)
                 && newest.head(journal).log != spare
-                && !is_listed(&newest);
+                && (may_have_riders || !is_listed(&newest));
             let Some(write) = self.settled_write(journal, key, &newest)? else { continue };
             if !is_listed(&write) {
                 heads.push(self.head_above(journal, &write, &journal.root.settled)?);

@@ -1,0 +1,58 @@
+//! The hashes for which a write's list has no room (R5).
+//!
+//! Any of a device's pending writes may settle without the later ones, so a write must name each that it
+//! replaces, however many there are. Each that does not fit gets a **rider** just before that write: a
+//! delete of a reserved key which is named after it. A write of the key replaces what its ancestors' riders name.
+
+use std::collections::BTreeSet;
+
+use super::body::{Dismissed, Mutation, Value};
+use crate::ids::{decode, encode};
+use crate::journal::{Cut, Journal};
+use crate::node::Owner;
+use crate::{Head, Key, Lane, Result};
+
+pub(in crate::node::owner) const CONTEXT: &str = "kinfold:riders";
+
+impl Owner<'_> {
+    /// Whether `cut` has a rider for the write `head`.
+    pub(super) fn has_rider(&mut self, journal: &Journal, head: &Head, cut: &Cut) -> Result<bool> {
+        let key = key_of(head);
+        for newest in self.newest(journal, &key)? {
+            if self.write_within(journal, &key, &newest, cut)?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Writes a rider for each of `heads`, for a write that `must_fit` even into a full journal. The oldest
+    /// of each log comes first, so that the next write can stop at the first rider that it finds.
+    pub(super) fn write_riders(
+        &mut self,
+        journal: &mut Journal,
+        heads: &BTreeSet<Head>,
+        must_fit: bool,
+    ) -> Result<()> {
+        self.seal(journal)?;
+        let (parents, imprint) = (self.seen(journal)?, self.home.imprint(self.home.now.wall_s));
+        for head in heads {
+            let plain =
+                Mutation::encode(&key_of(head), Value::Deleted, imprint, Some(&Dismissed::new()));
+            match must_fit {
+                true => self.write_even_if_full(journal, Lane::Main, &plain, parents.clone())?,
+                false => self.write_fact(journal, Lane::Main, false, &plain, parents.clone(), 0)?,
+            };
+        }
+        self.seal(journal)
+    }
+}
+
+fn key_of(head: &Head) -> Key {
+    Key::new(CONTEXT, hex::encode(encode(head)))
+}
+
+/// The write that a rider with this `name` is for.
+pub(in crate::node::owner) fn named_by(name: &str) -> Option<Head> {
+    decode(&hex::decode(name).ok()?)
+}
