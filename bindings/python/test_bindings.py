@@ -22,6 +22,8 @@ from unittest import mock
 
 import kinfold
 from kinfold import (
+    Edit,
+    Expected,
     Key,
     KinfoldError,
     Operation,
@@ -148,6 +150,16 @@ class Data(OnePhone):
         self.assertEqual(
             [[e.key.name for e in page] for page in (first, rest)], [["a", "b"], ["d"]]
         )
+
+    async def test_a_batch_is_saved_whole_or_not_at_all(self) -> None:
+        first, moved = await self.owner.put(NOTE, b"text"), Key(name="moved")
+        changes = [Edit.PUT(key=moved, value=b"text"), Edit.DELETE(key=NOTE)]
+        with self.assertRaises(KinfoldError.Conflict):
+            await self.owner.apply(changes, [Expected(key=NOTE, saves=[])])
+        self.assertIsNone(await self.owner.value(moved, Scope.LATEST))
+        await self.owner.apply(changes, [Expected(key=NOTE, saves=[first])])
+        values = [await self.owner.value(key, Scope.LATEST) for key in (NOTE, moved)]
+        self.assertEqual(values, [None, b"text"])
 
     async def test_an_edit_replaces_only_the_versions_that_it_names(self) -> None:
         first = await self.owner.put_if(NOTE, b"first", [])

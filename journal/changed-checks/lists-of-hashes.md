@@ -20,7 +20,7 @@
 
 - The model no longer demanded that a save descends from anything. It now demands descent from a put that is known to be settled.
 - `repairs/seeded.rs` lets a write replace any live delete that its device holds, and what that hid. The new rule needs that.
-- The six set-ups that have a device of 0.9.0 no longer ran among upgraded devices. Now `stand_in` and the test in `counts.rs` run in both, and `second_copies.rs` has a test of a listed value.
+- The six set-ups that have a device of 0.9.0 no longer ran among upgraded devices. Now `stand_in` and the test in `counts.rs` run in both. There the edit stays live, so it must also show beside a later write that is an orphan. `second_copies.rs` has a test of a listed value.
   Those in `short_path.rs` and `lost_facts.rs` are about a save that waits for its ancestor, which only such an identity has.
 
 No check had a device sleep through a compaction of a listing write, or demanded that such a write is freed in the end. [Both failed](../testing-lists-of-hashes.md).

@@ -130,6 +130,8 @@ pub enum Command {
     Get(data::Get),
     /// Delete a key
     Delete(data::Delete),
+    /// Move a value to a new key, in one step
+    Rename(data::Rename),
     /// List keys
     List(list::List),
     /// List the contexts that have keys
@@ -238,7 +240,7 @@ impl Command {
     }
 
     pub fn run(self, globals: &Globals) -> Result<ExitCode> {
-        let saves = matches!(self, Self::Put(_) | Self::Delete(_));
+        let saves = matches!(self, Self::Put(_) | Self::Delete(_) | Self::Rename(_));
         let report = match self {
             Self::Fleet(command) => return Ok(kinfold_fleet::command::run(command)),
             Self::Completions { shell } => return completions(shell).map(succeed),
@@ -265,6 +267,7 @@ impl Command {
             Self::Found(command) => command.run(globals),
             Self::Put(command) => command.run(globals),
             Self::Delete(command) => command.run(globals),
+            Self::Rename(command) => command.run(globals),
             Self::Contexts { restored } => data::contexts(restored, globals),
             Self::Import(command) => command.run(globals),
             Self::Export(command) => command.run(globals),

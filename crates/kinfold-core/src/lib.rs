@@ -59,7 +59,7 @@ pub use looks::{same_code, same_name};
 pub use node::fuzzing;
 #[cfg(feature = "liar")]
 pub use node::liar;
-pub use node::{Node, Situation, Taken, Upload};
+pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,

@@ -21,6 +21,8 @@ pub const GUARDIAN_LETTER_BYTES_MAX: usize = 96 << 10;
 pub const RUN_BYTES_FULL: usize = 128 << 10;
 /// Or once it has this many. Decoded, a tiny fact takes about 100 bytes more than its body.
 pub const RUN_FACTS_FULL: usize = 512;
+/// The most keys in a batch, which is one run. A larger one is refused.
+pub const BATCH_KEYS_MAX: usize = RUN_FACTS_FULL / 2;
 /// The most facts in a peer's run.
 pub const RUN_FACTS_MAX: usize = 1024;
 /// A device sorts this much of new entries for its index in memory, and then spills them to the store.

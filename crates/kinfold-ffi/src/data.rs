@@ -22,7 +22,21 @@ pub struct Upload {
 /// Cancels its upload when it is dropped.
 struct Cancelling<'a>(&'a Upload);
 
-/// One put of a batch.
+/// One change for `apply`.
+#[derive(uniffi::Enum)]
+pub enum Edit {
+    Put { key: Key, value: Bytes },
+    Delete { key: Key },
+}
+
+/// The `save` of each version that `get` gave for `Latest`. None means that the key must have no value.
+#[derive(uniffi::Record)]
+pub struct Expected {
+    pub key: Key,
+    pub saves: Vec<SaveId>,
+}
+
+/// One put for `put_many`.
 #[derive(uniffi::Record)]
 pub struct Item {
     pub key: Key,
@@ -48,6 +62,17 @@ impl Phone {
     pub async fn put_many(&self, items: Vec<Item>) -> Result<Vec<SaveId>> {
         let items = items.into_iter().map(|item| (item.key, item.value.0)).collect();
         Ok(self.0.put_many(items).await?.into_iter().collect::<Result<_, _>>()?)
+    }
+
+    /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
+    /// It throws `Conflict` if a key in `expected` has changed.
+    pub async fn apply(&self, changes: Vec<Edit>, expected: Vec<Expected>) -> Result<Vec<SaveId>> {
+        let changes = changes.into_iter().map(|edit| match edit {
+            Edit::Put { key, value } => kinfold::KeyEdit::Put(key, value.0),
+            Edit::Delete { key } => kinfold::KeyEdit::Delete(key),
+        });
+        let expected = expected.into_iter().map(|it| (it.key, it.saves));
+        Ok(self.0.apply(changes.collect(), expected.collect()).await?)
     }
 
     /// Starts to save a value that is too large to hold in memory.

@@ -1,4 +1,4 @@
-//! `put`, `get`, `delete`, `contexts` and `wait`.
+//! `put`, `get`, `delete`, `rename`, `contexts` and `wait`.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
@@ -177,6 +177,31 @@ impl Delete {
         }
         let save = phone.delete(key.clone(), replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Rename {
+    key: String,
+    /// The new name, which must have no value
+    to: String,
+    #[command(flatten)]
+    writing: Writing,
+}
+
+impl Rename {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let mut phone = globals.phone()?;
+        let [from, to] = [self.key, self.to].map(|name| self.writing.context.key(name));
+        let [version] = &versions(&mut phone, &from, Scope::Latest)?[..] else {
+            let why = format!("{:?} has several values: put the right one first", from.name);
+            return Err(Kind::Conflict.because(why));
+        };
+        if !phone.get(to.clone(), Scope::Latest)?.is_empty() {
+            return Err(Kind::Conflict.because(format!("{:?} has a value already", to.name)));
+        }
+        let save = phone.rename(from, to.clone(), version.save)?;
+        saved(&mut phone, globals, to, save, self.writing.wait)
     }
 }
 

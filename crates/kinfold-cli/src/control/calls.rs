@@ -140,6 +140,8 @@ calls! { session, phone;
     write(bytes: ByteBuf) -> () = session.write(bytes);
     finish_put() -> Head = session.finish_put();
     delete(key: Key, replaces: Option<Vec<Head>>) -> Head = session.delete(key, replaces);
+    rename(from: Key, to: Key, save: Head) -> Head =
+        phone.call_to_save(move |node| rename(node, from, to, save));
     get(key: Key, scope: Scope) -> Vec<Version> = phone.get(&key, scope);
     history(key: Key, after: Option<Head>, count: usize) -> Vec<Version> =
         phone.history(&key, after, count);
@@ -170,6 +172,7 @@ impl Call {
                 | Self::put_many { .. }
                 | Self::finish_put { .. }
                 | Self::delete { .. }
+                | Self::rename { .. }
                 | Self::end_orphans { .. }
         )
     }
@@ -188,6 +191,14 @@ impl Call {
                 | Self::parcel_page { .. }
         )
     }
+}
+
+/// Moves the value `save` to a key that has none.
+fn rename(node: &mut Node, from: Key, to: Key, save: Head) -> kinfold::Result<Head> {
+    let version = node.get(&from, Scope::Latest)?.into_iter().find(|it| it.save == save);
+    let value = node.read(&version.ok_or(Error::Conflict)?)?;
+    let changes = [KeyEdit::Put(to.clone(), value), KeyEdit::Delete(from.clone())];
+    Ok(node.apply(&changes, &[(from, vec![save]), (to, Vec::new())])?[0])
 }
 
 impl Session {

@@ -46,6 +46,22 @@ fn a_save_that_names_what_it_replaces_fails_once_the_key_has_changed() {
 }
 
 #[test]
+fn a_rename_moves_a_value_and_replaces_none() {
+    alone_and_served(|world| {
+        let photo = vec![7; 3 << 20];
+        assert!(world.plain(OWNER, &["put", "old"], &photo).status.success());
+        world.ok(OWNER, &["put", "taken", "mine"]);
+        assert!(
+            world.fails(Kind::Conflict, OWNER, &["rename", "old", "taken"]).contains("already")
+        );
+        world.fails(Kind::NotFound, OWNER, &["rename", "absent", "new"]);
+        assert_eq!(world.ok(OWNER, &["rename", "old", "new"])["key"], "new");
+        assert!(world.value(OWNER, "new") == photo && world.value(OWNER, "taken") == b"mine");
+        world.fails(Kind::NotFound, OWNER, &["get", "old"]);
+    });
+}
+
+#[test]
 fn the_first_value_is_still_listed_after_thousands_of_others() {
     let world = World::draft();
     let saving = async {

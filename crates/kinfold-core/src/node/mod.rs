@@ -57,6 +57,7 @@ use self::net::Net;
 pub use self::owner::Upload;
 use self::owner::{Owner, OwnerState};
 pub use self::parcel::Taken;
+pub use self::saves::KeyEdit;
 pub use self::situation::Situation;
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Table};

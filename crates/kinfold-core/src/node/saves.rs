@@ -1,17 +1,69 @@
 //! The calls that save the owner's data.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
 use super::owner::values::body::Value;
 use super::owner::values::upload::{Spool, Upload, cut_into_chunks, spool_key};
+use super::owner::values::write::batch::Part;
 use super::owner::values::write::{Lost, check_length, check_own_key};
-use crate::limits::CHUNK_BYTES;
+use crate::limits::{BATCH_KEYS_MAX, CHUNK_BYTES};
 use crate::proposal::Span;
 use crate::rows::missing;
 use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
 
+/// One change of a batch.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum KeyEdit {
+    /// Saves a value under a key.
+    Put(Key, Vec<u8>),
+    /// Deletes a key.
+    Delete(Key),
+}
+
+impl KeyEdit {
+    /// The key that it changes.
+    pub fn key(&self) -> &Key {
+        let (Self::Put(key, _) | Self::Delete(key)) = self;
+        key
+    }
+
+    /// The value, unless it is a delete.
+    pub fn value(&self) -> Option<&[u8]> {
+        match self {
+            Self::Put(_, value) => Some(value),
+            Self::Delete(_) => None,
+        }
+    }
+}
+
 impl Node {
+    /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
+    /// It fails as [`Self::put_if`] does unless each key in `expected` has just the saves that are given with it.
+    pub fn apply(
+        &mut self,
+        changes: &[KeyEdit],
+        expected: &[(Key, Vec<Head>)],
+    ) -> Result<Vec<Head>> {
+        check_batch(changes)?;
+        for (key, saves) in expected {
+            self.check_unchanged(key, saves)?;
+        }
+        let mut order = Vec::from_iter(0..changes.len());
+        order.sort_by_key(|at| changes[*at].value().is_none());
+        let parts = Vec::from_iter(order.iter().map(|at| &changes[*at]).map(|edit| {
+            let is_expected = expected.iter().any(|(key, _)| key == edit.key());
+            let lost = if is_expected { Lost::Keep } else { Lost::Dismiss };
+            Part { key: edit.key(), value: edit.value(), lost }
+        }));
+        let saves = self.with_unsealed(self.home.own()?, |node, journal| {
+            node.owner().check_shows_replaced(journal)?;
+            node.home.note_use(journal)?;
+            node.owner().write_batch(journal, &parts)
+        })?;
+        Ok(BTreeMap::from_iter(order.into_iter().zip(saves)).into_values().collect())
+    }
+
     /// Saves a value, unless the latest versions of `key` differ from the saves in `replaces`.
     /// None stands for a key that must have no value.
     pub fn put_if(&mut self, key: &Key, value: &[u8], replaces: &[Head]) -> Result<Head> {
@@ -178,4 +230,22 @@ impl Node {
             node.owner().write_mutation(journal, key, lane, value, lost)
         })
     }
+}
+
+fn check_batch(changes: &[KeyEdit]) -> Result<()> {
+    if changes.len() > BATCH_KEYS_MAX {
+        let count = changes.len();
+        return Err(Error::Invalid(format!(
+            "a batch has at most {BATCH_KEYS_MAX} changes, and this has {count}"
+        )));
+    }
+    let mut keys = BTreeSet::new();
+    for edit in changes {
+        check_own_key(edit.key())?;
+        check_length(edit.value().unwrap_or_default().len() as u64)?;
+        if !keys.insert(edit.key()) {
+            return Err(Error::Invalid(format!("the batch changes {:?} twice", edit.key().name)));
+        }
+    }
+    Ok(())
 }

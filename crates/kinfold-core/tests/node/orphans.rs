@@ -33,6 +33,20 @@ fn delete(world: &mut World, phone: usize, key: &str) {
 }
 
 #[test]
+fn a_rename_that_is_saved_again_keeps_the_old_name_until_the_new_one_is_acknowledged() {
+    let mut world = removed_while_away(&["old"]);
+    add_again(&mut world, OWNER);
+    let changes = [KeyEdit::Put("new".into(), bytes(1, 300_000)), KeyEdit::Delete("old".into())];
+    world.call(SECOND, |node| node.apply(&changes, &[])).unwrap();
+    for (is_metered, counts) in [(true, [1, 0]), (false, [0, 1])] {
+        world.peers[SECOND].node.as_mut().unwrap().set_metered(is_metered);
+        world.only(&ROSTER);
+        world.run_for(60_000);
+        assert_eq!(["old", "new"].map(|key| world.settled(OWNER, key).len()), counts);
+    }
+}
+
+#[test]
 fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
     let mut world = removed_while_away(&["changed", "deleted"]);
     add_again(&mut world, OWNER);

@@ -1,7 +1,7 @@
 //! The owner's data.
 
 use kinfold_core::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use kinfold_core::{Entry, Head, Key, Node, Orphan, SaveState, Scope, Version};
+use kinfold_core::{Entry, Head, Key, KeyEdit, Node, Orphan, SaveState, Scope, Version};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::{Phone, forward};
@@ -69,6 +69,18 @@ impl Phone {
             items.into_iter().map(put).collect()
         };
         self.handle.save(self.handle.place(bytes)?, put).await
+    }
+
+    /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
+    /// It fails with [`Error::Conflict`] unless each key in `expected` has just the saves that are given with it.
+    pub async fn apply(
+        &self,
+        changes: Vec<KeyEdit>,
+        expected: Vec<(Key, Vec<Head>)>,
+    ) -> Result<Vec<Head>> {
+        let bytes = changes.iter().filter_map(KeyEdit::value).map(<[u8]>::len).sum();
+        let apply = move |driver: &mut Driver| driver.node()?.apply(&changes, &expected);
+        self.handle.save(self.handle.place(bytes)?, apply).await
     }
 
     /// Deletes a key. The save is durable on this phone when it returns.

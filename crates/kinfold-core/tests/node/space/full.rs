@@ -224,6 +224,24 @@ fn a_delete_gets_past_a_put_that_does_not_fit_and_replaces_only_what_it_saw() {
     assert_eq!(world.settled(OWNER, "film"), [b"see the album"]);
 }
 
+#[test]
+fn the_delete_of_a_rename_is_never_repeated_without_its_put() {
+    for is_batch in [false, true] {
+        let mut world = with_stuck_deletes(&[]);
+        let changes = [KeyEdit::Put("moved".into(), b"old".into()), KeyEdit::Delete("note".into())];
+        for batch in changes.chunks(if is_batch { 2 } else { 1 }) {
+            world.call(SECOND, |node| node.apply(batch, &[])).unwrap();
+        }
+        let main = world.put(SECOND, "later", b"note").log;
+        world.frames.clear();
+        world.only(&[OWNER, SECOND]);
+        world.run_for(60_000);
+        let is_spare = |log: LogId| log != main && (log.seat, log.lane) == (main.seat, main.lane);
+        let mut runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+        assert_eq!(runs.any(|it| is_spare(it.place.0)), !is_batch);
+    }
+}
+
 /// A model check: every `count` puts and deletes that wait behind the film, of a key that the other
 /// device has put meanwhile and of one that it has not. Both end as they would in a journal with room.
 fn check_stuck_writes(count: u8) {

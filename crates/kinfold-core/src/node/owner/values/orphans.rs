@@ -152,12 +152,17 @@ impl Owner<'_> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         // What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
         let saved = Mutation::decode(&plain).filter(|it| !it.is_of_pass());
-        let Some(Mutation { context, name, .. }) = saved else { return Ok(()) };
-        let key = Key::new(context, name);
-        if self.is_last_word(journal, &key, place, followed)? {
-            self.write_again(journal, &key, place, Lost::Dismiss)?;
+        let Some(saved) = saved else { return Ok(()) };
+        let key = Key::new(saved.context, saved.name);
+        if !self.is_last_word(journal, &key, place, followed)? {
+            return Ok(());
         }
-        Ok(())
+        let save = journal.head_at(&mut self.home.rows, place)?;
+        match saved.is_bound_at(save) {
+            // The puts of its batch have just been saved again, in that lane or before it.
+            true => self.delete_behind(journal, &key, save.log.lane).map(drop),
+            false => self.repeat_save(journal, &key, &save, Lost::Dismiss).map(drop),
+        }
     }
 
     /// Makes the put or delete of `key` at `place` again, as a new save.

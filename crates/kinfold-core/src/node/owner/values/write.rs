@@ -1,5 +1,6 @@
 //! Saving: turning puts and deletes into facts. Those of one flush share a signature.
 
+pub(in crate::node) mod batch;
 mod dismissing;
 mod parents;
 mod spare;
@@ -103,9 +104,7 @@ impl Owner<'_> {
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let (parents, dismissed) = self.prepare_write(journal, key, lane, lost, must_fit)?;
         let is_delete = matches!(value, Value::Deleted);
-        let imprint = self.home.imprint(self.home.now.wall_s);
-        let mut plain = Mutation::encode(key, value, imprint, dismissed.as_ref());
-        self.end_dismissed_copies(journal, key, dismissed.as_ref(), &mut plain)?;
+        let plain = self.encode_write(journal, key, value, dismissed.as_ref())?;
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
                 > self.home.config.limits.journal_bytes_max
@@ -118,6 +117,19 @@ impl Owner<'_> {
             return self.seal(journal).map(|()| head);
         }
         self.write_fact(journal, lane, false, &plain, parents, 0)
+    }
+
+    fn encode_write(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        value: Value<'_>,
+        dismissed: Option<&Dismissed>,
+    ) -> Result<Vec<u8>> {
+        let imprint = self.home.imprint(self.home.now.wall_s);
+        let mut plain = Mutation::encode(key, value, imprint, dismissed);
+        self.end_dismissed_copies(journal, key, dismissed, &mut plain)?;
+        Ok(plain)
     }
 
     /// Adds a chunk to the `spans` of a value of `key`. The first names the value's parents. So a

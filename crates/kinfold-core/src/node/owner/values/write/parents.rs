@@ -93,7 +93,7 @@ impl Owner<'_> {
         let mut unlisted = BTreeSet::new();
         for write in held.split_off(room.min(held.len())) {
             match journal.root.settled.has(write.place) {
-                true => parents.push(write.head(journal)),
+                true => parents.push(self.end_of_run(journal, write.place)?),
                 false => self.add_without_rider(journal, key, write, &below, &mut unlisted)?,
             }
         }
@@ -111,8 +111,8 @@ impl Owner<'_> {
             }
             if hashes.len() < room {
                 hashes.push(head);
-            } else if place.is_some_and(|it| journal.root.settled.has(it)) {
-                parents.push(head);
+            } else if let Some(place) = place.filter(|it| journal.root.settled.has(*it)) {
+                parents.push(self.end_of_run(journal, place)?);
             } else if !self.has_rider(journal, &head, &below)? {
                 unlisted.insert(head);
             }
@@ -167,14 +167,27 @@ impl Owner<'_> {
                 last.extend(self.settled_write(journal, key, newest)?);
             }
             for write in last {
-                if may_follow(&write) || !self.may_list(journal)? {
+                if may_follow(&write) && (its.lane == Lane::Main || its == log) {
+                    // Every fact follows as much of that log as it may.
                     parents.push(write.head(journal));
+                } else if may_follow(&write) || !self.may_list(journal)? {
+                    parents.push(self.end_of_run(journal, write.place)?);
                 } else {
                     rest.push(write);
                 }
             }
         }
         Ok(rest)
+    }
+
+    /// The head by which a fact descends from the one at `place`. It is the last of that run, which may be a
+    /// batch and must then settle whole.
+    pub(super) fn end_of_run(&mut self, journal: &Journal, place: Place) -> Result<Head> {
+        let run = journal.segment_index(&mut self.home.rows, place)?;
+        let (settled, indexed) = (&journal.root.settled, &journal.root.local.indexed);
+        let bound = if settled.has(place) { settled } else { indexed }.get(place.branch);
+        let seq = (run.first + run.ids.len() as u64 - 1).min(bound).max(place.seq);
+        journal.head_at(&mut self.home.rows, Place { seq, ..place })
     }
 
     /// Each of `last`, and up to `count` earlier writes of `key` in its branch that are not `below`. A replica

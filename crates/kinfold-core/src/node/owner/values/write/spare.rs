@@ -149,8 +149,10 @@ impl Owner<'_> {
         write: &Write,
         cut: &Cut,
     ) -> Result<Head> {
-        let Place { branch, seq } = write.place;
-        let seq = if write.head(journal).log.lane == Lane::Main { cut.get(branch) } else { seq };
-        journal.head_at(&mut self.home.rows, Place { branch, seq })
+        if write.head(journal).log.lane == Lane::Bulk {
+            return self.end_of_run(journal, write.place);
+        }
+        journal
+            .head_at(&mut self.home.rows, Place { seq: cut.get(write.place.branch), ..write.place })
     }
 }

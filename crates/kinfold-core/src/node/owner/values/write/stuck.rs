@@ -96,7 +96,8 @@ impl Owner<'_> {
         let Some(delete @ Mutation { value: Value::Deleted, .. }) = Mutation::decode(&plain) else {
             return Ok(());
         };
-        if self.awaits_moved_value(journal, &delete)? {
+        let first = journal.head_at(&mut self.home.rows, place)?;
+        if delete.is_bound_at(first) || self.awaits_moved_value(journal, &delete)? {
             return Ok(());
         }
         let Mutation { context, name, saved_s, dismissed, .. } = delete;
@@ -127,7 +128,6 @@ impl Owner<'_> {
         let parents = values.iter().map(|write| self.head_above(journal, write, &seen));
         let mut parents = parents.collect::<Result<Vec<_>>>()?;
         // One in a spare log fits, so it is acknowledged with its repeat.
-        let first = journal.head_at(&mut self.home.rows, place)?;
         parents.extend(first.log.is_spare().then_some(first));
         below
             .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);

@@ -1,0 +1,136 @@
+//! Puts and deletes that are stored, settle and are recovered together (R1).
+//!
+//! A batch is one run. Only a run's last fact is signed, so no replica can hold a part of it.
+
+use super::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX, Lost, weight_bytes};
+use crate::journal::Journal;
+use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
+use crate::node::Owner;
+use crate::node::home::stretches::Stretch;
+use crate::node::owner::values::body::{Dismissed, Mutation, STRETCHES_MAX, Value};
+use crate::proposal::Span;
+use crate::{Error, Head, Key, Lane, Result};
+
+/// More than a fact of a batch gains after it was measured: its encryption, its chunks' place and one hash.
+const GROWTH_BYTES_MAX: u64 = 128;
+
+/// One write of a batch.
+pub(in crate::node) struct Part<'a> {
+    pub key: &'a Key,
+    /// `None` for a delete.
+    pub value: Option<&'a [u8]>,
+    pub lost: Lost,
+}
+
+impl<'a> Part<'a> {
+    fn large(&self) -> Option<&'a [u8]> {
+        self.value.filter(|value| value.len() > CHUNK_BYTES)
+    }
+
+    fn with_chunks(&self, spans: Vec<Span>) -> Value<'a> {
+        match self.large() {
+            Some(large) => Value::Chunks { bytes: large.len() as u64, spans },
+            None => self.value.map_or(Value::Deleted, Value::Whole),
+        }
+    }
+}
+
+impl Owner<'_> {
+    /// Saves all `parts` or none. Each has a key of its own, and the puts come first.
+    pub(in crate::node) fn write_batch(
+        &mut self,
+        journal: &mut Journal,
+        parts: &[Part],
+    ) -> Result<Vec<Head>> {
+        let has_large = parts.iter().any(|part| part.large().is_some());
+        let lane = if has_large { Lane::Bulk } else { Lane::Main };
+        self.seal(journal)?;
+        self.check_batch_fits(journal, parts, lane)?;
+        let (mut parents, mut writes) = (Vec::new(), Vec::new());
+        for part in parts {
+            let (its, list) = self.prepare_write(journal, part.key, lane, part.lost, false)?;
+            parents.extend(its);
+            let mut spans = Vec::new();
+            for chunk in part.large().unwrap_or_default().chunks(CHUNK_BYTES) {
+                self.write_chunk(journal, part.key, &mut spans, chunk)?;
+                self.home.shed_news(journal)?;
+            }
+            writes.push((part.key, part.with_chunks(spans), list.unwrap_or_default()));
+        }
+        self.seal(journal)?;
+        parents.sort();
+        parents.dedup();
+        let saves = self
+            .write_run(journal, lane, parents, writes)
+            .inspect_err(|_| self.state.unsigned = None)?;
+        self.seal(journal).map(|()| saves)
+    }
+
+    /// Fails unless the batch fits one run and the quota, so that no chunk is written in vain.
+    fn check_batch_fits(
+        &mut self,
+        journal: &mut Journal,
+        parts: &[Part],
+        lane: Lane,
+    ) -> Result<()> {
+        let (mut run_bytes, mut large_bytes) = (0, 0);
+        for part in parts {
+            let list = self.place_write(journal, part.key, lane, part.lost)?.dismissed;
+            let list = list.filter(|it| it.len() < STRETCHES_MAX).ok_or_else(|| {
+                Error::Refused(format!(
+                    "{:?} has too many unsettled saves for a batch: save it by itself",
+                    part.key.name
+                ))
+            })?;
+            let plain =
+                self.encode_write(journal, part.key, part.with_chunks(Vec::new()), Some(&list))?;
+            run_bytes += weight_bytes(journal, &plain) + GROWTH_BYTES_MAX;
+            large_bytes += part
+                .large()
+                .map_or(0, |it| it.len() as u64 + CHUNK_OVERHEAD_BYTES + LAST_FACT_BYTES_MAX);
+        }
+        if run_bytes > RUN_BYTES_FULL as u64 {
+            return Err(Error::Invalid(format!(
+                "a batch takes at most {RUN_BYTES_FULL} bytes besides its values of over {CHUNK_BYTES}, and this takes {run_bytes}"
+            )));
+        }
+        self.check_fits_beside_awaited(journal, large_bytes)?;
+        self.check_value_fits(journal, large_bytes + run_bytes)
+    }
+
+    /// Begins a run with `parents`, and adds all `writes` to it.
+    fn write_run(
+        &mut self,
+        journal: &mut Journal,
+        lane: Lane,
+        mut parents: Vec<Head>,
+        writes: Vec<(&Key, Value, Dismissed)>,
+    ) -> Result<Vec<Head>> {
+        let has_puts = writes.iter().any(|(_, value, _)| value.bytes().is_some());
+        let mut saves = Vec::<Head>::new();
+        for (key, value, mut list) in writes {
+            let is_bound = has_puts && value.bytes().is_none();
+            list.extend(saves.last().filter(|_| is_bound).copied().map(Stretch::by_hash));
+            let plain = self.encode_write(journal, key, value, Some(&list))?;
+            saves.push(self.write_fact(
+                journal,
+                lane,
+                false,
+                &plain,
+                std::mem::take(&mut parents),
+                0,
+            )?);
+        }
+        Ok(saves)
+    }
+}
+
+impl Mutation<'_> {
+    /// Whether this write, which is the fact `head`, is a delete that must never count without the puts of its
+    /// batch: it may be the old name of a value that has moved. Such a delete lists the fact before it.
+    pub(in crate::node::owner) fn is_bound_at(&self, head: Head) -> bool {
+        let mut listed = self.dismissed.iter().flatten().filter_map(Stretch::hash);
+        self.value.bytes().is_none()
+            && listed.any(|it| it.log == head.log && it.seq == head.seq - 1)
+    }
+}

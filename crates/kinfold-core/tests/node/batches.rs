@@ -1,0 +1,139 @@
+//! A batch is stored, settles and is recovered whole or not at all (R1).
+
+use kinfold_core::limits::BATCH_KEYS_MAX;
+use kinfold_core::memory::{Fault, Point};
+use kinfold_core::*;
+
+use crate::world::*;
+
+const NEW: usize = SPARE[0];
+
+fn put(key: &str, value: &[u8]) -> KeyEdit {
+    KeyEdit::Put(key.into(), value.to_vec())
+}
+
+fn rename(world: &mut World, phone: usize, value: &[u8]) -> Result<Vec<Head>> {
+    let changes = [KeyEdit::Delete("old".into()), put("new", value)];
+    world.call(phone, |node| node.apply(&changes, &[]))
+}
+
+fn names(world: &mut World, phone: usize, scope: Scope) -> Vec<&'static str> {
+    let has_value = |key: &&str| !world.get(phone, key, scope).unwrap().is_empty();
+    ["old", "new"].into_iter().filter(has_value).collect()
+}
+
+#[test]
+fn a_photo_that_is_renamed_on_a_metered_link_has_exactly_one_name() {
+    for (is_metered, name) in [(true, "old"), (false, "new")] {
+        let (mut world, photo) = (World::new(1), bytes(1, 300_000));
+        world.put(OWNER, "old", &photo);
+        world.run();
+        world.peers[OWNER].node.as_mut().unwrap().set_metered(is_metered);
+        let saves = rename(&mut world, OWNER, &photo).unwrap();
+        assert_eq!(saves[0].seq, saves[1].seq + 1, "each save is at its change's place");
+        let later = world.put(OWNER, "bank", b"pin");
+        world.run_for(60_000);
+        assert!(world.acked(OWNER, later));
+        assert_eq!(names(&mut world, OWNER, Scope::Latest), ["new"]);
+        assert_eq!(names(&mut world, SECOND, Scope::Latest), [name]);
+        world.only(&GUARDIANS);
+        let recovery = world.recover(NEW, &GUARDIANS);
+        world.only(&[&GUARDIANS[..], &[NEW]].concat());
+        world.run_for(60_000);
+        assert!(world.done(NEW, recovery));
+        assert_eq!(names(&mut world, NEW, Scope::Settled), [name]);
+        assert!(world.settled(NEW, name) == [photo]);
+    }
+}
+
+#[test]
+fn the_largest_batch_is_one_run_with_several_large_values() {
+    let mut world = World::new(1);
+    let value = |n: usize| bytes(n as _, if n.is_multiple_of(100) { 200_000 } else { 200 });
+    let changes = Vec::from_iter((0..BATCH_KEYS_MAX).map(|n| put(&n.to_string(), &value(n))));
+    world.put(SECOND, "7", b"replaced");
+    world.run();
+    world.frames.clear();
+    let saves = world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
+    world.run_for(60_000);
+    let runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+    let starts = Vec::from_iter(runs.map(|it| it.place));
+    let mut begins_run = saves.iter().map(|it| starts.contains(&(it.log, it.seq)));
+    assert!(begins_run.next().unwrap() && !begins_run.any(|it| it));
+    for n in 0..BATCH_KEYS_MAX {
+        assert!(world.settled(SECOND, &n.to_string()) == [value(n)], "{n}");
+    }
+}
+
+#[test]
+fn a_batch_that_is_refused_saves_nothing() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = 1_000_000);
+    let old = world.put(OWNER, "old", b"value");
+    let (photo, facts) = (put("new", &bytes(1, 600_000)), world.status(OWNER).facts);
+    let mut apply = |more: &[KeyEdit], saves: &[Head]| {
+        let changes = [&[photo.clone()][..], more].concat();
+        let result =
+            world.call(OWNER, |node| node.apply(&changes, &[("old".into(), saves.into())]));
+        assert_eq!(world.status(OWNER).facts, facts);
+        result.unwrap_err()
+    };
+    assert_eq!(apply(&[], &[]), Error::Conflict);
+    assert!(matches!(apply(&[put("film", &bytes(2, 600_000))], &[old]), Error::Full { .. }));
+    let notes = |count, length| {
+        Vec::from_iter((0..count).map(|n: usize| put(&n.to_string(), &bytes(3, length))))
+    };
+    for (more, cause) in [
+        (vec![KeyEdit::Delete("new".into())], "twice"),
+        (vec![put("", b"")], "name"),
+        (vec![KeyEdit::Delete(Key::new("kinfold:wards", "x"))], "reserved"),
+        (notes(BATCH_KEYS_MAX, 1), "changes"),
+        (notes(3, 60_000), "bytes"),
+    ] {
+        assert!(
+            matches!(apply(&more, &[old]), Error::Invalid(why) if why.contains(cause)),
+            "{cause}"
+        );
+    }
+}
+
+#[test]
+fn a_fault_at_each_write_leaves_exactly_one_name() {
+    for turn in 0.. {
+        let (mut world, photo) = (World::new(1), bytes(1, 200_000));
+        world.put(OWNER, "old", &photo);
+        world.run();
+        let (after, lands, error) = (turn / 2, turn % 2 == 1, DiskError::Failed("sync".into()));
+        world.peers[OWNER].disk.set_fault(Some(Fault { point: Point::Write, after, error, lands }));
+        let saved = rename(&mut world, OWNER, &photo);
+        world.run_for(60_000);
+        world.peers[OWNER].disk.set_fault(None);
+        let was_hit = !world.peers[OWNER].failures.is_empty();
+        world.restart(OWNER);
+        world.run_for(60_000);
+        let names = names(&mut world, SECOND, Scope::Settled);
+        assert!(names == ["new"] || (names == ["old"] && saved.is_err()), "{turn}: {names:?}");
+        if !was_hit {
+            assert!(turn > 0);
+            break;
+        }
+    }
+}
+
+/// With a device of 0.9.0, an edit descends even from a pending write.
+#[test]
+fn an_edit_of_one_key_descends_from_all_of_its_batch() {
+    for (mut world, is_settled) in
+        [(World::new(1), true), (World::with_an_earlier_device(1), false)]
+    {
+        world.only(if is_settled { &ROSTER } else { &ROSTER[..2] });
+        let changes = [put("photo", &bytes(1, 100_000)), put("title", b"text")];
+        let saves = world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
+        world.run_for(60_000);
+        world.frames.clear();
+        world.put(SECOND, "photo", &bytes(2, 100_000));
+        world.run_for(60_000);
+        let runs = world.frames.iter().flat_map(|it| tap::lineages(&it.2, world.journal));
+        let parents = Vec::from_iter(runs.flat_map(|it| it.parents));
+        assert!(parents.contains(&saves[1]) && !parents.contains(&saves[0]), "{is_settled}");
+    }
+}
