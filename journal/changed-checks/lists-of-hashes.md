@@ -14,6 +14,7 @@
 | `whoever_deletes_their_identity_still_guards_their_wards` | Under 20,012 bytes stay. | Under 20,056. Each copy of a seat's card has one more byte, and a guardian notes in 6 that lists have begun, which makes 20,050. |
 | `the_saves_behind_a_damaged_large_value_are_orphans_that_are_listed_and_kept` | 2,100 notes descended from the film, through a note that replaced it. | The same counts, of 2,100 large values behind the film. A later note is no orphan. |
 | `a_delete_of_a_key_with_many_pending_writes_is_still_small_enough_for_a_full_journal` | The journal grows by under 2 KiB. | The same of the delete itself, and under 200 bytes for each rider. A new test deletes from a journal that is really full. |
+| The simulator's `Ledger::is_included` | A value is replaced only by a save whose phone held it. | Or whose phone held a save of that key which had replaced it. Descent used to make those the same. In `--cells --kind moves` seed 92000110, a metered phone edits a note and never gets the film that this had replaced. |
 | The simulator's new `parents` checker | Its first version judged every run, and failed `liars` seeds 92023 and 92045 on runs that the thief's altered software had signed. | It passes over just the parents that those frames name. |
 
 **A second reading** found the model and the two tests of snapshots as strict about the new rule, and the set-ups changed without their assertions. Three checks are looser.

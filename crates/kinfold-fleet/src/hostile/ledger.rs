@@ -132,10 +132,19 @@ impl Ledger {
         let put = &self.0[&line];
         let (Some(key), Some(_)) = (put.key(), &put.digest) else { return true };
         let shown = values.get(key).map(Vec::as_slice).unwrap_or_default();
-        self.0.iter().filter(|(_, other)| other.key() == Some(key)).any(|(other_line, other)| {
+        let saves = || self.0.iter().filter(|(_, other)| other.key() == Some(key));
+        // A phone can hold a note without the large value that it replaced, so holding is not transitive (R5).
+        let mut replaced = BTreeSet::from_iter(put.fact);
+        while let Some(fact) = saves()
+            .filter(|(_, it)| it.past.as_ref().is_some_and(|past| !past.is_disjoint(&replaced)))
+            .find_map(|(_, it)| it.fact.filter(|fact| !replaced.contains(fact)))
+        {
+            replaced.insert(fact);
+        }
+        saves().any(|(other_line, other)| {
             let may_stand = other.digest.as_ref().is_none_or(|digest| shown.contains(digest));
             let saw_it = match (&other.past, put.fact, &put.past) {
-                (Some(past), Some(fact), Some(_)) => past.contains(&fact),
+                (Some(past), Some(_), Some(_)) => !past.is_disjoint(&replaced),
                 _ => !other.is_void && other.ended_us.is_none_or(|it| it >= put.called_us),
             };
             may_stand && (*other_line == line || saw_it)

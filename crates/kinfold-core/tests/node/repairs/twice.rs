@@ -109,8 +109,9 @@ fn a_second_repair_earlier_in_the_same_log_keeps_the_later_writes() {
 
 /// The owner edits the other device's `pin`, and damage on both devices parks the edit. The owner
 /// then writes `pin` again. If the first value `is_hit`, it can only come back from a guardian.
-fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) {
-    let mut world = World::with_an_earlier_device(1);
+/// The edit `is_live` instead if it lists that value, and does not descend from it.
+fn stand_in(is_live: bool, later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) {
+    let mut world = if is_live { World::new(1) } else { World::with_an_earlier_device(1) };
     let [first, second, third] = [1, 2, 3].map(|seed| bytes(seed, bytes_each));
     world.only(&[]);
     world.put(SECOND, "hit", b"lost");
@@ -129,7 +130,7 @@ fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) 
     world.only(&[]);
     let row = put_one_to_hit(&mut world);
     let key = run_keys(&world).remove(row);
-    let expected = later.write(&mut world, "pin", second, third);
+    let expected = later.write(&mut world, "pin", second.clone(), third);
     if is_parked_too {
         let row = run_keys(&world).iter().position(|it| *it == key).unwrap();
         hit(&mut world, OWNER, RUNS, row);
@@ -138,7 +139,11 @@ fn stand_in(later: Later, is_parked_too: bool, is_hit: bool, bytes_each: usize) 
         world.only(awake);
         world.run_for(60_000);
         let shown = BTreeSet::from_iter(latest(&mut world, OWNER, "pin"));
-        assert!(shown == expected, "{later:?} {is_parked_too} {is_hit}: {}", shown.len());
+        // An orphan hides no live value until it is kept.
+        let has_orphans = !world.call(OWNER, |it| it.orphans_of(&"pin".into())).unwrap().is_empty();
+        let mut all = expected.clone();
+        all.extend((is_live && is_parked_too && has_orphans).then(|| second.clone()));
+        assert!(shown == all, "{later:?} {is_parked_too} {is_hit}: {}", shown.len());
         // Keeping one of two concurrent values would end the other.
         if later != Later::PutIfNew {
             meet_and_keep(&mut world, awake);
@@ -152,7 +157,20 @@ fn what_a_parked_write_replaced_stays_replaced_whatever_follows_it() {
     for (later, twice, is_hit, bytes) in
         iproduct!(LATER, [false, true], [false, true], [8, 100_000])
     {
-        stand_in(later, twice, is_hit, bytes);
+        stand_in(false, later, twice, is_hit, bytes);
+    }
+}
+
+/// Among upgraded devices the edit lists the first value, so the other device's damage does not park it.
+#[test]
+fn what_a_write_has_listed_stays_replaced_whatever_damage_follows() {
+    for (later, twice, is_hit, bytes) in iproduct!(
+        [Later::Nothing, Later::Put, Later::Delete],
+        [false, true],
+        [false, true],
+        [8, 100_000]
+    ) {
+        stand_in(true, later, twice, is_hit, bytes);
     }
 }
 
