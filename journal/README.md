@@ -201,6 +201,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [A phone remembers what each mailbox has had](heads-with-a-stamp.md)
 - [A wait counts only attested time, and lost waits need a second yes](attested-waits.md)
 - [Attacks on words, heads and attested waits](attacks-on-look-ups-and-waits.md)
+- [Honest answers where no rule can cure](honest-answers.md), and [the checks that this changed](changed-checks/honest-answers.md)
 - [Room for each device](room-for-each-device.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
 - [A batch is one run](batches.md)

@@ -495,6 +495,14 @@ TESTED: dict[str, tuple[str, Edit]] = {
         "a_service_is_not_current_while_a_spare_that_was_named_is_silent",
         Edit("sign_in/look_up.rs", "!has_answered(it))", "false && !has_answered(it))"),
     ),
+    "one-mailbox-is-enough": (
+        "a_look_up_that_reaches_only_a_mailbox_that_was_cut_off_doubts_it",
+        Edit(
+            "sign_in/look_up.rs",
+            "let epoch = &last.epoch;",
+            "let epoch = &last.epoch; if doubts.len() < inquiries.len() { doubts.clear(); }",
+        ),
+    ),
     "one-word-is-enough": (
         "as_of_is_when_the_last_of_a_quorum_spoke",
         Edit("word.rs", "nth_back(quorum.checked_sub(1)?)", "nth_back(quorum.min(0))"),

@@ -76,6 +76,15 @@ class OnePhone(unittest.IsolatedAsyncioTestCase):
         return phone
 
 
+class Care(OnePhone):
+    async def test_a_draft_has_nothing_to_mend_and_refuses_a_false_revocation(self) -> None:
+        self.assertFalse((await self.owner.health()).needs_deal)
+        self.assertEqual(await self.owner.keys_to_review(), [])
+        self.assertEqual(await self.owner.revocations(), [])
+        with self.assertRaises(KinfoldError.Invalid):
+            await self.owner.take_revocation("kinfold-revocation-abc")
+
+
 class Data(OnePhone):
     async def test_values_and_names_cross_unchanged(self) -> None:
         for size in (0, 1, 65_535, 65_536, 65_537, 200_000):
@@ -647,6 +656,15 @@ class WithGuardians(OnePhone):
 
 
 class Records(unittest.TestCase):
+    def test_they_compare_hash_and_print_by_their_fields(self) -> None:
+        key, holders = kinfold.Key(name="a"), kinfold.Holders(guardians=["00"])
+        self.assertEqual(len({key, kinfold.Key(name="a"), kinfold.Key(name="a", context="b")}), 2)
+        self.assertNotIn(key, [None, "a", holders])
+        self.assertEqual(repr([key]), "[Key(name='a', context='')]")
+        changes = {kinfold.Operation.SET_HOLDERS(holders=holders) for _ in range(2)}
+        self.assertEqual(len(changes | {kinfold.Operation.ROTATE()}), 2)
+        self.assertIn("guardians=['00']", repr(changes))
+
     def test_none_claims_to_be_a_dataclass_without_fields(self) -> None:
         self.assertIn("Holders", dir(kinfold))
         for name in dir(kinfold):

@@ -20,5 +20,6 @@
 - The test of guardians whose folders are put back had no successor. It is `a_guardian_whose_folders_are_put_back_past_its_closing_gives_no_word`.
 - The audit of twins left words out. It now compares them.
 
-A further reading found two gaps. The planted bug `one-mailbox-is-enough` was dropped, though its rule still holds: a silent mailbox is a doubt. Its test remains.
-And `spareless-phone-hides-removal` and `look-up-trusts-relay-outside-home` still let no day pass, so they accept a null `as_of`.
+A further reading found two gaps, which are closed too. The planted bug `one-mailbox-is-enough` is back, since a silent mailbox is still a doubt.
+`spareless-phone-hides-removal` and `look-up-trusts-relay-outside-home` now let two days pass. The first demands an `as_of` from before the removal.
+The second demands one from after it at the home, and none at the relays that only one guardian has reached.

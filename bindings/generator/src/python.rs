@@ -20,13 +20,15 @@ const LISTED: [(&str, &str); 3] = [
 
 pub fn amend(code: &str) -> String {
     let code = quicken(&type_errors(&type_enums(&end_cancelled_uploads(&count_bytes(code)))));
-    quicken_listings(&close_in_forks(&drop_dataclasses(&code)))
+    quicken_listings(&close_in_forks(&give_value_methods(&code)))
 }
 
 /// UniFFI calls records and variants dataclasses, but declares no fields. `dataclasses.replace`
-/// would then reset each field that has a default.
-fn drop_dataclasses(code: &str) -> String {
-    pattern(r"(?m)^ *@dataclass\n").replace_all(code, "").into_owned()
+/// would then reset each field that has a default. They get the methods in records.py instead.
+fn give_value_methods(code: &str) -> String {
+    let code = pattern(r"(?m)^( *)@dataclass\n").replace_all(code, "${1}@_uniffi_by_value\n");
+    let (helpers, interface) = code.split_once(INTERFACE).expect("UniFFI marks its interface");
+    [helpers, include_str!("records.py"), "\n\n", INTERFACE, interface].concat()
 }
 
 /// Every method of an object begins by cloning its handle, so that is where a forked child is stopped.

@@ -201,6 +201,10 @@ pub enum Command {
     Resign(care::Resign),
     /// List the people whom your lost or removed phones guarded
     Wards,
+    /// List the revocations of your removed phones' seats, or take one that a guardian sent you
+    Revocations(care::Revocations),
+    /// List the keys that a removed device may have written after its removal
+    Review,
 
     /// Run a relay
     Relay(relay::Run),
@@ -295,6 +299,8 @@ impl Command {
             Self::Scrub => care::scrub(globals),
             Self::Resign(command) => command.run(globals),
             Self::Wards => care::wards(globals),
+            Self::Revocations(command) => command.run(globals),
+            Self::Review => care::review(globals),
             Self::Pass(command) => command.run(globals),
             Self::PushToken(command) => command.run(globals),
             Self::Ban(command) => command.run(globals),

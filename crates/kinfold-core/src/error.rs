@@ -73,4 +73,7 @@ pub enum Busy {
     /// The app has suspended it.
     #[error("the phone is suspended: resume it first")]
     Suspended,
+    /// It has accepted an invitation, and no device has seated it yet.
+    #[error("this phone is waiting for a seat: a current device of the owner must add it")]
+    Invited,
 }

@@ -75,5 +75,6 @@ pub use rows::BORDER_KEY;
 pub use sign_in::{Inquiry, Jwk, KeySet, KeyState, LookUp, LookedUp, Next, TOKEN_TYPE};
 pub use token::{
     Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
+    Revocation,
 };
 pub use wire::WIRE_VERSION;

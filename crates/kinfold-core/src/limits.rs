@@ -110,6 +110,8 @@ pub(crate) const PARKED_HEADS_MAX: usize = 16;
 pub const LISTED_VERSIONS_MAX: usize = 64;
 /// A status counts no more orphans than this.
 pub const ORPHANS_COUNTED_MAX: usize = 256;
+/// The most keys in a list for review. Further ones follow once those have been saved again.
+pub const REVIEWED_KEYS_MAX: usize = 1024;
 /// The most mailboxes of one journal whose passes a phone keeps.
 pub const MAILBOX_PASSES_MAX: usize = 4;
 /// The most keys that one `Changed` event lists.

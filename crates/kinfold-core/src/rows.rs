@@ -203,6 +203,8 @@ pub(crate) enum Table {
     Slip = 130,
     /// Number 0, in a mailbox of a cell: the digest that twins compare, for the depot's index.
     TwinDigest = 140,
+    /// On a device, by deal: the guardians that it had no fresh seal key from, if any.
+    PassedOver = 160,
 }
 
 /// All keys but those of a device's index fit in place.

@@ -18,7 +18,7 @@ use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::node::upgrade::tokens as earlier;
 use crate::roster::Seat;
-use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, text};
+use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey, text};
 
 /// A phone's name and contact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,6 +98,16 @@ pub struct Request {
     pub(crate) generation: u64,
     pub(crate) seat: Seat,
     signature: Signature,
+}
+
+/// A removed phone's signed word that its seats in somebody else's journal are over. It is no secret.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    /// That journal.
+    pub journal: JournalId,
+    /// Its owner's name.
+    pub owner: String,
+    pub(crate) seats: Vec<(SeatKey, Signature)>,
 }
 
 /// A new phone's wish to take the place of an old one. Whoever has it can move a phone there, so
@@ -274,6 +284,7 @@ text_form!(Card, "card");
 text_form!(Acceptance, "acceptance", earlier::acceptance);
 text_form!(RecoveryLink, "link", earlier::link);
 text_form!(Request, "request");
+text_form!(Revocation, "revocation");
 text_form!(MoveRequest, "move");
 text_form!(MoveReceipt, "receipt");
 text_form!(MoveKey, "unlock");

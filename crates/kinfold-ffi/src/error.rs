@@ -55,7 +55,7 @@ pub enum WaitingFor {
     Journal,
     /// Guardians to give it a data key.
     Keys,
-    /// A new seat, because its vault was put back from a copy.
+    /// A seat, because it is only invited, or its vault was put back from a copy.
     Seat,
     /// The app to call `resume`.
     Resume,
@@ -80,7 +80,7 @@ impl From<Error> for KinfoldError {
                     Busy::Overloaded => WaitingFor::Room,
                     Busy::CatchingUp => WaitingFor::Journal,
                     Busy::Keys => WaitingFor::Keys,
-                    Busy::SeatLost => WaitingFor::Seat,
+                    Busy::SeatLost | Busy::Invited => WaitingFor::Seat,
                     Busy::Suspended => WaitingFor::Resume,
                 };
                 Self::Busy { waiting_for, reason }

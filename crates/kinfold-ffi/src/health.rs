@@ -1,9 +1,9 @@
 //! Keeping an identity recoverable: proofs, resignations and lost seats.
 
-use kinfold::{GuardianHealth, Health, JournalId, Margin, PeerKey, Trouble};
+use kinfold::{GuardianHealth, Health, JournalId, Key, Margin, PeerKey, Trouble};
 
 use crate::error::Result;
-use crate::names::Count;
+use crate::names::{Count, parse};
 use crate::phone::Phone;
 use crate::roster::Invitation;
 
@@ -19,6 +19,9 @@ pub struct Health {
     pub margin: Margin,
     /// So many guardians are full that new saves cannot be acknowledged.
     pub lacks_room: bool,
+    /// The device that dealt the guardians' shares has been removed. If a thief dealt them, he can read
+    /// later saves once he has one guardian's vault too. A new deal ends that.
+    pub needs_deal: bool,
     pub threshold: Count,
     pub guardians: Vec<GuardianHealth>,
 }
@@ -50,6 +53,11 @@ pub struct GuardianHealth {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
+    /// This device made the last deal, and had no fresh seal key from it. So any old copy of its vault
+    /// opens its share. Deal again once it has met a challenge.
+    pub was_passed_over: bool,
+    /// Its vault is on a file system where an old copy could pass for it, and sign twice.
+    pub misses_copies: bool,
     /// If it has resigned: the largest number while it keeps the data, and a past time once it has dropped it.
     pub resigned_until_s: Option<u64>,
 }
@@ -76,6 +84,16 @@ pub enum Trouble {
     Revoked,
     /// It has no room for new saves. It keeps those that it has.
     Full,
+}
+
+/// A removed phone's signed word that its seats in somebody else's journal are over.
+#[derive(uniffi::Record)]
+pub struct Revocation {
+    /// What to send to that person. It is no secret.
+    pub text: String,
+    pub journal: JournalId,
+    /// That person's name.
+    pub owner: String,
 }
 
 #[uniffi::export(async_runtime = "tokio")]
@@ -106,6 +124,28 @@ impl Phone {
     /// invitation, and send the acceptance to its owner, who seats this phone.
     pub async fn wards(&self) -> Result<Vec<Invitation>> {
         Ok(self.0.wards().await?.into_iter().map(Invitation::from).collect())
+    }
+
+    /// The revocations that removed phones have left. Each sync delivers them, but nobody confirms
+    /// that, so offer to send each by hand too.
+    pub async fn revocations(&self) -> Result<Vec<Revocation>> {
+        let shown = |it: kinfold::Revocation| Revocation {
+            text: it.to_string(),
+            journal: it.journal,
+            owner: it.owner,
+        };
+        Ok(self.0.revocations().await?.into_iter().map(shown).collect())
+    }
+
+    /// Takes a revocation that came by hand, and passes it on to the journal's other members.
+    pub async fn take_revocation(&self, text: String) -> Result<()> {
+        Ok(self.0.take_revocation(&parse(&text)?).await?)
+    }
+
+    /// The keys whose value or deletion is by a removed device, and may be from after its removal.
+    /// Saving a key again takes it off the list.
+    pub async fn keys_to_review(&self) -> Result<Vec<Key>> {
+        Ok(self.0.keys_to_review().await?)
     }
 
     /// Checks about `bytes` of the store, from where the last scrub stopped, and says whether it

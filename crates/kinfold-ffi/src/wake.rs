@@ -48,7 +48,8 @@ pub struct Shortfall {
 /// Why a sync left work undone.
 #[uniffi::remote(Enum)]
 pub enum Cause {
-    /// Something answers at the relay's address, but not as a relay does.
+    /// Something answers at the relay's address, but not as a relay does. An overloaded relay of
+    /// 0.8.0 answers the same way.
     NotARelay,
     /// What answers at the relay's address has another key.
     AnotherKey,
@@ -87,4 +88,6 @@ pub enum Cause {
     LateCancel,
     /// Work was still under way.
     OutOfTime,
+    /// The identity is not founded, so no peer takes its saves. They are on this phone alone.
+    Draft,
 }

@@ -9,7 +9,7 @@ keys() { "$K" --json --quiet keys "$J" "$I" "${RELAYS[@]}" 2>/dev/null; }
 phone a one two $G; found a $G; ids; k a put note p >/dev/null; rounds 2 a $G
 cp -a g3 snapshot; A=$(ask one g1 a); B=$(ask two g4 a)
 yes_to "$A" g1 g2 g3; rounds 5 g1 g2 g3 one
-if [ $CONTROL != 1 ]; then                                             # the known issue disk-snapshot-signs-again
+if [ $CONTROL != 1 ]; then                                             # a snapshot of its whole disk
   vault=$(basename snapshot/vault/vault.*); mv g3/vault/vault.* "g3/vault/$vault"; cat "snapshot/vault/$vault" > "g3/vault/$vault"
   rm -r snapshot/vault; mv g3/vault snapshot; rm -rf g3; mv snapshot g3
   wipe_relays; yes_to "$B" g4 g5; rounds 2 g4 g5 g3; yes_to "$B" g3 2>/dev/null; rounds 5 g3 g4 g5 two

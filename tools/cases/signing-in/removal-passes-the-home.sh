@@ -11,8 +11,7 @@ ASKED=$(date +%s); k a devices remove b >/dev/null || die remove
 for _ in 1 2 3 4 5; do for p in a g1 g2 g3; do k $p sync --at-most 2s >/dev/null 2>&1; done; done
 want "the removal" "$(k a operations | jq -r '.operations[-1].state')" "done"
 # Two days later new words are due, and the two guardians who have missed the removal give theirs.
-relay_down 0; relay_down 1; relay_down 2; DAY=2
-printf '#!/bin/sh\nAHEAD_S=%s LD_PRELOAD=%s exec %s "$@"\n' $((DAY * 86400)) "$DAYS_SO" "$K" >later; chmod +x later; K=$D/later
+relay_down 0; relay_down 1; relay_down 2; two_days_later
 relay_up 1; relay_up 2; for p in b g4 g5; do k $p sync --at-most 3s >/dev/null 2>&1; done
 [ $CONTROL = 1 ] && EXPECTED='(.keys | length == 1)' || EXPECTED="(.keys | length == 2) and .as_of and .as_of <= $ASKED"
 want "$EXPECTED" "$(look | jq "$EXPECTED")" true; exit $BAD

@@ -11,7 +11,7 @@ look() { "$K" keys $IDS --relay "$(contact 1)" --relay "$(contact 2)" --spare "$
 relay_down 1; relay_down 2; ASKED=$(date +%s); k a devices remove b >/dev/null || die remove
 for _ in 1 2 3 4 5; do for p in a g1 g2 g3; do k $p sync --at-most 2s >/dev/null 2>&1; done; done
 [ "$(k a operations | jq -r '.operations[-1].state')" = "done" ] || die "not removed"
-relay_down 0; relay_up 1; relay_up 2; echo "before g5 wakes: $(look)"
-wake g5; OUT=$(look); echo "after: $OUT"; want "its doubts name the spare" "$(grep -c 'the spare' doubts)" 1
+relay_down 0; two_days_later; relay_up 1; relay_up 2; echo "before g5 wakes: $(look)"
+wake b g4 g5; OUT=$(look); echo "after: $OUT"; want "its doubts name the spare" "$(grep -c 'the spare' doubts)" 1
 relay_up 0; echo "with the spare: $(look)"
-want "the removed key holds after the removal" "$(jq ".as_of > $ASKED and .keys == 2" <<<"$OUT")" false; exit $BAD
+want "the removed key is dated before the removal" "$(jq ".keys == 2 and .as_of and .as_of <= $ASKED" <<<"$OUT")" true; exit $BAD

@@ -1,12 +1,15 @@
-//! Keeping an identity recoverable: `health`, `scrub`, `resign` and `wards`.
+//! Keeping an identity recoverable: `health`, `scrub`, `resign`, `wards`, `revocations` and `review`.
 
-use kinfold::{GuardianHealth, Health, Invitation, Margin, Phase, Status, Trouble};
+use kinfold::{
+    GuardianHealth, Health, Invitation, Key, Margin, Phase, Revocation, Status, Trouble,
+};
 use serde_json::json;
 
 use super::{SYNC_HINT, journal_of, status};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES, Scrubbed};
 use crate::failure::Result;
+use crate::input;
 use crate::output::{Report, table, wall_s, when, word};
 
 /// A disk that is still damaged after this many repairs in a row fails the command.
@@ -15,6 +18,10 @@ const REPAIRS_MAX: usize = 8;
 const SCRUB_STEP_BYTES: u64 = 8 * PIECE_BYTES as u64;
 
 const LACKS_ROOM: &str = "Too few guardians have room, so new saves stay pending. Ask the full ones to make room, or replace them.";
+const MISSES_COPIES: &str =
+    "its file system would not notice an old copy of its vault: ask them to move it";
+const PASSED_OVER: &str = "old copies of its vault open its share: deal again once it has proved";
+const NEEDS_DEAL: &str = "The device that dealt the guardians' shares has been removed, and may have kept them all. Run `kinfold guardians deal`.";
 
 #[derive(clap::Args)]
 pub struct ShowHealth {
@@ -45,9 +52,13 @@ impl ShowHealth {
         }
         let mut health = phone.health()?;
         health.guardians.sort_by(|one, other| one.name.cmp(&other.name));
+        // A phone that cannot read yet still has its health.
+        let has_keys_to_review = phone.keys_to_review().is_ok_and(|keys| !keys.is_empty());
         let open = self.check && !self.wait;
         let row = |guardian: &GuardianHealth| {
             let note = match guardian.trouble {
+                None if guardian.misses_copies => MISSES_COPIES.into(),
+                None if guardian.was_passed_over => PASSED_OVER.into(),
                 None => String::new(),
                 Some(Trouble::Resigned) if guardian.resigned_until_s <= Some(wall_s()) => {
                     "resigned, and has dropped the data: replace them".into()
@@ -65,10 +76,15 @@ impl ShowHealth {
             .line(verdict(&health))
             .lines(advice(health.margin).map(String::from))
             .lines(health.lacks_room.then(|| LACKS_ROOM.to_owned()))
+            .lines(health.needs_deal.then(|| NEEDS_DEAL.to_owned()))
             .lines(table(["GUARDIAN", "PHONE", "PROVED", ""], health.guardians.iter().map(row)))
             .hint_if(
                 !self.check && health.recoverable.is_none(),
                 "Challenge them now with `kinfold health --check`.",
+            )
+            .hint_if(
+                has_keys_to_review,
+                "A removed device may have written after its removal: see `kinfold review`.",
             )
             .hint_if(open, "Challenged. Look again once the guardians have woken.")
             .hint_if(open && phone.is_alone(), SYNC_HINT))
@@ -93,7 +109,7 @@ fn verdict(health: &Health) -> String {
     let proved = health.evidence_age_s.map(|age_s| when(Some(wall_s().saturating_sub(age_s))));
     match (health.recoverable, proved) {
         (Some(false), _) if health.guardians.is_empty() => {
-            "Not recoverable: this identity has no guardians yet.".into()
+            "Not recoverable: this identity has no guardians yet. Its saves are on this phone alone.".into()
         }
         (Some(false), _) => "Not recoverable: see `kinfold status` for what has failed.".into(),
         (Some(true), Some(proved)) => {
@@ -197,4 +213,47 @@ pub fn wards(globals: &Globals) -> Result<Report> {
         } else {
             "Run `kinfold accept` on each invitation, and send its owner the acceptance."
         }))
+}
+
+#[derive(clap::Args)]
+pub struct Revocations {
+    /// Take this one: the pasted text, a file, or `-`
+    revocation: Vec<String>,
+}
+
+impl Revocations {
+    pub fn run(self, globals: &Globals) -> Result<Report> {
+        let given = input::token_if_given::<Revocation>(&self.revocation)?;
+        let mut phone = globals.phone()?;
+        if let Some(revocation) = given {
+            let report = Report::new(json!({ "journal": revocation.journal }));
+            phone.take_revocation(revocation)?;
+            return Ok(report
+                .line("That phone's seat no longer counts. `kinfold status` shows whose it was.")
+                .hint_if(phone.is_alone(), SYNC_HINT));
+        }
+        let all = phone.revocations()?;
+        let json = |it: &Revocation| json!({ "owner": it.owner, "revocation": it.to_string() });
+        let lines = |it: &Revocation| [format!("For {}:", it.owner), format!("  {it}")];
+        Ok(Report::new(json!({ "revocations": Vec::from_iter(all.iter().map(json)) }))
+            .lines(all.iter().flat_map(lines))
+            .hint(if all.is_empty() {
+                "No removed phone has left a revocation."
+            } else {
+                "Each sync delivers these, but nobody confirms that. To be sure, send each to its owner, who gives it to `kinfold revocations`."
+            }))
+    }
+}
+
+pub fn review(globals: &Globals) -> Result<Report> {
+    let keys = globals.phone()?.keys_to_review()?;
+    let line = |key: &Key| match key.context.as_str() {
+        "" => key.name.clone(),
+        context => format!("{} in {context}", key.name),
+    };
+    Ok(Report::new(json!({ "keys": keys })).lines(keys.iter().map(line)).hint(if keys.is_empty() {
+        "There is nothing to review."
+    } else {
+        "Compare each with `kinfold get --history`, and save the right value again."
+    }))
 }

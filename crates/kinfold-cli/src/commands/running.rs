@@ -146,7 +146,7 @@ impl Sync {
         }
         spinner.finish_and_clear();
         globals.output.show(Report::new(json).line(format!("Not caught up: {done}.")))?;
-        let is_refusal = |cause| matches!(cause, Cause::NoPass | Cause::Banned);
+        let is_refusal = |cause| matches!(cause, Cause::NoPass | Cause::Banned | Cause::Draft);
         let mut own = wake.shortfalls.iter().filter(|it| it.peer.is_none());
         let kind = match full {
             _ if own.any(|it| it.cause == Cause::DiskFull) => Kind::Failed,

@@ -129,6 +129,9 @@ calls! { session, phone;
     resign(journal: JournalId) -> () = phone.resign(journal);
     resign_and_drop(journal: JournalId) -> () = phone.resign_and_drop(journal);
     wards() -> Vec<Invitation> = phone.wards();
+    revocations() -> Vec<Revocation> = phone.revocations();
+    take_revocation(revocation: Revocation) -> () = phone.take_revocation(&revocation);
+    keys_to_review() -> Vec<Key> = phone.keys_to_review();
 
     put(key: Key, value: ByteBuf, replaces: Option<Vec<Head>>) -> Head =
         session.put(key, value, replaces);

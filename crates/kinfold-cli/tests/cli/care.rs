@@ -96,6 +96,12 @@ fn a_recovered_guardian_is_seated_again() {
     world.ok("new", &["recover", "--wait"]);
     let ward = world.ok("new", &["wards"])["wards"][0].take();
     assert_eq!(ward["owner"], "zoe");
+    let listed = world.ok("new", &["revocations"])["revocations"][0].take();
+    assert_eq!(listed["owner"], "zoe");
+    world.ok("zoe", &["revocations", &text(&listed["revocation"])]);
+    assert_eq!(member(&world.ok("zoe", &["guardians"]), OWNER)["trouble"], "revoked");
+    assert_eq!(world.ok("new", &["review"])["keys"], json!([]));
+    assert_eq!(world.ok("new", &["health"])["needs_deal"], false);
 
     let accepted = world.ok("new", &["accept", &text(&ward["invitation"])]);
     world.ok("zoe", &["admit", &text(&accepted["acceptance"])]);

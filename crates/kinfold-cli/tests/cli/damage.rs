@@ -28,7 +28,11 @@ fn an_app_opens_online_whichever_page_is_damaged() {
 
 #[test]
 fn a_wake_goes_on_whichever_page_is_damaged() {
-    damage_each_page(|world| world.run(GUARDIAN, &["sync"]).is_ok());
+    // Its own identity is a draft with a save, and nothing else may be left.
+    damage_each_page(|world| {
+        let failure = world.run(GUARDIAN, &["sync"]).err();
+        failure.is_none_or(|it| it.kind == Kind::Refused && it.message.contains("this phone alone"))
+    });
 }
 
 #[test]

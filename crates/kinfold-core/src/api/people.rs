@@ -422,6 +422,9 @@ pub struct Health {
     pub margin: Margin,
     /// So many guardians are full that new saves cannot be acknowledged.
     pub lacks_room: bool,
+    /// The device that dealt the guardians' shares has been removed. If a thief dealt them, he can read
+    /// later saves once he has one guardian's vault too. A new deal ends that.
+    pub needs_deal: bool,
     /// The size of a quorum.
     pub threshold: usize,
     /// Each guardian.
@@ -458,6 +461,11 @@ pub struct GuardianHealth {
     pub needs_seat: bool,
     /// Why it should not be counted on, if anything is known against it.
     pub trouble: Option<Trouble>,
+    /// This device made the last deal, and had no fresh seal key from it. So any old copy of its vault
+    /// opens its share. Deal again once it has met a challenge.
+    pub was_passed_over: bool,
+    /// Its vault is on a file system where an old copy could pass for it, and sign twice.
+    pub misses_copies: bool,
     /// If it has resigned: `u64::MAX` while it keeps the data, and a past time once it has dropped it.
     pub resigned_until_s: Option<u64>,
 }

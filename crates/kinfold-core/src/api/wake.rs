@@ -38,7 +38,8 @@ pub struct Shortfall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// Something answers at the relay's address, but not as a relay does.
+    /// Something answers at the relay's address, but not as a relay does. An overloaded relay of
+    /// 0.8.0 answers the same way.
     NotARelay,
     /// What answers at the relay's address has another key.
     AnotherKey,
@@ -77,6 +78,8 @@ pub enum Cause {
     LateCancel,
     /// Work was still under way.
     OutOfTime,
+    /// The identity is not founded, so no peer takes its saves. They are on this phone alone.
+    Draft,
 }
 
 const LATE_CANCEL: &str = "this device cancelled after a consent or an approval, so that can come too \
@@ -97,7 +100,10 @@ impl fmt::Display for Shortfall {
         };
         let peer = address.as_ref().map_or(format!("{key:.8}"), |at| format!("{key:.8}@{at}"));
         match self.cause {
-            Cause::NotARelay => write!(f, "what answers for {peer} is not a relay"),
+            Cause::NotARelay => write!(
+                f,
+                "what answers for {peer} is not a relay, or is an overloaded one of 0.8.0"
+            ),
             Cause::AnotherKey => write!(f, "what answers for {peer} has another key"),
             Cause::AnotherVersion => {
                 write!(f, "{peer} is older than this app, and needs an upgrade")
@@ -127,6 +133,10 @@ impl fmt::Display for Shortfall {
             Cause::Unproven => write!(f, "{peer} has not shown that nothing is missing"),
             Cause::Busy => write!(f, "{peer} is busy"),
             Cause::LateCancel => f.write_str(LATE_CANCEL),
+            Cause::Draft => write!(
+                f,
+                "the saves are on this phone alone: {peer} takes none until the identity is founded"
+            ),
             Cause::OutOfTime => write!(f, "time ran out with work left with {peer}"),
         }
     }

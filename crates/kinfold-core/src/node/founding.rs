@@ -136,6 +136,10 @@ impl Home {
         self.keeper.record(id).is_ok_and(|record| record.founding.is_some())
     }
 
+    pub(in crate::node) fn has_saved_in(&self, id: JournalId) -> bool {
+        self.keeper.record(id).is_ok_and(|record| !record.device.written.is_empty())
+    }
+
     /// Whether its vault was put back from a draft's, and nothing has shown since that it was founded.
     pub(in crate::node) fn is_copied_draft(&self, id: JournalId) -> bool {
         self.keeper.record(id).is_ok_and(|record| {

@@ -8,7 +8,6 @@ use super::{Home, Node};
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
-
 use crate::statement::{Body, Holds, Kind, Section, Slot};
 use crate::{GuardianHealth, Hash, Head, Health, Phase, Result, SeatKey, Trouble};
 
@@ -43,6 +42,8 @@ impl Node {
             let members = node.guardians(journal)?;
             let (margin, members) = (node.margin(journal, &members)?, members.into_iter());
             let stances = journal.stances(&mut node.home.rows)?;
+            let passed_over = node.home.passed_over(journal)?;
+            let missing_copies = node.home.seats_that_miss_copies(journal)?;
             let DeviceFields { challenged, wants_challenge, ref proved, .. } =
                 *node.home.keeper.record(journal.id)?.device;
             let guardians =
@@ -53,6 +54,8 @@ impl Node {
                     has_met_last: !wants_challenge && proved.contains(&(seat.key, challenged)),
                     needs_seat: member.needs_seat,
                     trouble: member.trouble,
+                    was_passed_over: passed_over.contains(&seat.key),
+                    misses_copies: missing_copies.contains(&seat.key),
                     resigned_until_s: stances
                         .iter()
                         .find(|(by, _)| *by == seat.key)
@@ -89,7 +92,16 @@ impl Node {
                 Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };
-            Ok(Health { recoverable, evidence_age_s, margin, lacks_room, threshold, guardians })
+            let needs_deal = node.home.has_lost_dealer(journal)?;
+            Ok(Health {
+                recoverable,
+                evidence_age_s,
+                margin,
+                lacks_room,
+                needs_deal,
+                threshold,
+                guardians,
+            })
         })
     }
 
@@ -225,6 +237,7 @@ impl Home {
         let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(true) };
         let deal = self.deal_at(journal, journal.epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(false) };
+        self.say_if_it_misses_copies(journal, me.1)?;
         let mut all = true;
         for challenge in journal.statements(&mut self.rows, Section::STANDING, Kind::Challenge)? {
             let Body::Challenge { nonce, facts } = challenge.body else { continue };

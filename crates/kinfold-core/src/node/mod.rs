@@ -8,6 +8,7 @@ mod dates;
 mod deletion;
 mod dialling;
 mod duties;
+mod exposure;
 mod former;
 mod founding;
 #[cfg(any(test, feature = "fuzzing"))]

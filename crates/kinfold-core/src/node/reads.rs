@@ -2,7 +2,6 @@
 
 use super::Node;
 use super::owner::values::index::check_key;
-use super::owner::values::read::PageLimit;
 use super::seats::holds_data;
 use crate::journal::{Ancestry, Journal};
 use crate::{Busy, Entry, Error, Head, Key, Result, SaveState, Scope, Version};
@@ -41,34 +40,25 @@ impl Node {
         count: usize,
         scope: Scope,
     ) -> Result<Vec<Entry>> {
-        Ok(self.page(context, prefix, after, PageLimit::Found(count), scope)?.0)
+        check_prefix(context, prefix)?;
+        self.reading_in(scope, None, |node, journal, scope| {
+            node.owner().entries(journal, context, prefix, after, count, scope)
+        })
     }
 
-    /// Like [`Self::list`], but keys with no value in `scope` count too, so `count` bounds its work.
-    /// It also returns the key after which to go on, unless the listing has ended.
-    #[doc(hidden)]
-    pub fn scan(
+    /// Like [`Self::list`], but only keys with a save that is not acknowledged. A pending delete is a
+    /// key with no versions. It looks at up to `count` keys, and also returns the name after which to
+    /// go on, unless the listing has ended.
+    pub fn list_pending(
         &mut self,
-        context: &str,
-        prefix: &str,
+        prefix: &Key,
         after: Option<&str>,
         count: usize,
         scope: Scope,
     ) -> Result<(Vec<Entry>, Option<String>)> {
-        self.page(context, prefix, after, PageLimit::Seen(count.max(1)), scope)
-    }
-
-    fn page(
-        &mut self,
-        context: &str,
-        prefix: &str,
-        after: Option<&str>,
-        limit: PageLimit,
-        scope: Scope,
-    ) -> Result<(Vec<Entry>, Option<String>)> {
-        check_key(context, if prefix.is_empty() { "/" } else { prefix })?;
+        check_prefix(&prefix.context, &prefix.name)?;
         self.reading_in(scope, None, |node, journal, scope| {
-            node.owner().page(journal, context, prefix, after, limit, scope)
+            node.owner().pending_page(journal, prefix, after, count.max(1), scope)
         })
     }
 
@@ -214,4 +204,8 @@ impl Node {
             read(node, journal)
         })
     }
+}
+
+fn check_prefix(context: &str, prefix: &str) -> Result<()> {
+    check_key(context, if prefix.is_empty() { "/" } else { prefix })
 }

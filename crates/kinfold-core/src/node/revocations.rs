@@ -3,14 +3,18 @@
 //! The phone may be in a thief's hands, so this cannot wait for it. It has left each seat's
 //! revocation in its owner's journal, and the owner's other devices deliver those.
 
+use std::collections::BTreeMap;
+
 use super::home::timers::Timer;
 use super::net::errands::Load;
 use super::{Home, Node};
+use crate::crypto::Signature;
+use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::HOLDERS_MAX;
 use crate::proposal::Change;
 use crate::statement::{Body, Kind, Section, Statement};
-use crate::{Contact, JournalId, PeerKey, Result, Role};
+use crate::{Contact, Error, Invitation, JournalId, PeerKey, Result, Revocation, Role, SeatKey};
 
 /// A device that stays online delivers the revocations again this often.
 const ROUND_S: u64 = 10 * 60;
@@ -21,6 +25,46 @@ impl Node {
     pub fn hear_of_relays(&mut self, peer: PeerKey, mut relays: Vec<Contact>) {
         relays.retain(Contact::is_dialable);
         self.net.hear_of_relays(&mut self.home, peer, relays);
+    }
+
+    /// On a device: the revocations that removed phones have left. It delivers them in each wake, but
+    /// nobody confirms that, so each can also be handed to its journal's owner.
+    pub fn revocations(&mut self) -> Result<Vec<Revocation>> {
+        self.inspecting(|node, journal| {
+            let (mut all, mut first) = (BTreeMap::new(), 0);
+            loop {
+                let (saves, _) = node.owner().removed_notes(journal, first)?;
+                if saves.is_empty() {
+                    return Ok(Vec::from_iter(all.into_values()));
+                }
+                first += saves.len() as u64;
+                for save in &saves {
+                    let Some(note) = node.owner().note(journal, save)? else { continue };
+                    let (Invitation { journal, owner, .. }, seats) =
+                        (note.invitation, note.revocations);
+                    let name = (journal, encode(&seats));
+                    all.entry(name).or_insert(Revocation { journal, owner, seats });
+                }
+            }
+        })
+    }
+
+    /// On any member of its journal: takes a revocation that came by hand, and passes it on.
+    pub fn take_revocation(&mut self, revocation: &Revocation) -> Result<()> {
+        self.home.keeper.record(revocation.journal)?;
+        self.with(revocation.journal, |node, journal| {
+            node.check_roster(journal)?;
+            for seat in &revocation.seats {
+                journal.offer_statement(&mut node.home.rows, &statement_of(*seat))?;
+            }
+            if !revocation.seats.iter().any(|(seat, _)| journal.is_revoked(*seat)) {
+                return Err(Error::Refused(
+                    "no seat in the roster has signed that revocation".into(),
+                ));
+            }
+            node.home.due.insert(journal.id);
+            node.keep_revocations(journal)
+        })
     }
 
     /// On a device: delivers the revocations of removed phones, in each wake. Nobody confirms them:
@@ -78,11 +122,7 @@ impl Node {
             }
             next += 1;
             if let Some(note) = self.owner().note(journal, save)? {
-                let signed = |(seat, signature)| Statement {
-                    signature,
-                    ..Statement::new(seat, 0, 0, Body::Revoked)
-                };
-                let revocations = note.revocations.into_iter().map(signed).collect();
+                let revocations = note.revocations.into_iter().map(statement_of).collect();
                 self.net.add_errand(&self.home, &mut load, (revocations, note.invitation));
             }
         }
@@ -208,4 +248,8 @@ impl Home {
         }
         Ok(false)
     }
+}
+
+fn statement_of((seat, signature): (SeatKey, Signature)) -> Statement {
+    Statement { signature, ..Statement::new(seat, 0, 0, Body::Revoked) }
 }

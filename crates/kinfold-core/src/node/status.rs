@@ -310,7 +310,8 @@ impl Home {
             Phase::Draft => {
                 Error::Refused("this identity has no guardians yet: found it first".into())
             }
-            Phase::Invited | Phase::CatchingUp | Phase::Active => Error::Busy(Busy::CatchingUp),
+            Phase::Invited => Error::Busy(Busy::Invited),
+            Phase::CatchingUp | Phase::Active => Error::Busy(Busy::CatchingUp),
         })
     }
 

@@ -133,7 +133,7 @@ fn each_check_of_an_earlier_releases_folder_is_needed() {
 
 #[test]
 #[should_panic = "it also keeps one that it closed before it fetched a fact"]
-fn known_issue_a_sound_folder_of_an_earlier_release_keeps_its_commit_after_a_late_fact() {
+fn a_sound_folder_with_a_late_fact_cannot_be_told_from_a_crashed_one() {
     exhaust(Late(Rule::Present));
 }
 

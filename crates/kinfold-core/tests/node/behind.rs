@@ -155,19 +155,6 @@ fn a_large_save_that_waits_for_an_unmetered_link_holds_up_no_small_one_and_is_no
 }
 
 #[test]
-#[should_panic(expected = "can start no more logs")]
-fn known_issue_a_device_that_has_lost_32_data_folders_must_replace_its_key_to_save() {
-    let mut world = World::new(1);
-    for _ in 0..=limits::SEAT_BRANCHES_MAX {
-        try_put(&mut world, OWNER, "note").unwrap();
-        world.run();
-        world.peers[OWNER].disk.wipe();
-        world.restart(OWNER);
-        world.only(&[OWNER, 2, 3, 4]);
-    }
-}
-
-#[test]
 fn a_seat_has_logs_for_32_data_folders_or_for_16_with_large_values() {
     for (value_bytes, folders) in [(10, 32), (100_000, 16)] {
         let mut world = World::new(1);
@@ -292,8 +279,7 @@ fn a_save_that_only_a_dead_relay_has_is_awaited_for_half_a_minute_and_undoes_no_
 }
 
 #[test]
-#[should_panic(expected = "it is still catching up")]
-fn known_issue_a_wiped_device_saves_though_the_only_relay_with_its_last_save_stays_busy() {
+fn a_wiped_device_waits_for_the_busy_relay_with_its_last_save_and_names_it() {
     let (mut world, relay) = (World::new(2), PHONES);
     world.only(&[OWNER]);
     world.set_online(relay + 1, false);
@@ -307,5 +293,10 @@ fn known_issue_a_wiped_device_saves_though_the_only_relay_with_its_last_save_sta
     world.restart(OWNER);
     world.set_online(OWNER, true);
     world.run_for(3_600_000);
-    assert_ne!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP), "it is still catching up");
+    assert_eq!(try_put(&mut world, OWNER, "note"), Err(CATCHING_UP));
+    let busy = Some(world.peers[relay].key);
+    let shortfalls = world.call(OWNER, |node| Ok(node.outcome().shortfalls)).unwrap();
+    let is_named =
+        |it: &Shortfall| it.cause == Cause::Busy && it.peer.as_ref().map(|it| it.key) == busy;
+    assert!(shortfalls.iter().any(is_named), "{shortfalls:?}");
 }

@@ -457,14 +457,14 @@ fn nor_is_one_that_turns_busy_after_quiet_years_or_gives_up_compacting() {
 }
 
 #[test]
-#[should_panic(expected = "the cancel came too late")]
-fn known_issue_a_cancel_after_its_devices_own_consent_holds_though_it_is_lost() {
+fn a_device_says_that_its_cancel_after_its_own_consent_may_be_late() {
     let mut world = founded(&[]);
     agree(&mut world, OWNER, Operation::DeleteFinally);
     world.only(&[]);
     world.propose(OWNER, Operation::CancelDeletion);
+    assert!(world.status(OWNER).cancel_may_be_late);
     pass_days(&mut world, 31, &GUARDIANS);
-    assert_ne!(world.status(2).phase, Phase::Deleted, "the cancel came too late");
+    assert_eq!(world.status(2).phase, Phase::Deleted);
 }
 
 #[test]

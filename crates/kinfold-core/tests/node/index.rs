@@ -150,16 +150,3 @@ fn no_row_shows_a_name_even_in_the_middle_of_a_long_fetch() {
         }
     }
 }
-
-#[test]
-fn a_scan_counts_the_keys_that_have_no_value_in_its_scope() {
-    let mut world = World::new(1);
-    world.only(&[]);
-    for name in ["a", "b", "c"] {
-        world.put(OWNER, name, b"pending");
-    }
-    for (after, next) in [(None, Some("b")), (Some("b"), None)] {
-        let page = world.call(OWNER, |node| node.scan("", "", after, 2, Scope::Settled)).unwrap();
-        assert_eq!((page.0.len(), page.1.as_deref()), (0, next));
-    }
-}

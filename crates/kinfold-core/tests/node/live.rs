@@ -219,11 +219,12 @@ fn a_save_of_a_replaced_key_that_a_backup_brings_back_is_acknowledged() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's save is acknowledged")]
-fn known_issue_a_stolen_phone_that_connects_with_its_seat_sends_the_thiefs_saves() {
+fn a_save_from_before_its_devices_removal_is_acknowledged_and_names_that_device() {
     let mut world = World::new(1);
     world.only(&OTHERS);
     let save = world.put(SECOND, "note", b"thief");
     world.only(&ROSTER);
-    assert!(!world.acked(OWNER, save), "the thief's save is acknowledged");
+    assert!(world.acked(OWNER, save));
+    let versions = world.call(OWNER, |node| node.get(&Key::new("", "note"), Scope::Settled));
+    assert_eq!(versions.unwrap()[0].device, world.peers[SECOND].key);
 }

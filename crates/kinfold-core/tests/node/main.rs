@@ -4,6 +4,7 @@
 
 mod addresses;
 mod agreement;
+mod answers;
 mod batches;
 mod behind;
 mod blind;

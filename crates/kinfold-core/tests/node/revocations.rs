@@ -128,9 +128,21 @@ fn a_note_that_names_only_former_relays_reaches_a_ward_by_a_list_that_is_handed_
 
 /// No relay hands Bob's phone a list here.
 #[test]
-#[should_panic(expected = "sees no revocation")]
-fn known_issue_a_note_that_names_only_former_relays_reaches_a_ward_with_other_mailboxes() {
-    revokes_after_new_relays(12, &[], false);
+fn a_revocation_that_reaches_no_mailbox_of_its_ward_can_be_passed_by_hand() {
+    let (mut world, _) = recovered_after_new_relays(12, &[], false);
+    world.wake(&[OWNER]);
+    assert!(!is_revoked(&mut world, OWNER));
+    let listed = world.call(BOBS_OTHER, Node::revocations).unwrap();
+    assert!(!listed.is_empty());
+    for revocation in listed {
+        let pasted: Revocation = revocation.to_string().parse().unwrap();
+        let mut misdirected = pasted.clone();
+        misdirected.journal = world.own(BOBS_OTHER).unwrap();
+        let taken = world.call(BOBS_OTHER, |node| node.take_revocation(&misdirected));
+        assert!(matches!(taken, Err(Error::Refused(_))), "{taken:?}");
+        world.call(OWNER, |node| node.take_revocation(&pasted)).unwrap();
+    }
+    assert_all_learn_in_one_wake(&mut world);
 }
 
 #[test]

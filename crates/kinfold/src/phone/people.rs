@@ -1,9 +1,9 @@
 //! Identities, rosters, operations and recovery.
 
 use kinfold_core::{
-    Acceptance, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId, Operation,
-    OperationId, OperationState, Pass, PeerKey, PushStatus, PushToken, Question, RecoveryLink,
-    RecoveryProgress, Request, Role, Status, View,
+    Acceptance, Chain, FactId, Hash, Health, Holders, IdentityId, Invitation, JournalId, Key,
+    Operation, OperationId, OperationState, Pass, PeerKey, PushStatus, PushToken, Question,
+    RecoveryLink, RecoveryProgress, Request, Revocation, Role, Status, View,
 };
 
 use super::{Phone, forward};
@@ -72,6 +72,12 @@ impl Phone {
         fn resign_and_drop(journal: JournalId) -> ();
         /// On a recovered device: whom its owner held journals for, to ask for those seats again.
         fn wards() -> Vec<Invitation>;
+        /// The revocations that removed phones have left, each to hand to its journal's owner.
+        fn revocations() -> Vec<Revocation>;
+        /// Takes a revocation that came by hand, and passes it on to the journal's other members.
+        fn take_revocation(revocation: &Revocation) -> ();
+        /// The keys whose value or deletion is by a removed device, and may be from after its removal.
+        fn keys_to_review() -> Vec<Key>;
         /// Checks about `bytes` more of the store, and says whether that reached its end.
         fn scrub(bytes: u64) -> bool;
         /// The genesis and the commits, which anyone can verify offline.

@@ -302,7 +302,11 @@ impl Net {
             _ if channel.due.is_some() || !link.session.is_idle() => PeerState::Working,
             _ if matches!(channel.state, State::New) => return None,
             Some(Cause::Denied) if home.is_draft(id) && channel.denied_chain == 0 => {
-                PeerState::Level
+                if home.has_saved_in(id) {
+                    PeerState::Failed(Cause::Draft)
+                } else {
+                    PeerState::Level
+                }
             }
             Some(Cause::Denied) if home.is_copied_draft(id) && channel.denied_chain == 0 => {
                 PeerState::Waived(Cause::Denied)

@@ -119,8 +119,7 @@ fn a_mailbox_that_never_answers_holds_up_no_commit() {
 }
 
 #[test]
-#[should_panic = "both sides have committed"]
-fn known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again() {
+fn a_snapshot_that_signs_again_stops_the_journal_once_both_commits_meet() {
     let mut world = World::new(0);
     world.only(&[]);
     let snapshot = world.peers[4].disk.snapshot();
@@ -132,7 +131,9 @@ fn known_issue_a_snapshot_that_is_cut_off_from_its_vote_signs_again() {
         world.only(&[]);
         world.done(side[0], rotation)
     });
-    assert!(done != [true, true], "both sides have committed");
+    assert_eq!(done, [true, true]);
+    world.only(&ROSTER);
+    assert_eq!([OWNER, SECOND].map(|it| world.status(it).phase), [Phase::Halted; 2]);
 }
 
 /// A recovery whose base names facts that only a lost guardian had, with the others full. The

@@ -162,7 +162,7 @@ fn a_second_recovery_settles_nothing_that_a_device_wrote_after_the_first() {
 
 /// A recovery commits through one relay. The other has missed that and, unless it `has_closings`, all
 /// closings too. The thief writes through it, and a late guardian makes the commit again there.
-fn note_after_a_second_commit(has_closings: bool) -> Vec<Vec<u8>> {
+fn after_a_second_commit(has_closings: bool) -> World {
     let mut world = with_a_note();
     let recovery = world.recover(NEW, &[2, 3, 4]);
     world.set_online(PHONES + 1, has_closings);
@@ -179,18 +179,23 @@ fn note_after_a_second_commit(has_closings: bool) -> Vec<Vec<u8>> {
     world.set_online(PHONES, true);
     world.only(&[&GUARDIANS[..], &[NEW]].concat());
     assert!(world.done(NEW, recovery));
-    world.settled(NEW, "note")
+    world
 }
 
 #[test]
 fn a_guardian_that_sees_a_closing_for_a_removal_vouches_for_no_more_of_that_device() {
-    assert_eq!(note_after_a_second_commit(true), [b"precious"]);
+    let mut world = after_a_second_commit(true);
+    assert_eq!(world.settled(NEW, "note"), [b"precious"]);
+    assert_eq!(world.call(NEW, Node::keys_to_review), Ok(Vec::new()));
 }
 
 #[test]
-#[should_panic(expected = "the thief's write has settled")]
-fn known_issue_a_guardian_that_has_receipted_a_thiefs_write_makes_no_commit_with_it() {
-    assert!(note_after_a_second_commit(false) == [b"precious"], "the thief's write has settled");
+fn a_thiefs_write_that_a_late_closing_settles_is_listed_for_review() {
+    let mut world = after_a_second_commit(false);
+    assert_eq!(world.settled(NEW, "note"), [b"the thief's"]);
+    assert_eq!(world.call(NEW, Node::keys_to_review), Ok(vec![Key::new("", "note")]));
+    world.put(NEW, "note", b"precious");
+    assert_eq!(world.call(NEW, Node::keys_to_review), Ok(Vec::new()));
 }
 
 #[test]

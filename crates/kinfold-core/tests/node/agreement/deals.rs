@@ -115,8 +115,7 @@ fn a_metered_guardian_that_lacks_a_photo_holds_no_deal_up_and_gets_a_fresh_share
 }
 
 #[test]
-#[should_panic(expected = "an old vault opens the share")]
-fn known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_it_passes_over() {
+fn health_names_a_guardian_that_a_deal_passed_over_until_the_next_deal() {
     let mut world = World::new(2);
     let old = copy_of(&world, 6);
     outdate_the_others(&mut world, &AWAKE);
@@ -125,7 +124,20 @@ fn known_issue_a_deal_shuts_out_the_old_vault_of_a_guardian_that_it_passes_over(
     world.approve_all(&AWAKE[1..]);
     world.pass_a_week();
     assert!(world.done(OWNER, change));
-    assert!(!opens_a_share(&mut world, &old), "an old vault opens the share");
+    let named = |world: &mut World| {
+        let guardians = world.call(OWNER, Node::health).unwrap().guardians.into_iter();
+        Vec::from_iter(guardians.filter(|it| it.was_passed_over).map(|it| it.phone))
+    };
+    assert!(opens_a_share(&mut world, &old));
+    assert_eq!(named(&mut world), [world.peers[6].key]);
+
+    world.only(&ROSTER);
+    let change = change_guardians(&mut world, &GUARDIANS, &[]);
+    world.run();
+    world.approve_all(&GUARDIANS);
+    world.run();
+    assert!(world.done(OWNER, change));
+    assert_eq!(named(&mut world), []);
 }
 
 #[test]

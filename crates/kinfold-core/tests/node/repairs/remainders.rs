@@ -84,7 +84,7 @@ fn a_draft_whose_vault_was_copied_back_can_sync() {
         world.only(&[OWNER]);
         world.call(OWNER, |node| Ok(node.outcome().shortfalls)).unwrap()
     };
-    assert!(shortfalls(&mut world).is_empty());
+    assert_eq!(Vec::from_iter(shortfalls(&mut world).iter().map(|it| it.cause)), [Cause::Draft]);
     world.peers[OWNER].disk.restore_everything(&world.peers[OWNER].disk.snapshot());
     world.restart(OWNER);
     let left = shortfalls(&mut world);

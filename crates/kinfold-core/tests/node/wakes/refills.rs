@@ -196,27 +196,39 @@ fn nor_is_one_that_was_paused() {
 }
 
 #[test]
-#[should_panic(expected = "caught up without the save")]
-fn known_issue_a_relay_that_was_cut_off_is_no_evidence() {
+fn a_relay_that_was_cut_off_proves_no_completeness() {
     let mut world = World::new(2);
     world.set_online(RELAY, false);
+    world.only(&[]);
+    world.pass(60);
+    let saved_ms = world.now_ms();
     save_without_the_second_device(&mut world);
     world.set_online(RELAY, true);
     world.set_online(RELAY + 1, false);
-    assert_told_no_more_than_it_has(&mut world);
+    assert_complete_only_before(&mut world, saved_ms);
 }
 
 #[test]
-#[should_panic(expected = "caught up without the save")]
-fn known_issue_relays_that_are_put_back_with_their_whole_disks_are_no_evidence() {
+fn relays_that_are_put_back_with_their_whole_disks_prove_no_completeness() {
     let mut world = World::new(2);
     let disks = [RELAY, RELAY + 1].map(|relay| (relay, world.peers[relay].disk.snapshot()));
+    world.only(&[]);
+    world.pass(60);
+    let saved_ms = world.now_ms();
     save_without_the_second_device(&mut world);
     for (relay, disk) in disks {
         world.peers[relay].disk.restore_data(&disk);
         world.restart(relay);
     }
-    assert_told_no_more_than_it_has(&mut world);
+    assert_complete_only_before(&mut world, saved_ms);
+}
+
+/// The second device catches up without the save, and does not claim to be complete as of it.
+fn assert_complete_only_before(world: &mut World, saved_ms: u64) {
+    assert_eq!(sync(world, SECOND), []);
+    assert!(world.settled(SECOND, "note").is_empty());
+    let complete = world.call(SECOND, |node| Ok(node.complete_as_of())).unwrap().unwrap();
+    assert!(complete.age_s * 1000 > world.now_ms() - saved_ms);
 }
 
 pub(super) fn save_without_the_second_device(world: &mut World) {

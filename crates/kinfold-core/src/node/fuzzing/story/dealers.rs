@@ -131,21 +131,22 @@ fn a_thief_who_has_dealt_reads_nothing_after_a_recovery() -> Result<()> {
 }
 
 #[test]
-#[should_panic = "the thief reads a later save"]
-fn known_issue_a_thief_who_has_dealt_and_has_one_guardians_vault_reads_nothing_after_a_recovery() {
-    let opens = || -> Result<bool> {
-        let mut stage = Stage::founded()?;
-        let secret = stage.deal_and_keep(TABLET, false)?;
-        stage.recover_with(&GUARDIANS[..3])?;
-        let id = stage.story.journal;
-        let pepper = stage.node(GUARDIANS[0]).with(id, |node, journal| {
-            let record = node.home.keeper.record(id)?;
-            let (index, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
-            Ok(node.home.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
-        })?;
-        stage.opens(NEW_PHONE, &secret, Peppers::new(pepper))
-    };
-    assert!(!opens().unwrap(), "the thief reads a later save");
+fn health_asks_for_a_deal_while_a_removed_dealer_could_read_with_one_guardians_vault() -> Result<()>
+{
+    let mut stage = Stage::founded()?;
+    let secret = stage.deal_and_keep(TABLET, false)?;
+    stage.operate_on(TABLET, Operation::ReplaceKey)?;
+    assert!(!stage.node(OWNER).health()?.needs_deal, "the dealer has only replaced its key");
+    stage.recover_with(&GUARDIANS[..3])?;
+    let id = stage.story.journal;
+    let pepper = stage.node(GUARDIANS[0]).with(id, |node, journal| {
+        let record = node.home.keeper.record(id)?;
+        let (index, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
+        Ok(node.home.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
+    })?;
+    assert!(stage.opens(NEW_PHONE, &secret, Peppers::new(pepper))?);
+    assert!(stage.node(NEW_PHONE).health()?.needs_deal);
+    Ok(())
 }
 
 #[test]

@@ -121,9 +121,8 @@ fn guardians_that_stayed_hand_over_for_a_deal_of_an_earlier_release() {
 }
 
 #[test]
-#[should_panic = "the diary does not open"]
-fn known_issue_a_false_wrap_of_an_earlier_release_needs_a_quorum_of_the_old_guardians() {
-    assert!(outlasts_an_old_false_wrap([2, 3, NEWCOMER]).unwrap(), "the diary does not open");
+fn a_false_wrap_of_an_earlier_release_stays_shut_without_a_quorum_of_the_old_guardians() {
+    assert!(!outlasts_an_old_false_wrap([2, 3, NEWCOMER]).unwrap());
 }
 
 #[test]

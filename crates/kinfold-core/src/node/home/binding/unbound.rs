@@ -143,7 +143,11 @@ impl Keeper {
         let why = "the vault's file system uses inodes again, and tells neither a file's birth time \
                    nor its generation, so an old copy of the vault could sign: keep the home on \
                    another file system";
-        if self.vault.tells_copies()? { Ok(()) } else { Err(Error::Refused(why.into())) }
+        if self.tells_copies()? { Ok(()) } else { Err(Error::Refused(why.into())) }
+    }
+
+    pub fn tells_copies(&mut self) -> Result<bool> {
+        Ok(self.vault.tells_copies()?)
     }
 
     /// Makes a key. It is erased once no record names it.

@@ -174,7 +174,9 @@ impl Owner<'_> {
             })
         });
         let shares = shares.collect::<Result<_>>()?;
-        Ok(Some((Deal { group, shares, wrapped }, secret)))
+        let deal = Deal { group, shares, wrapped };
+        self.home.note_passed_over(journal, circle, &deal)?;
+        Ok(Some((deal, secret)))
     }
 
     /// The signature that opens the last deal's wrap, if a quorum has given this device its shares.

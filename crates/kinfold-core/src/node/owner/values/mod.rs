@@ -8,6 +8,7 @@ pub(in crate::node) mod indexing;
 pub(in crate::node) mod lacked;
 mod orphans;
 pub(in crate::node) mod parked;
+mod pending;
 pub(in crate::node) mod read;
 pub(in crate::node) mod reader;
 pub(in crate::node::owner) mod riders;

@@ -47,15 +47,6 @@ impl ShownKeys<'_> {
     }
 }
 
-/// After how many keys a page of a listing ends.
-#[derive(Clone, Copy)]
-pub(in crate::node) enum PageLimit {
-    /// Only those with a value count.
-    Found(usize),
-    /// All count.
-    Seen(usize),
-}
-
 impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
     pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
@@ -170,21 +161,7 @@ impl Owner<'_> {
         count: usize,
         scope: Scope,
     ) -> Result<Vec<Entry>> {
-        Ok(self.page(journal, context, prefix, after, PageLimit::Found(count), scope)?.0)
-    }
-
-    /// If it reaches the `limit`, it also returns the last key that it has looked at.
-    pub(in crate::node) fn page(
-        &mut self,
-        journal: &Journal,
-        context: &str,
-        prefix: &str,
-        after: Option<&str>,
-        limit: PageLimit,
-        scope: Scope,
-    ) -> Result<(Vec<Entry>, Option<String>)> {
         let after = after.filter(|after| *after >= prefix);
-        let (PageLimit::Found(count) | PageLimit::Seen(count)) = limit;
         let mut keys = self.shown_keys(
             journal,
             context,
@@ -192,8 +169,8 @@ impl Owner<'_> {
             scope,
             count.saturating_add(1),
         )?;
-        let (mut entries, mut counted, mut last) = (Vec::new(), 0, String::new());
-        while counted < count
+        let mut entries = Vec::new();
+        while entries.len() < count
             && let Some(key) = keys.key(self, journal)?
             && key.context == context
             && key.name.starts_with(prefix)
@@ -203,16 +180,25 @@ impl Owner<'_> {
                 continue;
             }
             let newest = keys.newest(&mut self.home.rows)?;
-            let mut versions =
-                self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
-            let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;
-            versions.truncate(versions.len() - usize::from(more));
-            counted += usize::from(!versions.is_empty() || matches!(limit, PageLimit::Seen(_)));
-            last.clone_from(&key.name);
-            entries.extend((!versions.is_empty()).then_some(Entry { key, versions, more }));
+            let entry = self.entry(journal, key, newest, scope)?;
+            entries.extend((!entry.versions.is_empty()).then_some(entry));
             keys.skip();
         }
-        Ok((entries, (counted == count).then_some(last)))
+        Ok(entries)
+    }
+
+    /// What a listing shows of `key`, whose last write in each branch is among `newest`.
+    pub(super) fn entry(
+        &mut self,
+        journal: &Journal,
+        key: Key,
+        newest: Vec<Write>,
+        scope: Scope,
+    ) -> Result<Entry> {
+        let mut versions = self.reduce(journal, &key, newest, scope, LISTED_VERSIONS_MAX + 1)?;
+        let more = scope == Scope::History && versions.len() > LISTED_VERSIONS_MAX;
+        versions.truncate(versions.len() - usize::from(more));
+        Ok(Entry { key, versions, more })
     }
 
     /// It is whole for the first `count` keys that have a value.

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# A phone must take the refusal of a busy relay of 0.8.0 for `busy`, and stay away. Needs strace.
+# A busy relay of 0.8.0 refuses as a web filter does, so a phone must name both causes. Needs strace.
 import sys
 
 import links
@@ -26,4 +26,5 @@ dials = path.dials
 said = run("g0", "sync", "--at-most", "10s")
 print(f"exit {said.returncode} after {path.dials - dials} dials:", said.stderr.decode().strip())
 need(said.returncode != 0, "the relay took the dial")
-sys.exit(0 if b"is busy" in said.stderr else 1)
+expected = b"is busy" if CONTROL else b"is not a relay, or is an overloaded one of 0.8.0"
+sys.exit(0 if expected in said.stderr else 1)
