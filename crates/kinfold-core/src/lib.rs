@@ -63,7 +63,7 @@ pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
-    Certainty, Committed, Delivery, Depot, DialRank, Dialler, Draft, Edit, ForwardCounts,
+    Certainty, Committed, Courier, Delivery, Depot, DialRank, Dialler, Draft, Edit, ForwardCounts,
     Forwarder, Front, HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes,
     Membership, Miss, ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush,
     Pipe, PushBudget, PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint,

@@ -176,6 +176,8 @@ pub const PUSH_TOKEN_BYTES_MAX: usize = 2048;
 /// The notes from mailboxes that wait for a relay to plan its pushes, 80 bytes each. Further ones are
 /// dropped, and their phones wake by themselves.
 pub const PUSH_NOTES_MAX: usize = 1 << 18;
+/// What a relay of a cell may have written to another about pushes, and that one has yet to read. Past it, the two meet anew.
+pub const PUSH_LETTER_BYTES_MAX: u64 = 16 << 20;
 /// The most journals that a guardian's record names as waiting for its receipt. Past that, it is pushed
 /// until it wakes, since one wake serves them all.
 pub const PUSH_WANTS_MAX: usize = 4;

@@ -81,9 +81,9 @@ fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
 }
 
 #[test]
-#[should_panic(expected = "pushed three times in an hour")]
-fn known_issue_a_cell_keeps_each_phones_budget_of_pushes() {
-    hold_in_cells(Kind::Pushes, 33..40);
+fn a_cell_keeps_each_phones_budget_of_pushes() {
+    let trials = Trials { kind: Kind::Pushes, cells: true, service: false };
+    hold(trials, 33..40, &["pushed_again", "site_down", "site_put_back", "clock"]);
 }
 
 #[test]

@@ -144,7 +144,8 @@ impl Host {
             };
             if let Some(budget) = self.push_budget {
                 self.openings += 1;
-                relay.wake_phones(budget, Turns::of(self.key, &config.relays), self.openings);
+                let seed = (id as u32) << 16 | self.openings;
+                relay.wake_phones(budget, Turns::of(self.key, &config.relays), seed);
             }
             self.post.clone().into_iter().for_each(|(layout, own)| relay.forward(layout, own));
             let holds_mailboxes = self.post.as_ref().is_none_or(|(_, own)| own.cell.is_some());

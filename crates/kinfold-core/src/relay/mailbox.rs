@@ -296,8 +296,8 @@ impl Mailbox {
                 caller.session.send(self.id, &Message::Pass(pass));
             }
         }
-        if access == Access::Full && relay.waking.get().is_some() {
-            caller.inbox.note_member();
+        if let Some(waking) = relay.waking.get().filter(|_| access == Access::Full) {
+            waking.note_member(relay, (caller.session.peer, caller.inbox), now);
             Waking::keep_turns((journal, rows), caller.session.peer, ask.turns)?;
             self.note_unplanned((journal, rows), relay, now)?;
         }

@@ -53,7 +53,8 @@ pub use self::checkout::Outcome as SwapOutcome;
 use self::commits::unless_passing;
 pub use self::depot::{Bin, Depot, Indexed, Losses, Stint, StoreDepot};
 pub use self::forwarding::{
-    Call, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd, TrunkOutput,
+    Call, Courier, Dialler, ForwardCounts, Forwarder, Front, Pipe, Search, Trunk, TrunkEnd,
+    TrunkOutput,
 };
 pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;

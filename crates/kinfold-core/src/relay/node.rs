@@ -253,7 +253,11 @@ impl RelayNode {
             self.mailboxes.twins_due_ms(now).inspect(|at_ms| self.timers.arm(Timer::Tend, *at_ms));
         }
         if let Some((waking, turns)) = &self.waking {
-            for push in self.mailboxes.plan_pushes(*turns, now)? {
+            let pushes = match self.forwarder() {
+                Some(forwarder) => forwarder.plan_pushes(*turns, now)?,
+                None => self.mailboxes.plan_pushes(*turns, now)?,
+            };
+            for push in pushes {
                 outputs.push(Output::UrgentMail(push.phone));
                 waking.report(push, PushFate::Delivered, now.monotonic_ms);
             }

@@ -62,6 +62,7 @@ pub fn take(service: &Arc<Service>, opening: &Arc<Opening>, call: Call) {
         Call::Visit(dialler, pipe) => {
             host.spawn(guest::attend_leg(service, opening, dialler, pipe))
         }
+        Call::Courier(courier) => _ = opening.forwarder.as_ref().map(|it| courier.admit(it)),
         Call::Search(search) => host.spawn(async move {
             let watched = Watched(service.clone());
             let run = move || {

@@ -97,6 +97,7 @@ impl Exchange {
         for call in std::mem::take(&mut self.calls) {
             match call {
                 Call::Search(search) => search.run(&self.forwarder, now)?,
+                Call::Courier(courier) => courier.admit(&self.forwarder),
                 Call::Visit(dialler, pipe) => {
                     self.last_leg -= 1;
                     let leg = LinkId(self.last_leg);

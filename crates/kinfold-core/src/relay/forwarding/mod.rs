@@ -10,12 +10,14 @@
 //! | `cutting.rs` | Which bytes of a frame are for which cell |
 //! | `tally.rs` | One leg's offsets |
 //! | `search.rs` | A `Seek`, which concerns all cells |
+//! | `couriers.rs` | The legs for pushes |
 //! | `pipe.rs` | A leg within one process |
 //! | `trunk.rs` | All legs between two relays, on one connection |
 //! | `exchange.rs` | All of those on one thread, for a [`RelayNode`](super::RelayNode) |
 //!
 //! No call waits for the disk or for another relay, but for [`Search::run`].
 
+mod couriers;
 mod cutting;
 mod exchange;
 mod front;
@@ -32,6 +34,8 @@ use std::task::Waker;
 
 use serde::{Deserialize, Serialize};
 
+pub use self::couriers::Courier;
+pub(super) use self::couriers::Couriers;
 pub use self::exchange::TrunkOutput;
 pub(super) use self::exchange::{Exchange, LegEvent};
 pub use self::front::Front;
@@ -57,6 +61,8 @@ pub struct Forwarder {
     /// The cells that had no relay for the last leg, each with when that was first so and last.
     unserved: Mutex<BTreeMap<Cell, (u64, u64)>>,
     counts: Mutex<ForwardCounts>,
+    /// Until the relay next plans its pushes.
+    admitted: Mutex<Vec<Courier>>,
 }
 
 /// What a relay has done as its phones' front, since it was opened.
@@ -90,6 +96,8 @@ pub enum Call {
     Visit(Dialler, Pipe),
     /// Run this on a thread that may wait for the disk.
     Search(Search),
+    /// [Admit](Courier::admit) this.
+    Courier(Courier),
 }
 
 /// What a leg is opened for.
@@ -97,6 +105,7 @@ pub enum Call {
 enum Errand {
     Visit(Dialler),
     Search { phone: PeerKey, from: JournalId },
+    Courier(PeerKey),
 }
 
 /// Why a cell has been given no leg.
@@ -117,9 +126,9 @@ impl Forwarder {
         own: Post,
         links_max: usize,
     ) -> Arc<Self> {
-        let (fronts, trunks, unserved, counts) = Default::default();
+        let (fronts, trunks, unserved, counts, admitted) = Default::default();
         let (relay, layout) = (relay.clone(), RwLock::new(layout));
-        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts })
+        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted })
     }
 
     /// The one under which it works.
@@ -242,6 +251,7 @@ impl Errand {
         match self {
             Self::Visit(dialler) => Call::Visit(dialler, pipe),
             Self::Search { phone, from } => Call::Search(Search { phone, from, pipe }),
+            Self::Courier(far) => Call::Courier(Courier(far, pipe)),
         }
     }
 }

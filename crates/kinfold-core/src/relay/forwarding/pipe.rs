@@ -76,8 +76,13 @@ impl Pipe {
     }
 
     pub(super) fn has_room(&self) -> bool {
+        self.untaken() < LEG_WINDOW_BYTES
+    }
+
+    /// The weight that this end has sent, and the other has yet to take.
+    pub(super) fn untaken(&self) -> u64 {
         let out = &lock(&self.ways)[self.out];
-        out.sent - out.taken < LEG_WINDOW_BYTES
+        out.sent - out.taken
     }
 
     /// The next frame if it has at most `bytes_max`, for a trunk, which only passes it on. Otherwise, whether

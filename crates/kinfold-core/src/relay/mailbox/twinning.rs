@@ -323,6 +323,12 @@ impl Mailbox {
         let arrival = Arrival::of(journal, rows, &messages)?;
         let taken = take_from_twin((journal, rows), relay.quota(), messages)?;
         arrival.map_or(Ok(()), |arrival| arrival.end(relay, journal, rows))?;
+        if let Some(waking) = relay.waking.get()
+            && let Some(needs) = waking.note_twins_news((journal, rows), (relay, now))?
+        {
+            self.effects.is_urgent = true;
+            self.effects.posts.push(needs);
+        }
         self.follow_news((journal, rows), before, (relay, None), now)?;
         Ok(match taken.has_missed {
             _ if is_unknown => Fate::Dropped,

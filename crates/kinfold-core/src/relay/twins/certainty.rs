@@ -192,6 +192,7 @@ impl Mailboxes {
         if state.disk.certainty == Certainty::New {
             let number = Hash::of("kinfold 1 first disk", &twins.depot.stint()).short();
             (state.disk.certainty, state.disk.founding.own) = (Certainty::Unsure, Some(number));
+            twins.is_first_start.store(true, std::sync::atomic::Ordering::Relaxed);
         }
         drop(state);
         self.save_disk_note(twins)

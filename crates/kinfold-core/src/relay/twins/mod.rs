@@ -24,6 +24,7 @@ mod gifts;
 mod inflow;
 mod layouts;
 mod link;
+mod memory;
 mod moves;
 mod new_disks;
 mod offers;
@@ -89,6 +90,8 @@ pub(super) struct Twins {
     /// Held by the thread that writes the disk's note.
     saving_note: Mutex<()>,
     has_changed: AtomicBool,
+    /// Whether its disk was exempted in this run, as the first of a new cell.
+    is_first_start: AtomicBool,
     /// When its phones are to go elsewhere, unless a twin speaks first.
     cut_off_ms: AtomicU64,
     /// How often it has come back from that.
@@ -160,7 +163,7 @@ impl Twins {
         let (membership, state) = (RwLock::new(membership), Mutex::new(state));
         let (saving_note, has_changed, cut_off_ms) =
             (Mutex::new(()), false.into(), u64::MAX.into());
-        let (returns, are_others_short) = Default::default();
+        let (returns, are_others_short, is_first_start) = Default::default();
         Self {
             membership,
             depot,
@@ -170,6 +173,7 @@ impl Twins {
             cut_off_ms,
             returns,
             are_others_short,
+            is_first_start,
         }
     }
 

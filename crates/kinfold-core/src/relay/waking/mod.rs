@@ -6,6 +6,7 @@
 //! relays can plan at once, and none has to remember anything.
 
 mod budget;
+mod cell;
 #[cfg(test)]
 mod model;
 mod needs;
@@ -47,6 +48,8 @@ pub struct Waking {
     notes: Mutex<Vec<Note>>,
     marked: Mutex<Vec<Marked>>,
     plan: Mutex<Plan>,
+    /// On a relay of a cell. It is locked after the plan.
+    shared: Mutex<Option<cell::Shared>>,
     /// A count from the plan, which is locked while the store is waited for.
     phones: AtomicUsize,
 }
@@ -85,6 +88,9 @@ pub struct PhonePush {
     registered: Option<(Serial, u64)>,
     #[serde(skip)]
     sent: Sent,
+    /// In a cell, a silent push has one.
+    #[serde(skip)]
+    claim: Option<u64>,
 }
 
 /// Why a phone should wake, the most urgent first.
@@ -135,6 +141,15 @@ enum Event {
     /// The phone has sent this, on a link that waits for the answer.
     Register(Box<Registration>, Weak<Inbox>),
     Change(Change),
+    /// A mailbox in another cell has known the phone as a member.
+    Member,
+    /// The notes before this are from a look of another cell's relay, which waits to hear that they are stored.
+    PassedOn {
+        far: PeerKey,
+        look: u64,
+    },
+    /// No twin has taken the record that the last look has written.
+    Unconfirmed,
 }
 
 /// When a link's last frame came. A busy link has one note at a time.
@@ -164,8 +179,17 @@ impl Waking {
     pub fn new(budget: PushBudget, mut ways: PushWays, seed: u32) -> Arc<Self> {
         let (takes_tokens, rank) = (ways.by_token.is_some(), ways.rank.take());
         let plan = Mutex::new(Plan::new(budget, ways, seed));
-        let (notes, marked) = Default::default();
-        Arc::new(Self { id: seed, takes_tokens, rank, notes, marked, plan, phones: 0.into() })
+        let (notes, marked, shared) = Default::default();
+        Arc::new(Self {
+            id: seed,
+            takes_tokens,
+            rank,
+            notes,
+            marked,
+            plan,
+            shared,
+            phones: 0.into(),
+        })
     }
 
     /// Takes what became of a push. One that is never reported counts as sent at the last moment.
@@ -178,7 +202,25 @@ impl Waking {
     pub fn next_ms(&self) -> Option<u64> {
         let noted_ms = lock(&self.notes).first().map(|note| note.at_ms);
         let marked_ms = lock(&self.marked).iter().map(|it| it.due_ms).min();
-        noted_ms.or_else(|| lock(&self.plan).next_ms().into_iter().chain(marked_ms).min())
+        let planned_ms = lock(&self.plan).next_ms();
+        let planned_ms =
+            lock(&self.shared).as_ref().map_or(planned_ms, |it| it.next_ms(planned_ms));
+        noted_ms.or(planned_ms.into_iter().chain(marked_ms).min())
+    }
+
+    /// Tells the cell of the phone's key that a mailbox here knows the phone as a member, once for each link.
+    pub(super) fn note_member(
+        &self,
+        relay: &Mailboxes,
+        (phone, inbox): (PeerKey, &Inbox),
+        now: Time,
+    ) {
+        let is_from_afar =
+            || relay.membership().is_some_and(|it| it.layout.cell_of(&phone.0) != it.cell);
+        if !inbox.is_member() && is_from_afar() {
+            self.note([Note { phone, at_ms: now.monotonic_ms, event: Event::Member }]);
+        }
+        inbox.note_member();
     }
 
     /// How many phones it has a push planned for.
@@ -208,6 +250,10 @@ impl Mailboxes {
 
     /// Stores all notes and plans no push. Call it before the relay stops.
     pub fn close_pushes(&self, now: Time) -> Result<()> {
+        // A relay of a cell stores notes only with a twin. Its marks and its twins see to the questions.
+        if self.twins.is_some() {
+            return Ok(());
+        }
         self.with_plan(now, |plan| plan.close(&*self.depot, now.monotonic_ms))
     }
 

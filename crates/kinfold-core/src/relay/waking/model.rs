@@ -63,7 +63,7 @@ impl Service {
                 let timing = Timing {
                     phone: PHONE,
                     record,
-                    lost_ms: 0,
+                    barred_ms: 0,
                     pace,
                     turns: Turns::ALL,
                     can_show: false,

@@ -82,20 +82,46 @@ impl Waking {
         }
         let (open, mut all) = (Section::of(journal.epoch.number), Vec::new());
         for slot in journal.root.recent.iter().map(|item| item.slot) {
-            if matches!(slot.kind, Kind::Proposal | Kind::Stance | Kind::Objections)
-                && [Section::STANDING, open].contains(&slot.section)
+            if [Section::STANDING, open].contains(&slot.section)
+                && may_ask(slot.kind)
                 && let Some(statement) = journal.statement(rows, slot)?
-                && let Some((_, author)) =
-                    journal.epoch.seats().find(|(_, it)| it.key == statement.author)
             {
-                let (news, author, mut needs) =
-                    (News::Statement(statement), author.phone(), Vec::new());
-                agreement(journal, &news, &mut needs);
-                questions((journal, rows), (&news, author), || self.rank_in(journal), &mut needs)?;
-                all.extend(needs.into_iter().filter(|(phone, ..)| *phone != author));
+                self.add_asked((journal, rows), &News::Statement(statement), &mut all)?;
             }
         }
         self.note_needs((journal, rows), all, (relay, now))
+    }
+
+    /// Notes the questions among a twin's goods too, since that twin may be lost with its mark.
+    pub(in crate::relay) fn note_twins_news(
+        self: &Arc<Self>,
+        (journal, rows): (&Journal, &mut Rows),
+        (relay, now): (&Mailboxes, Time),
+    ) -> Result<Option<Post>> {
+        let mut all = Vec::new();
+        journal.news.iter().try_for_each(|it| self.add_asked((journal, rows), it, &mut all))?;
+        all.retain(|(_, need, _)| need.question().is_some() && !relay.has_new_disk());
+        self.note_needs((journal, rows), all, (relay, now))
+    }
+
+    /// Adds what follows from a statement that may ask something, as if its author had just brought it.
+    fn add_asked(
+        &self,
+        (journal, rows): (&Journal, &mut Rows),
+        news: &News,
+        all: &mut Needs,
+    ) -> Result<()> {
+        if let News::Statement(statement) = news
+            && may_ask(statement.slot().kind)
+            && let Some((_, author)) =
+                journal.epoch.seats().find(|(_, it)| it.key == statement.author)
+        {
+            let (author, mut needs) = (author.phone(), Vec::new());
+            agreement(journal, news, &mut needs);
+            questions((journal, rows), (news, author), || self.rank_in(journal), &mut needs)?;
+            all.extend(needs.into_iter().filter(|(phone, ..)| *phone != author));
+        }
+        Ok(())
     }
 
     fn rank_in(&self, journal: &Journal) -> MailboxRank {
@@ -122,6 +148,10 @@ impl Waking {
         };
         self.post((journal, rows), (relay, now), needs.into_iter().map(note).collect()).map(Some)
     }
+}
+
+fn may_ask(kind: Kind) -> bool {
+    matches!(kind, Kind::Proposal | Kind::Stance | Kind::Objections)
 }
 
 fn named_turns(rows: &mut Rows) -> Result<BTreeMap<PeerKey, Turns>> {

@@ -9,7 +9,10 @@ use super::budget::Pace;
 use super::record::{Change, Need, Record};
 use super::round::Round;
 use super::timing::{Next, Timing};
-use super::{Event, Note, PhonePush, PushBudget, PushFate, PushReason, PushWays, Turns};
+use super::{
+    Event, Note, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
+    PushWays, Turns,
+};
 use crate::relay::{Cells, Inbox, RecordSwap};
 use crate::timers::Timers;
 use crate::wire::{Registration, Serial};
@@ -25,9 +28,9 @@ const STRANGERS_AT_ONCE: u64 = 1_000;
 
 pub(super) struct Plan {
     budget: PushBudget,
-    pace: Pace,
+    pub pace: Pace,
     ways: PushWays,
-    id: u32,
+    pub id: u32,
     /// What turns a monotonic time into a record's.
     offset_ms: Option<i64>,
     takes_strangers: bool,
@@ -37,22 +40,45 @@ pub(super) struct Plan {
     looks: Timers<PeerKey>,
     /// When a push is due for a question or an agreement, and when for a save.
     due: [Timers<PeerKey>; 2],
-    round: Round,
+    pub round: Round,
     /// Up to when the relay's rates of pushes and of strangers are used up.
     spent_us: u64,
     strangers_ms: u64,
 }
 
-/// What follows from a look, once its swap has won.
-struct Look {
-    phone: PeerKey,
-    push: Option<PhonePush>,
+/// What a look begins with.
+pub(super) struct Found {
+    pub record: Record,
+    /// No silent push may be planned before this, since the record may lack some.
+    pub barred_ms: u64,
+    /// How long after a push is due this relay steps in, if another has the timer. Without this, it leaves it to that one.
+    pub standby_ms: Option<u64>,
+    /// How long a stranger's token waits for another cell's word that the phone is a member.
+    pub vouching_ms: u64,
+}
+
+/// What follows from a look, once its record is stored.
+pub(super) struct Look {
+    pub phone: PeerKey,
+    /// Those that it has worked in.
+    pub notes: Vec<Note>,
+    /// When the phone was last heard, by those.
+    pub heard_ms: Option<u64>,
+    pub push: Option<PhonePush>,
     next: Option<Next>,
-    answer: Option<(Weak<Inbox>, Serial, Option<PushRefusal>)>,
+    answer: Answer,
+}
+
+/// What a phone hears of its token.
+enum Answer {
+    None,
+    /// Nothing before this monotonic time.
+    PutOff(u64),
+    Given(Weak<Inbox>, Serial, Option<PushRefusal>),
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Occasion {
+pub(super) enum Occasion {
     Round,
     Notes,
     /// Only now may it push, since the relay's rate has room.
@@ -118,22 +144,32 @@ impl Plan {
     }
 
     pub fn take(&mut self, store: &dyn Cells, turns: Turns, now_ms: u64) -> Result<Vec<PhonePush>> {
-        let found = self.round.take(store, &self.pace, now_ms)?.into_iter();
-        let mut phones = BTreeMap::from_iter(found.map(|phone| (phone, Occasion::Round)));
+        let listed = self.round.take(store, &self.pace, now_ms)?;
+        let phones = self.due_phones(listed, now_ms);
+        let mut pushes = self.look_at_all(store, phones, turns, now_ms)?;
+        pushes.sort_by_key(|push| push.reason);
+        Ok(pushes)
+    }
+
+    /// The phones to look at now, with those that the round has `listed`.
+    pub fn due_phones(&mut self, listed: Vec<PeerKey>, now_ms: u64) -> BTreeMap<PeerKey, Occasion> {
+        let mut phones =
+            BTreeMap::from_iter(listed.into_iter().map(|phone| (phone, Occasion::Round)));
         let noted = std::iter::from_fn(|| self.looks.pop(now_ms)).take(NOTED_PHONES_MAX);
         noted.for_each(|phone| _ = phones.entry(phone).or_insert(Occasion::Notes));
 
         // A second's worth may go at once.
-        let each_us = (1_000_000 / u64::from(self.budget.pushes_per_s_max.max(1))).max(1);
+        let each_us = self.each_us();
         self.spent_us = self.spent_us.max(now_ms.saturating_sub(1000) * 1000);
         let room = (now_ms * 1000 + each_us).saturating_sub(self.spent_us) / each_us;
         let due = std::iter::from_fn(|| self.due.iter_mut().find_map(|it| it.pop(now_ms)));
         phones.extend(due.take(room as usize).map(|phone| (phone, Occasion::Due)));
+        phones
+    }
 
-        let mut pushes = self.look_at_all(store, phones, turns, now_ms)?;
-        self.spent_us += each_us * pushes.len() as u64;
-        pushes.sort_by_key(|push| push.reason);
-        Ok(pushes)
+    /// Has it look at a phone by then, whether or not it has notes.
+    pub fn look_again(&mut self, phone: PeerKey, at_ms: u64) {
+        self.looks.arm(phone, at_ms);
     }
 
     pub fn close(&mut self, store: &dyn Cells, now_ms: u64) -> Result<()> {
@@ -155,46 +191,82 @@ impl Plan {
         let (mut done, mut failed) = (Vec::new(), Vec::new());
         let (mut swaps, mut swapping) = (Vec::new(), Vec::new());
         for ((phone, occasion), record) in phones.into_iter().zip(records) {
-            match record.map(|it| (self.look(phone, &it, occasion, turns, now_ms), it.0)) {
-                Ok(((look, to), from)) if to == from => done.push(look),
-                Ok(((look, to), from)) => {
+            let (from, lost_ms) = match record {
+                Ok(record) => record,
+                Err(error) => {
+                    failed.push((self.begin_look(phone), Some(error)));
+                    continue;
+                }
+            };
+            let found = self.found(phone, (&from, lost_ms), occasion, now_ms);
+            let (look, record) = self.look(phone, found, occasion, turns, now_ms);
+            match record.bytes() {
+                to if to == from => done.push(look),
+                to => {
                     swaps.push(RecordSwap { phone, from, to });
                     swapping.push(look);
                 }
-                Err(error) => failed.push((phone, Some(error))),
             }
         }
         let swapped = if swaps.is_empty() { Vec::new() } else { store.swap_records(&swaps) };
         for (look, swapped) in swapping.into_iter().zip(swapped) {
             match swapped {
                 Ok(true) => done.push(look),
-                lost => failed.push((look.phone, lost.err())),
+                lost => failed.push((look, lost.err())),
             }
         }
         let pushes = done.into_iter().filter_map(|look| self.finish(look, now_ms)).collect();
-        for (phone, error) in &failed {
-            let again_ms = now_ms + if error.is_some() { self.pace.grace_ms } else { 1 };
-            self.looks.arm(*phone, again_ms);
+        let mut errors = Vec::new();
+        for (look, error) in failed {
+            self.undo(look, now_ms + if error.is_some() { self.pace.grace_ms } else { 1 });
+            errors.extend(error);
         }
-        let mut errors = failed.into_iter().filter_map(|(_, error)| error);
         errors
+            .into_iter()
             .find(|it| !matches!(it, DiskError::Unavailable(_)))
             .map_or(Ok(pushes), |it| Err(it.into()))
     }
 
-    /// Returns the record to swap in too.
-    fn look(
+    /// `lost_ms` is when the store was last wiped or restored, or 0.
+    fn found(
+        &self,
+        phone: PeerKey,
+        (bytes, lost_ms): (&[u8], u64),
+        occasion: Occasion,
+        now_ms: u64,
+    ) -> Found {
+        let is_lost = (1..=self.dated(now_ms) + self.pace.ahead_ms_max).contains(&lost_ms);
+        let barred_ms = if is_lost {
+            lost_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS + self.pace.window_ms
+        } else {
+            0
+        };
+        // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.
+        let stands_by = occasion == Occasion::Round || self.has_timer(phone);
+        let standby_ms = stands_by.then_some(self.pace.grace_ms);
+        Found { record: Record::read(bytes), barred_ms, standby_ms, vouching_ms: 0 }
+    }
+
+    /// A look that has taken the phone's notes. [`finish`](Self::finish) or [`undo`](Self::undo) it.
+    pub fn begin_look(&mut self, phone: PeerKey) -> Look {
+        let mut notes = self.held.remove(&phone).unwrap_or_default();
+        let heard_ms = notes.iter_mut().filter_map(Note::hear).max().map(|it| self.dated(it));
+        Look { phone, notes, heard_ms, push: None, next: None, answer: Answer::None }
+    }
+
+    /// Returns the record to store too.
+    pub fn look(
         &mut self,
         phone: PeerKey,
-        &(ref from, lost_ms): &(Vec<u8>, u64),
+        Found { mut record, barred_ms, standby_ms, vouching_ms }: Found,
         occasion: Occasion,
         turns: Turns,
-        now_ms: u64,
-    ) -> (Look, Vec<u8>) {
-        let (mut record, now_ms) = (Record::read(from), self.dated(now_ms));
+        monotonic_ms: u64,
+    ) -> (Look, Record) {
+        let (from, now_ms) = (record.bytes(), self.dated(monotonic_ms));
         record.forget_old(now_ms, &self.pace);
-        let mut look = Look { phone, push: None, next: None, answer: None };
-        self.work_in_notes(&mut record, &mut look);
+        let mut look = self.begin_look(phone);
+        self.work_in_notes(&mut record, &mut look, vouching_ms, monotonic_ms);
 
         let has_token = record.token().is_some_and(|token| self.ways.check(token).is_ok());
         if !has_token && !self.ways.wakes_by_key {
@@ -202,7 +274,7 @@ impl Plan {
         }
         let (pace, can_show) = (&self.pace, has_token || self.ways.shows_by_key);
         let next = |record: &Record| {
-            Timing { phone, record, lost_ms, pace, turns, can_show, now_ms }.next()
+            Timing { phone, record, barred_ms, pace, turns, can_show, now_ms }.next()
         };
         if let Some(due) =
             next(&record).filter(|it| it.at_ms <= now_ms && occasion == Occasion::Due)
@@ -215,38 +287,42 @@ impl Plan {
             }
         }
 
-        // The last relay to write a record keeps its timer. A round steps in if that one has not pushed.
-        if record.bytes() != *from {
+        self.spent_us += self.each_us() * u64::from(look.push.is_some());
+        if record.bytes() != from {
             record.planner = self.id;
         }
-        look.next = match next(&record) {
-            next if record.planner == self.id => next,
-            Some(next) if occasion == Occasion::Round || self.has_timer(phone) => {
-                Some(Next { at_ms: next.at_ms + pace.grace_ms, ..next })
-            }
-            _ => None,
-        };
-        (look, record.bytes())
+        let later_ms = if record.planner == self.id { Some(0) } else { standby_ms };
+        look.next = next(&record).zip(later_ms).map(|(it, ms)| Next { at_ms: it.at_ms + ms, ..it });
+        (look, record)
     }
 
-    fn work_in_notes(&mut self, record: &mut Record, look: &mut Look) {
-        let Some(mut notes) = self.held.remove(&look.phone) else { return };
-        let heard_ms = notes.iter_mut().filter_map(Note::hear).max().map(|it| self.dated(it));
+    fn work_in_notes(
+        &mut self,
+        record: &mut Record,
+        look: &mut Look,
+        vouching_ms: u64,
+        now_ms: u64,
+    ) {
+        let is_vouched = look.notes.iter().any(|it| matches!(it.event, Event::Member));
         // First for what the record had, which new needs may be merged into, and then for those.
-        heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
-        for Note { at_ms, event, .. } in &notes {
+        look.heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
+        for Note { at_ms, event, .. } in &look.notes {
             match event {
-                Event::Heard(_) => {}
                 Event::Change(change) => record.change(change, self.dated(*at_ms), &self.pace),
                 Event::Register(new, inbox) => {
-                    let is_member = inbox.upgrade().is_some_and(|it| it.is_member());
-                    let refusal = self.register(record, new, is_member, *at_ms).err();
-                    look.answer = Some((inbox.clone(), new.serial, refusal));
+                    let is_member = is_vouched || inbox.upgrade().is_some_and(|it| it.is_member());
+                    look.answer = match self.register(record, new, is_member, *at_ms) {
+                        Err(PushRefusal::NoRoom) if now_ms < at_ms + vouching_ms => {
+                            Answer::PutOff(at_ms + vouching_ms)
+                        }
+                        result => Answer::Given(inbox.clone(), new.serial, result.err()),
+                    };
                 }
+                Event::Member => record.note_member(),
+                Event::Heard(_) | Event::PassedOn { .. } | Event::Unconfirmed => {}
             }
         }
-        heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
-        self.held.insert(look.phone, notes);
+        look.heard_ms.inspect(|at_ms| record.hear(*at_ms, &self.pace));
     }
 
     fn register(
@@ -273,15 +349,35 @@ impl Plan {
         record.register(new, is_member, self.dated(at_ms))
     }
 
-    fn finish(&mut self, look: Look, now_ms: u64) -> Option<PhonePush> {
-        let Look { phone, push, next, answer } = look;
-        if let Some((inbox, serial, refusal)) = answer {
-            inbox.upgrade().inspect(|inbox| inbox.note_registered(serial, refusal));
-        }
-        let mut notes = self.held.remove(&phone).unwrap_or_default();
+    /// Takes back a look whose record was not stored, and makes it again at `again_ms`.
+    pub fn undo(&mut self, look: Look, again_ms: u64) {
+        self.hold_again(look.phone, look.notes);
+        self.looks.set(look.phone, Some(again_ms));
+    }
+
+    /// Puts `older` notes before those that have come since their look began.
+    fn hold_again(&mut self, phone: PeerKey, older: Vec<Note>) {
+        let newer = self.held.remove(&phone).unwrap_or_default();
+        self.looks.cancel(phone);
+        older.into_iter().chain(newer).for_each(|note| self.hold(note));
+    }
+
+    pub fn finish(&mut self, look: Look, now_ms: u64) -> Option<PhonePush> {
+        let Look { phone, mut notes, push, next, answer, .. } = look;
+        let token = notes.extract_if(.., |it| matches!(it.event, Event::Register(..))).last();
         notes.retain(|note| note.may_be_overtaken(now_ms, &self.pace));
-        self.looks.set(phone, notes.iter().map(|note| note.look_ms(&self.pace)).min());
-        self.held.extend((!notes.is_empty()).then_some((phone, notes)));
+        self.hold_again(phone, notes);
+        match (answer, token) {
+            (Answer::Given(inbox, serial, refusal), _) => {
+                inbox.upgrade().inspect(|inbox| inbox.note_registered(serial, refusal));
+            }
+            (Answer::PutOff(until_ms), Some(token)) => {
+                let notes = self.held.entry(phone).or_default();
+                (!notes.iter().any(|it| it.replaces(&token))).then(|| notes.insert(0, token));
+                self.looks.arm(phone, until_ms);
+            }
+            _ => {}
+        }
 
         self.due.iter_mut().for_each(|timers| timers.cancel(phone));
         if let Some(Next { at_ms, reason, .. }) = next {
@@ -296,6 +392,10 @@ impl Plan {
             }
         }
         push
+    }
+
+    fn each_us(&self) -> u64 {
+        (1_000_000 / u64::from(self.budget.pushes_per_s_max.max(1))).max(1)
     }
 
     fn has_timer(&self, phone: PeerKey) -> bool {
@@ -315,7 +415,9 @@ impl Note {
     /// When it should be stored.
     fn look_ms(&self, pace: &Pace) -> u64 {
         match &self.event {
-            Event::Heard(_) | Event::Change(Change::Unwanted(_)) => self.at_ms + 2 * pace.settle_ms,
+            Event::Heard(_) | Event::Member | Event::Change(Change::Unwanted(_)) => {
+                self.at_ms + 2 * pace.settle_ms
+            }
             // It only frees a turn a little sooner, so it waits for the record's next write.
             Event::Change(Change::Fate(push, PushFate::Delivered)) if !push.reason.is_visible() => {
                 self.at_ms + pace.period_ms
@@ -324,16 +426,19 @@ impl Note {
         }
     }
 
-    /// Whether it ends needs that another relay may have noted earlier, and has yet to store.
+    /// Whether it ends needs that another relay may have noted earlier, and has yet to store, or vouches for a token to come.
     fn may_be_overtaken(&self, now_ms: u64, pace: &Pace) -> bool {
-        matches!(self.event, Event::Heard(_) | Event::Change(Change::Unwanted(_)))
+        matches!(self.event, Event::Heard(_) | Event::Member | Event::Change(Change::Unwanted(_)))
             && now_ms < self.at_ms + pace.settle_ms
     }
 
     fn replaces(&self, old: &Self) -> bool {
         match (&self.event, &old.event) {
             (Event::Heard(new), Event::Heard(old)) => std::sync::Arc::ptr_eq(new, old),
-            (Event::Register(..), Event::Register(..)) => true,
+            (Event::Register(..), Event::Register(..))
+            | (Event::Member, Event::Member)
+            | (Event::Unconfirmed, Event::Unconfirmed) => true,
+            (Event::PassedOn { far: new, .. }, Event::PassedOn { far: old, .. }) => new == old,
             _ => self.need().is_some() && self.need() == old.need(),
         }
     }

@@ -97,10 +97,12 @@ pub(super) enum Change {
     },
     Unwanted(Need),
     Fate(Box<PhonePush>, PushFate),
+    /// This push has never left its relay.
+    Withdrawn(Sent),
 }
 
 impl Need {
-    fn question(self) -> Option<Question> {
+    pub fn question(self) -> Option<Question> {
         if let Self::Question(question) = self { Some(question) } else { None }
     }
 }
@@ -118,8 +120,21 @@ impl Record {
 
     /// None, if nothing in it is of any more use.
     pub fn bytes(&self) -> Vec<u8> {
+        if self.is_empty() { Vec::new() } else { encode(&(VERSION, self)) }
+    }
+
+    pub fn is_empty(&self) -> bool {
         let is_idle = self.wants.is_empty() && self.sent.is_empty() && self.unanswered_ms.is_none();
-        if is_idle && self.registered.is_none() { Vec::new() } else { encode(&(VERSION, self)) }
+        is_idle && self.registered.is_none()
+    }
+
+    /// Whether a push for this question still counts.
+    pub fn has_tried(&self, question: Question) -> bool {
+        self.sent.iter().any(|it| it.kind.question().is_some_and(|it| it.is(question)))
+    }
+
+    pub fn note_member(&mut self) {
+        self.registered.iter_mut().for_each(|it| it.is_member = true);
     }
 
     pub fn token(&self) -> Option<&PushToken> {
@@ -172,13 +187,14 @@ impl Record {
             Change::Wanted { need, is_spare, turns } => {
                 let due_ms = at_ms + pace.grace_ms + if is_spare { pace.spare_ms } else { 0 };
                 self.turns = turns;
-                self.registered.iter_mut().for_each(|it| it.is_member = true);
+                self.note_member();
                 self.want(Want { need, noted_ms: at_ms, due_ms }, pace);
             }
             Change::Unwanted(need) => {
                 self.wants.retain(|want| want.need != need || want.noted_ms > at_ms);
             }
             Change::Fate(ref push, fate) => self.settle(push, fate, at_ms, pace),
+            Change::Withdrawn(push) => self.take_back(push),
         }
     }
 
@@ -210,7 +226,7 @@ impl Record {
     /// A question takes the place of its asker's earlier one in that journal, but of nobody else's.
     /// A repeat stays, since the first showing may never have been sent.
     fn want_shown(&mut self, new: Want, question: Question, pace: &Pace) {
-        if self.sent.iter().any(|it| it.kind.question().is_some_and(|it| it.is(question))) {
+        if self.has_tried(question) {
             return;
         }
         let is_replaced = |it: Question| {
@@ -242,7 +258,13 @@ impl Record {
         }
         let registered =
             self.registered.as_ref().map(|it| (it.serial, now_ms.saturating_sub(it.first_ms)));
-        PhonePush { phone, reason, token: self.token().cloned(), follows_visible, registered, sent }
+        let token = self.token().cloned();
+        PhonePush { phone, reason, token, follows_visible, registered, sent, claim: None }
+    }
+
+    fn take_back(&mut self, push: Sent) {
+        self.sent.retain(|it| *it != push);
+        self.unanswered_ms.take_if(|since_ms| *since_ms == push.at_ms);
     }
 
     fn settle(&mut self, push: &PhonePush, fate: PushFate, at_ms: u64, pace: &Pace) {
@@ -252,8 +274,7 @@ impl Record {
         let is_same_token =
             self.registered.as_ref().map(|it| number(it.serial)) == serial.map(number);
         if fate < PushFate::Unknown {
-            self.sent.remove(index);
-            self.unanswered_ms.take_if(|since_ms| *since_ms == push.sent.at_ms);
+            self.take_back(push.sent);
         } else {
             self.sent[index].left_ms = at_ms.max(push.sent.at_ms);
             // All tries of one question count as one push.

@@ -17,6 +17,7 @@ pub(super) struct Round {
     stint: Stint,
     /// The cells whose lease this relay holds.
     places: BTreeMap<Cell, Place>,
+    repeat: Repeat,
 }
 
 #[derive(Default)]
@@ -25,7 +26,30 @@ struct Place {
     next_ms: u64,
 }
 
+/// When the round after the present one begins, the soonest last.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+enum Repeat {
+    #[default]
+    Usual,
+    Soon,
+    AtOnce,
+}
+
 impl Round {
+    /// Has a whole round begin as soon as none is under way.
+    pub fn hurry(&mut self) {
+        self.repeat_after(Repeat::AtOnce);
+    }
+
+    /// The same after a short rest.
+    pub fn repeat_soon(&mut self) {
+        self.repeat_after(Repeat::Soon);
+    }
+
+    fn repeat_after(&mut self, repeat: Repeat) {
+        (self.repeat, self.next_ms) = (repeat.max(self.repeat), 0);
+    }
+
     /// The phones to look at now.
     pub fn take(
         &mut self,
@@ -46,6 +70,13 @@ impl Round {
         self.next_ms = now_ms + rest_ms;
         for cell in store.cells().into_iter().filter(|cell| store.leads(*cell)) {
             let mut place = places.remove(&cell).unwrap_or_default();
+            if place.last.is_none() {
+                place.next_ms = place.next_ms.min(match std::mem::take(&mut self.repeat) {
+                    Repeat::Usual => u64::MAX,
+                    Repeat::Soon => now_ms + pace.turn_ms.max(PAGE_MS),
+                    Repeat::AtOnce => now_ms,
+                });
+            }
             if place.next_ms <= now_ms {
                 match store.recorded_phones(cell, place.last, PAGE_PHONES) {
                     Ok(page) => {
@@ -57,7 +88,8 @@ impl Round {
                     Err(error) => return Err(error),
                 }
             }
-            self.next_ms = self.next_ms.min(place.next_ms);
+            let next_ms = if self.repeat == Repeat::Usual { u64::MAX } else { now_ms + PAGE_MS };
+            self.next_ms = self.next_ms.min(place.next_ms).min(next_ms);
             self.places.insert(cell, place);
         }
         Ok(phones)

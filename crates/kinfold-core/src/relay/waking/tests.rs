@@ -1,5 +1,6 @@
 //! The plan of pushes, given the notes that links and mailboxes would leave.
 
+mod cells;
 mod service;
 mod visible;
 

@@ -3,7 +3,7 @@
 use super::budget::Pace;
 use super::question::Question;
 use super::record::{Kind, Need, Record, Sent, Want};
-use super::{PUSH_REQUEST_MS, PUSH_WAIT_MS, PushReason, Turns};
+use super::{PushReason, Turns};
 use crate::PeerKey;
 use crate::limits::{PUSH_ASKER_QUESTIONS_MAX, PUSH_JOURNAL_QUESTIONS_MAX, PUSH_QUESTIONS_MAX};
 
@@ -11,8 +11,8 @@ use crate::limits::{PUSH_ASKER_QUESTIONS_MAX, PUSH_JOURNAL_QUESTIONS_MAX, PUSH_Q
 pub(super) struct Timing<'a> {
     pub phone: PeerKey,
     pub record: &'a Record,
-    /// When the store was last wiped or restored, or 0. The record may lack the pushes before that.
-    pub lost_ms: u64,
+    /// No silent push may be planned before this.
+    pub barred_ms: u64,
     pub pace: &'a Pace,
     /// This relay's turns, unless the phone has named others.
     pub turns: Turns,
@@ -56,11 +56,7 @@ impl Timing<'_> {
             0 => period.end_ms,
             turns => self.free_ms(turns, pace.window_ms, is_silent),
         };
-        let turn_ms = turn_ms.max(match self.lost_ms {
-            0 => 0,
-            lost_ms if lost_ms > now_ms + pace.ahead_ms_max => 0,
-            lost_ms => lost_ms + PUSH_WAIT_MS + PUSH_REQUEST_MS + pace.window_ms,
-        });
+        let turn_ms = turn_ms.max(self.barred_ms);
         let start_ms = period.end_ms.saturating_sub(pace.pushes * pace.beat_ms);
         let wanted_ms = want.due_ms.max(start_ms) + period.earlier_turns * pace.turn_ms;
         let mut at_ms = wanted_ms.max(turn_ms).max(last.map_or(0, |it| it.at_ms + pace.gap_ms));

@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::plan::Plan;
 use super::{Note, Waking};
 use crate::journal::Journal;
 use crate::relay::checkout::Post;
@@ -85,7 +84,7 @@ impl Mailboxes {
     /// Removes each of these marks whose questions are in the records.
     pub(super) fn unmark(&self, waking: &Waking, due: Vec<Marked>, now: Time) -> Result<()> {
         for marked in due {
-            let is_held = marked.is_held_by(&lock(&waking.plan));
+            let is_held = marked.is_held_by(waking);
             let may_be_there = is_held || self.remove_mark(&marked, now)?.unwrap_or(true);
             if may_be_there && !marked.mark.is_old(self, now) {
                 lock(&waking.marked).push(Marked { due_ms: now.monotonic_ms + AGAIN_MS, ..marked });
@@ -114,8 +113,11 @@ impl Mark {
 }
 
 impl Marked {
-    fn is_held_by(&self, plan: &Plan) -> bool {
-        self.phones.iter().any(|phone| plan.holds_question_for(*phone))
+    fn is_held_by(&self, waking: &Waking) -> bool {
+        let (plan, shared) = (lock(&waking.plan), lock(&waking.shared));
+        self.phones.iter().any(|phone| {
+            plan.holds_question_for(*phone) || shared.iter().any(|it| it.holds_question_for(*phone))
+        })
     }
 }
 

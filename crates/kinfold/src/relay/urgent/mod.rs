@@ -114,7 +114,10 @@ pub(super) async fn plan(service: Weak<Service>) {
         let now = service.clock.now();
         let stop = service.stop.clone();
         let planned = service.waits.spawn(move || {
-            let planned = opening.mailboxes.plan_pushes(turns, now);
+            let planned = match &opening.forwarder {
+                Some(forwarder) => forwarder.plan_pushes(turns, now),
+                None => opening.mailboxes.plan_pushes(turns, now),
+            };
             planned.map_err(|error| stop.send(Stop::Disk(error))).unwrap_or_default()
         });
         for push in planned.await.unwrap_or_default() {

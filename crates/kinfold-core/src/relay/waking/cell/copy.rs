@@ -1,0 +1,111 @@
+//! One twin's copy of a phone's record, and how two copies join.
+
+use serde::{Deserialize, Serialize};
+
+use super::super::record::{Need, Record, Want};
+use crate::Hash;
+use crate::ids::{decode, encode};
+
+/// The first byte of a copy. A lone relay's record has another, and reads as a copy that no twin has written.
+const VERSION: u8 = 2;
+/// An empty record is kept this long, so that a twin which was away brings back no token that was removed.
+const EMPTY_MS: u64 = 31 * 24 * 3_600_000;
+/// A join adds no wants beyond these, which is more than one writer can place.
+const JOINED_WANTS_MAX: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Copy {
+    /// Each write raises it.
+    number: u64,
+    /// When it was last written, when its token was last set or removed, and when the phone was last heard.
+    written_ms: u64,
+    token_ms: u64,
+    heard_ms: u64,
+    pub record: Record,
+}
+
+/// Stands for all of a copy.
+pub(super) type Print = u64;
+
+impl Copy {
+    pub fn read(bytes: &[u8]) -> Self {
+        let lone = || Self { record: Record::read(bytes), ..Self::default() };
+        bytes.strip_prefix(&[VERSION]).and_then(decode).unwrap_or_else(lone)
+    }
+
+    pub fn bytes(&self) -> Vec<u8> {
+        if *self == Self::default() { Vec::new() } else { encode(&(VERSION, self)) }
+    }
+
+    pub fn print(&self) -> Print {
+        Hash::of("kinfold 1 push record", self).short()
+    }
+
+    /// None, once it has long been empty.
+    pub fn unless_expired(self, now_ms: u64) -> Self {
+        let is_expired = self.record.is_empty() && self.written_ms.abs_diff(now_ms) > EMPTY_MS;
+        if is_expired { Self::default() } else { self }
+    }
+
+    /// The copy that follows a look. `sets_token` is false if only time can have changed the token.
+    pub fn written(
+        &self,
+        record: Record,
+        sets_token: bool,
+        heard_ms: Option<u64>,
+        now_ms: u64,
+    ) -> Self {
+        if record.bytes() == self.record.bytes() {
+            return self.clone();
+        }
+        let is_new_token = sets_token && record.registered != self.record.registered;
+        Self {
+            number: self.number.saturating_add(1),
+            written_ms: now_ms,
+            token_ms: match is_new_token {
+                true => now_ms.max(self.token_ms.saturating_add(1)),
+                false => self.token_ms,
+            },
+            heard_ms: heard_ms.unwrap_or(0).max(self.heard_ms).min(now_ms),
+            record,
+        }
+    }
+
+    /// The copy with the higher number wins. It gains the other's pushes, what still waits there, and its token if that
+    /// is the later one.
+    pub fn join(&self, other: &Self) -> Self {
+        let rank = |it: &Self| (it.number, it.bytes());
+        let (winner, loser) = if rank(self) >= rank(other) { (self, other) } else { (other, self) };
+        let mut joined = winner.clone();
+        let Record { registered, wants, sent, .. } = &mut joined.record;
+        if loser.token_ms > winner.token_ms || (winner.token_ms == 0 && registered.is_none()) {
+            (joined.token_ms, *registered) = (loser.token_ms, loser.record.registered.clone());
+        }
+        joined.heard_ms = winner.heard_ms.max(loser.heard_ms);
+
+        wants.retain(|want| !loser.has_ended(want));
+        let theirs =
+            loser.record.wants.iter().filter(|it| !winner.has(it) && !winner.has_ended(it));
+        wants.extend(theirs.take(JOINED_WANTS_MAX.saturating_sub(wants.len())));
+        for push in &loser.record.sent {
+            if !sent.iter().any(|it| (it.kind, it.at_ms) == (push.kind, push.at_ms)) {
+                sent.push(*push);
+            }
+        }
+        sent.sort_by_key(|it| it.at_ms);
+        joined
+    }
+
+    fn has(&self, want: &Want) -> bool {
+        self.record.wants.iter().any(|it| match (it.need, want.need) {
+            (Need::Question(one), Need::Question(other)) => one.is(other),
+            (one, other) => one == other,
+        })
+    }
+
+    /// Whether it lacks `want` because the phone has woken since, or has been shown it.
+    fn has_ended(&self, want: &Want) -> bool {
+        let is_shown = want.need.question().is_some_and(|it| self.record.has_tried(it));
+        !self.has(want) && (want.noted_ms < self.heard_ms || is_shown)
+    }
+}
