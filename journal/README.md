@@ -123,6 +123,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Pushes that make saves prompt](pushes.md)
 - [One budget for all relays of a service](pushes-on-a-service.md)
 - [Pushes in a cell](pushes-in-a-cell.md)
+- [Push providers as they behave](push-providers.md)
 - [What two pushes an hour allow](what-two-pushes-allow.md)
 - [A relay's disk: one log, in which each mailbox is a few layers](relay-store.md)
 - [A relay's threads](relay-threads.md)

@@ -138,6 +138,7 @@ pub fn each_message() -> Vec<Message> {
         Message::Word(Word { guardian: AUTHOR, epoch: 2, dated, signature: Signature::NONE }),
         Message::Dropping,
         Message::Had(crate::wire::Had { seen: STAMP, chain: 3, heads: vec![HEAD] }),
+        Message::Rejected(Serial(300)),
     ]
 }
 

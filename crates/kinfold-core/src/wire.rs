@@ -182,6 +182,8 @@ pub(crate) enum Message {
     Dropping,
     /// To a mailbox, before a gift: it seems to lack some of this, which it has shown or confirmed.
     Had(Had),
+    /// After a [`Self::Registered`] that says `Malformed`, since a phone of 0.9.0 would end the link at this refusal.
+    Rejected(Serial),
 }
 
 /// The least goes first.
@@ -441,6 +443,7 @@ impl Message {
                 | Self::TakesTokens { .. }
                 | Self::Register(_)
                 | Self::Registered { .. }
+                | Self::Rejected(_)
                 | Self::Next(_)
                 | Self::Bar(_)
                 | Self::Filler(_)

@@ -54,6 +54,8 @@ pub enum PushRefusal {
     Dead,
     /// It has no room just now. The phone tries again in its next wake.
     NoRoom,
+    /// The provider has refused the last push for this token. Get a new one. If that does not help, tell the operator.
+    Rejected,
 }
 
 #[uniffi::export(async_runtime = "tokio")]

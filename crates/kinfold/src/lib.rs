@@ -38,6 +38,7 @@ mod phone;
 #[cfg(feature = "relay")]
 mod relay;
 mod relay_list;
+mod secrets;
 #[cfg(feature = "relay")]
 pub mod service;
 pub mod store;

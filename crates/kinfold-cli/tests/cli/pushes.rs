@@ -179,6 +179,37 @@ fn a_dead_token_is_dropped_and_its_phone_is_told() {
 }
 
 #[test]
+fn a_phone_hears_that_its_token_is_rejected_until_it_has_a_new_one() {
+    let sleepers = Sleepers::new(ALL_AT_ONCE);
+    let [bob, cy, di, ..] = GUARDIANS;
+    sleepers.register_each(&[bob, cy, di], &[Apns, Fcm, WebPush]);
+    let mismatch = json!({ "error": { "details": [{ "errorCode": "SENDER_ID_MISMATCH" }] } });
+    let refusals = [
+        (bob, 400, json!({ "reason": "BadDeviceToken" })),
+        (cy, 403, mismatch),
+        (di, 403, json!({ "reason": "VapidPkHashMismatch" })),
+    ];
+    for (name, status, body) in refusals {
+        for _ in 0..20 {
+            let body = body.clone();
+            sleepers.providers.refuse(name, Refusal { status, body, retry_after_s: None });
+        }
+    }
+    sleepers.save();
+    let mut tried = BTreeSet::new();
+    while tried.len() < 3 {
+        tried.insert(sleepers.providers.next().to);
+    }
+    // This answer leaves once all that the relay has noted before is stored.
+    sleepers.register_each(&[OWNER], &[Fcm]);
+    for name in [bob, cy, di] {
+        assert_eq!(sleepers.answer(name), "rejected");
+    }
+    assert!(sleepers.log().contains("VapidPkHashMismatch"), "{}", sleepers.log());
+    assert_eq!(sleepers.register(di, &sleepers.providers.token(WebPush, "new")), Value::Null);
+}
+
+#[test]
 fn tokens_are_replaced_removed_and_given_again_to_a_relay_that_lost_them() {
     let mut sleepers = Sleepers::new("period_s = 60\npushes = 60\nphone_gap_s = 1");
     let [kept, replaced, removed, unlisted, _] = GUARDIANS;

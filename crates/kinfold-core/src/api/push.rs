@@ -85,6 +85,10 @@ pub enum PushRefusal {
     /// It has no room just now. The phone tries again in its next wake.
     #[error("it has no room just now")]
     NoRoom,
+    /// The provider has refused the last push for this token, and the relay goes on trying. Get a new token. If that
+    /// does not help, the operator's settings are wrong.
+    #[error("the provider refuses the pushes for this token")]
+    Rejected,
 }
 
 impl PushToken {
@@ -95,6 +99,13 @@ impl PushToken {
             Self::Fcm { .. } => PushProvider::Fcm,
             Self::WebPush { .. } => PushProvider::WebPush,
         }
+    }
+
+    /// Safari ends a subscription whose pushes show nothing.
+    pub(crate) fn takes_silent_pushes(&self) -> bool {
+        let Self::WebPush { endpoint, .. } = self else { return true };
+        let host = endpoint.split('/').nth(2).and_then(|it| it.split([':', '?', '#']).next());
+        !host.is_some_and(|it| it.to_ascii_lowercase().ends_with(".push.apple.com"))
     }
 
     /// Says what is wrong with it, without quoting it.

@@ -90,6 +90,10 @@ impl Node {
             Message::TakesTokens { book } => {
                 self.net.on_takes_tokens(&mut self.home, link, book)?
             }
+            Message::Rejected(serial) => {
+                let refusal = Some(crate::PushRefusal::Rejected);
+                self.net.on_registered(&mut self.home, link, serial, refusal)?
+            }
             Message::Registered { serial, refusal } => {
                 self.net.on_registered(&mut self.home, link, serial, refusal)?
             }

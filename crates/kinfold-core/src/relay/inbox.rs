@@ -6,11 +6,11 @@ use std::task::Waker;
 
 use super::held::Held;
 use super::lock;
-use crate::JournalId;
 use crate::limits::LINK_SMALL_BYTES_MAX;
 use crate::statement::Slot;
 use crate::sync::{Access, Push, SPARE_AFTER_MS, Session, UNHURRIED_MS, on_beat};
 use crate::wire::{Awaits, Digest, Message, OpenGaps, Serial};
+use crate::{JournalId, PushRefusal};
 
 /// Past this many pushes, or half of what a link may have unconfirmed, news becomes `Changed`.
 const PUSHES_MAX: usize = 256;
@@ -50,7 +50,7 @@ struct State {
     /// The mailboxes that another relay has changed, and that the visit is to load.
     stale: BTreeSet<JournalId>,
     /// The answer to the phone's push token, and whether a mailbox has known the phone as a member.
-    registered: Option<Message>,
+    registered: Option<(Serial, Option<PushRefusal>)>,
     is_member: bool,
     idle_since_ms: Option<u64>,
     /// When the same phone made its next link.
@@ -157,10 +157,10 @@ impl Inbox {
     }
 
     /// Posts the answer to a push token.
-    pub fn note_registered(&self, serial: Serial, refusal: Option<crate::PushRefusal>) {
+    pub fn note_registered(&self, serial: Serial, refusal: Option<PushRefusal>) {
         let mut state = lock(&self.0);
         let before = state.due_ms();
-        state.registered = Some(Message::Registered { serial, refusal });
+        state.registered = Some((serial, refusal));
         state.has_new_prompt = true;
         state.wake_if_sooner(before);
     }
@@ -195,7 +195,17 @@ impl Inbox {
     pub fn deliver(&self, session: &mut Session, held: &mut Held, now_ms: u64) {
         let mut state = lock(&self.0);
         state.has_new_prompt = false;
-        state.registered.take().inspect(|answer| session.send_general(answer));
+        match state.registered.take() {
+            Some((serial, Some(PushRefusal::Rejected))) => {
+                let refusal = Some(PushRefusal::Malformed);
+                session.send_general(&Message::Registered { serial, refusal });
+                session.send_general(&Message::Rejected(serial));
+            }
+            Some((serial, refusal)) => {
+                session.send_general(&Message::Registered { serial, refusal })
+            }
+            None => {}
+        }
         for (id, gaps) in std::mem::take(&mut state.refills) {
             match state.doubted.contains(&id) {
                 true => _ = state.prompts.entry(id).or_insert(Prompt::Compare),

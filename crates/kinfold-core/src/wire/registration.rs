@@ -25,8 +25,18 @@ impl Serial {
     }
 
     /// Whether the phone has said that its journals' other mailboxes hold the token too.
-    pub fn is_shared(self) -> bool {
+    fn is_shared(self) -> bool {
         self == self.marked(true)
+    }
+
+    /// As a relay keeps it. The mark then stands for the `list` of relays that it had, and lapses with that.
+    pub fn under(self, list: u32) -> Self {
+        let mark = if self.is_shared() { (list | 1 << 31) & !NUMBER_MASK } else { 0 };
+        Self(self.0 & NUMBER_MASK | mark)
+    }
+
+    pub fn is_shared_under(self, list: u32) -> bool {
+        self == self.marked(true).under(list)
     }
 
     /// Whether both stand for the same call of the app.

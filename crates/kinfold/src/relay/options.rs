@@ -72,6 +72,9 @@ pub struct RelayOptions {
     /// Gets the key of each phone to wake, within the budget of `urgent_mail` or else the default.
     #[serde(skip)]
     pub on_urgent_mail: Option<Hook<PeerKey>>,
+    /// The file from which [`load`](Self::load) has read these. The ids of the APNs key are read again from there.
+    #[serde(skip)]
+    pub settings_file: Option<PathBuf>,
 }
 
 impl RelayOptions {
@@ -82,7 +85,10 @@ impl RelayOptions {
 
     /// Reads a TOML file. Relative paths in it start from the file's folder.
     pub fn load(path: &Path) -> Result<Self> {
-        Self::parse(path, &files::read_text(path)?)
+        Ok(Self {
+            settings_file: Some(path.into()),
+            ..Self::parse(path, &files::read_text(path)?)?
+        })
     }
 
     /// The same for `text` that is meant for `path`.
@@ -191,6 +197,7 @@ impl Default for RelayOptions {
             service: None,
             urgent_mail: None,
             on_urgent_mail: None,
+            settings_file: None,
         }
     }
 }

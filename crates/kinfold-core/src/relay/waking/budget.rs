@@ -59,6 +59,8 @@ pub(super) struct Pace {
     pub tried_ms: u64,
     /// For which they go unanswered before a reminder: 3 days.
     pub asleep_ms: u64,
+    /// For which a provider keeps a visible push: a week.
+    pub shown_ms: u64,
     /// No time in a record is further ahead than this, unless a clock was wrong.
     pub ahead_ms_max: u64,
 }
@@ -104,6 +106,7 @@ impl Pace {
             late_ms: (beat_ms / 10).max(grace_ms),
             tried_ms: 24 * period_ms,
             asleep_ms: 3 * 24 * period_ms,
+            shown_ms: 7 * 24 * period_ms,
             ahead_ms_max: 2 * period_ms.max(RETRY_MS_MAX),
         }
     }

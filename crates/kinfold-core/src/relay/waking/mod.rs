@@ -65,6 +65,8 @@ pub struct PushWays {
     pub shows_by_key: bool,
     /// Its place among a journal's mailboxes. Without this, it is the only one.
     pub rank: Option<Ranking>,
+    /// A number that changes with the relays among which it is ranked.
+    pub list: Option<Box<dyn Fn() -> u32 + Send>>,
 }
 
 type Ranking = Box<dyn Fn(JournalId) -> MailboxRank + Send + Sync>;
@@ -114,6 +116,11 @@ pub enum PushReason {
 pub enum PushFate {
     /// It has surely not been sent on, so it spends no turn.
     Undelivered {
+        /// The least wait before this phone's next.
+        retry_ms: u64,
+    },
+    /// The same, and the provider blames the token, though the fault may be the operator's.
+    Rejected {
         /// The least wait before this phone's next.
         retry_ms: u64,
     },
@@ -304,6 +311,10 @@ impl Presence {
 }
 
 impl PushWays {
+    fn list(&self) -> u32 {
+        self.list.as_ref().map_or(0, |list| list())
+    }
+
     fn check(&self, token: &PushToken) -> Result<(), PushRefusal> {
         self.by_token.as_ref().ok_or(PushRefusal::NoProvider)?(token)
     }

@@ -6,7 +6,7 @@ use std::sync::Weak;
 use std::sync::atomic::Ordering::SeqCst;
 
 use super::budget::Pace;
-use super::record::{Change, Need, Record};
+use super::record::{Change, Kind, Need, Record};
 use super::round::Round;
 use super::timing::{Next, Timing};
 use super::{
@@ -258,11 +258,12 @@ impl Plan {
     pub fn look(
         &mut self,
         phone: PeerKey,
-        Found { mut record, barred_ms, standby_ms, vouching_ms }: Found,
+        found: Found,
         occasion: Occasion,
         turns: Turns,
         monotonic_ms: u64,
     ) -> (Look, Record) {
+        let Found { mut record, barred_ms, standby_ms, vouching_ms } = found;
         let (from, now_ms) = (record.bytes(), self.dated(monotonic_ms));
         record.forget_old(now_ms, &self.pace);
         let mut look = self.begin_look(phone);
@@ -280,7 +281,15 @@ impl Plan {
             next(&record).filter(|it| it.at_ms <= now_ms && occasion == Occasion::Due)
         {
             let push = record.spend(phone, (due.reason, due.kind), now_ms);
-            if due.kind.question().is_some_and(|it| record.leaves_to_other(it)) {
+            // One that is not sent counts all the same, and so leads to a repeat or a reminder.
+            let is_left_out = match due.kind {
+                Kind::Question(question) => record.leaves_to_other(question, self.ways.list()),
+                Kind::Silent => {
+                    has_token && record.token().is_some_and(|it| !it.takes_silent_pushes())
+                }
+                Kind::Reminder => false,
+            };
+            if is_left_out {
                 record.change(&Change::Fate(Box::new(push), PushFate::Delivered), now_ms, pace);
             } else {
                 look.push = Some(PhonePush { token: push.token.filter(|_| has_token), ..push });
@@ -346,7 +355,9 @@ impl Plan {
                 self.strangers_ms = spent_ms;
             }
         }
-        record.register(new, is_member, self.dated(at_ms))
+        let kept =
+            Registration { serial: new.serial.under(self.ways.list()), token: new.token.clone() };
+        record.register(&kept, is_member, self.dated(at_ms))
     }
 
     /// Takes back a look whose record was not stored, and makes it again at `again_ms`.

@@ -25,11 +25,11 @@ pub(super) struct Question {
 /// A relay's place among the mailboxes of one journal.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum MailboxRank {
-    /// It knows of no other.
+    /// It can count on no other.
     Only,
     /// The list ranks it first.
     First,
-    /// The list ranks another first.
+    /// The list ranks it second.
     Later,
 }
 
@@ -43,14 +43,13 @@ enum Showing {
 }
 
 impl MailboxRank {
-    /// That of the relay `own`, which has the list `relays`.
+    /// That of the relay `own`, which has the list `relays` and a mailbox for `journal`. If it ranks third or later, phones
+    /// have another list, so those ahead of it may be stopped or unknown to them.
     pub fn of(own: PeerKey, journal: JournalId, relays: &[Contact]) -> Self {
-        if relays.len() < 2 || relays.iter().all(|it| it.key != own) {
-            Self::Only
-        } else if mailboxes(&journal.0, relays, 1).iter().any(|it| it.key == own) {
-            Self::First
-        } else {
-            Self::Later
+        match mailboxes(&journal.0, relays, 2)[..] {
+            [first, _] if first.key == own => Self::First,
+            [_, second] if second.key == own => Self::Later,
+            _ => Self::Only,
         }
     }
 }

@@ -31,11 +31,15 @@ pub(super) struct Record {
     pub unanswered_ms: Option<u64>,
     pub is_showing: bool,
     /// Undelivered pushes in a row, and until when they hold back the next.
-    pub failures: u8,
+    pub failures: Failures,
     pub quiet_ms: u64,
     /// The relay that keeps a timer for this phone.
     pub planner: u32,
 }
+
+/// A count. Its top bit says that the provider has rejected the token meanwhile, so that the record keeps its layout.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Failures(u8);
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(super) struct Registered {
@@ -101,6 +105,24 @@ pub(super) enum Change {
     Withdrawn(Sent),
 }
 
+impl Failures {
+    const REJECTED: u8 = 0x80;
+
+    fn count(self) -> u8 {
+        self.0 & !Self::REJECTED
+    }
+
+    fn is_rejected(self) -> bool {
+        self.0 & Self::REJECTED != 0
+    }
+
+    fn add(&mut self, fate: PushFate) {
+        let is_rejected = self.is_rejected() || matches!(fate, PushFate::Rejected { .. });
+        self.0 =
+            (self.count() + 1).min(!Self::REJECTED) | if is_rejected { Self::REJECTED } else { 0 };
+    }
+}
+
 impl Need {
     pub fn question(self) -> Option<Question> {
         if let Self::Question(question) = self { Some(question) } else { None }
@@ -110,6 +132,12 @@ impl Need {
 impl Kind {
     pub fn question(self) -> Option<Question> {
         if let Self::Question(question) = self { Some(question) } else { None }
+    }
+}
+
+impl Sent {
+    pub fn is_for(&self, question: Question) -> bool {
+        self.kind.question().is_some_and(|it| it.is(question))
     }
 }
 
@@ -128,9 +156,9 @@ impl Record {
         is_idle && self.registered.is_none()
     }
 
-    /// Whether a push for this question still counts.
-    pub fn has_tried(&self, question: Question) -> bool {
-        self.sent.iter().any(|it| it.kind.question().is_some_and(|it| it.is(question)))
+    /// The last push for a question, unless the phone has woken since. Its provider may still be keeping it.
+    pub fn unseen_question(&self) -> Option<Sent> {
+        self.sent.iter().rfind(|it| self.is_showing && it.kind.question().is_some()).copied()
     }
 
     pub fn note_member(&mut self) {
@@ -141,10 +169,10 @@ impl Record {
         self.registered.as_ref()?.token.as_ref()
     }
 
-    /// Whether the journal's other mailbox sends this push. A first showing is left to it only if it can
-    /// reach the phone too, since a question had better come twice than late.
-    pub fn leaves_to_other(&self, question: Question) -> bool {
-        let is_alone = |it: &Registered| it.token.is_some() && !it.serial.is_shared();
+    /// Whether the journal's other mailbox sends this push. A first showing is left to it only if the phone has said,
+    /// under this `list` of relays, that it has the token too. A question had better come twice than late.
+    pub fn leaves_to_other(&self, question: Question, list: u32) -> bool {
+        let is_alone = |it: &Registered| it.token.is_some() && !it.serial.is_shared_under(list);
         question.is_sent_elsewhere()
             && (question.is_repeat() || !self.registered.as_ref().is_some_and(is_alone))
     }
@@ -164,11 +192,11 @@ impl Record {
         // All phones register again after a restart, which should cost few writes.
         let (first_ms, last_ms) = (same.map_or(now_ms, |it| it.first_ms), now_ms - now_ms % DAY_MS);
         if token.as_ref() != self.token() {
-            (self.failures, self.quiet_ms) = (0, 0);
+            (self.failures, self.quiet_ms) = Default::default();
         }
         let registered = Registered { serial, token, first_ms, last_ms, is_member };
         self.registered = Some(registered).filter(|it| it.token.is_some());
-        Ok(())
+        if self.failures.is_rejected() { Err(PushRefusal::Rejected) } else { Ok(()) }
     }
 
     pub fn hear(&mut self, at_ms: u64, pace: &Pace) {
@@ -226,7 +254,8 @@ impl Record {
     /// A question takes the place of its asker's earlier one in that journal, but of nobody else's.
     /// A repeat stays, since the first showing may never have been sent.
     fn want_shown(&mut self, new: Want, question: Question, pace: &Pace) {
-        if self.has_tried(question) {
+        let counts = |it: &&Sent| new.noted_ms < it.left_ms + pace.remembered_ms(it.kind);
+        if self.sent.iter().filter(counts).any(|it| it.is_for(question)) {
             return;
         }
         let is_replaced = |it: Question| {
@@ -284,7 +313,7 @@ impl Record {
         }
         match fate {
             PushFate::Delivered => {
-                (self.failures, self.quiet_ms) = (0, 0);
+                (self.failures, self.quiet_ms) = Default::default();
                 if let Kind::Question(question) = push.sent.kind {
                     let is_shown =
                         |it: &mut Want| it.need.question().is_some_and(|it| it.is(question));
@@ -293,9 +322,12 @@ impl Record {
                     self.wants.extend(repeat.map(|(want, need)| Want { need, ..want }));
                 }
             }
-            PushFate::Undelivered { retry_ms } if is_same_token => {
-                self.quiet_ms = at_ms + pace.backoff_ms(self.failures, retry_ms, push.phone);
-                self.failures = self.failures.saturating_add(1);
+            PushFate::Undelivered { retry_ms } | PushFate::Rejected { retry_ms }
+                if is_same_token =>
+            {
+                self.quiet_ms =
+                    at_ms + pace.backoff_ms(self.failures.count(), retry_ms, push.phone);
+                self.failures.add(fate);
             }
             // A token that the app was given after it died may have come back to life. It has a day to.
             PushFate::Dead { for_ms } if is_same_token && age_ms >= Some(for_ms.min(DAY_MS)) => {
@@ -318,9 +350,12 @@ impl Record {
             mend(&mut want.due_ms);
             now_ms < mend(&mut want.noted_ms) + pace.kept_ms(want.need)
         });
+        let unseen = self.unseen_question();
         self.sent.retain_mut(|sent| {
+            let kept_ms =
+                if unseen == Some(*sent) { pace.shown_ms } else { pace.remembered_ms(sent.kind) };
             mend(&mut sent.at_ms);
-            now_ms < mend(&mut sent.left_ms) + pace.remembered_ms(sent.kind)
+            now_ms < mend(&mut sent.left_ms) + kept_ms
         });
         self.unanswered_ms.take_if(|since_ms| mend(since_ms) + TOKEN_MS <= now_ms);
         self.registered.take_if(|it| {
@@ -362,7 +397,7 @@ mod tests {
             sent: kinds.map(|kind| Sent { kind, at_ms: 9, left_ms: 10 }).into(),
             unanswered_ms: Some(11),
             is_showing: true,
-            failures: 12,
+            failures: Failures(12),
             quiet_ms: 13,
             planner: 14,
         };

@@ -119,7 +119,10 @@ impl Timing<'_> {
                 let turns = self.record.turns.unwrap_or(self.turns);
                 let asleep_ms = self.record.unanswered_ms? + pace.asleep_ms;
                 let free_ms = self.free_ms(1, pace.remembered_ms(kind), |it| it == kind);
-                let at_ms = asleep_ms.max(free_ms).max(want.due_ms + pace.period_ms);
+                // FCM and APNs keep only the newest notice for a phone that is offline.
+                let unseen_ms =
+                    self.record.unseen_question().map_or(0, |it| it.left_ms + pace.shown_ms);
+                let at_ms = asleep_ms.max(free_ms).max(unseen_ms).max(want.due_ms + pace.period_ms);
                 let at_ms =
                     turns.reminder_from(pace, self.phone, asleep_ms, at_ms.max(self.now_ms));
                 Some(Next { at_ms, reason: PushReason::Reminder, kind })

@@ -1,5 +1,6 @@
 //! Apple's push service: HTTP/2, with a token that the relay signs.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use kinfold_core::{PushFate, PushToken};
@@ -9,10 +10,11 @@ use reqwest::{Client, RequestBuilder};
 use serde_json::{Value, json};
 
 use super::ApnsOptions;
-use super::keys::{self, KeyFile};
+use super::keys;
 use super::provider::{Content, Failure, Provider};
 use super::web::{self, Answer};
-use crate::Result;
+use crate::secrets::Secret;
+use crate::{RelayOptions, Result};
 
 const URL: &str = "https://api.push.apple.com";
 /// Apple refuses a token that is an hour old, and a new one within 20 minutes of the last that it took.
@@ -28,29 +30,76 @@ pub struct Apns {
 }
 
 struct Credentials {
-    file: KeyFile<SigningKey>,
+    secret: Secret<Signer>,
+    /// The one in use, and the last that was in use without being refused.
+    signer: Signer,
+    former: Option<Signer>,
     /// The token, and when it was signed.
     token: Option<(String, u64)>,
-    refused_s: u64,
+    refused_s: Option<u64>,
+}
+
+/// Apple gives each key an id of its own.
+#[derive(Clone, PartialEq)]
+struct Signer {
+    key: SigningKey,
+    key_id: String,
+    team_id: String,
 }
 
 impl Apns {
-    pub fn new(options: &ApnsOptions) -> Result<Self> {
-        let file = KeyFile::open(&options.key_file, keys::p256_key)?;
+    /// `settings_file` is where `options` came from.
+    pub fn new(options: &ApnsOptions, settings_file: Option<PathBuf>) -> Result<Self> {
+        let (signer, first) = (Signer::read(options)?, options.clone());
+        let secret = Secret::open(move || {
+            let settings = settings_file.as_deref().map(RelayOptions::load).transpose()?;
+            Signer::read(&settings.and_then(|it| it.urgent_mail?.apns).unwrap_or(first.clone()))
+        })?;
         // Apple takes connections that come and go for an attack.
         let client = web::client(|it| it.http2_prior_knowledge().pool_idle_timeout(None))?;
-        let credentials = Credentials { file, token: None, refused_s: 0 }.into();
-        Ok(Self { options: options.clone(), client, credentials })
+        let credentials =
+            Credentials { secret, signer, former: None, token: None, refused_s: None };
+        Ok(Self { options: options.clone(), client, credentials: credentials.into() })
     }
 
     fn bearer(&self, wall_s: u64) -> String {
-        let Credentials { file, token, .. } = &mut *self.credentials.lock();
-        token.take_if(|(_, signed_s)| signed_s.abs_diff(wall_s) >= RENEW_S);
-        let (header, claims) = (
-            json!({ "kid": self.options.key_id }),
-            json!({ "iss": self.options.team_id, "iat": wall_s }),
-        );
-        token.get_or_insert_with(|| (keys::es256(file.newest(), header, &claims), wall_s)).0.clone()
+        let Credentials { secret, signer, former, token, .. } = &mut *self.credentials.lock();
+        if let Some((token, _)) = token.as_ref().filter(|it| it.1.abs_diff(wall_s) < RENEW_S) {
+            return token.clone();
+        }
+        let newest = secret.newest();
+        if newest != signer {
+            *former = Some(std::mem::replace(signer, newest.clone()));
+        }
+        token.insert(signer.sign(wall_s)).0.clone()
+    }
+
+    /// The operator may have written a new key and not yet its id. So if the files have nothing newer, the former pair
+    /// serves until the next renewal.
+    fn note_refusal(&self, reason: &str, wall_s: u64) {
+        let Credentials { secret, signer, former, token, refused_s } =
+            &mut *self.credentials.lock();
+        if refused_s.is_some_and(|it| it.abs_diff(wall_s) < REFUSED_RENEW_S) {
+            return;
+        }
+        (*token, *refused_s) = (None, Some(wall_s));
+        if reason == "InvalidProviderToken" {
+            let newest = Some(secret.newest()).filter(|it| *it != signer).cloned();
+            newest.or_else(|| former.take()).into_iter().for_each(|next| *signer = next);
+            *token = Some(signer.sign(wall_s));
+        }
+    }
+}
+
+impl Signer {
+    fn read(options: &ApnsOptions) -> Result<Self> {
+        let ApnsOptions { key_file, key_id, team_id, .. } = options.clone();
+        Ok(Self { key: keys::read(&key_file, keys::p256_key)?, key_id, team_id })
+    }
+
+    fn sign(&self, wall_s: u64) -> (String, u64) {
+        let claims = json!({ "iss": self.team_id, "iat": wall_s });
+        (keys::es256(&self.key, json!({ "kid": self.key_id }), &claims), wall_s)
     }
 }
 
@@ -111,15 +160,12 @@ impl Provider for Apns {
                 }
             }
             (403, "ExpiredProviderToken" | "InvalidProviderToken") => {
-                let mut credentials = self.credentials.lock();
-                if credentials.refused_s.abs_diff(wall_s) >= REFUSED_RENEW_S {
-                    (credentials.token, credentials.refused_s) = (None, wall_s);
-                }
-                failure
+                self.note_refusal(reason, wall_s);
+                failure.retrying(Duration::ZERO)
             }
             (500 | 503, _) => failure.retrying(answer.asked.unwrap_or(SERVER_ERROR_WAIT)),
             (400, "BadDeviceToken" | "DeviceTokenNotForTopic") => {
-                failure.retrying(Duration::from_secs(3600))
+                failure.rejecting(Duration::from_secs(3600))
             }
             _ => failure,
         }
@@ -134,7 +180,7 @@ mod tests {
         std::fs::write(key, data_encoding::BASE64URL.encode(&[1; 32])).unwrap();
         let [key_id, team_id, topic] = Default::default();
         let url = Some("http://127.0.0.1:0".into());
-        Apns::new(&ApnsOptions { key_file: key.path().into(), key_id, team_id, topic, url })
+        Apns::new(&ApnsOptions { key_file: key.path().into(), key_id, team_id, topic, url }, None)
             .unwrap()
     }
 
@@ -147,11 +193,43 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_key_is_renewed_with_its_id_and_half_a_change_is_taken_back() {
+        let folder = tempfile::tempdir().unwrap();
+        let settings = folder.path().join("relay.toml");
+        let write = |key: u8, id: u8| {
+            let text = format!(
+                "[urgent_mail.apns]\nkey_file = 'key'\nkey_id = 'KEY000000{id}'\nteam_id = 'TEAM000001'\ntopic = 'a'\nurl = 'http://127.0.0.1:0'"
+            );
+            std::fs::write(&settings, text).unwrap();
+            std::fs::write(folder.path().join("key"), data_encoding::BASE64URL.encode(&[key; 32]))
+                .unwrap();
+        };
+        let signed = |pair: u8, wall_s| {
+            let (key, key_id) =
+                (SigningKey::from_slice(&[pair; 32]).unwrap(), format!("KEY000000{pair}"));
+            Signer { key, key_id, team_id: "TEAM000001".into() }.sign(wall_s).0
+        };
+        write(1, 1);
+        let options = RelayOptions::load(&settings).unwrap();
+        let apns =
+            Apns::new(&options.urgent_mail.unwrap().apns.unwrap(), options.settings_file).unwrap();
+        assert_eq!(apns.bearer(0), signed(1, 0));
+        write(2, 1);
+        apns.bearer(RENEW_S);
+        let json = json!({ "reason": "InvalidProviderToken" });
+        apns.judge(&Answer { status: 403, asked: None, json }, RENEW_S);
+        assert_eq!(apns.bearer(RENEW_S), signed(1, RENEW_S));
+        write(2, 2);
+        assert_eq!(apns.bearer(2 * RENEW_S), signed(2, 2 * RENEW_S));
+    }
+
+    #[tokio::test]
     async fn answers_mean_what_apple_says() {
         let key = tempfile::NamedTempFile::new().unwrap();
         let fate = |status, json| apns(&key).judge(&Answer { status, asked: None, json }, 100).fate;
         assert_eq!(fate(410, json!({ "timestamp": 40_000 })), PushFate::Dead { for_ms: 60_000 });
         assert_eq!(fate(503, Value::Null), PushFate::Undelivered { retry_ms: 900_000 });
-        assert!(fate(400, json!({ "reason": "BadDeviceToken" })) < PushFate::Dead { for_ms: 0 });
+        let rejected = PushFate::Rejected { retry_ms: 3_600_000 };
+        assert_eq!(fate(400, json!({ "reason": "BadDeviceToken" })), rejected);
     }
 }

@@ -1,7 +1,6 @@
 //! Firebase Cloud Messaging, version 1, with the access tokens of a service account (RFC 7523).
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use kinfold_core::{PushFate, PushToken};
@@ -12,11 +11,12 @@ use serde_json::{Value, json};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
-use super::keys::{self, KeyFile};
+use super::keys;
 use super::provider::{Content, Failure, Provider};
 use super::web::{self, Answer};
 use super::{FcmOptions, apns};
 use crate::Result;
+use crate::secrets::Secret;
 
 const URL: &str = "https://fcm.googleapis.com";
 const SCOPE: &str = "https://www.googleapis.com/auth/firebase.messaging";
@@ -27,18 +27,32 @@ const QUOTA_WAIT: Duration = Duration::from_secs(60);
 const GRANT_WAIT: Duration = Duration::from_secs(10);
 
 pub struct Fcm {
-    /// Where messages are posted.
-    url: String,
+    server: String,
     client: Client,
-    credentials: Mutex<Credentials>,
-    is_refused: AtomicBool,
+    /// Whoever asks for an access token holds this meanwhile.
+    accounts: Mutex<Accounts>,
+    access: parking_lot::Mutex<Access>,
 }
 
-struct Credentials {
-    file: KeyFile<Account>,
-    /// The access token or why there is none, and when to ask for the next.
-    token: Result<String, String>,
-    until: Instant,
+struct Accounts {
+    secret: Secret<Arc<Account>>,
+    /// The last that has got an access token.
+    granted: Option<Arc<Account>>,
+}
+
+struct Access {
+    /// The last access token, or why there is none that is valid.
+    grant: Result<Grant, String>,
+    /// When to ask for the next.
+    renewal: Instant,
+}
+
+#[derive(Clone)]
+struct Grant {
+    token: String,
+    /// It is the account's own, and so changes with the token.
+    project: String,
+    expiry: Instant,
 }
 
 struct Account {
@@ -54,33 +68,68 @@ struct Account {
 impl Fcm {
     /// It asks for the first access token at once, so that a revoked key shows in the log at the start.
     pub fn start(options: &FcmOptions) -> Result<Arc<Self>> {
-        let file = KeyFile::open(&options.key_file, Account::parse)?;
-        let server = options.url.as_deref().unwrap_or(URL).trim_end_matches('/');
+        let path = options.key_file.clone();
+        let secret = Secret::open(move || keys::read(&path, Account::parse).map(Arc::new))?;
         let fcm = Arc::new(Self {
-            url: format!("{server}/v1/projects/{}/messages:send", file.key.project),
+            server: options.url.as_deref().unwrap_or(URL).trim_end_matches('/').into(),
             client: web::client(|usual| usual)?,
-            credentials: Credentials { file, token: Err(String::new()), until: Instant::now() }
-                .into(),
-            is_refused: false.into(),
+            accounts: Accounts { secret, granted: None }.into(),
+            access: Access { grant: Err(String::new()), renewal: Instant::now() }.into(),
         });
-        let asking = fcm.clone();
-        tokio::spawn(async move { asking.bearer().await });
+        tokio::spawn(fcm.clone().renew());
         Ok(fcm)
     }
 
-    async fn bearer(&self) -> Result<String, Failure> {
-        let Credentials { file, token, until } = &mut *self.credentials.lock().await;
-        if self.is_refused.swap(false, Relaxed) && token.is_ok() || *until <= Instant::now() {
-            let (granted, wait) = match self.ask(file.newest()).await {
-                Ok((token, life)) => (Ok(token), life * 3 / 4),
-                Err(Failure { why, pause, .. }) => {
-                    tracing::error!(why, "FCM's service account got no access token");
-                    (Err(why), pause.max(GRANT_WAIT))
-                }
-            };
-            (*token, *until) = (granted, Instant::now() + wait);
+    /// While the last access token is valid, no push waits for the next.
+    async fn grant(self: &Arc<Self>) -> Result<Grant, Failure> {
+        let is_due = self.access.lock().renewal <= Instant::now();
+        if self.valid_grant().is_err() {
+            self.clone().renew().await;
+        } else if is_due && self.accounts.try_lock().is_ok() {
+            tokio::spawn(self.clone().renew());
         }
-        token.clone().map_err(|why| Failure::because(why).pausing(*until - Instant::now()))
+        self.valid_grant()
+    }
+
+    fn valid_grant(&self) -> Result<Grant, Failure> {
+        let (Access { grant, renewal }, now) = (&*self.access.lock(), Instant::now());
+        let why = match grant {
+            Ok(grant) if now < grant.expiry => return Ok(grant.clone()),
+            Ok(_) => "the access token has expired",
+            Err(why) => why,
+        };
+        Err(Failure::because(why).pausing(*renewal - now))
+    }
+
+    /// Asks for an access token, if that is due. If the file's account gets none, the last that has got one tries.
+    async fn renew(self: Arc<Self>) {
+        let Accounts { secret, granted } = &mut *self.accounts.lock().await;
+        if Instant::now() < self.access.lock().renewal {
+            return;
+        }
+        let newest = secret.newest().clone();
+        let former =
+            granted.clone().filter(|it| it.key.public().as_ref() != newest.key.public().as_ref());
+        let mut failure = Failure::because("");
+        for account in [newest].into_iter().chain(former) {
+            let asked = Instant::now();
+            match self.ask(&account).await {
+                Ok((token, life)) => {
+                    let grant =
+                        Ok(Grant { token, project: account.project.clone(), expiry: asked + life });
+                    *self.access.lock() = Access { grant, renewal: asked + life * 3 / 4 };
+                    *granted = Some(account);
+                    return;
+                }
+                Err(last) => failure = last,
+            }
+            tracing::error!(why = failure.why, "FCM's service account got no access token");
+        }
+        let (is_valid, mut access) = (self.valid_grant().is_ok(), self.access.lock());
+        access.renewal = Instant::now() + failure.pause.max(GRANT_WAIT);
+        if !is_valid {
+            access.grant = Err(failure.why);
+        }
     }
 
     /// An access token, and how long it lasts.
@@ -123,8 +172,9 @@ impl Provider for Arc<Fcm> {
         let (headers, payload) = apns::message(content, wall_s);
         let apns = json!({ "headers": Value::from_iter(headers), "payload": payload });
         let message = json!({ "token": token, "data": { "kinfold": kind }, "android": android, "apns": apns });
-        let bearer = self.bearer().await?;
-        Ok(self.client.post(&self.url).bearer_auth(bearer).json(&json!({ "message": message })))
+        let grant = self.grant().await?;
+        let url = format!("{}/v1/projects/{}/messages:send", self.server, grant.project);
+        Ok(self.client.post(url).bearer_auth(grant.token).json(&json!({ "message": message })))
     }
 
     fn judge(&self, answer: &Answer, _: u64) -> Failure {
@@ -136,8 +186,11 @@ impl Provider for Arc<Fcm> {
             // Any other 404 may come from a wrong `url` or project.
             (_, Some("UNREGISTERED")) => Failure { fate: PushFate::Dead { for_ms: 0 }, ..failure },
             (401, code) if code != Some("THIRD_PARTY_AUTH_ERROR") => {
-                self.is_refused.store(true, Relaxed);
-                failure
+                let mut access = self.access.lock();
+                if access.grant.is_ok() {
+                    *access = Access { grant: Err(failure.why.clone()), renewal: Instant::now() };
+                }
+                failure.retrying(Duration::ZERO)
             }
             (429, _) => failure.pausing(answer.asked.unwrap_or(QUOTA_WAIT)),
             _ => failure,
@@ -175,5 +228,36 @@ impl Account {
         let signing =
             self.key.sign(&RSA_PKCS1_SHA256, &SystemRandom::new(), text.as_bytes(), &mut signature);
         signing.map(|()| keys::signed(&text, &signature)).map_err(|_| "the key does not sign")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rsa::PrivateKey;
+    use rsa::pkcs8::{EncodePrivateKey, LineEnding};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_renewal_that_hangs_or_fails_keeps_a_valid_token() {
+        let server = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, file) = (
+            format!("http://{}", server.local_addr().unwrap()),
+            tempfile::NamedTempFile::new().unwrap(),
+        );
+        let key =
+            PrivateKey::new(&mut rand::rng(), 2048).unwrap().to_pkcs8_pem(LineEnding::LF).unwrap();
+        let account = json!({ "project_id": "a", "client_email": "a", "token_uri": url, "private_key": *key });
+        std::fs::write(&file, account.to_string()).unwrap();
+        let fcm = Fcm::start(&FcmOptions { key_file: file.path().into(), url: Some(url) }).unwrap();
+        let expiry = Instant::now() + Duration::from_secs(900);
+        fcm.access.lock().grant = Ok(Grant { token: "old".into(), project: "a".into(), expiry });
+
+        let hanging = server.accept().await.unwrap();
+        assert_eq!(fcm.grant().await.unwrap().token, "old");
+        assert!(fcm.accounts.try_lock().is_err());
+        drop((hanging, server));
+        fcm.clone().renew().await;
+        assert_eq!(fcm.grant().await.unwrap().token, "old");
     }
 }

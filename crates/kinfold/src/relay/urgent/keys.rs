@@ -1,6 +1,6 @@
 //! The operator's keys for the providers, and the JSON Web Tokens that they sign.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
 use data_encoding::BASE64URL_NOPAD;
 use kinfold_core::PushToken;
@@ -15,33 +15,11 @@ use zeroize::Zeroizing;
 
 use crate::{Error, Result, files};
 
-/// A key's file, and the last sound key in it.
-pub struct KeyFile<K> {
-    pub key: K,
-    path: PathBuf,
-    parse: Parser<K>,
-}
-
-/// Its error says what the file must hold.
-type Parser<K> = fn(&str) -> Result<K, &'static str>;
-
-impl<K> KeyFile<K> {
-    pub fn open(path: &Path, parse: Parser<K>) -> Result<Self> {
-        let text = Zeroizing::new(files::read_text(path)?);
-        let invalid =
-            |why| Error::Invalid(format!("`key_file` {} must hold {why}", path.display()));
-        let key = parse(text.trim_start_matches('\u{feff}').trim()).map_err(invalid)?;
-        Ok(Self { key, path: path.into(), parse })
-    }
-
-    /// Reads the file again, so that a key can be replaced with no restart.
-    pub fn newest(&mut self) -> &K {
-        match Self::open(&self.path, self.parse) {
-            Ok(newest) => *self = newest,
-            Err(error) => tracing::warn!(%error, "keeping the last key"),
-        }
-        &self.key
-    }
+/// The error of `parse` says what the file must hold.
+pub fn read<K>(path: &Path, parse: fn(&str) -> Result<K, &'static str>) -> Result<K> {
+    let text = Zeroizing::new(files::read_text(path)?);
+    let invalid = |why| Error::Invalid(format!("`key_file` {} must hold {why}", path.display()));
+    parse(text.trim_start_matches('\u{feff}').trim()).map_err(invalid)
 }
 
 pub fn pem(text: &str) -> Option<Zeroizing<PrivateKeyDer<'static>>> {

@@ -11,11 +11,14 @@ mod settings;
 mod web;
 mod web_push;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use kinfold_core::{MailboxRank, PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking};
+use kinfold_core::{
+    Hash, MailboxRank, PeerKey, PhonePush, PushFate, PushToken, PushWays, Turns, Waking,
+};
 
 use self::provider::Providers;
 use self::queue::{Desk, Queue};
@@ -61,7 +64,7 @@ impl Pusher {
         let callback = options.on_urgent_mail.clone();
         let usual = callback.as_ref().map(|_| UrgentMail::default());
         let Some(mail) = options.urgent_mail.clone().or(usual) else { return Ok(None) };
-        let providers = Arc::new(Providers::start(&mail)?);
+        let providers = Arc::new(Providers::start(&mail, options.settings_file.clone())?);
         let post =
             mail.url.clone().map(|url| post::start(url, mail.token_file.as_deref())).transpose()?;
         let gap = Duration::from_millis(mail.gap_ms.into());
@@ -72,11 +75,17 @@ impl Pusher {
         let asked = Arc::downgrade(&providers);
         let check =
             move |token: &PushToken| asked.upgrade().map_or(Ok(()), |it| it.queue(token).map(drop));
+        let listed = directory.clone();
+        let list = move || {
+            let keys = BTreeSet::from_iter(listed.relays().iter().map(|relay| relay.key));
+            u32::from_le_bytes(Hash::of("kinfold 1 listed relays", &keys).0.as_chunks().0[0])
+        };
         let ways = PushWays {
             by_token: (!providers.is_empty()).then(|| Box::new(check) as _),
             wakes_by_key: post.is_some() || command.is_some() || callback.is_some(),
             shows_by_key: post.is_some(),
             rank: Some(Box::new(move |id| MailboxRank::of(key, id, &directory.relays()))),
+            list: Some(Box::new(list)),
         };
         let seed = u32::from_le_bytes(files::entropy()?.as_chunks().0[0]);
         let (waking, counts) = (Waking::new(mail.budget(), ways, seed), Arc::<Counts>::default());

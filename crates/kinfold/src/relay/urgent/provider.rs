@@ -1,5 +1,6 @@
 //! What APNs, FCM and Web Push have in common: one request for each push, several at a time.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -76,8 +77,8 @@ struct Sender<P> {
 }
 
 impl Providers {
-    pub fn start(mail: &UrgentMail) -> Result<Self> {
-        let apns = mail.apns.as_ref().map(Apns::new).transpose()?;
+    pub fn start(mail: &UrgentMail, settings_file: Option<PathBuf>) -> Result<Self> {
+        let apns = mail.apns.as_ref().map(|it| Apns::new(it, settings_file)).transpose()?;
         let fcm = mail.fcm.as_ref().map(Fcm::start).transpose()?;
         let mut web_push = Vec::new();
         if let Some(options) = &mail.web_push {
@@ -126,8 +127,14 @@ impl Failure {
             // A gateway does not know what became of it.
             502 | 504 => Self { fate: PushFate::Unknown, ..failure.pausing(asked) },
             500.. => failure.pausing(asked),
+            400.. if !matches!(answer.status, 408 | 429) => failure.rejecting(asked),
             _ => failure.retrying(asked),
         }
+    }
+
+    /// The same push would be refused again, so the phone hears of it. Its next waits that long.
+    pub fn rejecting(self, wait: Duration) -> Self {
+        Self { fate: PushFate::Rejected { retry_ms: wait.as_millis() as u64 }, ..self }
     }
 
     /// This phone's next push waits that long.

@@ -12,7 +12,7 @@ use reqwest::{Client, RequestBuilder, Url};
 use serde_json::json;
 
 use super::WebPushOptions;
-use super::keys::{self, KeyFile};
+use super::keys;
 use super::provider::{Content, Failure, Provider};
 use super::web::{self, Answer};
 use crate::Result;
@@ -87,7 +87,7 @@ impl Subscription {
 
 impl WebPush {
     pub fn new(options: &WebPushOptions) -> Result<Self> {
-        let key = KeyFile::open(&options.key_file, keys::p256_key)?.key;
+        let key = keys::read(&options.key_file, keys::p256_key)?;
         let client = web::client(|it| it.pool_max_idle_per_host(Self::REQUESTS_MAX))?;
         let provider =
             Self { client, key, contact: options.contact.clone(), tokens: Arc::default() };
@@ -150,7 +150,8 @@ impl Provider for WebPush {
     }
 
     fn judge(&self, answer: &Answer, _: u64) -> Failure {
-        match (answer.status, Failure::of(answer, "")) {
+        let reason = answer.json["reason"].as_str().unwrap_or_default();
+        match (answer.status, Failure::of(answer, reason)) {
             (404 | 410, failure) => Failure { fate: PushFate::Dead { for_ms: 0 }, ..failure },
             (_, failure) => failure,
         }

@@ -159,7 +159,7 @@ fn is_final(refusal: Option<PushRefusal>, registration: &Registration) -> bool {
     refusal.map_or(registration.token.is_none(), |it| it == PushRefusal::Dead)
 }
 
-/// Whether each journal that has a mailbox on `relay` has the token in its other mailboxes.
+/// Whether each journal that has a mailbox on `relay` has others too, and the token in all of those.
 fn others_hold_token(home: &Home, relay: PeerKey, answers: &[Answer]) -> bool {
     let holds = |key: &PeerKey| {
         *key == relay || answers.iter().any(|it| it.relay == PushRelay { key: *key, refusal: None })
@@ -167,7 +167,8 @@ fn others_hold_token(home: &Home, relay: PeerKey, answers: &[Answer]) -> bool {
     home.keeper.records().iter().filter(|(_, record)| !record.has_left()).all(|(id, _)| {
         let listed = home.listed_mailboxes(*id).into_iter().map(|it| it.key);
         let mailboxes = Vec::from_iter(home.home_of(*id).chain(listed));
-        !mailboxes.contains(&relay) || mailboxes.iter().all(holds)
+        let has_other = mailboxes.iter().any(|key| *key != relay);
+        !mailboxes.contains(&relay) || (has_other && mailboxes.iter().all(holds))
     })
 }
 

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::super::record::{Need, Record, Want};
+use super::super::record::{Need, Record, Sent, Want};
 use crate::Hash;
 use crate::ids::{decode, encode};
 
@@ -105,7 +105,8 @@ impl Copy {
 
     /// Whether it lacks `want` because the phone has woken since, or has been shown it.
     fn has_ended(&self, want: &Want) -> bool {
-        let is_shown = want.need.question().is_some_and(|it| self.record.has_tried(it));
+        let shows = |push: &Sent| want.need.question().is_some_and(|it| push.is_for(it));
+        let is_shown = self.record.sent.iter().any(shows);
         !self.has(want) && (want.noted_ms < self.heard_ms || is_shown)
     }
 }

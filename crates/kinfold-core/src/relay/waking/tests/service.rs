@@ -22,6 +22,8 @@ pub struct Service {
 pub struct Records {
     pub rows: BTreeMap<PeerKey, Vec<u8>>,
     pub lost_ms: u64,
+    /// What the relays have as their list.
+    pub list: u32,
     pub writes: usize,
     /// With one, a third of all swaps fail.
     pub faults: Option<Rng>,
@@ -41,11 +43,13 @@ impl Service {
     pub fn relay(&self, id: u32, leads: bool) -> Arc<Mailboxes> {
         let relay =
             Mailboxes::on(Box::new(Access(self.store.clone(), leads)), Limits::relay(), 0, 1);
+        let store = self.store.clone();
         let ways = PushWays {
             by_token: Some(Box::new(|_| Ok(()))),
             wakes_by_key: true,
             shows_by_key: true,
             rank: None,
+            list: Some(Box::new(move || lock(&store).list)),
         };
         relay.wake_phones(Waking::new(self.budget, ways, id));
         relay

@@ -54,6 +54,58 @@ fn the_second_mailbox_shows_a_question_at_once_unless_the_first_has_the_token_to
 }
 
 #[test]
+fn a_mailbox_shows_a_question_at_once_whichever_further_relays_its_list_names() {
+    let relays = [0, 1, 2, 3].map(|it| crate::Contact { key: PeerKey([it; 32]), address: None });
+    for (count, journal) in (2..=4).flat_map(|count| (0..40).map(move |it| (count, phone(it).0))) {
+        let shows = |own: &&crate::Contact| {
+            let (relay, rank) =
+                (service(1), MailboxRank::of(own.key, JournalId(journal), &relays[..count]));
+            relay.note(0, 0, 0, registers(Serial(1).marked(true).0));
+            relay.note(0, 0, 0, asked(1, 1, 1, rank));
+            !relay.pushes(0..10).is_empty()
+        };
+        let showing = relays[..2].iter().filter(shows).count();
+        assert!(showing == 1 || (showing == 2 && count > 2), "{showing} with a list of {count}");
+    }
+}
+
+#[test]
+fn nothing_is_left_to_a_relay_that_is_new_since_the_phone_last_woke() {
+    let relay = service(1);
+    relay.note(0, 0, 0, registers(Serial(1).marked(true).0));
+    relay.pushes(0..10);
+    lock(&relay.store).list = u32::MAX;
+    relay.note(0, 0, 10, asked(1, 1, 1, MailboxRank::Later));
+    assert_eq!(relay.times(10..HOUR_S, PushReason::Question), [15]);
+}
+
+#[test]
+fn a_reminder_replaces_no_question_that_its_provider_may_still_keep() {
+    let relay = service(1);
+    relay.note(0, 0, 0, wanted(RECEIPT));
+    relay.pushes(0..DAY_S);
+    relay.note(0, 0, DAY_S, asked(1, 1, 1, MailboxRank::Only));
+    let times = relay.times(DAY_S..20 * DAY_S, Reminder);
+    assert_eq!(Vec::from_iter(times.iter().map(|at| at / DAY_S)), [8, 15]);
+}
+
+#[test]
+fn safari_gets_only_visible_pushes() {
+    for (host, gets_silent) in
+        [("web.PUSH.apple.com:443", false), ("push.test/.push.apple.com", true)]
+    {
+        let (relay, endpoint) = (service(1), format!("https://{host}/a"));
+        let token =
+            PushToken::WebPush { endpoint, p256dh: format!("B{:A<86}", ""), auth: "A".repeat(22) };
+        let registration = Registration { serial: Serial(1), token: Some(token) };
+        relay.note(0, 0, 0, Event::Register(registration.into(), Weak::new()));
+        relay.note(0, 0, 0, wanted(RECEIPT));
+        let reasons = Vec::from_iter(relay.pushes(0..4 * DAY_S).iter().map(|it| it.1.reason));
+        assert_eq!((reasons.contains(&Receipt), reasons.last()), (gets_silent, Some(&Reminder)));
+    }
+}
+
+#[test]
 fn new_questions_do_not_put_off_the_second_mailbox() {
     let (relay, mut times) = (service(1), Vec::new());
     for second in (0..DAY_S).step_by(HOUR_S as usize) {
