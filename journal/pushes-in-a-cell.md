@@ -50,6 +50,7 @@ A first draft had a relay count as blind in every partition after it had skipped
 A phone whose journals are all in other cells looked like a stranger to the cell of its key: its token would have lasted 31 days, and a half-full cell would have refused it. So those cells say that it is a member.
 
 The first run of the simulator still failed 35 of 120 seeds. Simulated relays with equal clocks had equal seeds, so their claims had the same numbers, and each took the others' for its own. A claim's number now has its site too. And a relay that only forwards never put off its timer.
+With both mended, seeds 0 to 400 pass, on one cell or two. They had no moves of partitions yet.
 
 ## What is not shown
 
