@@ -196,6 +196,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Who may delete an object](who-may-delete-an-object.md)
 - [A wait needs proof](a-wait-needs-proof.md)
 - [Accounting for a successor's values by hash](accounting-by-hash.md)
+- [A successor copies only firm writes](firm-writes.md)
 - [Closings after a removal](closings-after-a-removal.md)
 - [A save does not descend from doubted facts](doubted-facts.md)
 - [Guardians vouch for the mailboxes that a look-up trusts](guardians-vouch.md)

@@ -45,7 +45,7 @@ With a list no value changes its lane. The film is still uploaded, and still hol
 
 ## Left: a successor's pass
 
-A mark still descends from the other devices' pending marks and copies that it relies on, and a copy from the pending writes that it follows. Neither of two cures was built.
+[Grounds](firm-writes.md#grounds) have since ended this. A mark descended from the other devices' pending marks and copies that it relies on, and a copy from the pending writes that it follows. Neither of two cures was built.
 
 - The pass copies at once, and its lists and mark wait until those are settled. It must then store them, or run again. Running again reads every key in each wake, and copies what a thief has saved in the former journal meanwhile.
 - The pass relies only on what is settled or its own. A joiner then waits until the founder's films are acknowledged, or copies them twice.

@@ -1,6 +1,6 @@
 # A successor's history calls the older value the latest
 
-**Found by** the tester of refills (a model). **Open.** 0.8.0 has it too. Its case is `known-issues/cases/successors/history-calls-the-older-value-latest.sh`.
+**Found by** the tester of refills (a model). 0.8.0 has it too. Its case is `tools/cases/succession/history-calls-the-older-value-latest.sh`.
 
 **Promise.** P72, and cli.md: `--history` shows replaced values "and a successor's values in doubt, latest first ... That is how to undo what a thief wrote."
 
@@ -22,3 +22,5 @@ Merging by ancestors would not do: a value is set aside in a side stream, which 
 **Tests.** `known_issue_a_value_that_is_set_aside_comes_before_the_copy_that_it_had_replaced` and `a_sleepers_late_copy_of_a_replaced_value_is_not_the_latest_in_the_history`.
 
 **Cost.** Each page of such a key's history reads all of it.
+
+**Since 0.10.0.** The acknowledged value is copied, and a copy [carries its original's rank](../firm-writes.md#the-history). The case passes.

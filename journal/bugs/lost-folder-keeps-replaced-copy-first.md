@@ -14,3 +14,5 @@
 
 **Open.** If the owner discards that orphan while its copy still shows, the copy stays. She may have taken the orphan for a duplicate, so ending the copy could lose the value. A second one in doubt would be a twin of the discarded one, and so be ended with it.
 Its test is `known_issue_a_device_takes_back_a_copy_whose_orphan_the_owner_has_discarded`.
+
+**Since 0.10.0.** No copy is taken back, since [only firm writes are copied](../firm-writes.md).

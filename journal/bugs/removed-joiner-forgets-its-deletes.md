@@ -18,4 +18,6 @@
 No phone can tell them apart. Setting the value aside would pass the first, but in the second a thief's write from after his removal would hide an acknowledged value from every read.
 So the successor shows what the former identity shows, and the owner can delete the value again. R20's page now says so.
 
-The case in known-issues/cases/successors/ is the first history, and `a_thiefs_delete_on_a_phone_that_is_removed_and_then_joins_hides_no_value` the second.
+The case in tools/cases/succession/ is the first history, and `a_thiefs_delete_on_a_phone_that_is_removed_and_then_joins_hides_no_value` the second.
+
+**Since 0.10.0.** Those writes are listed as orphans, since [only firm writes are copied](../firm-writes.md). The owner keeps them in the first history, and discards them in the second.

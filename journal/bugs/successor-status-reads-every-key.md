@@ -1,4 +1,4 @@
-# A successor's status reads every key (open)
+# A successor's status reads every key
 
 Test: `known_issue_a_successors_status_reads_few_keys_while_it_keeps_the_former_identity`. Found by the tester of connectors (a model). Breaks P46.
 
@@ -10,3 +10,5 @@ Test: `known_issue_a_successors_status_reads_few_keys_while_it_keeps_the_former_
 `get` and `delete` could instead use a call that leaves the audit out.
 
 **Way out.** Run `serve`, which keeps the audit, or `abandon --former` once all is acknowledged.
+
+**Since 0.10.0.** [The audit is stored](../firm-writes.md#the-stored-audit), and `abandon --former` makes its own.

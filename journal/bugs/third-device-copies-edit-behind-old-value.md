@@ -16,3 +16,5 @@
 **Tests.** `a_joiner_that_copies_anothers_edit_takes_back_the_founders_copy` and `a_joiner_with_no_room_for_that_keeps_the_former_identity_and_copies_no_more_unasked`.
 
 **Cost.** The old value takes its room twice until a compaction. If a thief is removed only after the first `succeed`, or never, a joiner that takes his put for pending makes an orphan of the value that it hides. `orphans --keep` brings that back.
+
+**Since 0.10.0.** The edit becomes an orphan, since [only firm writes are copied](../firm-writes.md).

@@ -1,4 +1,4 @@
-# A value in doubt outlives its replaced copy (open)
+# A value in doubt outlives its replaced copy
 
 **Found by** the seeded storms of [the successors' rules](../accounting-by-hash.md).
 
@@ -15,3 +15,5 @@
 | does, and does not descend from the value in doubt | That misses each save made after the two devices have met, and has the same flaw in the spare log. |
 
 **Test.** `known_issue_a_value_in_doubt_goes_once_the_owner_has_replaced_another_devices_copy`.
+
+**Since 0.10.0.** A pending write sets no value aside, and a doubt ends once the owner's settled save has replaced a copy of its value that no pass had ended.

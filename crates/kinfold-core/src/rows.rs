@@ -187,6 +187,8 @@ pub(crate) enum Table {
     Unwanted = 96,
     /// On a device: that the journal may have writes which list hashes.
     ListsBegun = 97,
+    /// On a successor's device: what it found when it last looked for each former value there.
+    Audited = 105,
     /// On a guardian, and never read: what 0.9.0 had promised the mailboxes. Those kept it under 110.
     Pledge = 111,
     /// In a mailbox: each guardian's last word.

@@ -9,7 +9,7 @@ head -c 5M /dev/urandom >film; head -c 1M /dev/urandom >photo
 k a succeed >/dev/null || die succeed; refound a; put a one --file film; rounds 3 a $NEW
 put b photo --file photo; put b pin old; put b secret gone    # b has not joined
 [ $CONTROL = 1 ] || put b two --file film             # the trigger: a's pass ends at this film, which does not fit
-wake b a; show a succeed; rounds 2 a $NEW; wake a
+rounds 2 b $G; wake a; show a succeed; rounds 2 a $NEW; wake a
 [ "$(values a pin)/$(state a secret)" = old/acknowledged ] || die "a has not copied"
 # "Delete some values, and run `succeed` there." Their space comes back with a compaction.
 for key in one photo secret; do k a delete $key >/dev/null || die delete; done; put a pin new; rounds 2 a $NEW

@@ -20,11 +20,15 @@ impl Succeed {
         let is_first = phone.former_journal()?.is_none();
         let done = phone.succeed(self.partial)?;
         let copied = counted(done.copied, "save");
-        Ok(match is_first {
+        let report = match is_first {
             true => Report::new(done)
                 .line(format!("Made a successor as a draft, and copied {copied} to it."))
                 .hint("Next: `kinfold invite guardian`, and `invite device` for each other device. `kinfold abandon` goes back."),
             false => Report::new(done).line(format!("Copied {copied} more from the former identity.")),
+        };
+        Ok(match phone.orphans(None, 1).is_ok_and(|it| !it.is_empty()) {
+            true => report.line("It has orphans, such as other devices' pending saves. Let those devices join, and then see `kinfold orphans`."),
+            false => report,
         })
     }
 }

@@ -1,24 +1,50 @@
 //! What of a former identity is not yet safe in its successor (R20).
 
+use serde::{Deserialize, Serialize};
+
 use super::Node;
 use super::home::record::Former;
 use super::owner::copying::{Audit, Copied};
 use super::succession::if_readable;
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
+use crate::rows::{Rows, Table};
 use crate::statement::{Body, Kind, Section};
 use crate::{FormerJournal, Hash, Head, JournalId, Lane, LogId, Phase, Result, Scope, Status};
 
-/// The last audit, since each reads every key.
-pub(super) struct Audited {
+/// The last audit. It is stored, since each reads every key.
+#[derive(Serialize, Deserialize)]
+struct Audited {
     audit: Audit,
-    /// What it was made from, as [`Node::basis_of_audit`] gives it.
-    basis: [Hash; 2],
+    basis: Basis,
+}
+
+/// Digests of what an audit was made from.
+#[derive(Serialize, Deserialize)]
+struct Basis {
+    marks: Hash,
+    /// All else that can make an audit find more, and what can only make it find less.
+    more: Hash,
+    less: Hash,
+}
+
+/// When the stored audit will do.
+#[derive(Clone, Copy)]
+pub(super) enum Reuse {
+    /// For a step that erases the originals.
+    Never,
+    IfCurrent,
+    /// For a wake, so that the `status` after a pass finds one.
+    IfMarksAreSame,
 }
 
 impl Node {
     /// The journal of the identity that this phone's own succeeds, until it is abandoned.
     pub fn former_journal(&mut self) -> Result<Option<FormerJournal>> {
+        self.judge_former(Reuse::IfCurrent)
+    }
+
+    pub(super) fn judge_former(&mut self, reuse: Reuse) -> Result<Option<FormerJournal>> {
         let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
         let mut covers = |scope| -> Result<bool> {
             let copied = self.marks(journal, scope)?.flatten();
@@ -29,7 +55,7 @@ impl Node {
         };
         let is_marked = covers(Scope::Latest)?;
         let mut is_safe = is_marked && covers(Scope::Settled)?;
-        let audit = if is_marked { self.audit(journal)? } else { None };
+        let audit = if is_marked { self.audit(journal, reuse)? } else { None };
         let audit = audit.filter(|it| !it.has_uncopied);
         for ground in audit.iter().flat_map(|it| &it.grounds) {
             is_safe &= self.with(self.home.own()?, |node, own| {
@@ -45,31 +71,40 @@ impl Node {
         }))
     }
 
+    pub(super) fn renew_audit(&mut self) -> Result<()> {
+        match self.home.former().filter(|it| !it.owes_copy) {
+            Some(former) => self.audit(former.journal, Reuse::IfMarksAreSame).map(drop),
+            None => Ok(()),
+        }
+    }
+
     /// Looks for each value of the former journal `id` in the successor, if this phone can read both.
-    fn audit(&mut self, id: JournalId) -> Result<Option<Audit>> {
+    fn audit(&mut self, id: JournalId, reuse: Reuse) -> Result<Option<Audit>> {
         if self.home.standing(id).is_repairing() {
             return Ok(None);
         }
         if_readable(self.with(id, |node, former| {
             node.inspecting(|node, own| {
-                let basis = node.basis_of_audit(former, own)?;
-                if let Some(last) = &node.state.audited
-                    && last.basis[0] == basis[0]
-                    && (last.basis[1] == basis[1] || !last.audit.has_uncopied)
+                let (row, basis) = (own.key(Table::Audited), node.basis_of_audit(former, own)?);
+                if let Some(last) = node.home.rows.get::<Audited>(&row)?
+                    && last.will_do(&basis, reuse)
                 {
-                    return Ok(last.audit.clone());
+                    return Ok(last.audit);
                 }
                 let copied = node.owner().copied_from(own, id, Scope::Latest)?;
                 let audit = node.owner().audit(former, own, copied.unwrap_or_default())?;
-                let basis = node.basis_of_audit(former, own)?;
-                node.state.audited = Some(Audited { audit: audit.clone(), basis });
-                Ok(audit)
+                let audited = Audited { audit, basis: node.basis_of_audit(former, own)? };
+                let store = |rows: &mut Rows| rows.put(&row, &audited);
+                match node.home.is_disk_full() {
+                    true => node.home.rows.with_next_commit(store)?,
+                    false => node.home.rows.write_hearsay(store)?,
+                }
+                Ok(audited.audit)
             })
         }))
     }
 
-    /// Digests of all that can make an audit find more, and of what else can make it find less.
-    fn basis_of_audit(&mut self, former: &Journal, own: &Journal) -> Result<[Hash; 2]> {
+    fn basis_of_audit(&mut self, former: &Journal, own: &Journal) -> Result<Basis> {
         let mut marks = Vec::new();
         for scope in [Scope::Latest, Scope::Settled] {
             marks.push(self.owner().copied_from(own, former.id, scope)?.map(|it| it.saves));
@@ -81,9 +116,13 @@ impl Node {
         let live = self.owner().live(own)?;
         let departed =
             Vec::from_iter(live.places().filter(|it| !own.epoch.has_device(own.seat_at(*it))));
-        let basis = (stores, held, &root.settled, &root.local.indexed, marks, departed);
-        let tag = "kinfold 1 audit";
-        Ok([Hash::of(tag, &basis), Hash::of(tag, &Vec::from_iter(others))])
+        let more = (stores, held, &root.settled, &root.local.indexed, departed);
+        let tag = "kinfold 2 audit";
+        Ok(Basis {
+            marks: Hash::of(tag, &marks),
+            more: Hash::of(tag, &more),
+            less: Hash::of(tag, &Vec::from_iter(others)),
+        })
     }
 
     /// Whether the marks name all that this phone holds of the `former` journal, or knows of.
@@ -137,7 +176,7 @@ impl Node {
         Ok(false)
     }
 
-    /// Adds to a successor's `status` its values in doubt, and what this phone has yet to copy there or
+    /// Adds to a successor's `status` the writes that it has set aside, and what this phone has yet to copy there or
     /// has lost before it could.
     pub(super) fn with_backlog(&mut self, mut status: Status) -> Result<Status> {
         let is_own = self.home.own_journal() == Some(status.journal);
@@ -154,7 +193,8 @@ impl Node {
         let has_all_marks = marks.is_some() && !status.large_values_wait;
         let owes_all = owes_copy || matches!(marks, Some(None));
         let copied = marks.flatten().unwrap_or_default();
-        let misses_value = !owes_all && self.audit(id)?.is_some_and(|it| it.misses_value);
+        let misses_value =
+            !owes_all && self.audit(id, Reuse::IfCurrent)?.is_some_and(|it| it.misses_value);
         self.with(id, |node, former| {
             let record = node.home.keeper.record(id)?;
             let own = Vec::from_iter(record.device.saves().filter(|it| !copied.has(it)).copied());
@@ -180,6 +220,20 @@ impl Node {
     /// What the successor's marks say of the `former` journal, if this phone can read them.
     fn marks(&mut self, former: JournalId, scope: Scope) -> Result<Option<Option<Copied>>> {
         if_readable(self.inspecting(|node, own| node.owner().copied_from(own, former, scope)))
+    }
+}
+
+impl Audited {
+    fn will_do(&self, now: &Basis, reuse: Reuse) -> bool {
+        let Self { audit, basis } = self;
+        basis.marks == now.marks
+            && match reuse {
+                Reuse::Never => false,
+                Reuse::IfCurrent => {
+                    basis.more == now.more && (basis.less == now.less || !audit.has_uncopied)
+                }
+                Reuse::IfMarksAreSame => true,
+            }
     }
 }
 

@@ -36,7 +36,7 @@ impl Node {
         let (_, shown, last) =
             self.reading(|node, journal| node.owner().rank_orphans(journal, key))?;
         let all = self.orphans_of(key)?;
-        // Values in doubt have no order.
+        // What a successor has set aside may be concurrent.
         if last > 1 || (shown.is_empty() && all.len() > 1) {
             return Err(Error::Conflict);
         }

@@ -3,6 +3,7 @@
 //! The phone takes a new identity for its own, and copies the values there. As a device of the former
 //! one it signs only its objections, and ends nothing, so live guardians still recover its owner.
 
+use super::former::Reuse;
 use super::home::record::Former;
 use super::owner::OwnerState;
 use super::owner::copying::{CLAIMS, Copied};
@@ -33,7 +34,8 @@ enum Demand {
 }
 
 impl Node {
-    /// Makes a new identity as a draft, with a copy of each value of this phone's present one. On a
+    /// Makes a new identity as a draft, with a copy of each firm value of this phone's present one. Any other
+    /// write, such as another phone's pending one, becomes an orphan there. On a
     /// phone that keeps a former identity already, it copies what has not been copied yet.
     ///
     /// Unless `partial`, it is refused if this phone knows of a fact that it lacks, or has an open cancel.
@@ -41,7 +43,7 @@ impl Node {
         let own = self.home.own()?;
         if self.home.former().is_some() {
             let demand = if partial { Demand::Nothing } else { Demand::Everything };
-            return self.copy_former(demand, true).map(|copied| Succeeded { journal: own, copied });
+            return self.copy_former(demand).map(|copied| Succeeded { journal: own, copied });
         }
         self.with(own, |node, journal| {
             node.check_may_succeed(journal)?;
@@ -54,7 +56,7 @@ impl Node {
         })?;
         let made = self.in_place_of_own(|node| {
             let journal = node.begin_draft()?;
-            Ok(Succeeded { journal, copied: node.copy_former(Demand::Nothing, false)? })
+            Ok(Succeeded { journal, copied: node.copy_former(Demand::Nothing)? })
         });
         made.map_err(|error| match error {
             Error::Full { .. } => Error::Refused(
@@ -68,8 +70,7 @@ impl Node {
     /// phone holds of it must have been copied, the copies acknowledged, and its cancel committed.
     pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
         let none = || Error::NotFound("this phone keeps no former identity".into());
-        self.state.audited = None;
-        let former = self.former_journal()?.ok_or_else(none)?;
+        let former = self.judge_former(Reuse::Never)?.ok_or_else(none)?;
         let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
         let objects = self.with(former.journal, |node, it| node.owner().opposes_destruction(it))?;
         let why = if phase == Phase::Deleted && !partial {
@@ -221,6 +222,7 @@ impl Node {
         if self.heard(own).has_fetched && !is_fetching {
             self.copy_if_owed()?;
             if_readable(self.review_copies(former, own))?;
+            self.renew_audit()?;
         }
         Ok(())
     }
@@ -248,8 +250,8 @@ impl Node {
                 node.owner().writer(own)?;
                 if let Some(former) = &mut former {
                     if_readable(node.owner().inherit_notes(former, own))?;
-                    if_readable(node.owner().settle_doubts(former, own))?;
                 }
+                if_readable(node.owner().settle_doubts(former.as_deref_mut(), own))?;
                 node.inherit_revocations(own)?;
                 if_readable(node.owner().free_last_leftovers(own))?;
                 node.owner().end_outdated_copies(former, own)
@@ -327,7 +329,7 @@ impl Node {
         if !self.home.former().is_some_and(|former| former.owes_copy) {
             return Ok(());
         }
-        match self.copy_former(Demand::Mark, false) {
+        match self.copy_former(Demand::Mark) {
             Err(error @ Error::Disk(_)) => Err(error),
             // Its own saves go on counting as pending, and `succeed` tries again.
             Err(Error::Full { .. } | Error::NotFound(_)) => {
@@ -419,7 +421,7 @@ impl Node {
         }
     }
 
-    fn copy_former(&mut self, demand: Demand, is_asked_again: bool) -> Result<u64> {
+    fn copy_former(&mut self, demand: Demand) -> Result<u64> {
         let Some(&Former { journal: id, .. }) = self.home.former() else { return Ok(0) };
         let mut pass = self.with(id, |node, former| {
             node.inspecting(|node, own| {
@@ -436,7 +438,6 @@ impl Node {
                 node.owner().begin_pass(former, own, copied)
             })
         })?;
-        pass.sets_aside = is_asked_again;
         let own = self.home.own()?;
         self.keep_claims(own)?;
         while !self.with(id, |node, former| {

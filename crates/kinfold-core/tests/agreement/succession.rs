@@ -7,6 +7,7 @@
 //! have left. `tests/node/successors_copies.rs` holds the code to the rule.
 
 mod accounts;
+mod firm;
 mod marks;
 
 use stateright::{Model, Property};

@@ -132,7 +132,7 @@ fn a_second_device_adds_what_only_it_holds_and_brings_nothing_back() {
 }
 
 #[test]
-fn concurrent_values_and_orphans_stay_side_by_side_in_their_order() {
+fn orphans_stay_orphans_beside_the_values_of_their_keys() {
     let mut world = World::new(1);
     world.only(&[]);
     let keys = ["a", "b", "c", "d"];
@@ -150,10 +150,17 @@ fn concurrent_values_and_orphans_stay_side_by_side_in_their_order() {
     assert_eq!(world.status(OWNER).orphaned_saves, 5);
     let before = keys.map(|key| latest(&mut world, OWNER, key));
 
-    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 9);
+    assert_eq!(succeed(&mut world, OWNER).unwrap().copied, 4);
     found(&mut world, &[]);
-    assert!(keys.map(|key| world.settled(OWNER, key)) == before);
-    assert_eq!(world.settled(OWNER, "only an orphan"), [b"thief"]);
+    assert_eq!(world.status(OWNER).orphaned_saves, 5);
+    for (key, before) in keys.iter().zip(before) {
+        assert!(world.settled(OWNER, key) == before[..1]);
+        assert!(world.get(OWNER, key, Scope::History).unwrap() == before);
+    }
+    assert!(world.settled(OWNER, "only an orphan").is_empty());
+    let orphan = world.call(OWNER, |node| node.last_orphan(&"only an orphan".into())).unwrap();
+    world.call(OWNER, |node| node.keep_orphan(&orphan.unwrap())).unwrap();
+    assert_eq!(latest(&mut world, OWNER, "only an orphan"), [b"thief"]);
     world.put(OWNER, "b", b"merged");
     assert_eq!(latest(&mut world, OWNER, "b"), [b"merged"]);
 }

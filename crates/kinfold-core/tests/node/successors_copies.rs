@@ -1,6 +1,7 @@
 //! What a second device adds to a successor, where the marks and the values make that hard (R20).
 
 mod accounts;
+mod firm;
 mod histories;
 mod lists;
 mod marks;
@@ -33,6 +34,13 @@ fn found(world: &mut World) {
     world.call(OWNER, |node| node.found(&devices, &holders)).unwrap();
 }
 
+/// The founder succeeds, and invites no other device.
+fn found_alone(world: &mut World) {
+    succeed(world);
+    world.found(OWNER, &[], &NEXT, 0);
+    wake(world, &[OWNER]);
+}
+
 /// Each device in turn meets the successor's guardians. Then nobody is online.
 fn wake(world: &mut World, devices: &[usize]) {
     for &device in devices {
@@ -40,6 +48,26 @@ fn wake(world: &mut World, devices: &[usize]) {
         world.run_for(60_000);
     }
     world.only(&[]);
+}
+
+/// The `phones` meet, and then nobody is online.
+fn meet(world: &mut World, phones: &[usize], devices: &[usize]) {
+    world.only(&[phones, devices].concat());
+    world.run_for(60_000);
+    world.only(&[]);
+}
+
+/// The former guardians acknowledge the second device's saves. The founder hears of those, and not the other way round.
+fn acknowledge_seconds(world: &mut World) {
+    [SECOND, OWNER].iter().for_each(|it| meet(world, &GUARDIANS, &[*it]));
+}
+
+fn copy(world: &mut World, phone: usize) -> Result<u64> {
+    world.call(phone, |node| node.succeed(true)).map(|it| it.copied)
+}
+
+fn abandon(world: &mut World, phone: usize) -> Result<()> {
+    world.call(phone, |node| node.abandon_former(false))
 }
 
 fn delete(world: &mut World, phone: usize, key: &str) {
@@ -105,10 +133,7 @@ fn with_concurrent_values() -> World {
         world.put(SECOND, key, b"old");
         world.put(OWNER, key, b"other");
     }
-    // The founder hears of the second device's saves, and not the other way round.
-    world.only(&[SECOND, GUARDIANS[0]]);
-    world.only(&[OWNER, GUARDIANS[0]]);
-    world.only(&[]);
+    acknowledge_seconds(&mut world);
     world.put(SECOND, "edited", b"new");
     delete(&mut world, SECOND, "deleted");
     world
@@ -259,9 +284,7 @@ fn copied_twice() -> World {
     for key in ["same", "deleted after", "deleted before", "edited before"] {
         world.put(SECOND, key, &bytes(1, 10_000));
     }
-    world.only(&[SECOND, GUARDIANS[0]]);
-    world.only(&[OWNER, GUARDIANS[0]]);
-    world.only(&[]);
+    acknowledge_seconds(&mut world);
     delete(&mut world, SECOND, "deleted before");
     (0..200u8).for_each(|count| _ = world.put(SECOND, "edited before", &[count]));
     found(&mut world);
@@ -330,8 +353,7 @@ fn a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value() 
         world.only(&[]);
         succeed(&mut world);
         world.put(SECOND, "photo", &bytes(1, 200_000));
-        world.only(&[SECOND, GUARDIANS[0]]);
-        world.only(&[OWNER, GUARDIANS[0]]);
+        acknowledge_seconds(&mut world);
         found(&mut world);
         wake(&mut world, &[OWNER]);
         // The second device copies the photo where it cannot send it, and then sleeps or stays there.

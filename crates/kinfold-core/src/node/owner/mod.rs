@@ -43,7 +43,6 @@ pub(super) struct OwnerState {
     pub budget: values::write::Budget,
     /// Its journal, once it has read that genesis, and the identity that this claims to succeed.
     pub succeeds: Option<(JournalId, Option<crate::IdentityId>)>,
-    pub audited: Option<super::former::Audited>,
 }
 
 impl OwnerState {
@@ -57,7 +56,6 @@ impl OwnerState {
             reader,
             budget: values::write::Budget::Quota,
             succeeds: None,
-            audited: None,
         }
     }
 }

@@ -34,7 +34,6 @@ enum Copy {
     #[default]
     None,
     Shown,
-    Orphan,
     /// It is in the history.
     Ended,
 }
@@ -77,11 +76,9 @@ impl Accounts {
         let is_firm = (device == SECOND && !state.is_thiefs) || self.0 == Some(Trap::PendingIsFirm);
         let is_replaced = is_hidden && is_firm;
         state.copy = match state.copy {
-            Copy::Shown | Copy::Orphan if is_replaced => Copy::Ended,
+            Copy::Shown if is_replaced => Copy::Ended,
             copy if is_replaced || self.is_accounted(state) => copy,
-            _ if !is_hidden => Copy::Shown,
-            _ if state.has_passed[device] => Copy::Orphan,
-            copy => copy,
+            _ => Copy::Shown,
         };
         if !is_cut {
             state.is_named |= is_replaced || state.copy != Copy::None;
@@ -143,8 +140,7 @@ impl Model for Accounts {
         vec![
             Property::always(KEEPS, |_, state: &State| {
                 let is_wanted = state.is_thiefs && !state.is_deleted_later;
-                !(is_wanted && state.has_left.contains(&true))
-                    || matches!(state.copy, Copy::Shown | Copy::Orphan)
+                !(is_wanted && state.has_left.contains(&true)) || state.copy == Copy::Shown
             }),
             Property::always(STAYS_GONE, |_, state: &State| {
                 let is_deleted =

@@ -5,20 +5,6 @@ use super::*;
 
 const THIEF: usize = SPARE[5];
 
-fn abandon(world: &mut World, phone: usize) -> Result<()> {
-    world.call(phone, |node| node.abandon_former(false))
-}
-
-fn copy(world: &mut World, phone: usize) -> Result<u64> {
-    world.call(phone, |node| node.succeed(true)).map(|it| it.copied)
-}
-
-fn meet(world: &mut World, phones: &[usize], devices: &[usize]) {
-    world.only(&[phones, devices].concat());
-    world.run_for(60_000);
-    world.only(&[]);
-}
-
 /// `remover` has removed a thief. The `sleeper` knows only that he has deleted one value and replaced another.
 fn robbed(remover: usize, sleeper: usize) -> World {
     let mut world = World::unfounded(0, |_| {});
@@ -46,7 +32,7 @@ fn with_a_thief(remover: usize, sleeper: usize) -> World {
 
 fn assert_has_values(world: &mut World, phone: usize) {
     assert_eq!(world.settled(phone, "note"), [b"precious"]);
-    assert!(world.settled(phone, "pin").contains(&b"1234".to_vec()));
+    assert_eq!(world.settled(phone, "pin"), [b"1234"]);
 }
 
 #[test]
@@ -58,60 +44,45 @@ fn a_value_that_only_an_orphan_had_replaced_is_copied_though_a_mark_covers_it() 
 }
 
 #[test]
-fn a_value_that_shows_again_in_the_former_journal_counts_as_pending() {
-    let mut world = with_a_thief(SECOND, OWNER);
+fn a_put_that_has_turned_firm_counts_as_pending_until_it_is_copied() {
+    let mut world = World::new(0);
+    world.only(&[]);
+    world.put(SECOND, "pin", b"new");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    found_alone(&mut world);
     assert_eq!(world.status(OWNER).pending_facts, 0);
-    meet(&mut world, &GUARDIANS, &[OWNER]);
+    acknowledge_seconds(&mut world);
     assert!(world.status(OWNER).pending_facts > 0);
-    assert_eq!(copy(&mut world, OWNER), Ok(2));
+    assert!(is_refused(abandon(&mut world, OWNER)));
+    assert_eq!(copy(&mut world, OWNER), Ok(1));
     wake(&mut world, &[OWNER]);
     assert_eq!(world.status(OWNER).pending_facts, 0);
-    assert_has_values(&mut world, OWNER);
+    assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
+    assert_eq!(orphans(&mut world, OWNER), []);
 }
 
 #[test]
-fn acknowledged_values_under_another_phones_pending_writes_are_not_given_up() {
-    let mut world = with_a_thief(SECOND, OWNER);
-    assert_eq!(orphans(&mut world, OWNER), []);
+fn a_founder_that_has_missed_a_removal_makes_orphans_of_the_thiefs_writes() {
+    let mut world = robbed(SECOND, OWNER);
+    succeed(&mut world);
+    found(&mut world);
     assert!(is_refused(abandon(&mut world, OWNER)));
-    copy(&mut world, OWNER).unwrap();
-    assert!(former(&mut world, OWNER).awaits_guardians);
     wake(&mut world, &[OWNER]);
     abandon(&mut world, OWNER).unwrap();
-    assert_eq!(
-        Vec::from_iter(orphans(&mut world, OWNER).iter().map(|it| it.bytes)),
-        [Some(8), Some(4)]
-    );
+    assert_has_values(&mut world, OWNER);
+    let listed = orphans(&mut world, OWNER).into_iter().map(|it| (it.bytes, it.device));
+    let thief = world.peers[THIEF].key;
+    assert_eq!(Vec::from_iter(listed), [(None, thief), (Some(5), thief)]);
 }
 
 #[test]
-fn a_mark_that_has_passed_over_a_value_excuses_no_lost_former_journal() {
+fn a_mark_that_has_passed_over_a_write_excuses_no_lost_former_journal() {
     let mut world = with_a_thief(SECOND, OWNER);
     fetch_again(&mut world, OWNER);
     for _ in 0..2 {
         assert!(is_refused(abandon(&mut world, OWNER)));
         copy(&mut world, OWNER).unwrap();
         wake(&mut world, &[OWNER]);
-    }
-}
-
-#[test]
-fn a_pending_write_replaces_a_value_for_good_once_its_own_phone_has_joined() {
-    for is_set_aside in [false, true] {
-        let mut world = World::new(0);
-        world.put(OWNER, "list", b"milk");
-        meet(&mut world, &ROSTER, &[]);
-        world.put(SECOND, "list", b"oat milk");
-        meet(&mut world, &[OWNER], &[SECOND]);
-        succeed(&mut world);
-        if is_set_aside {
-            copy(&mut world, OWNER).unwrap();
-        }
-        assert_eq!(orphans(&mut world, OWNER).len(), usize::from(is_set_aside));
-        join(&mut world);
-        assert_eq!(world.settled(OWNER, "list"), [b"oat milk"]);
-        assert_eq!(orphans(&mut world, OWNER), []);
-        abandon(&mut world, OWNER).unwrap();
     }
 }
 
@@ -175,8 +146,9 @@ fn a_joiners_edit_ends_the_old_copy_though_a_pending_write_hides_that_edit() {
     }
     succeed(&mut world);
     join(&mut world);
-    assert_eq!(world.settled(OWNER, "pin"), [b"his"]);
-    assert_eq!(orphans(&mut world, OWNER).len(), 1);
+    assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
+    let [his] = &orphans(&mut world, OWNER)[..] else { panic!("not one orphan") };
+    assert_eq!(his.device, world.peers[THIEF].key);
 }
 
 /// The founder's copy of a film is an orphan, and it has made a pass between its two seats.
@@ -226,7 +198,7 @@ fn a_copy_from_a_pass_that_was_cut_short_stays_deleted_after_a_compaction() {
         world.found(OWNER, &[], &NEXT, 0);
         world.put(SECOND, "secret", b"gone");
         ["video", "wedding"].iter().for_each(|it| _ = world.put(SECOND, it, &bytes(1, 4_500_000)));
-        meet(&mut world, &[OWNER], &[SECOND]);
+        acknowledge_seconds(&mut world);
         if is_killed {
             cut_after_first_step(&mut world);
         } else {
@@ -291,7 +263,7 @@ fn twins_are_one_value_in_a_further_successor_though_no_device_holds_both() {
     world.only(&[]);
     succeed(&mut world);
     keys.iter().for_each(|key| _ = world.put(SECOND, key, b"old"));
-    meet(&mut world, &[OWNER], &[SECOND]);
+    acknowledge_seconds(&mut world);
     found(&mut world);
     wake(&mut world, &[OWNER, SECOND]);
     assert_eq!(copy(&mut world, OWNER), Ok(3));
@@ -316,7 +288,7 @@ fn a_list_ends_a_stale_copy_in_a_further_successor_too() {
 }
 
 #[test]
-fn a_value_in_doubt_outlasts_another_phones_pending_discard() {
+fn an_orphan_outlasts_another_phones_pending_discard() {
     let mut world = with_a_thief(SECOND, OWNER);
     copy(&mut world, OWNER).unwrap();
     wake(&mut world, &[OWNER, SECOND, OWNER]);
@@ -331,82 +303,91 @@ fn a_value_in_doubt_outlasts_another_phones_pending_discard() {
 }
 
 #[test]
-fn the_end_of_a_copy_does_not_account_for_the_same_value_in_doubt() {
+fn a_further_successor_keeps_an_orphan_beside_the_copy_of_its_key() {
     let mut world = World::unfounded(0, |_| {});
     world.journal = world.found(OWNER, &[SECOND, THIEF], &GUARDIANS, 0);
-    world.put(OWNER, "will", &bytes(1, 500_000));
+    world.put(OWNER, "will", b"old");
     meet(&mut world, &ROSTER, &[THIEF]);
     succeed(&mut world);
     join(&mut world);
-    delete(&mut world, THIEF, "will");
+    world.put(THIEF, "will", &bytes(1, 500_000));
     meet(&mut world, &[THIEF], &[OWNER]);
-    assert_eq!(copy(&mut world, OWNER), Ok(1));
+    assert_eq!(copy(&mut world, OWNER), Ok(0));
     for phone in [OWNER, SECOND] {
         world.call(phone, |node| node.abandon_former(true)).unwrap();
     }
-    // There is room to end the will's next copy, but not to set it aside.
-    set_quota(&mut world, &[OWNER], 700_000);
+    set_quota(&mut world, &[OWNER], 300_000);
     world.call(SECOND, |node| node.succeed(true)).unwrap();
     world.journal = world.found(SECOND, &[OWNER], &GUARDIANS, 0);
     [SECOND, OWNER].iter().for_each(|it| meet(&mut world, &GUARDIANS, &[*it]));
-    let has_will =
-        |world: &mut World| world.settled(OWNER, "will").len() + orphans(world, OWNER).len();
-    assert_eq!(has_will(&mut world), 1);
+    assert!(is_refused(abandon(&mut world, OWNER)));
     set_quota(&mut world, &[OWNER], 1 << 26);
     copy(&mut world, OWNER).unwrap();
     meet(&mut world, &GUARDIANS, &[OWNER]);
-    assert_eq!(has_will(&mut world), 1);
+    assert_eq!(world.settled(OWNER, "will"), [b"old"]);
+    assert_eq!(
+        Vec::from_iter(orphans(&mut world, OWNER).iter().map(|it| it.bytes)),
+        [Some(500_000)]
+    );
 }
 
 #[test]
-#[should_panic = "a replaced value stays an orphan"]
-fn known_issue_a_value_in_doubt_goes_once_the_owner_has_replaced_another_devices_copy() {
+fn a_value_that_the_owner_has_replaced_on_another_device_is_no_orphan() {
     let (mut world, third) = (World::unfounded(0, |_| {}), SPARE[5]);
     world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
     world.put(OWNER, "pin", b"old");
-    world.only(&[&ROSTER[..], &[third]].concat());
-    world.only(&[]);
+    meet(&mut world, &ROSTER, &[third]);
     succeed(&mut world);
     join(&mut world);
     world.put(SECOND, "pin", b"new");
-    // The founder sets the value aside for a pending delete, before it hears of that put.
+    // The founder hears of a pending delete, and not of that put.
     delete(&mut world, third, "pin");
-    world.only(&[OWNER, third]);
-    world.run_for(60_000);
+    meet(&mut world, &[OWNER], &[third]);
     succeed(&mut world);
     wake(&mut world, &[OWNER, SECOND, OWNER, SECOND]);
     assert_eq!(world.settled(OWNER, "pin"), [b"new"]);
-    assert!(orphans(&mut world, OWNER).is_empty(), "a replaced value stays an orphan");
+    assert_eq!(Vec::from_iter(orphans(&mut world, OWNER).iter().map(|it| it.bytes)), [None]);
     assert_eq!(world.get(OWNER, "pin", Scope::History).unwrap(), [b"new", b"old"]);
 }
 
-/// The founder copies once more, after it has heard of the second device's pending deletes.
-fn succeed_after_deletes_of(world: &mut World, keys: &[&str], copies_first: bool) {
-    let begin = |world: &mut World| {
-        world.call(OWNER, |node| node.succeed(true)).unwrap();
-        world.journal = world.found(OWNER, &[], &NEXT, 0);
-        wake(world, &[OWNER]);
-    };
-    world.only(&ROSTER);
+#[test]
+fn a_value_in_doubt_goes_once_the_owner_has_replaced_another_devices_copy() {
+    let mut world = World::new(0);
     world.only(&[]);
-    copies_first.then(|| begin(world));
-    keys.iter().for_each(|key| delete(world, SECOND, key));
-    world.only(&[OWNER, SECOND]);
-    world.run_for(60_000);
+    world.put(OWNER, "list", b"tea");
+    world.put(SECOND, "list", b"milk");
+    succeed(&mut world);
+    // The mark is in the bulk lane, and so never leaves.
+    world.peers[OWNER].node.as_mut().unwrap().set_metered(true);
+    join(&mut world);
+    copy(&mut world, SECOND).unwrap();
+    assert_eq!(orphans(&mut world, SECOND).len(), 1);
+    acknowledge_seconds(&mut world);
+    assert_eq!(copy(&mut world, OWNER), Ok(1));
+    world.put(OWNER, "list", b"coffee");
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    assert_eq!(world.settled(OWNER, "list"), [b"coffee"]);
+    assert_eq!(orphans(&mut world, OWNER), []);
+}
+
+/// The founder succeeds alone, after it has heard of the second device's pending `puts`.
+fn set_aside(world: &mut World, puts: &[(&str, &[u8])]) {
     world.only(&[]);
-    (!copies_first).then(|| begin(world));
-    succeed(world);
-    wake(world, &[OWNER]);
-    world.call(OWNER, |node| node.abandon_former(false)).unwrap();
+    puts.iter().for_each(|(key, value)| _ = world.put(SECOND, key, value));
+    meet(world, &[OWNER], &[SECOND]);
+    found_alone(world);
+    abandon(world, OWNER).unwrap();
 }
 
 #[test]
 fn values_that_are_set_aside_can_be_read_and_outlast_the_keeping_of_one() {
-    let mut world = World::new(0);
-    world.only(&[]);
-    world.put(SECOND, "b", b"milk");
-    ["a", "b", "c", "d"].into_iter().for_each(|key| _ = world.put(OWNER, key, b"tea"));
-    succeed_after_deletes_of(&mut world, &["a", "b", "d"], false);
+    let (mut world, third) = (World::unfounded(0, |_| {}), SPARE[5]);
+    world.journal = world.found(OWNER, &[SECOND, third], &GUARDIANS, 0);
+    meet(&mut world, &ROSTER, &[third]);
+    world.put(third, "b", b"milk");
+    meet(&mut world, &[OWNER], &[third]);
+    world.put(OWNER, "c", b"tea");
+    set_aside(&mut world, &[("a", b"tea"), ("b", b"tea"), ("d", b"tea")]);
     let mut after = None;
     for key in [Some("a"), Some("b"), Some("c"), Some("d"), None] {
         let page = world.call(OWNER, |node| node.list("", "", after, 1, Scope::History)).unwrap();
@@ -421,26 +402,9 @@ fn values_that_are_set_aside_can_be_read_and_outlast_the_keeping_of_one() {
 }
 
 #[test]
-fn a_device_takes_back_no_more_copies_than_it_has_room_to_keep() {
-    let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 1_000_000);
-    let keys = ["a", "b", "c", "d", "e", "f", "g"];
-    keys.into_iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 60_000)));
-    succeed_after_deletes_of(&mut world, &keys, true);
-    let set_aside = orphans(&mut world, OWNER);
-    assert!(!set_aside.is_empty());
-    for orphan in set_aside {
-        world.call(OWNER, |node| node.keep_orphan(&orphan)).unwrap();
-    }
-    world.put(OWNER, "new", &bytes(2, 60_000));
-    wake(&mut world, &[OWNER]);
-    assert!(keys.into_iter().all(|key| world.settled(OWNER, key) == [bytes(1, 60_000)]));
-}
-
-#[test]
 fn a_film_stays_in_doubt_until_the_save_that_keeps_it_has_left_the_phone() {
     let mut world = World::new(0);
-    world.put(OWNER, "film", &bytes(1, 300_000));
-    succeed_after_deletes_of(&mut world, &["film"], false);
+    set_aside(&mut world, &[("film", &bytes(1, 300_000))]);
     for is_metered in [true, false] {
         let film = orphans(&mut world, OWNER).pop().expect("the film is lost");
         world.peers[OWNER].node.as_mut().unwrap().set_metered(is_metered);
@@ -460,9 +424,8 @@ fn a_film_stays_in_doubt_until_the_save_that_keeps_it_has_left_the_phone() {
 /// Three films, which fill over half of the quota, are in doubt. Returns how many cannot be kept.
 fn keep_films_in_doubt() -> (World, usize) {
     let mut world = World::with_limits(0, |limits| limits.journal_bytes_max = 1_000_000);
-    let keys = ["a", "b", "c"];
-    keys.into_iter().for_each(|key| _ = world.put(OWNER, key, &bytes(1, 190_000)));
-    succeed_after_deletes_of(&mut world, &keys, false);
+    let film = bytes(1, 190_000);
+    set_aside(&mut world, &["a", "b", "c"].map(|key| (key, &film[..])));
     let mut left = orphans(&mut world, OWNER);
     left.retain(|it| world.call(OWNER, |node| node.keep_orphan(it)).is_err());
     (world, left.len())
@@ -499,15 +462,13 @@ fn assert_outlasts_an_overfilled_wake(world: &mut World, key: &str) {
 }
 
 #[test]
-fn an_overfilled_successor_ends_no_copy_before_its_value_is_set_aside() {
+fn an_overfilled_successor_ends_no_orphan_before_its_write_is_copied() {
     let mut world = World::new(0);
-    world.put(OWNER, "film", &bytes(1, 300_000));
-    meet(&mut world, &ROSTER, &[]);
-    succeed(&mut world);
-    world.found(OWNER, &[], &NEXT, 0);
-    wake(&mut world, &[OWNER]);
-    delete(&mut world, SECOND, "film");
+    world.only(&[]);
+    world.put(SECOND, "film", &bytes(1, 300_000));
     meet(&mut world, &[OWNER], &[SECOND]);
+    found_alone(&mut world);
+    acknowledge_seconds(&mut world);
     succeed(&mut world);
     assert_outlasts_an_overfilled_wake(&mut world, "film");
 }
@@ -515,8 +476,7 @@ fn an_overfilled_successor_ends_no_copy_before_its_value_is_set_aside() {
 #[test]
 fn an_overfilled_successor_ends_no_doubt_before_its_value_is_kept() {
     let mut world = World::new(0);
-    world.put(OWNER, "will", &bytes(1, 60_000));
-    succeed_after_deletes_of(&mut world, &["will"], false);
+    set_aside(&mut world, &[("will", &bytes(1, 60_000))]);
     let will = orphans(&mut world, OWNER).remove(0);
     world.call(OWNER, |node| node.keep_orphan(&will)).unwrap();
     assert_outlasts_an_overfilled_wake(&mut world, "will");
@@ -525,8 +485,7 @@ fn an_overfilled_successor_ends_no_doubt_before_its_value_is_kept() {
 #[test]
 fn an_overfilled_successor_discards_a_value_in_doubt_though_its_key_has_a_pending_save() {
     let mut world = World::new(0);
-    world.put(OWNER, "film", &bytes(1, 300_000));
-    succeed_after_deletes_of(&mut world, &["film"], false);
+    set_aside(&mut world, &[("film", &bytes(1, 300_000))]);
     world.put(OWNER, "film", &bytes(2, 60_000));
     let film = orphans(&mut world, OWNER).remove(0);
     world.call(OWNER, |node| node.discard_orphan(&film)).unwrap();

@@ -63,8 +63,7 @@ fn a_mark_waits_for_the_other_devices_copies_that_it_relies_on() {
 }
 
 #[test]
-#[should_panic(expected = "the thief's write has settled")]
-fn known_issue_a_sleepers_mark_settles_nothing_of_a_thiefs() {
+fn a_sleepers_mark_settles_nothing_of_a_thiefs() {
     let (mut world, third) = (with_a_film(), SPARE[5]);
     succeed(&mut world);
     join(&mut world);
@@ -84,11 +83,33 @@ fn known_issue_a_sleepers_mark_settles_nothing_of_a_thiefs() {
 }
 
 #[test]
+fn a_mark_counts_no_more_once_a_copy_that_it_relies_on_is_an_orphan() {
+    let mut world = with_a_film();
+    succeed(&mut world);
+    found(&mut world);
+    set_quota(&mut world, &NEXT, 300_000);
+    meet(&mut world, &NEXT, &[OWNER, SECOND]);
+    assert!(former(&mut world, SECOND).awaits_guardians);
+    world.propose(SECOND, Operation::RemoveDevice(world.peers[OWNER].key));
+    wake(&mut world, &[SECOND]);
+    set_quota(&mut world, &NEXT, 1 << 24);
+    wake(&mut world, &[SECOND]);
+    assert!(
+        world.settled(SECOND, "film").is_empty(),
+        "the mark has settled a removed device's copy"
+    );
+    assert!(former(&mut world, SECOND).has_uncopied);
+    assert_eq!(copy(&mut world, SECOND), Ok(1));
+    wake(&mut world, &[SECOND]);
+    abandon(&mut world, SECOND).unwrap();
+    assert!(world.settled(SECOND, "film") == [bytes(1, 900_000)]);
+}
+
+#[test]
 fn a_removed_devices_unacknowledged_copy_is_made_again() {
     let mut world = with_a_film();
     world.put(OWNER, "a note", b"only in the former journal");
-    world.only(&[OWNER, SECOND]);
-    world.only(&[]);
+    meet(&mut world, &ROSTER, &[]);
     succeed(&mut world);
     found(&mut world);
     // The guardians take no fact, and the second device gets the small copies but no mark.
@@ -176,6 +197,10 @@ fn a_wake_that_leaves_saves_unfetched_is_remembered() {
 
         world.weather.downlinks.clear();
         world.wake(&[OWNER]);
-        assert_eq!(world.call(OWNER, |node| node.succeed(false)).unwrap().copied, u64::from(count));
+        world.call(OWNER, |node| node.succeed(false)).unwrap();
+        assert_eq!(
+            world.call(OWNER, |node| node.orphans(None, 100)).unwrap().len(),
+            usize::from(count)
+        );
     }
 }

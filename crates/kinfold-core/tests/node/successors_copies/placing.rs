@@ -17,6 +17,7 @@ fn with_values(keys: &[&str], count: u8) -> World {
         world.only(&[OWNER, SECOND]);
         world.only(&[]);
     }
+    meet(&mut world, &GUARDIANS, &[OWNER]);
     world
 }
 
@@ -46,7 +47,7 @@ fn any_number_of_passes_put_a_copy_beside_a_newer_save() {
             world.put(OWNER, "list", b"successor");
         }
         world.put(SECOND, "list", &[round]);
-        world.only(&[OWNER, SECOND]);
+        acknowledge_seconds(&mut world);
         assert_eq!(world.call(OWNER, |node| node.succeed(false)).unwrap().copied, 1);
         let mut values = world.get(OWNER, "list", Scope::Latest).unwrap();
         values.sort();

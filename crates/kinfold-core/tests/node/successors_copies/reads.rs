@@ -74,7 +74,6 @@ fn a_successors_status_reads_few_keys_once_the_former_identity_is_abandoned() {
 }
 
 #[test]
-#[should_panic = "status reads every key"]
-fn known_issue_a_successors_status_reads_few_keys_while_it_keeps_the_former_identity() {
+fn a_successors_status_reads_few_keys_while_it_keeps_the_former_identity() {
     assert_status_reads_no_more_with_more_keys(true);
 }

@@ -1,16 +1,18 @@
 //! The proof that all is copied: a pass that looks at every value, and writes nothing (R20).
 
+use serde::{Deserialize, Serialize};
+
 use super::{Copied, Copying, Stage};
 use crate::journal::Journal;
 use crate::node::Owner;
 use crate::{Head, Result};
 
 /// What a successor lacks of the former journal that this phone holds.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(in crate::node) struct Audit {
     /// `succeed` has something to do.
     pub has_uncopied: bool,
-    /// That includes a value which shows in the former journal, though the marks cover it.
+    /// That includes a firm value that the marks cover.
     pub misses_value: bool,
     /// The facts that account for the rest. It is safe once those are settled.
     pub grounds: Vec<Head>,
@@ -41,7 +43,7 @@ impl Copying<'_, '_> {
                 audit.has_uncopied = true;
                 audit.misses_value |= self.is_covered(&source.version.save)?;
             }
-            audit.has_uncopied |= !plan.withheld.is_empty()
+            audit.has_uncopied |= !plan.orphans.is_empty()
                 || plan.outdated.iter().any(|it| !self.pass.lists.has_replaced(*it));
         }
         self.visit_uninherited(|_, _, _| {

@@ -1,15 +1,18 @@
-//! Former values that another device may have replaced before it copied (R20).
+//! Former writes that a pass *sets aside*, where they show as orphans (R20).
 //!
-//! A device that cannot know does not guess. It saves such a value under a reserved key of the
-//! successor, with a note. That makes it an orphan, until the owner or the former journal decides.
-//! A value for which its key has no place beside the others is kept in the same way.
+//! It saves each under a reserved key of the successor, with a note. There are two kinds:
+//!
+//! - A write that is not firm. Its orphan accounts for nothing, and ends once a pass has found it firm.
+//! - A firm value *in doubt*: another device may have replaced it before it copied, or its key has no
+//!   place for it. Its orphan accounts for it, until the owner or the former journal decides.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::judging::Source;
-use super::origin::{Original, SaveId};
+use super::judging::{Kind, Source};
+use super::origin::{Origin, Original, Rank, SaveId};
 use super::placing::ENDING;
 use super::planning::Plan;
 use super::{Copying, PAGE_KEYS, latest};
@@ -24,13 +27,15 @@ use crate::node::owner::values::writes::Keys;
 use crate::{Entry, Hash, Head, Key, Lane, Orphan, PeerKey, Result, SaveState, Scope, Version};
 
 pub(super) const VALUES: &str = "kinfold:doubted";
+/// An empty value here stands for a delete.
+pub(super) const DELETES: &str = "kinfold:doubted-deletes";
 pub(super) const NOTES: &str = "kinfold:doubts";
-/// About what keeping a value takes besides its bytes: its save, and the deletes of it and its note.
-const SAVE_OVERHEAD_BYTES: u64 = 1 << 10;
+/// In the name of a write that is not firm, it stands before the hash.
+const OPEN: &str = "open/";
 
-/// The note of a value that is in doubt.
+/// The note of a write that is set aside. Both have the same name.
 #[derive(Serialize, Deserialize)]
-pub(super) struct Doubt {
+struct Doubt {
     key: Key,
     original: Head,
     device: PeerKey,
@@ -39,32 +44,34 @@ pub(super) struct Doubt {
     above: Vec<Head>,
 }
 
+/// A value that is or was set aside.
+pub(in crate::node::owner) struct Aside {
+    pub original: SaveId,
+    pub rank: Option<Rank>,
+    pub value: Version,
+}
+
 impl Doubt {
-    pub fn new(key: &Key, original: &Version) -> Self {
+    fn new(key: &Key, original: &Version) -> Self {
         let Version { save, device, device_name, .. } = original.clone();
         Self { key: key.clone(), original: save, device, device_name, above: Vec::new() }
     }
+}
 
-    /// The name of both the note and the value.
-    pub fn name(&self) -> String {
-        format!("{}{}", prefix_of(&self.key), self.original.fact)
+impl<'a> Mutation<'a> {
+    /// What a save has that repeats this one, and the former write that it then takes the place of.
+    pub(in crate::node::owner) fn into_kept(self) -> (Value<'a>, Option<SaveId>) {
+        match self.context {
+            DELETES => (Value::Deleted, None),
+            VALUES => (self.value, open_name(self.name)),
+            _ => (self.value, None),
+        }
     }
 }
 
 impl Owner<'_> {
     pub(in crate::node) fn count_doubted(&mut self, journal: &Journal) -> Result<u64> {
         Ok(self.doubted(journal, "", None, ORPHANS_COUNTED_MAX)?.len() as u64)
-    }
-
-    /// About how much room it would take to keep all the values in doubt.
-    pub(super) fn doubted_bytes(&mut self, journal: &Journal) -> Result<u64> {
-        let (mut bytes, mut after) = (0, None);
-        loop {
-            let page = self.doubted(journal, "", after.as_deref(), PAGE_KEYS)?;
-            let Some(last) = page.last() else { return Ok(bytes) };
-            after = Some(last.key.name.clone());
-            bytes += page.iter().map(|it| it.versions[0].bytes + SAVE_OVERHEAD_BYTES).sum::<u64>();
-        }
     }
 
     /// Up to `count` orphans that come `after` one. Those in doubt are the last.
@@ -84,37 +91,54 @@ impl Owner<'_> {
         Ok(found)
     }
 
-    /// The values of `key` that are in doubt, the latest first.
+    /// The writes of `key` that are set aside, the latest first.
     pub(in crate::node) fn doubted_of(
         &mut self,
         journal: &Journal,
         key: &Key,
     ) -> Result<Vec<Orphan>> {
         let values = self.doubted(journal, &prefix_of(key), None, usize::MAX)?;
-        let mut orphans = self.as_orphans(journal, values)?;
-        orphans.sort_by_key(|it| std::cmp::Reverse(it.saved_s));
-        Ok(orphans)
+        let mut ranked = Vec::new();
+        for orphan in self.as_orphans(journal, values)? {
+            ranked.push((self.original_of(journal, &orphan.save)?.and_then(|it| it.rank), orphan));
+        }
+        ranked.sort_by_key(|(rank, it)| Reverse((*rank, it.saved_s)));
+        Ok(ranked.into_iter().map(|it| it.1).collect())
     }
 
-    /// The values of `key` that are or were in doubt, until a compaction drops them, each with the
-    /// name of its original. The one that was set aside last is first.
+    /// The values of `key` that are or were set aside, until a compaction drops them. The one that was
+    /// set aside last is first.
     pub(in crate::node::owner) fn set_aside_of(
         &mut self,
         journal: &Journal,
         key: &Key,
-    ) -> Result<Vec<(SaveId, Version)>> {
-        let (mut found, mut ranked) = (Vec::new(), Vec::new());
+    ) -> Result<Vec<Aside>> {
+        let (mut found, mut all) = (Vec::new(), Vec::new());
         if !key.context.starts_with(RESERVED) {
-            self.visit_set_aside(journal, &prefix_of(key), |doubt, it| found.push((doubt, it)))?;
+            self.visit_set_aside(journal, &prefix_of(key), |name, doubt, value| {
+                found.push((name.to_owned(), doubt.original.fact, value));
+            })?;
         }
-        for (doubt, value) in found {
+        for (name, fact, value) in found {
             // A large value's chunks count as its ancestors, so the notes give the order.
-            let note = self.note_of(journal, &doubt.name())?;
-            let rank = note.map(|it| self.rank_of_save(journal, &it.save)).transpose()?;
-            ranked.push((rank, (SaveId::of(doubt.original.fact), value)));
+            let note = self.note_of(journal, &name)?;
+            let turn = note.map(|it| self.rank_of_save(journal, &it.save)).transpose()?;
+            let original = open_name(&name).unwrap_or(SaveId::of(fact));
+            let rank = self.original_of(journal, &value.save)?.and_then(|it| it.rank);
+            all.push((turn, Aside { original, rank, value }));
         }
-        ranked.sort_by_key(|it| std::cmp::Reverse(it.0));
-        Ok(ranked.into_iter().map(|it| it.1).collect())
+        all.sort_by_key(|it| Reverse(it.0));
+        Ok(all.into_iter().map(|it| it.1).collect())
+    }
+
+    /// The former save that `save` stands for, if it is a copy.
+    pub(in crate::node::owner) fn original_of(
+        &mut self,
+        journal: &Journal,
+        save: &Head,
+    ) -> Result<Option<Original>> {
+        let Some(place) = journal.find(&mut self.home.rows, save)? else { return Ok(None) };
+        Ok(self.copy_at(journal, place)?.and_then(|it| it.origin.original))
     }
 
     /// The first `count` keys that have any, from `first` on.
@@ -125,7 +149,7 @@ impl Owner<'_> {
         count: usize,
     ) -> Result<BTreeSet<Key>> {
         let mut keys = BTreeSet::new();
-        self.visit_set_aside(journal, "", |Doubt { key, .. }, _| {
+        self.visit_set_aside(journal, "", |_, Doubt { key, .. }, _| {
             if key >= *first && keys.insert(key) && keys.len() > count {
                 keys.pop_last();
             }
@@ -137,7 +161,7 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
         prefix: &str,
-        mut visit: impl FnMut(Doubt, Version),
+        mut visit: impl FnMut(&str, Doubt, Version),
     ) -> Result<()> {
         let mut keys = Keys::at(journal, VALUES, prefix);
         while let Some(aside) = keys.key(&mut self.home.rows)?
@@ -149,14 +173,18 @@ impl Owner<'_> {
                 && let Some(doubt) = self.doubt(journal, &aside.name)?
             {
                 let (device, device_name) = (doubt.device, doubt.device_name.clone());
-                visit(doubt, Version { state: SaveState::Orphaned, device, device_name, ..value });
+                visit(
+                    &aside.name,
+                    doubt,
+                    Version { state: SaveState::Orphaned, device, device_name, ..value },
+                );
             }
             keys.skip();
         }
         Ok(())
     }
 
-    /// Deletes the values of `key` that are in doubt. That settles only with the save that has just `kept` one.
+    /// Deletes the writes of `key` that are set aside. That settles only with the save that has just `kept` one.
     /// Returns the last delete.
     pub(in crate::node) fn end_doubts(
         &mut self,
@@ -166,7 +194,7 @@ impl Owner<'_> {
     ) -> Result<Option<Head>> {
         let mut last = None;
         for value in self.doubted(journal, &prefix_of(key), None, usize::MAX)? {
-            last = Some(self.end_doubt_behind(journal, &value.key.name, kept)?);
+            last = Some(self.end_doubt_behind(journal, &value.key, kept)?);
         }
         Ok(last)
     }
@@ -178,7 +206,7 @@ impl Owner<'_> {
         delete: &Mutation<'_>,
     ) -> Result<bool> {
         let mut moved = Vec::new();
-        if [VALUES, NOTES].contains(&delete.context) {
+        if [VALUES, DELETES, NOTES].contains(&delete.context) {
             if let Some(Doubt { key, .. }) = self.doubt(journal, delete.name)?
                 && self.may_be_keeping(journal, &key)?
             {
@@ -198,26 +226,73 @@ impl Owner<'_> {
         self.visit_history(journal, key, newest, |write| {
             lengths.extend(write.bytes.filter(|_| !journal.root.settled.has(write.place)));
         })?;
-        Ok(self.set_aside_of(journal, key)?.iter().any(|it| lengths.contains(&it.1.bytes)))
+        Ok(self.set_aside_of(journal, key)?.iter().any(|it| lengths.contains(&it.value.bytes)))
     }
 
-    /// Deletes each value in doubt that the `former` journal shows to be replaced.
+    /// Deletes each orphan of a write that a pass has since found firm or replaced, and each value in
+    /// doubt that the owner has replaced, here or in the `former` journal.
     pub(in crate::node) fn settle_doubts(
         &mut self,
-        former: &mut Journal,
+        mut former: Option<&mut Journal>,
         successor: &mut Journal,
     ) -> Result<()> {
-        let mut after = None;
+        let (mut after, mut lists) = (None, None);
         loop {
             let page = self.doubted(successor, "", after.as_deref(), PAGE_KEYS)?;
             let Some(last) = page.last() else { return Ok(()) };
             after = Some(last.key.name.clone());
-            self.reviewing(former, successor, |copying| {
-                page.iter().try_for_each(|it| copying.settle_doubt(&it.key.name))
-            })?;
+            let mut doubted = Vec::new();
+            for Entry { key, .. } in page {
+                let is_over = match open_name(&key.name) {
+                    Some(name) => {
+                        let lists = match &mut lists {
+                            Some(lists) => lists,
+                            none => none.insert(self.read_lists(successor, Vec::new())?),
+                        };
+                        lists.state_of(&[name]) == Some(SaveState::Acknowledged)
+                    }
+                    None => self.has_owner_replaced(successor, &key.name)?,
+                };
+                if is_over {
+                    let ended = self.end_doubt(successor, &key);
+                    self.seal(successor).and(ended)?;
+                } else if open_name(&key.name).is_none() {
+                    doubted.push(key);
+                }
+            }
+            if let Some(former) = former.as_mut().filter(|_| !doubted.is_empty()) {
+                self.reviewing(former, successor, |copying| {
+                    doubted.iter().try_for_each(|it| copying.settle_doubt(it))
+                })?;
+            }
         }
     }
 
+    /// Whether the owner's settled save has replaced another device's copy of a value in doubt, while that showed.
+    fn has_owner_replaced(&mut self, journal: &Journal, name: &str) -> Result<bool> {
+        let Some(Doubt { key, original, .. }) = self.doubt(journal, name)? else {
+            return Ok(false);
+        };
+        let (newest, of) = (self.newest(journal, &key)?, SaveId::of(original.fact));
+        let (mut copies, mut saves, mut is_ended) = (Vec::new(), Vec::new(), false);
+        self.visit_history(journal, &key, newest, |write| {
+            is_ended |= write.ends(false).any(|it| it == of);
+            if write.originals().any(|it| it == of) {
+                copies.push(write.clone());
+            } else if write.origin.is_none() && journal.root.settled.has(write.place) {
+                saves.push(write.clone());
+            }
+        })?;
+        for save in saves.iter().filter(|_| !is_ended && !copies.is_empty()) {
+            let below = journal.closure(&mut self.home.rows, save.place)?.ancestors;
+            if copies.iter().any(|it| below.has(it.place) || save.lists_hash(it.fact)) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// A page of the puts and deletes that are set aside, by name.
     fn doubted(
         &mut self,
         journal: &Journal,
@@ -225,7 +300,11 @@ impl Owner<'_> {
         after: Option<&str>,
         count: usize,
     ) -> Result<Vec<Entry>> {
-        self.entries(journal, VALUES, prefix, after, count, Scope::Latest)
+        let mut all = self.entries(journal, VALUES, prefix, after, count, Scope::Latest)?;
+        all.extend(self.entries(journal, DELETES, prefix, after, count, Scope::Latest)?);
+        all.sort_by(|a, b| a.key.name.cmp(&b.key.name));
+        all.truncate(count);
+        Ok(all)
     }
 
     fn note_of(&mut self, journal: &Journal, name: &str) -> Result<Option<Version>> {
@@ -248,7 +327,7 @@ impl Owner<'_> {
             orphans.extend(doubt.map(|Doubt { key, device, device_name, .. }| Orphan {
                 key,
                 save,
-                bytes: Some(bytes),
+                bytes: (value.key.context == VALUES).then_some(bytes),
                 device,
                 device_name,
                 saved_s,
@@ -260,82 +339,116 @@ impl Owner<'_> {
     fn name_if_doubted(&mut self, journal: &Journal, save: &Head) -> Result<Option<String>> {
         let Some(place) = journal.find(&mut self.home.rows, save)? else { return Ok(None) };
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
-        Ok(Mutation::decode(&plain).filter(|it| it.context == VALUES).map(|it| it.name.into()))
+        let key = Mutation::decode(&plain).map(|it| Key::new(it.context, it.name));
+        Ok(key.filter(is_aside).map(|it| it.name))
     }
 
-    pub(super) fn end_doubt(&mut self, journal: &mut Journal, name: &str) -> Result<Head> {
-        self.end_doubt_behind(journal, name, None)
+    pub(super) fn end_doubt(&mut self, journal: &mut Journal, aside: &Key) -> Result<Head> {
+        self.end_doubt_behind(journal, aside, None)
     }
 
     /// The note comes first and goes last, so no value is ever without one.
     fn end_doubt_behind(
         &mut self,
         journal: &mut Journal,
-        name: &str,
+        aside: &Key,
         kept: Option<Head>,
     ) -> Result<Head> {
-        let mut delete = |context| {
-            let key = Key::new(context, name);
+        let mut delete = |context: &str| {
+            let key = Key::new(context, &aside.name);
             match kept {
                 Some(kept) => self.delete_behind(journal, &key, kept.log.lane),
                 None => self.write_mutation(journal, &key, Lane::Main, Value::Deleted, Lost::Keep),
             }
         };
-        delete(VALUES)?;
+        delete(&aside.context)?;
         delete(NOTES)
     }
 }
 
 impl Copying<'_, '_> {
-    /// Saves a value of `key` where only its history shows it, unless that has been done. Returns those saves.
-    pub(super) fn set_aside(&mut self, key: &Key, value: &Source) -> Result<Vec<Head>> {
-        self.write_doubt(value, &Doubt::new(key, &value.version))
+    /// Saves a value of `key` as one in doubt, unless that has been done.
+    pub(super) fn set_aside(&mut self, key: &Key, value: &Source) -> Result<()> {
+        let doubt = Doubt::new(key, &value.version);
+        self.write_doubt(&key_in_doubt(key, value), value, &doubt, None)
     }
 
-    /// Copies a value that is in doubt in the former journal, under `key`.
+    /// Saves an orphan for a write of `key` that is not firm.
+    pub(super) fn set_open_aside(&mut self, key: &Key, write: &Source) -> Result<()> {
+        let mut alias = Original::of(write.version.save, None);
+        alias.id = write.first_name().alias();
+        let doubt = Doubt::new(key, &write.version);
+        self.write_doubt(&key_of_open(key, write), write, &doubt, Some(alias))
+    }
+
+    /// Copies what the former journal has set aside under `key`.
     pub(super) fn copy_doubt(&mut self, key: &Key, plan: &Plan) -> Result<()> {
         // Its first original may have a copy that shows, so neither is ended with the other.
         let is_own =
             |name: &SaveId| plan.verdict.history.iter().any(|it| SaveId::of(it.fact) == *name);
         self.pass.replaced.extend(plan.verdict.replaced.iter().map(|it| it.0).filter(is_own));
         self.pass.replaced.extend(&plan.outdated);
-        let withheld = plan.withheld.iter().filter(|_| self.pass.sets_aside);
-        let value = plan.values.iter().chain(&plan.doubted).chain(withheld).next();
-        if let Some(value) = value
+        if let Some(value) = plan.values.iter().chain(&plan.doubted).chain(&plan.orphans).next()
             && let Some(doubt) = self.read(|owner, former| owner.doubt(former, &key.name))?
         {
-            self.write_doubt(&Source { first: None, ..value.clone() }, &doubt)?;
+            self.write_doubt(key, value, &doubt, Some(Original::of(value.version.save, None)))?;
             self.pass.count += 1;
         }
         Ok(())
     }
 
-    fn write_doubt(&mut self, value: &Source, doubt: &Doubt) -> Result<Vec<Head>> {
-        let [note, key] = [NOTES, VALUES].map(|it| Key::new(it, doubt.name()));
-        let saves = self.rely_on_key(&key)?;
-        if !saves.is_empty() {
-            return Ok(saves);
+    fn write_doubt(
+        &mut self,
+        aside: &Key,
+        source: &Source,
+        doubt: &Doubt,
+        original: Option<Original>,
+    ) -> Result<()> {
+        if self.relies_on_key(aside)? {
+            return Ok(());
         }
-        self.owner.check_value_fits(self.successor, value.version.bytes)?;
+        if aside.context == VALUES {
+            self.owner.check_value_fits(self.successor, source.version.bytes)?;
+        }
+        let note = Key::new(NOTES, &aside.name);
         let note = self.write_own_in((ENDING, Lane::Main), &note, &encode(doubt), Vec::new())?;
-        self.copy(ENDING, &key, value, &[], vec![note])?;
-        self.pass.doubted_bytes += value.version.bytes + SAVE_OVERHEAD_BYTES;
-        Ok(Vec::from_iter(self.pass.last_log.map(|it| self.pass.tips[&it])))
+        self.copy(ENDING, aside, source, Origin { original, ends: Vec::new() }, vec![note])
+            .map(drop)
     }
 
-    fn settle_doubt(&mut self, name: &str) -> Result<()> {
+    fn settle_doubt(&mut self, aside: &Key) -> Result<()> {
         let heeds_releases = self.pass.heeds_releases;
-        if let Some(Doubt { key, original, .. }) = self.owner.doubt(self.successor, name)?
+        if let Some(Doubt { key, original, .. }) = self.owner.doubt(self.successor, &aside.name)?
             // One from an earlier identity is ended only with the former journal's own value in doubt.
             && self.former.find(&mut self.owner.home.rows, &original)?.is_some()
             && let Some(plan) = self.plan_unasked(&key)?
             && let of = Original::of(original, None)
             && self.read(|owner, it| owner.is_replaced(it, &plan.verdict, &of, heeds_releases))?
         {
-            self.owner.end_doubt(self.successor, name)?;
+            self.owner.end_doubt(self.successor, aside)?;
         }
         Ok(())
     }
+}
+
+pub(super) fn is_aside(key: &Key) -> bool {
+    [VALUES, DELETES].contains(&key.context.as_str())
+}
+
+/// Where a `value` of `key` is while it is in doubt.
+pub(super) fn key_in_doubt(key: &Key, value: &Source) -> Key {
+    Key::new(VALUES, format!("{}{}", prefix_of(key), value.version.save.fact))
+}
+
+/// Where a `write` of `key` is while it is not firm.
+pub(super) fn key_of_open(key: &Key, write: &Source) -> Key {
+    let context = if write.kind == Kind::Delete { DELETES } else { VALUES };
+    Key::new(context, format!("{}{OPEN}{}", prefix_of(key), write.first_name()))
+}
+
+/// The write for which [`key_of_open`] gives that `name`.
+fn open_name(name: &str) -> Option<SaveId> {
+    name.split_once(OPEN)?.1.parse().ok()
 }
 
 fn prefix_of(key: &Key) -> String {

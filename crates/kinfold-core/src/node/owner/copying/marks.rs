@@ -1,15 +1,16 @@
 //! The marks that say how far the former journal is copied (R20).
 //!
-//! A mark descends from every copy and mark that its pass wrote or relied on. So whoever holds a
-//! mark holds those too, and they are settled once it is.
+//! A mark [rests on](super::grounds) every copy and mark that its pass wrote or relied on. It counts
+//! only for whoever holds those too, and as settled only once they are.
 
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
 use super::Copying;
+use super::grounds::Footing;
 use super::judging::Verdict;
-use crate::ids::{decode, encode};
+use crate::ids::{encode, encode_into};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
 use crate::rows::Rows;
@@ -18,7 +19,7 @@ use crate::{Head, JournalId, Key, Lane, PeerKey, Result, SaveState, Scope};
 pub(super) const MARKS: &str = "kinfold:copied";
 /// The end of a mark's name. Those of 0.8.0 lack it, and follow only the copies of their own pass.
 const FOLLOWS_ALL: &str = "/all";
-/// It stands before that, if the pass has left out a put that may yet show again.
+/// It stands before that, if the pass has left out a write that may yet turn firm.
 const PASSED_OVER: &str = "/over";
 
 /// Facts of the former journal up to which a device has copied their logs. A position would not do,
@@ -34,6 +35,8 @@ pub(in crate::node) struct Copied {
     own: BTreeSet<Head>,
     /// Those that a *sound* mark names: one whose ancestors are no orphans, and account for each put that it covers.
     sound: BTreeSet<Head>,
+    /// Those whose mark gives no reason why a value below them may have no copy.
+    unexplained: BTreeSet<Head>,
     /// Those that marks of 0.8.0 name, and the founder's first among these.
     old: BTreeSet<Head>,
     first_old: BTreeSet<Head>,
@@ -41,7 +44,7 @@ pub(in crate::node) struct Copied {
     settled: Vec<(PeerKey, Head)>,
     /// Whether one is this phone's.
     pub has_own: bool,
-    /// The marks themselves.
+    /// The marks themselves, and their grounds.
     pub saves: Vec<Head>,
 }
 
@@ -49,7 +52,8 @@ pub(in crate::node) struct Copied {
 #[derive(Default)]
 pub(super) struct Reach {
     pub covered: Cut,
-    /// Their heads that it lacks.
+    /// What their unexplained heads cover, and those of them that it lacks.
+    unexplained: Cut,
     lacked: Vec<Head>,
     /// Whether one of those is of a seat that it does not know to be removed.
     lacks_live: bool,
@@ -102,7 +106,7 @@ impl Owner<'_> {
         }
         let rows = &mut self.home.rows;
         let (mut lacked, mut lacks_live) = (Vec::new(), false);
-        for head in &copied.heads {
+        for head in &copied.unexplained {
             if former.find(rows, head)?.is_none() {
                 lacked.push(*head);
                 lacks_live |= former.removal_of(rows, head.log.seat)?.is_none();
@@ -112,6 +116,7 @@ impl Owner<'_> {
         let lacks_others = unseen.iter().any(|it| !brought.contains(it));
         Ok(Reach {
             covered: up_to(former, rows, &copied.heads)?,
+            unexplained: up_to(former, rows, &copied.unexplained)?,
             old: up_to(former, rows, &copied.old)?,
             first_old: up_to(former, rows, copied.first_old.iter().filter(|_| !lacks_others))?,
             lacks_founders: !unseen.is_empty(),
@@ -131,22 +136,27 @@ impl Owner<'_> {
         let (prefix, phone) = (former.to_string(), self.home.card()?.contact.key);
         let mut copied = None::<Copied>;
         for entry in self.entries(successor, MARKS, &prefix, None, usize::MAX, scope)? {
-            for mark in entry.versions.iter().filter(|it| it.state != SaveState::Orphaned) {
-                let Mark(heads) = decode(&self.value(successor, mark)?).unwrap_or_default();
+            for version in &entry.versions {
+                let Some(mark) = self.grounded::<Mark>(successor, version, scope)? else {
+                    continue;
+                };
+                let (Mark(heads), is_over) = (&mark.value, entry.key.name.contains(PASSED_OVER));
                 let all = copied.get_or_insert_default();
                 let (is_old, is_first) = (is_old(&entry.key), is_first_old(&entry.key, mark.save));
                 let below = successor.find_held(&mut self.home.rows, &[mark.save])?.ancestors;
-                let is_sound = (is_first || !(is_old || entry.key.name.contains(PASSED_OVER)))
-                    && self.live(successor)?.covers(&below);
+                let is_sound =
+                    (is_first || !(is_old || is_over)) && self.live(successor)?.covers(&below);
                 all.sound.extend(heads.iter().filter(|_| is_sound));
-                all.own.extend(heads.iter().filter(|_| is_sound && mark.device == phone));
+                all.own.extend(heads.iter().filter(|_| is_sound && version.device == phone));
                 all.old.extend(heads.iter().filter(|_| is_old));
                 all.first_old.extend(heads.iter().filter(|_| is_first));
                 let settled = heads.iter().filter(|_| mark.state == SaveState::Acknowledged);
-                all.settled.extend(settled.map(|it| (mark.device, *it)));
-                all.has_own |= mark.device == phone;
+                all.settled.extend(settled.map(|it| (version.device, *it)));
+                all.has_own |= version.device == phone;
+                // Up to 0.9.0, a pass also passed over firm values that a pending write had replaced.
+                all.unexplained.extend(heads.iter().filter(|_| !is_over || mark.grounds.is_none()));
                 all.heads.extend(heads);
-                all.saves.push(mark.save);
+                all.saves.extend(mark.heads());
             }
         }
         Ok(copied)
@@ -178,7 +188,8 @@ impl Copying<'_, '_> {
         Ok(!self.reach.above(save).is_empty()
             || (is_within(self.former, rows, &self.reach.old, &save)?
                 && self.successor.has_released(rows)?)
-            || (self.reach.lacks_live && self.is_covered(&save)?))
+            || (self.reach.lacks_live
+                && is_within(self.former, rows, &self.reach.unexplained, &save)?))
     }
 
     /// Whether the founder's first mark of 0.8.0 accounts for `save`, in place of a list or a tally.
@@ -205,17 +216,13 @@ impl Copying<'_, '_> {
         let phone = self.owner.home.card()?.contact.key;
         let over = if self.pass.has_passed_over { PASSED_OVER } else { "" };
         let key = Key::new(MARKS, format!("{}/{phone}{over}{FOLLOWS_ALL}", self.former.id));
-        let (mark, parents) = (self.mark()?, self.grounds()?);
+        let (mut mark, Footing { parents, grounds }) = (encode(&self.mark()?), self.footing()?);
+        // Earlier releases would take a write that it has passed over for copied or replaced.
+        if self.pass.has_passed_over || !grounds.is_empty() {
+            encode_into(&mut mark, &grounds);
+        }
         // In the main lane, later saves would wait for the large copies.
-        self.write_own(Lane::Bulk, &key, &encode(&mark), parents).map(drop)
-    }
-
-    /// All that this pass has written or relied on.
-    pub(super) fn grounds(&mut self) -> Result<Vec<Head>> {
-        let mut heads = self.successor.heads(&mut self.owner.home.rows, &self.pass.relied)?;
-        heads.extend(self.pass.copied.iter().flat_map(|it| &it.saves));
-        heads.extend(self.pass.tips.values());
-        Ok(heads)
+        self.write_own(Lane::Bulk, &key, &mark, parents).map(drop)
     }
 
     fn mark(&mut self) -> Result<Mark> {

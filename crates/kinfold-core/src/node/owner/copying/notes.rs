@@ -32,7 +32,7 @@ impl Copying<'_, '_> {
         let is_own = key.name.ends_with(&self.owner.home.card()?.contact.key.to_string());
         if !is_own
             && !self.is_covered(&current.save)?
-            && self.rely_on_key(key)?.is_empty()
+            && !self.relies_on_key(key)?
             && let Some(note) = Note::read(&self.read(|owner, it| owner.value(it, current))?)
         {
             let note = encode(&Note { revocations: Vec::new(), ..note });
@@ -62,7 +62,7 @@ impl Copying<'_, '_> {
             for save in saves {
                 let key = Key::new(INHERITED, format!("{:.32}", save.fact));
                 if !self.has_moved_on(save.log.seat)?
-                    && self.rely_on_key(&key)?.is_empty()
+                    && !self.relies_on_key(&key)?
                     && let Some(note) = self.read(|owner, former| owner.note(former, &save))?
                     && !note.revocations.is_empty()
                 {

@@ -4,6 +4,9 @@
 //! alone cannot say which copies are replaced. Each names saves of the former journal instead.
 
 use std::collections::BTreeSet;
+use std::fmt;
+use std::num::ParseIntError;
+use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +26,11 @@ pub(in crate::node::owner) const ENDS_MAX: usize = 64;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(in crate::node) struct SaveId([u8; 8]);
 
+/// How late a write is among those of its key, also across successors. The top byte falls by one
+/// with each copy, and the rest is the first original's number of ancestors.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::node) struct Rank(u64);
+
 /// A put of the former journal, and where that has it.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(in crate::node) struct Original {
@@ -32,6 +40,9 @@ pub(in crate::node) struct Original {
     /// If that put is a copy too, the save with which the line of copies began.
     #[serde(skip)]
     first: Option<SaveId>,
+    /// The rank of its copy. Copies of 0.9.0 have none.
+    #[serde(skip)]
+    pub rank: Option<Rank>,
 }
 
 /// What a write in a successor says of the former journal.
@@ -44,11 +55,15 @@ pub(in crate::node) struct Origin {
     pub ends: Vec<SaveId>,
 }
 
-/// A first original follows the ends and [`FIRST_FOLLOWS`], where it means nothing to 0.8.0.
+/// After the ends come a rank and a first original, each behind its marker. There they mean nothing
+/// to earlier releases.
 #[derive(Serialize, Deserialize)]
 struct StoredOrigin(Option<Original>, Vec<SaveId>);
 
+const RANK_FOLLOWS: SaveId = SaveId([1; 8]);
 const FIRST_FOLLOWS: SaveId = SaveId([0; 8]);
+/// The places that those take.
+pub(super) const TRAILING_ENDS: usize = 4;
 
 /// The former saves of one key whose copies are all replaced.
 #[derive(Default)]
@@ -58,11 +73,48 @@ impl SaveId {
     pub fn of(FactId([a, b, c, d, e, f, g, h, ..]): FactId) -> Self {
         Self([a, b, c, d, e, f, g, h])
     }
+
+    /// What the orphan of a write that is not firm names in its place, and so does not account for it.
+    /// The alias of an alias is the write's name again.
+    pub fn alias(self) -> Self {
+        Self(self.0.map(|byte| !byte))
+    }
+}
+
+impl fmt::Display for SaveId {
+    fn fmt(&self, to: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(to, "{:016x}", u64::from_be_bytes(self.0))
+    }
+}
+
+impl FromStr for SaveId {
+    type Err = ParseIntError;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        u64::from_str_radix(text, 16).map(|it| Self(it.to_be_bytes()))
+    }
+}
+
+impl Rank {
+    const GENERATION: u64 = 1 << 56;
+
+    /// That of a write which is no copy.
+    pub fn own(ancestors: u64) -> Self {
+        Self(ancestors | !(Self::GENERATION - 1))
+    }
+
+    pub fn copied(self) -> Self {
+        Self(self.0.saturating_sub(Self::GENERATION))
+    }
+
+    pub fn next(self) -> Self {
+        Self(self.0.saturating_add(1))
+    }
 }
 
 impl Original {
     pub fn of(Head { log, seq, fact }: Head, first: Option<SaveId>) -> Self {
-        Self { id: SaveId::of(fact), log, seq, first }
+        Self { id: SaveId::of(fact), log, seq, first, rank: None }
     }
 
     /// The hashes by which a write or a list may name it.
@@ -98,15 +150,20 @@ impl From<StoredOrigin> for Origin {
             original.first = Some(first);
             ends.truncate(ends.len() - 2);
         }
+        if let (Some(original), &[.., RANK_FOLLOWS, rank]) = (&mut original, &ends[..]) {
+            original.rank = Some(Rank(u64::from_be_bytes(rank.0)));
+            ends.truncate(ends.len() - 2);
+        }
         Self { original, ends }
     }
 }
 
 impl From<Origin> for StoredOrigin {
     fn from(Origin { original, mut ends }: Origin) -> Self {
-        ends.extend(
-            original.and_then(|it| it.first).into_iter().flat_map(|it| [FIRST_FOLLOWS, it]),
-        );
+        if let Some(Original { rank, first, .. }) = original {
+            ends.extend(rank.into_iter().flat_map(|it| [RANK_FOLLOWS, SaveId(it.0.to_be_bytes())]));
+            ends.extend(first.into_iter().flat_map(|it| [FIRST_FOLLOWS, it]));
+        }
         Self(original, ends)
     }
 }
@@ -184,35 +241,37 @@ impl Owner<'_> {
         Ok(())
     }
 
-    /// Adds to the `plain` text of a save the originals of the unacknowledged copies that it replaces.
-    /// Those may end up as orphans, which say nothing of their twins. It follows the `dismissed`.
+    /// Adds to the `plain` text of a save the former one that it has `kept`, and the originals of the unacknowledged
+    /// copies that it replaces. Those may end up as orphans, which say nothing of their twins. It follows the `dismissed`.
     pub(in crate::node::owner) fn end_dismissed_copies(
         &mut self,
         journal: &Journal,
         key: &Key,
         dismissed: Option<&Dismissed>,
+        kept: Option<SaveId>,
         plain: &mut Vec<u8>,
     ) -> Result<()> {
         let seat = self.home.device(journal).map(|it| it.number);
         let is_at_risk =
             |it: Place| !journal.root.settled.has(it) && Some(journal.seat_at(it)) != seat;
-        if dismissed.is_none() || !journal.branches().any(|(tip, _)| is_at_risk(tip)) {
-            return Ok(());
-        }
-        let newest = self.newest(journal, key)?;
-        if newest.iter().any(|it| is_at_risk(it.place) && it.copy_of().is_some()) {
+        let mut ends = Vec::from_iter(kept);
+        if journal.branches().any(|(tip, _)| is_at_risk(tip))
+            && let newest = self.newest(journal, key)?
+            && newest.iter().any(|it| is_at_risk(it.place) && it.copy_of().is_some())
+        {
             let (shown, orphans) = self.current(journal, key, newest, Scope::Latest)?;
             let copies = shown.iter().chain(&orphans).filter(|it| is_at_risk(it.place));
-            let ends = Vec::from_iter(copies.flat_map(Write::originals).take(ENDS_MAX));
-            if !ends.is_empty() {
-                encode_into(plain, &Origin { original: None, ends });
-            }
+            ends.extend(copies.flat_map(Write::originals));
+        }
+        if dismissed.is_some() && !ends.is_empty() {
+            ends.truncate(ENDS_MAX);
+            encode_into(plain, &Origin { original: None, ends });
         }
         Ok(())
     }
 
     /// Visits some writes of `key`, and all its writes before them in their branches.
-    pub(super) fn visit_history(
+    pub(in crate::node::owner) fn visit_history(
         &mut self,
         journal: &Journal,
         key: &Key,

@@ -5,9 +5,10 @@
 
 use std::collections::BTreeSet;
 
+use super::doubts::is_aside;
 use super::origin::{Origin, Original};
 use super::planning::Plan;
-use super::{Copying, PAGE_KEYS, doubts, latest};
+use super::{Copying, PAGE_KEYS, latest};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
 use crate::node::owner::values::body::{Envelope, Mutation};
@@ -80,9 +81,9 @@ impl Owner<'_> {
             .iter()
             .filter(|(_, of)| of.names().any(|name| listed.contains(&name)))
             .partition(|(key, _)| key.context.starts_with(RESERVED));
-        for (key, _) in doubted.into_iter().filter(|(key, _)| key.context == doubts::VALUES) {
+        for (key, _) in doubted.into_iter().filter(|(key, _)| is_aside(key)) {
             if !latest(self, successor, key)?.is_empty() {
-                let ended = self.end_doubt(successor, &key.name);
+                let ended = self.end_doubt(successor, key);
                 self.seal(successor).and(ended)?;
             }
         }
@@ -134,7 +135,7 @@ impl Owner<'_> {
         Ok((copies, read))
     }
 
-    fn copy_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Copy>> {
+    pub(super) fn copy_at(&mut self, journal: &Journal, place: Place) -> Result<Option<Copy>> {
         let run = self.take_run_at(journal, place)?;
         let body = &run.bodies[(place.seq - run.first.seq) as usize];
         let is_write = Envelope::split(body.bytes()).is_some_and(|(envelope, _)| !envelope.chunk);
@@ -151,7 +152,7 @@ impl Owner<'_> {
 impl Copying<'_, '_> {
     fn end_if_outdated(&mut self, key: &Key) -> Result<()> {
         let Some(plan) = self.plan_unasked(key)? else { return Ok(()) };
-        self.write_copies(key, &plan.held, &[], &plan.outdated, Vec::new())
+        self.write_copies(key, &plan.held, &[], &plan.outdated)
     }
 
     /// The plan for `key`, if what it finds replaced may go unasked. A key with a write beyond the
@@ -173,7 +174,7 @@ impl Copying<'_, '_> {
         let newest = self.owner.newest(self.successor, key)?;
         let (held, orphans) = self.owner.current(self.successor, key, newest, Scope::Latest)?;
         if held.iter().chain(&orphans).any(|it| it.originals().any(|of| of == original.id)) {
-            self.write_copies(key, &held, &[], &Vec::from_iter(original.names()), Vec::new())?;
+            self.write_copies(key, &held, &[], &Vec::from_iter(original.names()))?;
         }
         Ok(())
     }

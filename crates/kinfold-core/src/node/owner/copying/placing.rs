@@ -4,9 +4,10 @@
 //! another value goes into one of the device's *side streams*, which follow nothing but each other.
 
 use super::Copying;
-use super::judging::Source;
+use super::doubts::DELETES;
+use super::judging::{Kind, Source};
 use super::marks::MARKS;
-use super::origin::{ENDS_MAX, Origin, Original, SaveId};
+use super::origin::{ENDS_MAX, Origin, Original, SaveId, TRAILING_ENDS};
 use crate::ids::encode_into;
 use crate::journal::Cut;
 use crate::limits::{CHUNK_BYTES, COPIED_VALUES_MAX};
@@ -28,23 +29,21 @@ const _: () = assert!(ENDING <= LogId::SIDES_MAX);
 enum Content {
     Chunk,
     Copy,
-    /// An end, a note, a list, a tally or a mark.
+    /// An end, an orphaned delete, a note, a list, a tally or a mark.
     Record,
 }
 
 impl Copying<'_, '_> {
     /// Adds `values` to those `held` for `key`, in their order, and `ends` some former saves.
-    /// All of that follows `parents`.
     pub(super) fn write_copies(
         &mut self,
         key: &Key,
         held: &[Write],
         values: &[Source],
         ends: &[SaveId],
-        mut parents: Vec<Head>,
     ) -> Result<()> {
-        // A first original takes two places. The pass's list ends the rest.
-        let ends = &ends[..ends.len().min(ENDS_MAX - 2)];
+        // The pass's list ends the rest.
+        let ends = &ends[..ends.len().min(ENDS_MAX - TRAILING_ENDS)];
         if values.is_empty() && ends.is_empty() {
             return Ok(());
         }
@@ -64,10 +63,11 @@ impl Copying<'_, '_> {
         for value in rest {
             self.set_aside(key, value)?;
         }
-        let mut below = parents.clone();
+        let (mut parents, mut below) = (Vec::new(), Vec::new());
         if own.is_some() {
             parents.extend(self.owner.seen(self.successor)?);
-            parents.extend(held.iter().map(|it| it.head(self.successor)));
+            let followed = held.iter().filter(|it| self.may_follow(it.place));
+            parents.extend(followed.map(|it| it.head(self.successor)));
         }
         let [first, others @ ..] = values else {
             return self.end(own.unwrap_or(ENDING), key, ends, parents);
@@ -76,12 +76,13 @@ impl Copying<'_, '_> {
         // do, and at least one fact of its own log.
         for (value, &stream) in others.iter().zip(&streams[1..]).rev() {
             self.begin_log((stream, lane_of(value)))?;
-            below.extend(self.copy(stream, key, value, &[], below.clone())?);
+            below.extend(self.copy(stream, key, value, Origin::default(), below.clone())?);
         }
         if !others.is_empty() {
             self.begin_log((streams[0], lane_of(first)))?;
         }
-        self.copy(streams[0], key, first, ends, [parents, below].concat()).map(drop)
+        let origin = Origin { original: None, ends: ends.into() };
+        self.copy(streams[0], key, first, origin, [parents, below].concat()).map(drop)
     }
 
     /// The side streams in which a write of `key` replaces none of the `staying` writes, nor a twin of one.
@@ -101,11 +102,6 @@ impl Copying<'_, '_> {
             sides.extend(kept.iter().all(|it| !below.has(*it)).then_some(side));
         }
         Ok(sides)
-    }
-
-    /// Whether a write can descend from `save` without replacing a value that shows.
-    pub(super) fn replaces_nothing(&self, save: &Head) -> bool {
-        save.log == self.id_of((ENDING, save.log.lane))
     }
 
     fn below(&mut self, stream: usize) -> Result<Cut> {
@@ -141,25 +137,30 @@ impl Copying<'_, '_> {
         Ok(())
     }
 
-    /// Copies one value into `stream`, whole or not at all. Returns the fact before its last.
+    /// Copies one value into `stream`, whole or not at all. It names `source`, unless
+    /// `origin` names another. Returns the fact before its last.
     pub(super) fn copy(
         &mut self,
         stream: usize,
         key: &Key,
         source: &Source,
-        ends: &[SaveId],
+        mut origin: Origin,
         parents: Vec<Head>,
     ) -> Result<Option<Head>> {
         let (log, version, mut spans) = ((stream, lane_of(source)), &source.version, Vec::new());
         let whole;
-        let value = if log.1 == Lane::Main {
+        let value = if source.kind == Kind::Delete {
+            Value::Whole(&[])
+        } else if log.1 == Lane::Main {
             whole = self.chunk(version, 0)?;
             Value::Whole(&whole)
         } else {
             // No compaction finds chunks that no write names.
             let chunks = 0..version.bytes.div_ceil(CHUNK_BYTES as u64);
-            self.owner
-                .check_value_fits(self.successor, version.bytes + size_of_val(ends) as u64)?;
+            self.owner.check_value_fits(
+                self.successor,
+                version.bytes + size_of_val(&origin.ends[..]) as u64,
+            )?;
             chunks.clone().try_for_each(|index| self.chunk(version, index).map(drop))?;
             for index in chunks {
                 let parents = if index == 0 { parents.clone() } else { Vec::new() };
@@ -172,8 +173,8 @@ impl Copying<'_, '_> {
             Value::Chunks { bytes: version.bytes, spans }
         };
         let before = self.tip(log);
-        let origin =
-            Origin { original: Some(Original::of(version.save, source.first)), ends: ends.into() };
+        let rank = self.read(|owner, former| owner.rank_of_copy(former, source))?;
+        origin.original.get_or_insert(Original::of(version.save, source.first)).rank = Some(rank);
         self.write(log, (key, value), version.saved_s.unwrap_or(UNDATED), &origin, parents)?;
         Ok(before)
     }
@@ -214,10 +215,11 @@ impl Copying<'_, '_> {
         origin: &Origin,
         parents: Vec<Head>,
     ) -> Result<Head> {
+        let is_copy = origin.original.is_some() && key.context != DELETES;
         let imprint = self.owner.home.imprint(saved_s);
         let mut plain = Mutation::encode(key, value, imprint, Some(&Vec::new()));
         encode_into(&mut plain, origin);
-        let content = if origin.original.is_some() { Content::Copy } else { Content::Record };
+        let content = if is_copy { Content::Copy } else { Content::Record };
         self.write_fact(log, content, &plain, parents)
     }
 

@@ -6,12 +6,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Copying;
-use super::doubts::{self, Doubt};
-use super::judging::{Source, Verdict};
+use super::doubts::{self, is_aside};
+use super::judging::{Kind, Source, Verdict};
 use super::origin::SaveId;
 use crate::journal::Place;
 use crate::node::owner::values::writes::Write;
-use crate::{Head, Key, Result, SaveState, Scope, Version};
+use crate::{Key, Result, SaveState, Scope, Version};
 
 /// What would bring a key of the successor in line with the former journal.
 #[derive(Default)]
@@ -19,15 +19,18 @@ pub(super) struct Plan {
     pub verdict: Verdict,
     /// The key's current writes in the successor.
     pub held: Vec<Write>,
-    /// The former values that are not accounted for: those to copy, those in doubt, and the withheld.
+    /// The former values that are not accounted for: those to copy, and those in doubt.
     pub values: Vec<Source>,
     pub doubted: Vec<Source>,
-    pub withheld: Vec<Source>,
+    /// The writes that are not firm, and have no orphan yet.
+    pub orphans: Vec<Source>,
+    /// Whether it leaves out a write that may yet turn firm.
+    pub passes_over: bool,
     /// Replaced saves whose copies show.
     pub outdated: Vec<SaveId>,
     /// Those that another device may be copying now.
     pub unheard: Vec<SaveId>,
-    /// Whether settled facts account for each value that the former journal shows.
+    /// Whether settled facts account for each firm value.
     pub is_safe: bool,
     /// Whether a replaced save may live on as a value in doubt there. Only the list follows the copy of that.
     pub awaits_doubts: bool,
@@ -37,10 +40,10 @@ pub(super) struct Plan {
 type Known = BTreeMap<SaveId, Place>;
 
 impl Copying<'_, '_> {
-    /// Compares the successor's `key` with its `current` values in the former journal.
-    pub(super) fn plan(&mut self, key: &Key, current: Vec<Version>) -> Result<Plan> {
+    /// Compares the successor's `key` with the former journal, where a stale read gives the `shown` values.
+    pub(super) fn plan(&mut self, key: &Key, shown: Vec<Version>) -> Result<Plan> {
         let brought = self.reach.brought.clone();
-        let verdict = self.read(|owner, former| owner.judge(former, key, current, &brought))?;
+        let verdict = self.read(|owner, former| owner.judge(former, key, shown, &brought))?;
         let newest = self.owner.newest(self.successor, key)?;
         let (held, orphans) =
             self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
@@ -50,7 +53,7 @@ impl Copying<'_, '_> {
             let names = BTreeSet::from_iter(verdict.history.iter().flat_map(Write::names));
             known.keys().any(|it| !names.contains(it))
         };
-        let mut plan = Plan { is_safe: true, ..Plan::default() };
+        let mut plan = Plan { is_safe: true, passes_over: verdict.has_hidden, ..Plan::default() };
         for source in &verdict.current {
             let state = self.account_for(key, source, &verdict, &known)?;
             plan.is_safe &= state == Some(SaveState::Acknowledged);
@@ -61,9 +64,16 @@ impl Copying<'_, '_> {
                 }
             }
         }
-        for source in &verdict.withheld {
-            if self.account_for(key, source, &verdict, &known)?.is_none() {
-                plan.withheld.push(source.clone());
+        for source in &verdict.open {
+            // A discard that is not firm ends no orphan.
+            if (is_aside(key) && source.kind == Kind::Delete)
+                || self.account_for(key, source, &verdict, &known)?.is_some()
+            {
+                continue;
+            }
+            plan.passes_over |= source.version.state != SaveState::Orphaned;
+            if is_aside(key) || !self.has_had_orphan(key, source)? {
+                plan.orphans.push(source.clone());
             }
         }
         let heeds_releases = self.pass.heeds_releases;
@@ -95,15 +105,15 @@ impl Copying<'_, '_> {
         let mut grounds =
             Vec::from_iter(source.names.iter().filter_map(|it| known.get(it)).copied());
         if grounds.is_empty() {
-            let aside = match key.context == doubts::VALUES {
+            let aside = match is_aside(key) {
                 true => key.clone(),
-                false => Key::new(doubts::VALUES, Doubt::new(key, &source.version).name()),
+                false => doubts::key_in_doubt(key, source),
             };
             grounds.extend(self.live_writes(&aside)?.iter().map(|it| it.place));
         }
         // The original of a value in doubt may have another copy, which ends without it.
         let own = [SaveId::of(source.version.save.fact)];
-        let names = if key.context == doubts::VALUES { &own[..] } else { &source.names };
+        let names = if is_aside(key) { &own[..] } else { &source.names };
         let listed = self.pass.lists.state_of(names);
         if listed == Some(SaveState::Acknowledged)
             || source.names.iter().any(|it| self.pass.lists.has_inherited(*it))
@@ -119,6 +129,18 @@ impl Copying<'_, '_> {
             (None, None) => return Ok(None),
         };
         Ok(Some(if settled.is_some() { SaveState::Acknowledged } else { SaveState::Pending }))
+    }
+
+    /// Whether `source`, which is not firm, is or was an orphan here. The mark will follow what says so.
+    fn has_had_orphan(&mut self, key: &Key, source: &Source) -> Result<bool> {
+        if self.relies_on_key(&doubts::key_of_open(key, source))? {
+            return Ok(true);
+        }
+        let tallied = self.pass.lists.state_of(&[source.first_name().alias()]);
+        if tallied == Some(SaveState::Pending) {
+            self.pass.relied.join(&self.pass.lists.saves);
+        }
+        Ok(tallied.is_some())
     }
 
     /// Reads the history of `key`, given its `newest` writes and those `held`. An orphan never
@@ -141,11 +163,11 @@ impl Copying<'_, '_> {
         Ok(known)
     }
 
-    /// The successor's writes of `key`, if it has any that is no orphan. The mark will follow them.
-    pub(super) fn rely_on_key(&mut self, key: &Key) -> Result<Vec<Head>> {
+    /// Whether the successor has a write of `key` that is no orphan. The mark will follow it.
+    pub(super) fn relies_on_key(&mut self, key: &Key) -> Result<bool> {
         let writes = self.live_writes(key)?;
         writes.iter().for_each(|it| _ = self.pass.relied.raise(it.place));
-        Ok(writes.iter().map(|it| it.head(self.successor)).collect())
+        Ok(!writes.is_empty())
     }
 
     fn live_writes(&mut self, key: &Key) -> Result<Vec<Write>> {

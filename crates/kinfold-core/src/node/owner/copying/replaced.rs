@@ -1,4 +1,4 @@
-//! Lists of the former saves that a pass has found to be replaced (R20).
+//! Lists of the former saves that a pass has found to be replaced, and of the firm deletes (R20).
 //!
 //! A copy of such a save can arrive when the only device that knew is gone. So each pass leaves their
 //! hashes in the successor, where any device can look a copy up.
@@ -6,17 +6,20 @@
 use std::collections::BTreeSet;
 
 use super::Copying;
+use super::grounds::Grounded;
 use super::origin::SaveId;
 use super::tallies::TALLIES;
-use crate::ids::{decode, encode};
+use crate::ids::encode;
 use crate::journal::{Cut, Journal, Place, Segment};
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
 use crate::{Hash, Key, Lane, Result, SaveState, Scope, Version};
 
 const LISTS: &str = "kinfold:replaced";
-/// As many as fit in one fact, with their number.
-const LIST_SAVES_MAX: usize = CHUNK_BYTES / size_of::<SaveId>() - 1;
+/// The end of the name of a list that has grounds. Any other counts without being read.
+const HAS_GROUNDS: &str = "/grounds";
+
+type List = Grounded<Vec<SaveId>>;
 
 /// The hashes in a successor's lists and tallies, each sorted.
 #[derive(Default)]
@@ -26,7 +29,7 @@ pub(super) struct Lists {
     tallied: [Vec<SaveId>; 2],
     /// Those in the former journal's own lists, if that is a successor too.
     inherited: Vec<SaveId>,
-    /// The lists and tallies themselves.
+    /// The lists and tallies themselves, and their grounds.
     pub saves: Cut,
 }
 
@@ -58,15 +61,19 @@ impl Owner<'_> {
         inherited: Vec<SaveId>,
     ) -> Result<Lists> {
         let mut lists = Lists { inherited, ..Lists::default() };
-        for context in [LISTS, TALLIES] {
-            for it in self.unorphaned(successor, context, "", Scope::Latest)? {
-                let part = usize::from(it.state == SaveState::Pending);
-                match context {
-                    LISTS => lists.replaced[part].extend(self.list(successor, &it)?),
-                    _ => lists.tallied[part].extend(self.tally(successor, &it)?.saves),
-                }
-                successor.find(&mut self.home.rows, &it.save)?.map(|it| lists.saves.raise(it));
+        let (part, mut saves) = (|state| usize::from(state == SaveState::Pending), Vec::new());
+        for it in self.unorphaned(successor, LISTS, "", Scope::Latest)? {
+            if let Some(list) = self.list(successor, &it, Scope::Latest)? {
+                saves.extend(list.heads());
+                lists.replaced[part(list.state)].extend(list.value);
             }
+        }
+        for it in self.unorphaned(successor, TALLIES, "", Scope::Latest)? {
+            saves.push(it.save);
+            lists.tallied[part(it.state)].extend(self.tally(successor, &it)?.saves);
+        }
+        for save in saves {
+            successor.find(&mut self.home.rows, &save)?.map(|it| lists.saves.raise(it));
         }
         let all = lists.replaced.iter_mut().chain(&mut lists.tallied);
         all.chain([&mut lists.inherited]).for_each(|it| it.sort_unstable());
@@ -77,20 +84,29 @@ impl Owner<'_> {
     pub(super) fn firmly_listed(&mut self, former: &Journal) -> Result<Vec<SaveId>> {
         let (phone, mut saves) = (self.home.card()?.contact.key, Vec::new());
         for it in self.unorphaned(former, LISTS, "", Scope::Latest)? {
-            if it.state == SaveState::Acknowledged || it.device == phone {
-                saves.extend(self.list(former, &it)?);
-            }
+            let scope = if it.device == phone { Scope::Latest } else { Scope::Settled };
+            saves.extend(self.list(former, &it, scope)?.into_iter().flat_map(|it| it.value));
         }
         Ok(saves)
     }
 
-    fn list(&mut self, journal: &Journal, list: &Version) -> Result<Vec<SaveId>> {
-        Ok(decode(&self.value(journal, list)?).unwrap_or_default())
+    fn list(&mut self, journal: &Journal, list: &Version, scope: Scope) -> Result<Option<List>> {
+        self.grounded(journal, list, scope)
     }
 
-    /// The settled lists. A list descends from its pass's copies, so what replaced its saves is safe.
+    /// The settled lists. A list rests on its pass's copies, so what replaced its saves is safe.
     pub(super) fn lists_of_replaced(&mut self, successor: &Journal) -> Result<Vec<Version>> {
-        self.unorphaned(successor, LISTS, "", Scope::Settled)
+        let mut lists = Vec::new();
+        for entry in self.entries(successor, LISTS, "", None, usize::MAX, Scope::Settled)? {
+            for it in entry.versions {
+                if !entry.key.name.ends_with(HAS_GROUNDS)
+                    || self.list(successor, &it, Scope::Settled)?.is_some()
+                {
+                    lists.push(it);
+                }
+            }
+        }
+        Ok(lists)
     }
 
     /// Those of `saves` that one of the `lists` has.
@@ -102,7 +118,8 @@ impl Owner<'_> {
     ) -> Result<BTreeSet<SaveId>> {
         let mut found = BTreeSet::new();
         for list in lists {
-            found.extend(self.list(successor, list)?.into_iter().filter(|it| saves.contains(it)));
+            let listed = self.list(successor, list, Scope::Settled)?.into_iter();
+            found.extend(listed.flat_map(|it| it.value).filter(|it| saves.contains(it)));
         }
         Ok(found)
     }
@@ -120,10 +137,16 @@ impl Copying<'_, '_> {
         }
         replaced.sort_unstable();
         replaced.dedup();
-        for list in replaced.chunks(LIST_SAVES_MAX) {
-            let name = format!("{:.32}", Hash::of("kinfold 1 replaced saves", &list));
-            let parents = self.grounds()?;
-            self.write_own(Lane::Bulk, &Key::new(LISTS, name), &encode(&list), parents)?;
+        let grounds = Some(self.footing()?.grounds).filter(|it| !it.is_empty());
+        let (suffix, grounds) = grounds.map_or(("", Vec::new()), |it| (HAS_GROUNDS, encode(&it)));
+        // As many as fit in one fact, with their number.
+        let saves_max =
+            (CHUNK_BYTES.saturating_sub(grounds.len()) / size_of::<SaveId>()).max(2) - 1;
+        for list in replaced.chunks(saves_max) {
+            let name = format!("{:.32}{suffix}", Hash::of("kinfold 1 replaced saves", &list));
+            let (value, parents) =
+                ([&encode(&list)[..], &grounds].concat(), self.footing()?.parents);
+            self.write_own(Lane::Bulk, &Key::new(LISTS, name), &value, parents)?;
         }
         Ok(())
     }

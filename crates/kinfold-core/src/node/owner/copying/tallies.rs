@@ -15,7 +15,7 @@ use crate::node::owner::space::survey::Survey;
 use crate::node::owner::values::body::Value;
 use crate::node::owner::values::write::Lost;
 use crate::node::succession::if_readable;
-use crate::{Hash, Head, Key, Lane, Result, Scope, Version};
+use crate::{Hash, Head, Key, Lane, Result, SaveState, Scope, Version};
 
 pub(super) const TALLIES: &str = "kinfold:tallies";
 
@@ -37,7 +37,7 @@ impl Tally {
 impl Owner<'_> {
     /// How far each log's copies may go, as far as the tallies are concerned.
     pub(super) fn tallied(&mut self, journal: &Journal) -> Result<Cut> {
-        let mut cut = self.reach_of_tallies(journal, Scope::Settled)?.0;
+        let mut cut = self.reach_of_tallies(journal, None)?.0;
         cut.join(&self.below_first_old_mark(journal)?);
         Ok(cut)
     }
@@ -61,9 +61,15 @@ impl Owner<'_> {
         Ok(decode(&self.value(journal, version)?).unwrap_or_default())
     }
 
-    /// How far the tallies in `scope` reach, and their saves.
-    fn reach_of_tallies(&mut self, journal: &Journal, scope: Scope) -> Result<(Cut, Vec<Head>)> {
-        let (tallies, mut heads) = (self.unorphaned(journal, TALLIES, "", scope)?, Vec::new());
+    /// How far the tallies reach that are settled or of the `own` seat, and their saves.
+    fn reach_of_tallies(
+        &mut self,
+        journal: &Journal,
+        own: Option<u32>,
+    ) -> Result<(Cut, Vec<Head>)> {
+        let scope = if own.is_some() { Scope::Latest } else { Scope::Settled };
+        let (mut tallies, mut heads) = (self.unorphaned(journal, TALLIES, "", scope)?, Vec::new());
+        tallies.retain(|it| it.state == SaveState::Acknowledged || Some(it.save.log.seat) == own);
         for version in &tallies {
             heads.extend(self.tally(journal, version)?.heads);
         }
@@ -89,7 +95,8 @@ impl Copying<'_, '_> {
     /// Tallies the copies in this seat's logs.
     pub(super) fn write_tallies(&mut self) -> Result<()> {
         self.owner.seal(self.successor)?;
-        let (mut from, mut parents) = self.owner.reach_of_tallies(self.successor, Scope::Latest)?;
+        let (mut from, mut parents) =
+            self.owner.reach_of_tallies(self.successor, Some(self.pass.own.seat))?;
         let mut own = Cut::default();
         for (tip, branch) in self.successor.branches() {
             if branch.tip.log.seat == self.pass.own.seat {

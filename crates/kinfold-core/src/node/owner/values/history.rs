@@ -4,14 +4,17 @@
 //! After those, each write comes before all that it replaces, and otherwise the one with more ancestors
 //! does. A page that follows the last one reads only the writes that it passes, however long the history is.
 //!
-//! Ancestors say nothing of the age of a parked orphan, of a value that a successor has set aside,
-//! or of a copy that was made late. A key with any of those is read whole. No clock has a say in the order.
+//! A successor's own writes come before the copies that no longer show, and the values that it has set
+//! aside. Those go by the ranks that they carry. Ancestors say nothing of the age of a parked orphan, so
+//! a key with one is read whole. No clock has a say in the order.
+
+use std::cmp::Reverse;
 
 use super::parked::ParkedWrite;
 use super::writes::{Write, visit_older};
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::node::owner::copying::origin::SaveId;
+use crate::node::owner::copying::origin;
 use crate::{Error, FactId, Head, Key, Result, SaveState, Scope, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
@@ -42,52 +45,78 @@ impl Owner<'_> {
         after: Option<&Head>,
         count: usize,
     ) -> Result<Vec<Version>> {
-        let aside = self.set_aside_of(journal, key)?;
-        if aside.is_empty()
-            && self.parked_orphans(journal, key, &[])?.is_empty()
-            && !self.begins_with_late_copy(journal, key, &newest)?
-        {
-            let puts = self.earlier_puts(journal, key, newest, after, count)?;
-            return self.versions(journal, puts);
+        if self.parked_orphans(journal, key, &[])?.is_empty() {
+            return self.held_history(journal, key, newest, after, count);
         }
-        let mut all = self.whole_history(journal, key, newest, aside)?.into_iter();
-        if let Some(after) = after {
-            all.find(|it| it.save == *after).ok_or_else(unknown_save)?;
-        }
-        Ok(all.take(count).collect())
+        page_of(self.whole_history(journal, key, newest)?, after, count)
     }
 
-    /// Whether the put with the most ancestors is a copy that does not show, and has rivals.
-    fn begins_with_late_copy(
+    /// The same without parked orphans.
+    fn held_history(
         &mut self,
         journal: &Journal,
         key: &Key,
-        newest: &[Write],
-    ) -> Result<bool> {
-        if newest.len() < 2 || newest.iter().all(|it| it.origin.is_none()) {
-            return Ok(false);
+        newest: Vec<Write>,
+        after: Option<&Head>,
+        count: usize,
+    ) -> Result<Vec<Version>> {
+        if let Some(last) = after
+            && self.original_of(journal, last)?.is_some()
+            && let past = self.past_copies(journal, key, newest.clone())?
+            && past.iter().any(|it| it.save == *last)
+        {
+            return page_of(past, after, count);
         }
-        let first = self.earlier_puts(journal, key, newest.to_vec(), None, 1)?;
-        let (current, _) = self.current(journal, key, newest.to_vec(), Scope::Latest)?;
-        Ok(first.iter().any(|it| is_ended_copy(it, &current)))
+        let puts = self.earlier_puts(journal, key, newest.clone(), after, count)?;
+        let mut page = self.versions(journal, puts)?;
+        if page.len() < count {
+            page.extend(self.past_copies(journal, key, newest)?);
+            page.truncate(count);
+        }
+        Ok(page)
     }
 
-    /// All of the history of `key`. It begins with no copy that has ended while another value shows,
-    /// and ends with the values that are set `aside`, unless it has their copies.
+    /// The copies of `key` that do not show, and the values that are set aside and have no copy.
+    fn past_copies(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+        newest: Vec<Write>,
+    ) -> Result<Vec<Version>> {
+        let (mut copies, mut past) = (Vec::new(), Vec::new());
+        self.visit_history(journal, key, newest.clone(), |write| {
+            copies.extend(write.copy_of().map(|_| write.clone()));
+        })?;
+        let mut aside = self.set_aside_of(journal, key)?;
+        let current = match copies.is_empty() {
+            true => Vec::new(),
+            false => self.current(journal, key, newest, Scope::Latest)?.0,
+        };
+        for copy in &copies {
+            if !self.is_held_whole(journal, copy)? {
+                continue;
+            }
+            aside.retain(|it| copy.originals().all(|of| of != it.original));
+            if !shows(copy, &current) {
+                let order = (carried_rank(copy, &copies), self.ancestors(journal, copy.place)?);
+                let versions = self.versions(journal, vec![copy.clone()])?;
+                past.extend(versions.into_iter().map(|it| (order, it)));
+            }
+        }
+        past.extend(aside.into_iter().map(|it| ((it.rank, 0), it.value)));
+        past.sort_by_key(|(order, _)| Reverse(*order));
+        Ok(past.into_iter().map(|it| it.1).collect())
+    }
+
+    /// All of the history of `key`, with its parked orphans.
     fn whole_history(
         &mut self,
         journal: &Journal,
         key: &Key,
         newest: Vec<Write>,
-        mut aside: Vec<(SaveId, Version)>,
     ) -> Result<Vec<Version>> {
         let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
-        let mut puts = self.earlier_puts(journal, key, newest, None, usize::MAX)?;
-        aside.retain(|(of, _)| puts.iter().flat_map(Write::originals).all(|it| it != *of));
-        let late = puts.iter().take_while(|it| is_ended_copy(it, &current)).count();
-        if let Some(last) = puts.iter().rposition(|it| shows(it, &current)) {
-            puts[..=last].rotate_left(late);
-        }
+        let puts = self.earlier_puts(journal, key, newest.clone(), None, usize::MAX)?;
         let mut all = self.versions(journal, puts.clone())?;
         for orphan in self.parked_orphans(journal, key, &current)?.into_iter().rev() {
             let Some(value) = self.parked_version(journal, &orphan, SaveState::Orphaned)? else {
@@ -99,7 +128,7 @@ impl Owner<'_> {
                 |it: &&Version| it.device != value.device && Some(it.save) != replaced;
             all.insert(all.iter().take_while(may_be_later).count(), value);
         }
-        all.extend(aside.into_iter().map(|it| it.1));
+        all.extend(self.past_copies(journal, key, newest)?);
         Ok(all)
     }
 
@@ -123,6 +152,7 @@ impl Owner<'_> {
         Ok(None)
     }
 
+    /// The puts that come `after` one, without the copies that do not show.
     fn earlier_puts(
         &mut self,
         journal: &Journal,
@@ -136,12 +166,23 @@ impl Owner<'_> {
             .filter(|it| after.is_some() && (&it.key, it.after.as_ref()) == (key, after))
         {
             Some(way) => way,
-            None => self.way_past(journal, key, newest, after)?,
+            None => self.way_past(journal, key, newest.clone(), after)?,
         };
-        let mut puts = Vec::new();
+        let (mut puts, mut current) = (Vec::new(), None);
         while puts.len() < count
             && let Some(write) = self.next_write(journal, &mut way)?
         {
+            if write.copy_of().is_some() {
+                let current = match &mut current {
+                    Some(current) => current,
+                    none => {
+                        none.insert(self.current(journal, key, newest.clone(), Scope::Latest)?.0)
+                    }
+                };
+                if !shows(&write, current) {
+                    continue;
+                }
+            }
             if write.bytes.is_some() && self.is_held_whole(journal, &write)? {
                 way.after = Some(write.head(journal));
                 puts.push(write);
@@ -251,8 +292,19 @@ impl Owner<'_> {
     }
 }
 
-fn is_ended_copy(write: &Write, current: &[Write]) -> bool {
-    write.copy_of().is_some() && !shows(write, current)
+fn page_of(all: Vec<Version>, after: Option<&Head>, count: usize) -> Result<Vec<Version>> {
+    let mut all = all.into_iter();
+    if let Some(after) = after {
+        all.find(|it| it.save == *after).ok_or_else(unknown_save)?;
+    }
+    Ok(all.take(count).collect())
+}
+
+/// A copy of 0.9.0 carries no rank, but comes before those of the `others` that it ends.
+fn carried_rank(copy: &Write, others: &[Write]) -> Option<origin::Rank> {
+    let carried = |it: &Write| it.copy_of()?.rank;
+    let is_ended = |it: &&Write| it.originals().any(|of| copy.ends(false).any(|it| it == of));
+    carried(copy).or_else(|| Some(others.iter().filter(is_ended).filter_map(carried).max()?.next()))
 }
 
 fn shows(write: &Write, current: &[Write]) -> bool {

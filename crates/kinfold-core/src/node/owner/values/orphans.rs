@@ -186,9 +186,9 @@ impl Owner<'_> {
         lost: Lost,
     ) -> Result<Head> {
         let (_, plain) = self.open_save(journal, save)?;
-        let value = Mutation::decode(&plain).ok_or_else(gone)?.value;
+        let (value, ends) = Mutation::decode(&plain).ok_or_else(gone)?.into_kept();
         let Value::Chunks { bytes, .. } = value else {
-            return self.write_mutation(journal, key, Lane::Main, value, lost);
+            return self.write_ending(journal, key, Lane::Main, value, lost, ends);
         };
         self.check_value_fits(journal, bytes)?;
         self.check_can_dismiss(journal, key, lost)?;
@@ -198,7 +198,7 @@ impl Owner<'_> {
             self.write_chunk(journal, key, &mut spans, &chunk)?;
             self.home.shed_news(journal)?;
         }
-        self.write_mutation(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost)
+        self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, ends)
     }
 
     /// Whether `place` holds a write of `key` that replaces all others. Other seats' orphans

@@ -8,6 +8,7 @@ mod stuck;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(in crate::node::owner) use self::parents::is_safe;
 use super::body::{Dismissed, Envelope, Mutation, Value};
 use super::index::{RESERVED, check_key};
 use crate::crypto::{Peppers, Signature};
@@ -16,6 +17,7 @@ use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
 use crate::node::home::stretches::{Imprint, Stretch};
+use crate::node::owner::copying::origin::SaveId;
 use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
@@ -100,11 +102,24 @@ impl Owner<'_> {
         value: Value<'_>,
         lost: Lost,
     ) -> Result<Head> {
+        self.write_ending(journal, key, lane, value, lost, None)
+    }
+
+    /// The same for a save that also `ends` the copies of a former save (R20).
+    pub(super) fn write_ending(
+        &mut self,
+        journal: &mut Journal,
+        key: &Key,
+        lane: Lane,
+        value: Value<'_>,
+        lost: Lost,
+        ends: Option<SaveId>,
+    ) -> Result<Head> {
         // A full journal could never be compacted without deletes, nor a stolen phone revoked without its notes.
         let must_fit = matches!(value, Value::Deleted) || key.context.starts_with(RESERVED);
         let (parents, dismissed) = self.prepare_write(journal, key, lane, lost, must_fit)?;
         let is_delete = matches!(value, Value::Deleted);
-        let plain = self.encode_write(journal, key, value, dismissed.as_ref())?;
+        let plain = self.encode_write(journal, key, value, dismissed.as_ref(), ends)?;
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
                 > self.home.config.limits.journal_bytes_max
@@ -125,10 +140,11 @@ impl Owner<'_> {
         key: &Key,
         value: Value<'_>,
         dismissed: Option<&Dismissed>,
+        ends: Option<SaveId>,
     ) -> Result<Vec<u8>> {
         let imprint = self.home.imprint(self.home.now.wall_s);
         let mut plain = Mutation::encode(key, value, imprint, dismissed);
-        self.end_dismissed_copies(journal, key, dismissed, &mut plain)?;
+        self.end_dismissed_copies(journal, key, dismissed, ends, &mut plain)?;
         Ok(plain)
     }
 

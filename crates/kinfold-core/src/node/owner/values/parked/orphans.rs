@@ -165,6 +165,21 @@ impl Owner<'_> {
         Ok(found)
     }
 
+    /// The parked deletes of `key` that nothing replaces, whoever made them.
+    pub(in crate::node::owner) fn parked_deletes(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<Vec<ParkedWrite>> {
+        if self.listed_catalog(journal)?.is_none() {
+            return Ok(Vec::new());
+        }
+        let current = self.current_writes(journal, key, Scope::Latest)?;
+        let mut deletes = self.unreplaced(journal, key, &current)?;
+        deletes.retain(|write| write.bytes.is_none());
+        Ok(deletes)
+    }
+
     /// How safe `save` is, if it is this phone's own and is parked whole.
     pub(in crate::node) fn state_if_parked(
         &mut self,
@@ -220,7 +235,11 @@ impl Owner<'_> {
     }
 
     /// Whether the parked writes of `log` are pending or orphans, if they are this phone's.
-    fn parked_state(&mut self, journal: &Journal, log: LogId) -> Result<Option<SaveState>> {
+    pub(in crate::node::owner) fn parked_state(
+        &mut self,
+        journal: &Journal,
+        log: LogId,
+    ) -> Result<Option<SaveState>> {
         if self.is_own_log(journal, log)? != Some(true) {
             return Ok(None);
         }

@@ -82,8 +82,13 @@ impl Owner<'_> {
                     part.key.name
                 ))
             })?;
-            let plain =
-                self.encode_write(journal, part.key, part.with_chunks(Vec::new()), Some(&list))?;
+            let plain = self.encode_write(
+                journal,
+                part.key,
+                part.with_chunks(Vec::new()),
+                Some(&list),
+                None,
+            )?;
             run_bytes += weight_bytes(journal, &plain) + GROWTH_BYTES_MAX;
             large_bytes += part
                 .large()
@@ -111,7 +116,7 @@ impl Owner<'_> {
         for (key, value, mut list) in writes {
             let is_bound = has_puts && value.bytes().is_none();
             list.extend(saves.last().filter(|_| is_bound).copied().map(Stretch::by_hash));
-            let plain = self.encode_write(journal, key, value, Some(&list))?;
+            let plain = self.encode_write(journal, key, value, Some(&list), None)?;
             saves.push(self.write_fact(
                 journal,
                 lane,

@@ -219,7 +219,7 @@ impl Owner<'_> {
 }
 
 /// Whether a fact in `log` vouches for no other device by descending from the one at `place`.
-fn is_safe(journal: &Journal, log: LogId, place: Place) -> bool {
+pub(in crate::node::owner) fn is_safe(journal: &Journal, log: LogId, place: Place) -> bool {
     journal.root.settled.has(place) || journal.seat_at(place) == log.seat
 }
 

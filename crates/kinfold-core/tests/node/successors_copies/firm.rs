@@ -1,0 +1,219 @@
+//! A write that is not firm becomes an orphan, which hides nothing and accounts for nothing.
+
+use super::marks::is_refused;
+use super::*;
+
+const THIRD: usize = SPARE[5];
+
+/// Three devices hold the acknowledged `values`, and the quota is 1 MB.
+fn with_values(values: &[(&str, &[u8])]) -> World {
+    let mut world = World::unfounded(0, |limits| limits.journal_bytes_max = 1_000_000);
+    world.journal = world.found(OWNER, &[SECOND, THIRD], &GUARDIANS, 0);
+    values.iter().for_each(|(key, value)| _ = world.put(OWNER, key, value));
+    meet(&mut world, &ROSTER, &[THIRD]);
+    world
+}
+
+/// The founder has succeeded, having heard the second device's pending edit and delete.
+fn with_orphans() -> World {
+    let mut world = with_values(&[("pin", b"old"), ("secret", b"gone")]);
+    world.put(SECOND, "pin", b"new");
+    delete(&mut world, SECOND, "secret");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    // The second device will lack this, as it does when its founder saves up to the end.
+    world.put(OWNER, "last", b"unheard");
+    found_alone(&mut world);
+    assert_eq!(shown(&mut world), ["old", "gone"]);
+    assert_eq!(listed(&mut world), [("pin".into(), Some(3)), ("secret".into(), None)]);
+    world
+}
+
+fn shown(world: &mut World) -> [String; 2] {
+    ["pin", "secret"].map(|key| String::from_utf8(world.settled(OWNER, key).concat()).unwrap())
+}
+
+fn listed(world: &mut World) -> Vec<(String, Option<u64>)> {
+    orphans(world, OWNER).into_iter().map(|it| (it.key.name, it.bytes)).collect()
+}
+
+fn add(world: &mut World, device: usize) {
+    let phone = world.enlist(OWNER, Role::Device, &[device])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    wake(world, &[OWNER, device, OWNER, device]);
+}
+
+fn decide(world: &mut World, how: fn(&mut Node, &Orphan) -> Result<Head>) {
+    for orphan in orphans(world, OWNER) {
+        world.call(OWNER, |node| how(node, &orphan)).unwrap();
+    }
+    wake(world, &[OWNER]);
+    assert_eq!(listed(world), []);
+}
+
+#[test]
+fn orphans_give_way_to_copies_once_their_phone_has_joined() {
+    for abandons in [false, true] {
+        let mut world = with_orphans();
+        if abandons {
+            abandon(&mut world, OWNER).unwrap();
+        }
+        add(&mut world, SECOND);
+        assert_eq!(shown(&mut world), ["new", ""]);
+        assert_eq!(listed(&mut world), []);
+        assert_eq!(world.get(OWNER, "pin", Scope::History).unwrap(), [b"new", b"old"]);
+        assert_eq!(abandon(&mut world, OWNER).is_ok(), !abandons);
+        abandon(&mut world, SECOND).unwrap();
+    }
+}
+
+#[test]
+fn orphans_give_way_to_copies_once_their_writes_have_settled() {
+    let mut world = with_orphans();
+    acknowledge_seconds(&mut world);
+    assert!(is_refused(abandon(&mut world, OWNER)));
+    assert_eq!(copy(&mut world, OWNER), Ok(2));
+    wake(&mut world, &[OWNER]);
+    assert_eq!(shown(&mut world), ["new", ""]);
+    assert_eq!(listed(&mut world), []);
+    abandon(&mut world, OWNER).unwrap();
+}
+
+#[test]
+fn a_discarded_orphan_is_not_listed_again_and_spares_no_copy() {
+    for is_compacted in [false, true] {
+        let mut world = with_orphans();
+        decide(&mut world, Node::discard_orphan);
+        if is_compacted {
+            (0..2).for_each(|_| compact(&mut world, &[OWNER]));
+            fetch_again(&mut world, OWNER);
+            meet(&mut world, &[OWNER], &[SECOND]);
+            assert_eq!(world.get(OWNER, "pin", Scope::History).unwrap(), [b"old"]);
+        }
+        copy(&mut world, OWNER).unwrap();
+        assert_eq!(listed(&mut world), []);
+        assert_eq!(shown(&mut world), ["old", "gone"]);
+        add(&mut world, SECOND);
+        assert_eq!(shown(&mut world), ["new", ""]);
+    }
+}
+
+#[test]
+fn a_kept_orphan_is_not_copied_again_when_its_phone_joins() {
+    let mut world = with_orphans();
+    decide(&mut world, Node::keep_orphan);
+    assert_eq!(shown(&mut world), ["new", ""]);
+    world.put(OWNER, "pin", b"newer");
+    add(&mut world, SECOND);
+    assert_eq!(shown(&mut world), ["newer", ""]);
+}
+
+#[test]
+fn an_orphan_of_a_write_that_its_phone_has_replaced_ends_as_that_joins() {
+    let mut world = with_orphans();
+    delete(&mut world, SECOND, "pin");
+    world.put(SECOND, "secret", b"back");
+    add(&mut world, SECOND);
+    assert_eq!(shown(&mut world), ["", "back"]);
+    assert_eq!(listed(&mut world), []);
+}
+
+#[test]
+fn an_orphan_ends_in_a_further_successor_once_its_write_is_copied() {
+    let mut world = with_orphans();
+    let phone = world.enlist(OWNER, Role::Device, &[SECOND])[0];
+    world.propose(OWNER, Operation::AddDevice(phone));
+    wake(&mut world, &[OWNER, SECOND]);
+    abandon(&mut world, OWNER).unwrap();
+    abandon(&mut world, SECOND).unwrap();
+    succeed(&mut world);
+    assert_eq!(listed(&mut world).len(), 2);
+    world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    [OWNER, SECOND, OWNER].iter().for_each(|it| meet(&mut world, &GUARDIANS, &[*it]));
+    assert_eq!(shown(&mut world), ["new", ""]);
+    assert_eq!(listed(&mut world), []);
+}
+
+#[test]
+fn one_phones_pending_write_hides_no_other_phones() {
+    let mut world = with_values(&[("pin", b"old")]);
+    for (phone, pin) in [(SECOND, &b"hers"[..]), (THIRD, b"a thief's")] {
+        world.put(phone, "pin", pin);
+        meet(&mut world, &[OWNER, SECOND], &[THIRD]);
+    }
+    found_alone(&mut world);
+    let latest_first = world.call(OWNER, |node| node.orphans_of(&"pin".into())).unwrap();
+    assert_eq!(Vec::from_iter(latest_first.iter().map(|it| it.bytes)), [Some(9), Some(4)]);
+    assert_eq!(shown(&mut world), ["old", ""]);
+}
+
+#[test]
+fn a_joiner_makes_an_orphan_of_a_third_phones_edit_whatever_commits_it_has_missed() {
+    for has_missed_commit in [false, true] {
+        let mut world = with_values(&[("pin", b"old")]);
+        if has_missed_commit {
+            world.propose(OWNER, Operation::Rotate);
+            meet(&mut world, &GUARDIANS, &[OWNER]);
+        }
+        succeed(&mut world);
+        world.put(THIRD, "pin", b"new");
+        meet(&mut world, &[SECOND], &[THIRD]);
+        join(&mut world);
+        assert_eq!(shown(&mut world), ["old", ""]);
+        assert_eq!(listed(&mut world), [("pin".into(), Some(3))]);
+        abandon(&mut world, SECOND).unwrap();
+    }
+}
+
+#[test]
+fn a_removed_joiners_own_writes_are_orphans() {
+    let mut world = with_values(&[("pin", b"old"), ("secret", b"gone")]);
+    world.propose(THIRD, Operation::RemoveDevice(world.peers[SECOND].key));
+    meet(&mut world, &GUARDIANS, &[THIRD]);
+    world.put(SECOND, "pin", b"new");
+    delete(&mut world, SECOND, "secret");
+    succeed(&mut world);
+    found(&mut world);
+    meet(&mut world, &GUARDIANS, &[SECOND]);
+    wake(&mut world, &[OWNER, SECOND, OWNER]);
+    assert_eq!(shown(&mut world), ["old", "gone"]);
+    assert_eq!(listed(&mut world), [("pin".into(), Some(3)), ("secret".into(), None)]);
+    decide(&mut world, Node::keep_orphan);
+    assert_eq!(shown(&mut world), ["new", ""]);
+}
+
+#[test]
+fn a_pending_edit_or_delete_of_a_film_takes_no_room_for_that_film() {
+    let film = bytes(1, 450_000);
+    let mut world = with_values(&[("deleted", &film), ("edited", &film)]);
+    found_alone(&mut world);
+    delete(&mut world, SECOND, "deleted");
+    world.put(SECOND, "edited", b"new");
+    meet(&mut world, &[OWNER], &[SECOND]);
+    succeed(&mut world);
+    wake(&mut world, &[OWNER]);
+    abandon(&mut world, OWNER).unwrap();
+    assert!(["deleted", "edited"].iter().all(|key| world.settled(OWNER, key) == [&film[..]]));
+    decide(&mut world, Node::keep_orphan);
+    assert!(world.settled(OWNER, "deleted").is_empty());
+    assert_eq!(world.settled(OWNER, "edited"), [b"new"]);
+}
+
+#[test]
+fn firm_writes_get_room_before_orphans() {
+    let mut world = with_values(&[("secret", b"gone")]);
+    succeed(&mut world);
+    world.put(OWNER, "film", &bytes(1, 500_000));
+    world.put(THIRD, "a thief's", &bytes(2, 400_000));
+    meet(&mut world, &[SECOND], &[THIRD]);
+    world.put(SECOND, "wedding", &bytes(3, 400_000));
+    delete(&mut world, SECOND, "secret");
+    join(&mut world);
+    assert!(world.settled(OWNER, "wedding") == [bytes(3, 400_000)]);
+    assert!(world.settled(OWNER, "secret").is_empty());
+    assert!(is_refused(abandon(&mut world, SECOND)));
+    // What comes later is copied only when the owner asks.
+    world.put(THIRD, "later", b"a thief's too");
+    meet(&mut world, &[SECOND], &[THIRD]);
+    wake(&mut world, &[SECOND, OWNER]);
+    assert_eq!(listed(&mut world), []);
+}
