@@ -46,6 +46,7 @@ mod saves;
 mod seats;
 mod service;
 mod shape;
+mod shelves;
 mod short_path;
 mod sign_in;
 mod space;

@@ -6,6 +6,7 @@
 pub mod earlier;
 mod guardian;
 pub mod later;
+pub mod padded;
 mod thief;
 
 use self::guardian::Guardian;

@@ -103,6 +103,7 @@ impl Net {
             }
             if access > Access::None && (push.overflows || !is_open) {
                 channel.owes_change |= !channel.is_mailbox;
+                channel.effort.note_unpushed_news();
                 (access == Access::Full).then(|| channel.doubt());
                 self.stirred.insert(id);
             }

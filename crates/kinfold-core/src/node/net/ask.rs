@@ -31,7 +31,9 @@ impl Net {
         let (digest, follows) = (journal.digest(), self.follows(home, id));
         let is_overdue = self.count_upload_wake(home, journal)?;
         home.timers.cancel(Timer::Ask(id));
-        for link in self.links_of(id) {
+        let mut channels = Vec::from_iter(self.channels_of(id));
+        channels.sort_by_key(|channel| channel.effort.has_only_pages());
+        for link in Vec::from_iter(channels.into_iter().map(|channel| channel.link)) {
             let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
             let first_ms = self.first_ask_ms(home, journal, link);
             let Some((channel, state)) = self.ends(id, link) else { continue };
@@ -102,6 +104,7 @@ impl Net {
         let now_ms = home.now.monotonic_ms;
         let Some(channel) = self.channel(journal.id, link) else { return };
         channel.theirs = Some(digest);
+        channel.effort.note_unpushed_news();
         if !channel.is_mailbox {
             channel.expect(now_ms + SOON_MS, true);
         } else if channel.is_live || channel.trouble.is_some() {
@@ -296,7 +299,7 @@ impl Net {
         (channel.due, channel.state, channel.is_outdated) = (None, State::Checking, false);
         let mut detail = None;
         if !(is_check || (is_new && !channel.is_live)) {
-            let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.shelves.take());
+            let (is_exact, shelves) = (channel.effort.is_exact, channel.effort.take_next_page());
             let chunks = match std::mem::take(&mut channel.effort.wants_closed) {
                 // Whatever else it sent would be refused, and fetched again at each comparison.
                 _ if channel.reader.access == Access::Commits => Chunks::OnlyCommits,
@@ -403,7 +406,9 @@ impl Net {
         {
             return Ok(());
         }
-        effort.shelves = next_page(journal, &mut home.rows, asked.shelves, &done.pages)?;
+        if effort.shelves.is_none() {
+            effort.shelves = next_page(journal, &mut home.rows, asked.shelves, &done.pages)?;
+        }
         if effort.shelves.is_some() {
             channel.expect(0, false);
         } else {

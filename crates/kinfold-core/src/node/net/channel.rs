@@ -132,6 +132,7 @@ pub(in crate::node) struct Effort {
     pub closed: Option<(u64, Option<Digest>)>,
     /// The next question is about the page of shelves before this section.
     pub shelves: Option<Section>,
+    pub recent: Recent,
     /// What both held when the shelves were last gone through to the end.
     pub shelved: Option<Hash>,
     /// What both held when this phone last gave.
@@ -151,6 +152,37 @@ pub(in crate::node) struct Effort {
     pub lacks_settled: bool,
     /// How many facts were settled when it was last told so.
     pub warned_of: u64,
+}
+
+/// How the recent statements stand while the two go through their shelves, which can take a hundred round trips.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(in crate::node) enum Recent {
+    #[default]
+    Compared,
+    /// One side has had news since, which no push has carried.
+    Changed,
+    /// A page has had its turn since then, so they come next.
+    Due,
+}
+
+impl Effort {
+    pub fn note_unpushed_news(&mut self) {
+        self.recent = self.recent.max(Recent::Changed);
+    }
+
+    /// Whether only old epochs are left to compare, for which no other peer's turn waits.
+    pub fn has_only_pages(&self) -> bool {
+        self.shelves.is_some() && self.recent == Recent::Compared
+    }
+
+    /// The page of shelves that the next question is about, or `None` for the recent statements. Those take
+    /// turns with the pages for as long as they change, so that neither holds the other up.
+    pub fn take_next_page(&mut self) -> Option<Section> {
+        let page = self.shelves.take_if(|_| self.recent != Recent::Due);
+        let has_waited = page.is_some() && self.recent == Recent::Changed;
+        self.recent = if has_waited { Recent::Due } else { Recent::Compared };
+        page
+    }
 }
 
 impl Question {
@@ -225,6 +257,7 @@ impl Channel {
     /// The peer wants a question. Only in its answer does a mailbox tell of its gaps, or ask for words and lost bodies.
     pub fn on_missed(&mut self) {
         self.owes_question = self.is_mailbox;
+        self.effort.note_unpushed_news();
         self.doubt();
     }
 
