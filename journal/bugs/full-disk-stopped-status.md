@@ -12,6 +12,12 @@ The finder's script also passes on ext4, and passed once on btrfs.
 
 **Cost.** On such a disk, each `status` checks the proofs again.
 
-**What is left.** A read must still bind a view that it has not shown before (R14), and fails if that does not fit. `export-stale` binds none.
-On a full tmpfs that hit about one such read in twenty, whenever the store's log had to grow. The test is `known_issue_a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought`.
-Showing the view unbound could let it go back. A spare file that only reads may use up was not built.
+**A view that had not been shown.** A read must bind such a view (R14), and failed if that did not fit. On a full tmpfs that hit about one such read in twenty, whenever the store's log had to grow.
+Showing the view unbound could let it go back. A spare file that only reads may use up is a second mechanism for one case.
+
+A device now binds the view in the commit that ends its wake, or that makes hearsay durable after 10 s. That is what a `status` at that moment would do, so R14 is unchanged.
+Binding after each batch would have cost a write to the vault for each save of another device. The test is `a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought`.
+
+**Cost.** One write to the vault in a wake that settles another device's saves. After a lost data folder, the device waits for those saves even if its app had never read them.
+
+**What is left.** A disk that fills up amid a wake, before that commit.

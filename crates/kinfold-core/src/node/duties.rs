@@ -125,6 +125,7 @@ impl Node {
         if self.home.own_journal() == Some(journal.id) {
             let challenged = self.home.keeper.record(journal.id)?.device.challenged;
             self.owner().serve_owner(journal, may_sign)?;
+            self.state.has_new_view |= self.net.online;
             self.deliver_revocations(journal)?;
             if self
                 .home

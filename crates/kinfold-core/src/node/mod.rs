@@ -135,6 +135,9 @@ impl Node {
                 break;
             }
         }
+        if commit || self.net.is_wake_over(&self.home) {
+            self.bind_brought_view()?;
+        }
         self.net.write_frames(&mut self.home);
         let waits = self.home.rows.dirty < Dirty::Yes
             && !self.home.keeper.is_changed()
@@ -162,6 +165,7 @@ impl Node {
             self.home.rows.dirty = Dirty::Yes;
             self.with(id, |_, _| Ok(()))?;
         }
+        self.bind_brought_view()?;
         self.commit()
     }
 

@@ -1,6 +1,7 @@
 //! The calls that read the owner's data.
 
 use super::Node;
+use super::home::standing::Standing;
 use super::owner::values::index::check_key;
 use super::seats::holds_data;
 use crate::journal::{Ancestry, Journal};
@@ -123,6 +124,20 @@ impl Node {
                 }
                 state => state,
             })
+        })
+    }
+
+    /// Binds the view that this wake has brought, so that reading it takes no room on the disk (R14).
+    pub(super) fn bind_brought_view(&mut self) -> Result<()> {
+        let is_brought = std::mem::take(&mut self.state.has_new_view);
+        let Some(id) = self.home.own_journal().filter(|_| is_brought) else { return Ok(()) };
+        if self.home.standing(id) != Standing::Sound || self.home.check_not_moving().is_err() {
+            return Ok(());
+        }
+        self.with(id, |node, journal| {
+            let record = node.home.keeper.record(id)?;
+            let may_show = record.device.ready && node.home.device(journal).is_some();
+            if may_show { node.home.bind_view(journal) } else { Ok(()) }
         })
     }
 

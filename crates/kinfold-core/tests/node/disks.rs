@@ -111,8 +111,7 @@ fn a_full_disk_gives_no_receipt_and_resumes_once_there_is_room() {
 }
 
 #[test]
-#[should_panic(expected = "the read fails: Disk(Full)")]
-fn known_issue_a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought() {
+fn a_disk_that_has_filled_since_the_last_wake_still_shows_what_that_brought() {
     let mut world = World::new(1);
     world.put(SECOND, "note", b"hello");
     world.run_for(60_000);

@@ -37,6 +37,8 @@ pub(super) struct OwnerState {
     pub unsigned: Option<Unsigned>,
     /// Whether stored facts may be missing from the index for no reason but batching.
     pub index_waits: bool,
+    /// Whether a wake may have brought a view that the vault has yet to remember.
+    pub has_new_view: bool,
     pub indexing: Option<Indexing>,
     pub spools: Spools,
     pub reader: Reader,
@@ -51,6 +53,7 @@ impl OwnerState {
         Self {
             unsigned: None,
             index_waits: true,
+            has_new_view: false,
             indexing: None,
             spools,
             reader,

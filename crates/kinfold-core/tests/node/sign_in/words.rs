@@ -184,7 +184,8 @@ fn words_outlast_a_mailbox_that_starts_again_for_a_phone_that_lacks_what_it_let_
     world.peers[SECOND].disk.wipe();
     world.restart(SECOND);
     world.wake(&[SECOND]);
-    assert!(world.settled(SECOND, "photo-0").is_empty(), "the mailbox had kept it");
+    let read = world.get(SECOND, "photo-0", Scope::Settled);
+    assert_eq!(read, Err(Error::Busy(Busy::CatchingUp)), "the mailbox had kept it");
     assert!(before.is_some());
     assert_eq!(as_of_at(&mut world, |_| {}), before);
 }
