@@ -283,6 +283,7 @@ impl Growth {
             Handovers,
             Stamps,
             SaidPending,
+            StanceHolders,
             HandedOver,
             ListsBegun,
             HandoversAwaited,

@@ -106,6 +106,17 @@ impl Node {
         if self.home.keeper.is_upgrading() && !self.home.standing(id).is_repairing() {
             self.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;
         }
+        if self.home.keeper.is_from_0_9() && !self.home.standing(id).is_repairing() {
+            self.with(id, |node, journal| {
+                // What 0.9.0 noted of a recovery's wait is never read, and no size includes it.
+                let row = node.home.unattested_row(journal);
+                let rows = &mut node.home.rows;
+                if rows.first_bytes(&row, &row.clone().next())?.is_none() {
+                    return Ok(());
+                }
+                rows.with_next_commit(|rows| rows.delete_range(&row, &row.clone().next()))
+            })?;
+        }
         Ok(is_doubtful)
     }
 

@@ -134,10 +134,11 @@ fn a_vault_of_0_8_0_shuts_that_release_out_from_its_first_change() {
     assert!(matches!(contents, VaultContents::Current(blob) if blob[0] > 5));
 }
 
-fn assert_guardian_counts_its_rows(release: &str) {
+fn assert_guardian_counts_its_rows(release: &str, change: impl Fn(&mut kinfold_core::Node)) {
     let folder = copy_of(&fixtures().join(release));
     let home = folder.path().join("guardian");
-    let node = open(&home, Opening::InPlace);
+    let mut node = open(&home, Opening::InPlace);
+    change(&mut node);
     let counted = node.counters().held_bytes;
     node.close().unwrap();
     let mut store = FileStore::open(&home.join("data"), 1 << 20).unwrap();
@@ -152,14 +153,17 @@ fn assert_guardian_counts_its_rows(release: &str) {
 fn they_count_what_their_rows_take() {
     let releases = fs::read_dir(fixtures()).unwrap().map(|it| it.unwrap().file_name());
     for release in releases.filter(|it| it != "0.9.0") {
-        assert_guardian_counts_its_rows(release.to_str().unwrap());
+        assert_guardian_counts_its_rows(release.to_str().unwrap(), |_| {});
     }
 }
 
+/// An opening asks for no commit, so that a full disk still serves reads.
 #[test]
-#[should_panic(expected = "it leaves out 106 bytes")]
-fn known_issue_a_guardian_counts_the_row_of_a_recoverys_wait() {
-    assert_guardian_counts_its_rows("0.9.0");
+fn the_row_that_0_9_0_did_not_count_goes_with_the_first_commit() {
+    assert_guardian_counts_its_rows("0.9.0", |node| {
+        let journal = node.journals()[0];
+        node.resign(journal).and_then(|()| node.flush()).unwrap();
+    });
 }
 
 #[test]

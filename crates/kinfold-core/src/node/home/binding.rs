@@ -72,6 +72,8 @@ pub(in crate::node) struct Keeper {
     must_name_own: bool,
     /// The format of the store's copy of the last change.
     pub binding_version: u32,
+    /// The format that the vault had when it was read.
+    pub loaded_version: u32,
     /// The store had no copy of its last change when it was opened.
     had_no_binding: bool,
     unbound_changed: bool,
@@ -193,6 +195,7 @@ impl Keeper {
                 return Err(Error::Invalid(why));
             }
         };
+        keeper.loaded_version = version;
         if version < 4 {
             keeper.note_closings();
         }
@@ -381,6 +384,7 @@ impl Keeper {
             changed: BTreeMap::new(),
             own_changed: false,
             binding_version: VAULT_VERSION,
+            loaded_version: WRITTEN_VERSION,
             had_no_binding: false,
             unbound_changed: false,
             clock_changed: false,

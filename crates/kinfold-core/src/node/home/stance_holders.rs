@@ -207,8 +207,12 @@ impl Home {
         self.with_stance_holders(journal, request, |it| it.stage == Stage::AskedAgain)
     }
 
-    /// Steady time is one phone's own. The key before this one has what 0.9.0 counted, which nobody had to attest.
+    /// Where 0.9.0 kept what it had counted, which nobody had to attest. Steady time is one phone's own.
+    pub fn unattested_row(&self, journal: &Journal) -> RowKey {
+        journal.key(Table::StanceHolders).bytes(&self.keeper.phone().public()[..8])
+    }
+
     fn stance_holders_row(&self, journal: &Journal) -> RowKey {
-        journal.key(Table::StanceHolders).bytes(&self.keeper.phone().public()[..8]).next()
+        self.unattested_row(journal).next()
     }
 }

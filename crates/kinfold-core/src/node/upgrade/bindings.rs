@@ -16,6 +16,11 @@ impl Keeper {
         self.binding_version < 4
     }
 
+    /// Whether 0.9.0 has written the vault last.
+    pub fn is_from_0_9(&self) -> bool {
+        self.loaded_version == 6
+    }
+
     /// Whether the store's last change is from an earlier release.
     pub fn is_upgrading(&self) -> bool {
         self.binding_version < VAULT_VERSION
