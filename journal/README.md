@@ -206,6 +206,9 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Attacks on words, heads and attested waits](attacks-on-look-ups-and-waits.md)
 - [Honest answers where no rule can cure](honest-answers.md), and [the checks that this changed](changed-checks/honest-answers.md)
 - [Room for each device](room-for-each-device.md)
+- [A quota for each writer of a seat](a-quota-for-each-writer.md)
+- [A last place for a removal](a-last-place-for-a-removal.md)
+- [A reserve for proven facts, and why it is not built](a-reserve-for-proven-facts.md)
 - [A removed device's facts must be upheld](upheld-facts.md)
 - [A batch is one run](batches.md)
 - [A write lists what it cannot descend from](lists-of-hashes.md), and [the checks that this changed](changed-checks/lists-of-hashes.md)

@@ -21,7 +21,7 @@ For 0.9.0's copies, a new tag would have protected only the upgraded original. T
 ## What stays open
 
 - **Four barred additions.** Guardians never approve a 0.9.0 device's addition of a barred phone, so nothing ends that epoch. If its owner cancels and tries again four times, the device can propose no removal, even once it is upgraded.
-  To approve the fourth would seat a stolen phone whose addition had been queued. The cure is a fifth place that only a removal may take, which changes the chain's room and needs its model.
+  To approve the fourth would seat a stolen phone whose addition had been queued. [A fifth place](a-last-place-for-a-removal.md) has since cured it.
 - **A relay that stays busy** keeps a wiped device catching up, if only that relay has its last save. To give up would drop a confirmed save whenever a relay is crowded.
 - A service on PostgreSQL kept its stamps' history in the cells, and no longer reads it. Copies of it on different releases must not share a bucket.
 - After a cell has lost a disk, the objects of that disk which a ban or a compaction frees stay until `--mark-bucket`. The marker has one owner, so that works for one cell at a time.

@@ -12,7 +12,7 @@
 
 Found by the tester of people and their phones (a model).
 
-**Open.** Four cures were weighed, and none was built.
+**Fixed** by [a quota for each writer](../a-quota-for-each-writer.md), which is the last of these four cures with its flaw mended. The rest of this page is from before that.
 
 | Cure | Why not |
 | --- | --- |
@@ -30,4 +30,4 @@ A device cannot tell a lost save that never left from one on a relay that is dow
 **With eight devices.** All allotments stop at 9 quotas, and eight devices can accept 9.5 with their deletes: `known_issue_all_that_eight_offline_devices_accept_is_acknowledged`. A higher bound would be a thief's too.
 Eight devices that each filled a quota of 20 KB with empty values, and deleted nothing, had all of them acknowledged.
 
-The case is in known-issues/cases/space/.
+The case is in tools/cases/space/.

@@ -69,6 +69,9 @@ pub const HEARD_SEATS_MAX: u32 = 64;
 pub const HOLDERS_MAX: usize = 9;
 /// The most branches of all logs of one seat. Further ones are taken only if a closing names them.
 pub const SEAT_BRANCHES_MAX: usize = 32;
+/// The most writers of one seat that each have a quota in its allotment: the first, and those after a lost
+/// data folder or a snapshot. Further ones share those quotas.
+pub const SEAT_WRITERS_MAX: usize = 3;
 /// The replicas that may each take different facts and pass them on: up to nine guardians, and two
 /// mailboxes or the three of a cell.
 pub const SOURCES_MAX: usize = HOLDERS_MAX + CELL_RELAYS;
@@ -157,13 +160,14 @@ pub const ERRAND_CONTACTS_FULL: usize = 256;
 pub const ERRAND_STATEMENTS_FULL: usize = 8192;
 /// The largest such note. No honest phone writes a larger one.
 pub const WARD_NOTE_BYTES_MAX: u64 = 16 << 10;
-/// The most proposals of one device in one epoch. Further ones are taken only if a vote names them.
+/// The most proposals of one device in one epoch. If none is a rotation or a removal, one of those may
+/// follow. Further ones are taken only if a vote names them.
 pub const DEVICE_PROPOSALS_MAX: usize = 4;
 /// The most proposals that one guardian approves in one epoch.
 pub const APPROVALS_MAX: usize = 16;
 /// The most proposals in one epoch: those of each device, and those that each guardian approves.
 pub const EPOCH_PROPOSALS_MAX: usize =
-    DEVICES_MAX * DEVICE_PROPOSALS_MAX + HOLDERS_MAX * APPROVALS_MAX;
+    DEVICES_MAX * (DEVICE_PROPOSALS_MAX + 1) + HOLDERS_MAX * APPROVALS_MAX;
 /// The most earlier closings that a guardian's vault keeps because a take-over may need them.
 pub const LATE_CLOSINGS_MAX: usize = 4;
 /// The most hashes that a guardian leaves beside its closing for a removal, 32 bytes each. Below those,

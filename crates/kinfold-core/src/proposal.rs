@@ -164,6 +164,11 @@ impl Proposal {
 }
 
 impl Change {
+    /// Whether guardians approve it whatever else has been asked, barred or objected to.
+    pub fn is_never_held_back(&self) -> bool {
+        matches!(self, Self::Rotate | Self::RemoveDevice(_))
+    }
+
     /// The epochs of the compactions that it releases.
     pub fn released(&self) -> &[u64] {
         match self {

@@ -2,12 +2,17 @@
 //!
 //! An offline device cannot know what the others are saving, but it always counts its own facts. So it
 //! signs no more than its allotment, and a holder takes that much of it whatever the others have used.
+//!
+//! A device that has lost its data folder, or was put back, no longer knows what it had signed. It then
+//! writes a further stream or a fork, and counts as a further *writer* of its seat, with a quota of its own.
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{Journal, Place};
+use crate::limits::SEAT_WRITERS_MAX;
 use crate::rows::{Rows, Table};
 use crate::{Head, LogId, Result};
 
@@ -34,6 +39,21 @@ impl Journal {
         }
         let alike = branches.values().filter(|it| it.last.log.is_spare() == log.is_spare());
         Ok(alike.fold(0, |sum, it| sum.saturating_add(it.bytes)))
+    }
+
+    /// How many writers beyond their first the seats have had that `counts` accepts, once the log `starting`
+    /// has one more branch.
+    pub fn further_writers(&self, counts: impl Fn(u32) -> bool, starting: Option<LogId>) -> u64 {
+        let logs = self.root.branches.iter().map(|branch| branch.tip.log).chain(starting);
+        let mut logs: SmallVec<[LogId; 16]> = logs.filter(|log| counts(log.seat)).collect();
+        logs.sort_unstable_by_key(|log| (log.seat, log.device_stream(), *log));
+        // One writer has one branch in each log of its stream.
+        let of_stream = |logs: &[LogId]| logs.chunk_by(LogId::eq).map(<[LogId]>::len).max();
+        let of_seat = |logs: &[LogId]| {
+            let streams = logs.chunk_by(|a, b| a.device_stream() == b.device_stream());
+            streams.filter_map(of_stream).sum::<usize>().min(SEAT_WRITERS_MAX) as u64 - 1
+        };
+        logs.chunk_by(|a, b| a.seat == b.seat).map(of_seat).sum()
     }
 
     /// Has `seat` weighed afresh, after some of its facts have lost their bodies.

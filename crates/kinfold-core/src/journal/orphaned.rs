@@ -1,9 +1,8 @@
 //! What a journal's orphans weigh (R16).
 //!
 //! No compaction can name a fact that never settles, so orphans would fill the quota for good. Up to
-//! one quota of them for each seat that has left, and 7 at most, therefore count against the reserve.
-//! That starts once a settled base follows
-//! the end of their seat, since no guardian acknowledges them after that.
+//! one quota of them for each writer of a seat that has left, and 7 at most, therefore count against the reserve.
+//! That starts once a settled base follows the end of their seat, since no guardian acknowledges them after that.
 
 use std::collections::BTreeMap;
 
@@ -38,7 +37,11 @@ impl Journal {
             orphans.fold(self.stranded_bytes(|_| true), |sum, it| sum.saturating_add(it.bytes));
         let departed =
             (self.epoch.devices_seated as usize).saturating_sub(self.epoch.devices.len());
-        let quotas = departed.clamp(1, DEVICES_MAX - 1) as u64;
+        let further = match orphan_bytes > limits.journal_bytes_max {
+            true => self.further_writers(|seat| !self.epoch.has_device(seat), None),
+            false => 0,
+        };
+        let quotas = (departed as u64 + further).clamp(1, DEVICES_MAX as u64 - 1);
         self.root
             .bytes
             .saturating_sub(orphan_bytes.min(limits.journal_bytes_max.saturating_mul(quotas)))

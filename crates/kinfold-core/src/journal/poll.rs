@@ -6,6 +6,7 @@ use super::Journal;
 use super::liars::tally;
 use crate::agreement::Vote;
 use crate::eligibility::Support;
+use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::proposal::{Change, Motion, Proposal, ProposalId};
 use crate::roster::{Circle, Seat};
 use crate::rows::Rows;
@@ -43,6 +44,14 @@ impl Poll {
             Motion::Change { proposer, nonce, .. } if proposer == seat => Some((nonce, proposal)),
             _ => None,
         })
+    }
+
+    /// Whether the device `seat` may propose `change` too (R16). Guardians may never approve its first
+    /// proposals, so a last place is kept for one that ends the epoch.
+    pub fn has_place_for(&self, seat: SeatKey, change: &Change) -> bool {
+        let made = || self.made_by(seat).filter_map(|(_, made)| made.change());
+        let sure = made().chain([change]).filter(|it| it.is_never_held_back());
+        made().count() < DEVICE_PROPOSALS_MAX + usize::from(sure.count() == 1)
     }
 
     /// Whether a device has proposed anything, or a guardian has approved a recovery.

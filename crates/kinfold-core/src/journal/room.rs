@@ -32,6 +32,8 @@ pub(crate) struct Admission {
     pub room_bytes: u64,
     /// The size of each seat's allotment for saves. That for its deletes has `spare_bytes`.
     pub allotment_bytes: u64,
+    /// What each further writer of a seat adds to that.
+    pub writer_bytes: u64,
     /// What all allotments together have left.
     pub allotted_room_bytes: u64,
     /// What the reserve for take-overs has left.
@@ -104,6 +106,7 @@ impl Admission {
     pub const UNLIMITED: Self = Self {
         room_bytes: u64::MAX,
         allotment_bytes: 0,
+        writer_bytes: 0,
         allotted_room_bytes: 0,
         reserve_bytes: u64::MAX,
         orphan_bytes: u64::MAX,
@@ -158,7 +161,9 @@ impl Journal {
         let fits_as_base = offer.is_new_base
             && offer.tenure.joined >= room.since
             && base_bytes <= terms.base_bytes;
-        if is_needed || (!crowded && !fits_as_base && self.fits_allotment(rows, run, terms)?) {
+        if is_needed
+            || (!crowded && !fits_as_base && self.fits_allotment(rows, run, offer, terms)?)
+        {
             // Or a device would take the recovery's room for unused, and save what no holder takes.
             let used_bytes = if offer.tenure.joined < room.since { 0 } else { weight_bytes };
             let save_bytes = room.save_bytes.saturating_add(used_bytes);
@@ -185,9 +190,19 @@ impl Journal {
         Ok(self.room_after_save(weight_bytes, terms.recovery_bytes, spare_bytes))
     }
 
-    fn fits_allotment(&self, rows: &mut Rows, run: &Run, terms: Admission) -> Result<bool> {
+    fn fits_allotment(
+        &self,
+        rows: &mut Rows,
+        run: &Run,
+        offer: Offer,
+        terms: Admission,
+    ) -> Result<bool> {
         let weight_bytes = run.weight_bytes();
-        let most_bytes = if run.log.is_spare() { terms.spare_bytes } else { terms.allotment_bytes };
+        let starting = offer.starts_branch.then_some(run.log);
+        let writers = self.further_writers(|seat| seat == run.log.seat, starting);
+        let save_bytes =
+            terms.writer_bytes.saturating_mul(writers).saturating_add(terms.allotment_bytes);
+        let most_bytes = if run.log.is_spare() { terms.spare_bytes } else { save_bytes };
         let recovery_bytes = if self.root.room.recoveries > 0 { terms.recovery_bytes } else { 0 };
         Ok(weight_bytes <= terms.allotted_room_bytes
             && self.allotted_bytes(rows, run.log)?.saturating_add(weight_bytes)

@@ -3,8 +3,8 @@
 use super::{Journal, News, Verdict};
 use crate::ids::encode;
 use crate::limits::{
-    APPROVALS_MAX, CARD_BYTES_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX,
-    DEVICES_MAX, EPOCH_PROPOSALS_MAX, HEADS_MAX, HOLDERS_MAX, KEY_SHARES_PAGE_MAX, PROOF_DEALS_MAX,
+    APPROVALS_MAX, CARD_BYTES_MAX, CHALLENGE_FACTS_MAX, COMPACTIONS_MAX, DEVICES_MAX,
+    EPOCH_PROPOSALS_MAX, HEADS_MAX, HOLDERS_MAX, KEY_SHARES_PAGE_MAX, PROOF_DEALS_MAX,
     REQUESTS_MAX, SEAT_BRANCHES_MAX, STATEMENT_BYTES_MAX,
 };
 use crate::proposal::{Change, Motion, ProposalId};
@@ -265,9 +265,12 @@ impl Journal {
     fn has_room_for_proposal(&self, rows: &mut Rows, statement: &Statement) -> Result<bool> {
         let Body::Proposal(proposal) = &statement.body else { return Ok(false) };
         let held = self.root.recent.iter().filter(|item| item.slot.kind == Kind::Proposal);
-        Ok(held.count() < EPOCH_PROPOSALS_MAX
-            && (self.count_by(rows, statement, statement.author)? < DEVICE_PROPOSALS_MAX
-                || self.poll(rows)?.support(proposal.id()).is_enough(1)))
+        if held.count() >= EPOCH_PROPOSALS_MAX {
+            return Ok(false);
+        }
+        let poll = self.poll(rows)?;
+        Ok(proposal.change().is_some_and(|change| poll.has_place_for(statement.author, change))
+            || poll.support(proposal.id()).is_enough(1))
     }
 
     /// Whether a genuine statement is well formed.
@@ -366,12 +369,6 @@ impl Journal {
             }
             _ => Ok(()),
         }
-    }
-
-    /// How many statements like `statement`, in kind and section, `author` has here.
-    fn count_by(&self, rows: &mut Rows, statement: &Statement, author: SeatKey) -> Result<usize> {
-        let Slot { section, kind, .. } = statement.slot();
-        Ok(self.statements(rows, section, kind)?.iter().filter(|s| s.author == author).count())
     }
 
     fn shelf_key(&self, section: Section) -> RowKey {

@@ -2,7 +2,6 @@
 
 use crate::fact::Envelope;
 use crate::journal::{Cut, Journal};
-use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::proposal::{Change, Motion};
 use crate::roster::Seat;
 use crate::rows::Rows;
@@ -60,10 +59,10 @@ impl Removals {
         }
         let seat = |phone| Some(journal.epoch.device_on(phone)?.seat.key);
         let queued = journal.queued_removal.and_then(|it| seat(it.by).zip(seat(it.of)));
-        let is_unproposed = queued.is_some_and(|(by, of)| {
-            all.iter().filter(|it| it.author == by).count() < DEVICE_PROPOSALS_MAX
-                && proposed.iter().all(|it| it.of != of)
-        });
+        let is_unproposed = match queued.filter(|(_, of)| proposed.iter().all(|it| it.of != *of)) {
+            Some((by, of)) => journal.poll(rows)?.has_place_for(by, &Change::RemoveDevice(of)),
+            None => false,
+        };
         Ok(Self { proposed, is_unproposed })
     }
 

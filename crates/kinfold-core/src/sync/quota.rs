@@ -110,8 +110,10 @@ impl<'a> Quota<'a> {
         let seat_bytes = (quota_bytes.saturating_add(spare_bytes))
             .saturating_add(if journal.root.room.recoveries > 0 { recovery_bytes } else { 0 });
         let seats = u64::from(journal.epoch.devices_seated).min(DEVICES_MAX as u64);
-        let allotted_bytes = seat_bytes.saturating_mul(seats);
-        let allotted_row_bytes = (quota_bytes.saturating_mul(seats * ROW_QUOTAS))
+        let further = journal.further_writers(|_| true, None);
+        let allotted_bytes =
+            seat_bytes.saturating_mul(seats).saturating_add(quota_bytes.saturating_mul(further));
+        let allotted_row_bytes = (quota_bytes.saturating_mul((seats + further) * ROW_QUOTAS))
             .min(weight_bytes.saturating_mul(DEVICES_MAX as u64));
         let orphans_bytes = if journal.epoch.removal > 0 { quota_bytes } else { 0 };
         let all = |shared_bytes: u64, allotted_bytes: u64| {
@@ -138,6 +140,7 @@ impl<'a> Quota<'a> {
             )
             .min(total_room_bytes),
             allotment_bytes: weight_bytes,
+            writer_bytes: quota_bytes,
             allotted_room_bytes: left(allotted_bytes, allotted_row_bytes)
                 .min(total_room_bytes.min(disk_bytes)),
             reserve_bytes: reserve(1).min(disk_bytes),

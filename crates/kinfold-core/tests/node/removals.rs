@@ -184,6 +184,27 @@ fn has_tablet(world: &mut World) -> bool {
     world.status(2).members.iter().any(|member| member.phone == world.peers[TABLET].key)
 }
 
+#[test]
+fn a_device_that_has_spent_its_proposals_on_a_barred_phone_can_still_propose() {
+    let stolen = World::new(1).peers[SECOND].key;
+    for operation in [Operation::RemoveDevice(stolen), Operation::Rotate, Operation::ReplaceKey] {
+        let mut world = World::new(1);
+        remove(&mut world, TABLET);
+        world.run();
+        let phone = world.enlist(OWNER, Role::Device, &[TABLET])[0];
+        for nonce in 0..DEVICE_PROPOSALS_MAX as u64 {
+            world.call(OWNER, |node| liar::earlier::propose_addition(node, phone, nonce)).unwrap();
+        }
+        world.run();
+        assert_eq!(world.status(2).epoch, Some(1));
+        let asked = world.propose(OWNER, operation.clone());
+        world.run();
+        assert!(world.done(OWNER, asked) && !has_tablet(&mut world), "{operation:?}");
+        let devices = world.status(2).members.into_iter().filter(|it| it.role == Role::Device);
+        assert_eq!(devices.count() == 1, matches!(operation, Operation::RemoveDevice(_)));
+    }
+}
+
 /// The second device's addition of the tablet is out, and is about to lose to a rotation.
 fn with_a_losing_addition() -> World {
     let mut world = World::new(2);

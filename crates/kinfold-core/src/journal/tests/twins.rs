@@ -6,7 +6,7 @@ mod shuffled;
 
 use super::refusals::commit;
 use super::*;
-use crate::limits::{DEVICE_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX};
+use crate::limits::{DEVICE_PROPOSALS_MAX, Limits, SEAT_BRANCHES_MAX, SEAT_WRITERS_MAX};
 use crate::statement::{Item, Section};
 use crate::sync::{Access, Intake, Quota, Taken, Transfer, take_from_twin};
 use crate::wire::Message;
@@ -50,10 +50,10 @@ fn what_a_twin_has_given_counts_against_what_phones_may_give() {
     let people = People::new(1);
     let [mut a, _, mut x] = Twin::three(&people, Bounds::None);
     (a.limits.journal_bytes_max, x.limits.journal_bytes_max) = (64 << 10, 64 << 10);
-    a.fill(&people, 1);
+    (1..=SEAT_WRITERS_MAX as u8).for_each(|fork| _ = a.fill(&people, fork));
     assert!(a.level(&mut x));
     // A run that has crossed as one with its neighbours may leave the room for small deletes unused.
-    x.fill(&people, 2);
+    x.fill(&people, u8::MAX);
     assert!(x.replica.journal.root.bytes <= a.replica.journal.root.bytes + (64 << 10) / 16);
 }
 
@@ -248,7 +248,7 @@ impl Twin {
         loop {
             let (next, head) = people.run(0, tip, &[], &[byte; 50]);
             if !self.upload([Message::Run(next)]).has_stored {
-                return tip.unwrap();
+                return tip.unwrap_or(head);
             }
             tip = Some(head);
         }

@@ -38,3 +38,17 @@ fn as_earlier(node: &Node, journal: JournalId, seat: &Seat) -> Seat {
     let card = crate::cards::SeatCard::ending_with(seat.card.read(key.as_ref()), key.as_ref(), &[]);
     Seat { card, ..seat.clone() }
 }
+
+/// Proposes the admitted `phone` as a device as that release did, without looking for bars.
+pub fn propose_addition(node: &mut Node, phone: crate::PeerKey, nonce: u64) -> Result<()> {
+    use crate::proposal::{Change, Motion, Proposal};
+    node.with(node.home.own()?, |node, journal| {
+        let accepted = node.acceptance(journal, phone, crate::Role::Device)?;
+        let proposer = node.owner().writer(journal)?.seat.key;
+        let change = Change::SeatDevice(accepted.seat, accepted.consent);
+        let motion = Motion::Change { proposer, nonce, change };
+        let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
+        let body = crate::statement::Body::Proposal(proposal);
+        node.home.say(journal, proposer, journal.epoch.number, body).map(drop)
+    })
+}

@@ -144,8 +144,9 @@ fn a_compaction_gives_each_device_its_allotment_back() {
     }
 }
 
-/// Two films reach a relay, which then is down while the phone forgets them and saves two others.
-fn with_forgotten_films(is_snapshot: bool) -> World {
+/// In each of the `losses`, two films reach a relay, which then is down while the phone forgets them.
+/// The last loss may be a snapshot. The phone then saves two others.
+fn with_forgotten_films(losses: usize, ends_in_snapshot: bool) -> World {
     let mut world = small_world(2);
     let save_films = |world: &mut World, keys: [&str; 2]| {
         keys.into_iter()
@@ -154,18 +155,21 @@ fn with_forgotten_films(is_snapshot: bool) -> World {
         world.only(&[]);
     };
     world.only(&[]);
-    let snapshot = world.peers[OWNER].disk.snapshot();
-    world.set_online(PHONES + 1, false);
-    save_films(&mut world, ["a", "b"]);
-    world.set_online(PHONES, false);
-    world.set_online(PHONES + 1, true);
-    match is_snapshot {
-        true => world.peers[OWNER].disk.restore_blocks(&snapshot),
-        false => world.peers[OWNER].disk.wipe(),
+    for loss in 1..=losses {
+        let snapshot = world.peers[OWNER].disk.snapshot();
+        world.set_online(PHONES + 1, false);
+        world.set_online(PHONES, true);
+        save_films(&mut world, [&format!("a{loss}"), &format!("b{loss}")]);
+        world.set_online(PHONES, false);
+        world.set_online(PHONES + 1, true);
+        match ends_in_snapshot && loss == losses {
+            true => world.peers[OWNER].disk.restore_blocks(&snapshot),
+            false => world.peers[OWNER].disk.wipe(),
+        }
+        world.restart(OWNER);
+        pass_days(&mut world, 0, &ROSTER);
+        world.only(&[]);
     }
-    world.restart(OWNER);
-    pass_days(&mut world, 0, &ROSTER);
-    world.only(&[]);
     save_films(&mut world, ["c", "d"]);
     world.set_online(PHONES, true);
     world.set_online(PHONES + 1, false);
@@ -175,23 +179,60 @@ fn with_forgotten_films(is_snapshot: bool) -> World {
     world
 }
 
+/// After this many, the lost films leave a seat's allotment no room for another.
+const LOSSES_TOO_MANY: usize = 4;
+
 #[test]
-#[should_panic = "a film stays pending"]
-fn known_issue_both_forks_of_a_snapshot_fit_though_they_pass_its_allotment() {
-    let mut world = with_forgotten_films(true);
-    assert_eq!(world.settled(SECOND, "c").len(), 1);
-    assert_eq!(world.settled(SECOND, "d").len(), 1, "a film stays pending");
+fn films_fit_beside_those_that_their_device_had_forgotten() {
+    for (losses, ends_in_snapshot) in [(1, true), (1, false), (2, true), (3, false)] {
+        let mut world = with_forgotten_films(losses, ends_in_snapshot);
+        for key in ["a1", &format!("b{losses}"), "c", "d"] {
+            assert_eq!(world.settled(SECOND, key).len(), 1, "{key} after {losses} losses");
+        }
+    }
+}
+
+#[test]
+fn the_orphans_of_each_writer_of_a_removed_seat_leave_the_quota() {
+    let mut world = small_world(2);
+    world.only(&[]);
+    world.set_online(PHONES + 1, false);
+    for _ in 0..limits::SEAT_WRITERS_MAX {
+        assert_eq!(fill(&mut world, SECOND, 70_000).len(), 4);
+        world.set_online(PHONES, true);
+        pass_days(&mut world, 0, &[SECOND]);
+        world.only(&[]);
+        world.set_online(PHONES, false);
+        world.set_online(PHONES + 1, true);
+        world.peers[SECOND].disk.wipe();
+        world.restart(SECOND);
+        pass_days(&mut world, 0, &ROSTER);
+        world.only(&[]);
+        world.set_online(PHONES + 1, false);
+    }
+    let phones = [&[OWNER][..], &GUARDIANS].concat();
+    world.set_online(PHONES + 1, true);
+    world.propose(OWNER, Operation::RemoveDevice(world.peers[SECOND].key));
+    pass_days(&mut world, 0, &phones);
+    world.set_online(PHONES, true);
+    pass_days(&mut world, 0, &phones);
+    assert!(world.counters(OWNER).held_bytes > 5 * QUOTA_BYTES / 2, "the orphans have not come");
+    assert_eq!(fill(&mut world, OWNER, 70_000).len(), 4);
+    assert_all_acknowledged(&mut world, &[OWNER]);
 }
 
 #[test]
 fn a_save_past_its_allotment_is_acknowledged_once_a_compaction_has_freed_a_deleted_value() {
     for has_new_key in [false, true] {
-        let mut world = with_forgotten_films(false);
+        let mut world = with_forgotten_films(LOSSES_TOO_MANY, false);
+        assert!(world.settled(SECOND, "d").is_empty());
         if has_new_key {
             world.propose(OWNER, Operation::ReplaceKey);
             pass_days(&mut world, 0, &ROSTER);
         }
-        world.call(OWNER, |node| node.delete(&"a".into())).unwrap();
+        for key in ["a1", "b1"] {
+            world.call(OWNER, |node| node.delete(&key.into())).unwrap();
+        }
         [0, 8, 91, 1].into_iter().for_each(|days| pass_days(&mut world, days, &ROSTER));
         assert_eq!(world.settled(SECOND, "d").len(), 1, "{has_new_key}");
         assert_all_acknowledged(&mut world, &[OWNER, SECOND]);
@@ -200,7 +241,7 @@ fn a_save_past_its_allotment_is_acknowledged_once_a_compaction_has_freed_a_delet
 
 #[test]
 fn a_forks_save_past_its_allotment_is_an_orphan_once_its_device_is_added_again() {
-    let mut world = with_forgotten_films(true);
+    let mut world = with_forgotten_films(LOSSES_TOO_MANY, true);
     assert_eq!(world.status(OWNER).phase, Phase::SeatLost);
     add_device(&mut world, SECOND, OWNER);
     assert_all_acknowledged(&mut world, &[OWNER, SECOND]);

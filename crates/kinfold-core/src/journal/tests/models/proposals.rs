@@ -1,7 +1,7 @@
 //! Room for a small proposal (R16), on a production replica.
 //!
-//! A thief offers all the deals that its seat may, of any sizes and in any order with the owner's
-//! removal of that seat.
+//! A thief offers all the deals that its seat may, of any sizes, and a rotation in its last place. They
+//! come in any order with the owner's removal of that seat, and the replica refuses none for its order.
 
 use super::super::People;
 use super::{Broken, Model, require, search};
@@ -22,6 +22,7 @@ const SIZES: [usize; 4] = [0, CHAIN_BYTES_MAX / 8, CHAIN_BYTES_MAX / 5, CHAIN_BY
 enum Step {
     /// The thief's deal, which wraps this many bytes.
     Deal(usize),
+    Rotation,
     Removal,
 }
 
@@ -38,6 +39,7 @@ impl Proposals {
                 let deal = Deal { wrapped: vec![0; bytes], ..deal };
                 (devices[0].key, Change::Deal { circle, deal, heads: Vec::new() })
             }
+            Step::Rotation => (devices[0].key, Change::Rotate),
             Step::Removal => (devices[1].key, Change::RemoveDevice(devices[0].key)),
         };
         let proposal = Proposal { prior, motion: Motion::Change { proposer, nonce, change } };
@@ -61,7 +63,7 @@ impl Model for Proposals {
         for (nonce, &step) in (1..).zip(steps) {
             let (proposal, said) = self.proposal(step, nonce, replica.journal.epoch.state);
             if quota().has_room_for_statement(&replica.journal, &mut replica.rows, &said).unwrap() {
-                assert_eq!(replica.hear(&said), Verdict::Stored);
+                require(replica.hear(&said) == Verdict::Stored, "each proposal has a place")?;
                 replica.journal.tally(&mut replica.rows);
                 removal = removal.or((step == Step::Removal).then_some(proposal));
             }
@@ -70,9 +72,10 @@ impl Model for Proposals {
         require(removal.is_some() == steps.contains(&Step::Removal), "the removal is stored")?;
         require(quota().has_room_for_commit(journal, rows), "a commit has room")?;
         let mut next = Vec::new();
-        if steps.iter().filter(|it| **it != Step::Removal).count() < DEVICE_PROPOSALS_MAX {
+        if steps.iter().filter(|it| matches!(it, Step::Deal(_))).count() < DEVICE_PROPOSALS_MAX {
             next.extend(SIZES.map(Step::Deal));
         }
+        next.extend((!steps.contains(&Step::Rotation)).then_some(Step::Rotation));
         if let Some(proposal) = removal {
             let terms = quota().for_proposal(&proposal, &journal.poll(rows).unwrap());
             require(terms.may_approve_unasked(journal, rows), "the removal may be approved")?;

@@ -16,7 +16,7 @@ use super::{Broken, Model, require, search};
 use crate::ids::encode;
 use crate::journal::Starter;
 use crate::journal::tests::*;
-use crate::limits::{CELL_RELAYS, HOLDERS_MAX, Limits, SOURCES_MAX};
+use crate::limits::{CELL_RELAYS, HOLDERS_MAX, Limits, SEAT_WRITERS_MAX, SOURCES_MAX};
 use crate::memory::Snapshot;
 use crate::sync::{Quota, is_source};
 
@@ -296,7 +296,9 @@ impl Sources {
             Junk::Bases if based == 0 => Vec::new(),
             Junk::Bases => [2, 8].map(|part| (logs[0], QUOTA_BYTES / part - 256)).to_vec(),
             Junk::Saves => {
-                let saves = logs.iter().copied().cartesian_product([2, 8]);
+                let streams = logs.iter().cartesian_product(0..=SEAT_WRITERS_MAX as u32);
+                let streams = streams.map(|(log, stream)| LogId { stream, ..*log });
+                let saves = streams.cartesian_product([2, 8]);
                 let deletes = logs.iter().map(|log| (log.spare(), 4));
                 saves.chain(deletes).map(|(log, part)| (log, QUOTA_BYTES / part - 256)).collect()
             }

@@ -123,8 +123,16 @@ impl Owner<'_> {
         // Guardians are not asked about an outdated one, so it is made again.
         let made = poll.made_by(proposer).any(|(its, made)| its == nonce && !made.is_outdated());
         let proposals_left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
-        if may_sign.is_none() || made || proposals_left == 0 {
+        if may_sign.is_none() || made {
             return Ok(());
+        }
+        if proposals_left == 0 {
+            if !poll.has_place_for(proposer, &Change::Rotate) {
+                return Ok(());
+            }
+            if !matches!(intent, Intent::Rotate | Intent::Withdraw(_) | Intent::RemoveDevice(_)) {
+                return self.end_epoch(journal, &poll, proposer).map(drop);
+            }
         }
         if matches!(intent, Intent::CancelCompactions) {
             self.object_to_destruction(journal)?;
@@ -139,8 +147,7 @@ impl Owner<'_> {
         {
             return self.refuse_change(journal, operation, NO_ROOM.into());
         }
-        // The epoch's last proposal must not wait for people, or no removal could follow it. A
-        // rotation ends the epoch, and the operation is proposed in the next.
+        // Holders of 0.9.0 keep no place for a removal, so the last proposal that they take must not wait for people.
         let needs_yes = matches!(intent, Intent::Deal(_) | Intent::Compact | Intent::Delete);
         // Nor may people be asked about a proposal that a rotation is about to void.
         let rotates = poll.made_by(proposer).any(|(_, it)| it.change() == Some(&Change::Rotate));
@@ -151,16 +158,8 @@ impl Owner<'_> {
         {
             return Ok(());
         }
-        if needs_yes
-            && proposals_left == 1
-            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)
-        {
-            let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
-            return self.say_proposal(
-                journal,
-                proposer,
-                Proposal { prior: journal.epoch.state, motion },
-            );
+        if needs_yes && proposals_left == 1 && self.end_epoch(journal, &poll, proposer)? {
+            return Ok(());
         }
         if let Intent::RemoveDevice(phone) = intent
             && journal.epoch.device_on(phone).is_none()
@@ -191,6 +190,22 @@ impl Owner<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Proposes a rotation that no operation has asked for, so that the next epoch begins. Says whether
+    /// guardians have room to approve one.
+    pub(super) fn end_epoch(
+        &mut self,
+        journal: &mut Journal,
+        poll: &Poll,
+        proposer: SeatKey,
+    ) -> Result<bool> {
+        let fits = self.home.quota().beside(poll).may_approve_unasked(journal, &self.home.rows);
+        if fits {
+            let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
+            self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
+        }
+        Ok(fits)
     }
 
     /// The epoch that ended with `operation`, if one has.

@@ -1,10 +1,10 @@
 //! What a guardian change waits for before it needs any yes, and how those waits end (R10).
 
 use crate::journal::{Journal, Poll, Waiting};
-use crate::limits::{DEAL_PATIENCE_S, DEVICE_PROPOSALS_MAX, GRACE_S, NEWCOMER_AHEAD_S};
+use crate::limits::{DEAL_PATIENCE_S, GRACE_S, NEWCOMER_AHEAD_S};
 use crate::node::Owner;
 use crate::node::home::record::{Intent, OpenOperation};
-use crate::proposal::{Change, Motion, Proposal};
+use crate::proposal::{Change, Proposal};
 use crate::roster::Circle;
 use crate::{Result, SeatKey};
 
@@ -109,12 +109,10 @@ impl Owner<'_> {
                     || (made.destroys() && objections.contains(&name)))
         };
         if poll.made_by(proposer).any(is_withdrawn)
-            && made().count() < DEVICE_PROPOSALS_MAX
+            && poll.has_place_for(proposer, &Change::Rotate)
             && made().all(|change| *change != Change::Rotate)
-            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows)
         {
-            let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
-            self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
+            self.end_epoch(journal, &poll, proposer)?;
         }
         Ok(())
     }

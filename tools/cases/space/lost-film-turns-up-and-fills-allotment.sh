@@ -1,7 +1,7 @@
 #!/bin/bash
 # A save that a device has accepted is acknowledged, though a save that it had reported as lost turns up (R16, P50).
 export DAY K
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 phone a $G; for h in a $G; do printf '\n[limits]\njournal_bytes_max = 8388608\n' >>$h/phone.toml; done
 found a $G; head -c 2800K /dev/urandom >film
 quick() { for h; do k $h sync --at-most 2s >/dev/null 2>&1; done; }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # A device of 0.9.0 that has tried four times to add a barred phone can still remove a stolen device, once it is upgraded.
-source "$(dirname "$(realpath "$0")")/../../../tools/cases/family.bash"
+source "$(dirname "$(realpath "$0")")/../family.bash"
 k() { local h=$1 p=$K; shift; [[ " $OLD " != *" $h "* ]] || p=$KINFOLD_090; "$p" --home "$D/$h" --json --quiet "$@"; }
 OLD="a tablet"; two_devices; phone tablet
 k b devices remove "$(k tablet status | jq -r .phone)" >/dev/null || die remove; rounds 4 b $G; wake a
