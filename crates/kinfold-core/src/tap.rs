@@ -9,7 +9,7 @@ mod words;
 pub use self::deals::{
     DealWord, Seating, deal_words, first_deal_since, seatings, stayers_of_next_deal,
 };
-pub use self::words::{DailyWord, change_words, words};
+pub use self::words::{DailyWord, change_words, wanted_dates_s, words};
 use crate::agreement::{Ballot, Vote};
 use crate::chain::Beginning;
 use crate::ids::decode;

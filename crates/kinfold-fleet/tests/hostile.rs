@@ -81,6 +81,22 @@ fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
 }
 
 #[test]
+fn they_hold_in_cells_on_the_other_kinds_of_seed() {
+    for kind in
+        [Kind::Disks, Kind::Moves, Kind::Edits, Kind::Repairs, Kind::Snapshots, Kind::Releases]
+    {
+        hold(Trials { kind, cells: true, service: false }, 0..2, &["audited_answers"]);
+    }
+}
+
+#[test]
+fn they_hold_in_cells_on_the_long_kinds_of_seed() {
+    for kind in [Kind::People, Kind::Consent, Kind::Months] {
+        hold(Trials { kind, cells: true, service: false }, 0..1, &["audited_answers"]);
+    }
+}
+
+#[test]
 fn a_cell_keeps_each_phones_budget_of_pushes() {
     let trials = Trials { kind: Kind::Pushes, cells: true, service: false };
     hold(trials, 33..40, &["pushed_again", "site_down", "site_put_back", "clock"]);

@@ -2,14 +2,15 @@
 //!
 //! No test fails for being slow. With `--nocapture`, each prints how long notes had to wait.
 
+use std::process::Command;
 use std::time::Duration;
 
-use kinfold_cli::cluster::OWNER;
+use kinfold_cli::cluster::{GUARDIANS, OWNER};
 use kinfold_fleet::sites::{Plan, Server, State};
 
 use crate::drill::Drill;
-use crate::support::Rig;
-use crate::witness::{READER, Witness};
+use crate::support::{PROGRAM, Rig, output, until};
+use crate::witness::{PHOTO_BYTES, READER, Witness};
 
 fn cell() -> Rig {
     Rig::start(Plan::of_twins(1, 3))
@@ -19,6 +20,10 @@ fn cell() -> Rig {
 fn bring_back(rig: &Rig) {
     (0..3).for_each(|site| rig.set_site(site, State::Up).unwrap());
     (0..3).for_each(|relay| rig.await_relay(relay).unwrap());
+}
+
+fn await_sure(rig: &Rig) {
+    until("all three to be sure", || (rig.total("disk_sure") == 3).then_some(()));
 }
 
 #[test]
@@ -141,5 +146,98 @@ fn an_old_disk_and_a_twin_that_was_away_never_say_caught_up() {
         bring_back(&rig);
     });
     witness.find_uploads();
+    drill.finish();
+}
+
+#[test]
+fn a_cell_that_restarts_with_an_empty_disk_needs_only_its_guardians() {
+    let rig = cell();
+    let mut witness = Witness::through(&rig, &[0, 1, 2]);
+    witness.upload("note", 100);
+    rig.set(&rig.servers(|_| true), State::Down).unwrap();
+    rig.empty_site(0).unwrap();
+    bring_back(&rig);
+    await_sure(&rig);
+    assert_eq!(witness.wake(READER)["caught_up"], false);
+    GUARDIANS.into_iter().for_each(|phone| _ = witness.wake(phone));
+    witness.find_uploads();
+}
+
+#[test]
+fn a_rolling_restart_keeps_nobody_waiting() {
+    let rig = cell();
+    let mut drill = Drill::start(&rig);
+    for relay in 0..3 {
+        drill.survive("a relay is told to stop, and starts again", |_| {
+            rig.stop_relay(relay).unwrap();
+            bring_back(&rig);
+            await_sure(&rig);
+        });
+    }
+    drill.finish();
+}
+
+#[test]
+fn notes_and_votes_go_on_beside_an_upload_of_128_mib() {
+    let rig = cell();
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1]));
+    drill.survive("a film goes up", |_| _ = witness.upload("film", 128 << 20));
+    // Two sites have it, so either may go.
+    rig.set_site(0, State::Down).unwrap();
+    witness.find_uploads();
+    drill.finish();
+}
+
+#[test]
+fn all_members_save_and_wake_at_once() {
+    let rig = cell();
+    let (mut drill, witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    let (witness, keys) = (&witness, |device| (0..10).map(move |it| format!("{device}-{it}")));
+    drill.survive("two devices and five guardians are all busy", |_| {
+        std::thread::scope(|scope| {
+            for phone in [OWNER, READER].into_iter().chain(GUARDIANS) {
+                scope.spawn(move || {
+                    for key in keys(phone) {
+                        if !GUARDIANS.contains(&phone) {
+                            witness.phones.run(phone, &["put", &key, "value"]).unwrap();
+                        }
+                        witness.catch_up(phone);
+                    }
+                });
+            }
+        });
+    });
+    for (reader, writer) in [(OWNER, READER), (READER, OWNER)] {
+        witness.catch_up(reader);
+        keys(writer).for_each(|key| _ = witness.phones.run(reader, &["get", &key]).unwrap());
+    }
+    drill.finish();
+}
+
+#[test]
+fn a_site_that_returns_catches_up_and_brings_no_banned_journal_back() {
+    let rig = cell();
+    let (mut drill, mut witness) = (Drill::start(&rig), Witness::through(&rig, &[0, 1, 2]));
+    let banned = Witness::found(&rig.dir.path().join("banned"), rig.contact().unwrap());
+    let pass = banned.phones.run(OWNER, &["pass"]).unwrap();
+    let is_refused = || {
+        let wake = banned.phones.command(OWNER).args(["sync", "--at-most=10s"]).output().unwrap();
+        [wake.stdout, wake.stderr].iter().any(|it| String::from_utf8_lossy(it).contains("banned"))
+    };
+    drill.survive("a site is away", |_| {
+        rig.set_site(2, State::Down).unwrap();
+        let settings = rig.folder(Server::Relay(0)).join("relay.toml");
+        let ban = ["ban", pass["journal"].as_str().unwrap(), "--config"];
+        output(Command::new(PROGRAM).args(ban).arg(settings));
+        until("the ban", || is_refused().then_some(()));
+        witness.upload("photo", PHOTO_BYTES);
+    });
+    drill.survive("it returns, and the site that has the ban's line dies", |_| {
+        bring_back(&rig);
+        await_sure(&rig);
+        rig.set_site(0, State::Down).unwrap();
+    });
+    witness.find_uploads();
+    until("the ban to hold", || is_refused().then_some(()));
     drill.finish();
 }

@@ -31,6 +31,12 @@ pub fn words(frame: &[u8], journal: JournalId) -> Vec<DailyWord> {
     messages(frame, journal).filter_map(read).collect()
 }
 
+/// The dates that a relay gives as it asks for words.
+pub fn wanted_dates_s(frame: &[u8], journal: JournalId) -> Vec<u64> {
+    let read = |it| if let Message::WordWanted(it) = it { Some(it.wall_s) } else { None };
+    messages(frame, journal).filter_map(read).collect()
+}
+
 /// Lets `change` alter the words of a frame that has some, as a bad relay can.
 pub fn change_words(
     frame: &mut Vec<u8>,

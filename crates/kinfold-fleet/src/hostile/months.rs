@@ -84,7 +84,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for device in &devices {
             trial.world.call(*device, Node::contexts);
         }
-        if asks {
+        if asks || has_mute_leaver(trial) {
             say_second_yeses(trial)?;
         }
     }
@@ -99,6 +99,16 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
     );
     trial.record(if asks { "compacted_on_yeses" } else { "compacted" }, lead, format_args!(""));
     trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
+}
+
+/// Whether a guardian has left that cannot state that it said no to no wait. Those who came may then need a yes (R17).
+fn has_mute_leaver(trial: &mut Trial<'_>) -> bool {
+    let failed = trial.failed_holders();
+    let Some(last) = trial.durable.rosters().next_back() else { return false };
+    failed.into_iter().map(|phone| trial.name(phone)).any(|name| {
+        !last.guardians.contains(&name)
+            && trial.durable.rosters().any(|it| it.guardians.contains(&name))
+    })
 }
 
 /// How many of today's devices were there at the founding, or at the last guardian change or recovery.

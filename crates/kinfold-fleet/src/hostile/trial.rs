@@ -351,6 +351,9 @@ impl<'a> Trial<'a> {
                         wake.arrived(from, &frame, self.journal, sender);
                     }
                 }
+                Deed::Heard(frame) => {
+                    self.as_of.heard((&frame, self.journal), host, self.true_s(host))
+                }
                 Deed::Woke { is_caught_up } => {
                     self.woke(host, is_caught_up).with_context(|| self.name(host))?
                 }
@@ -571,6 +574,11 @@ impl<'a> Trial<'a> {
             && self.durable.shown(&self.world, fact).is_err()
     }
 
+    /// What a host's clock would show if it were right.
+    fn true_s(&self, host: HostId) -> u64 {
+        self.world.time(host).wall_s.saturating_add_signed(-self.world.peers[host].clock_s)
+    }
+
     fn was_told_full(&self, device: HostId, fact: FactId) -> bool {
         self.told_full.get(&device).is_some_and(|held| held.contains(&fact))
     }
@@ -607,11 +615,7 @@ impl<'a> Trial<'a> {
                 wake.sent_by_cells(twins.iter().map(|it| self.world.disk(*it).snapshot()));
             }
         }
-        let now_s =
-            self.world.time(from).wall_s.saturating_add_signed(-self.world.peers[from].clock_s);
-        let is_forwarded = !twins.is_empty() && self.plan.relay_hosts().contains(&to);
-        let answering = if is_forwarded { &twins[..] } else { &[to] };
-        if self.as_of.sent((frame, self.journal), (from, answering), now_s)? > 0 {
+        if self.as_of.sent((frame, self.journal), from, self.true_s(from))? > 0 {
             self.record("word", from, format_args!(""));
         }
         let (to, messages) = (self.name(to), fmt::from_fn(|f| f.write_str(&tap::describe(frame))));

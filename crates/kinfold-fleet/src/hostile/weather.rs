@@ -48,6 +48,8 @@ pub(super) enum Deed {
     Sent(HostId, Vec<u8>),
     /// It is in a `sync`, and took a frame from that host.
     Took(HostId, Vec<u8>),
+    /// A relay's frame has reached it, as the relay may have changed it on the way.
+    Heard(Vec<u8>),
     /// Its `sync` is over, and says whether it has caught up.
     Woke { is_caught_up: bool },
     /// It says something new about when it is complete.
@@ -125,6 +127,9 @@ impl Weather for Foul {
     }
 
     fn deliver(&mut self, from: HostId, to: HostId, frame: &[u8]) {
+        if to < self.first_relay && from >= self.first_relay {
+            self.deeds.push((to, Deed::Heard(frame.to_vec())));
+        }
         if self.syncing.contains(&to) {
             self.deeds.push((to, Deed::Took(from, frame.to_vec())));
         }

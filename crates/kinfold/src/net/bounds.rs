@@ -15,7 +15,9 @@ pub const UNREAD: Duration = Duration::from_secs(60);
 pub const PROBE: Duration = Duration::from_secs(60);
 /// The same if its peer has other addresses, so that a phone leaves a silent site within 30 s.
 pub const PROBE_OF_SERVICE: Duration = Duration::from_secs(15);
-/// The same between a service's relays, where both sides probe.
+/// The least that such a phone waits, just after news. The wait then doubles, which costs three more probes in all.
+pub const PROBE_AFTER_NEWS: Duration = Duration::from_secs(3);
+/// How long a connection may be quiet between a service's relays, where both sides probe.
 pub const PROBE_OF_RELAYS: Duration = Duration::from_secs(1);
 /// How long an address that has let a phone down comes last.
 pub const SHUN: Duration = Duration::from_secs(600);

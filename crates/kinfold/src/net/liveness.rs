@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use super::bounds::{FRAME_BYTES_PER_S_MIN, PING, PROBE, SILENCE, UNREAD};
+use super::bounds::{FRAME_BYTES_PER_S_MIN, PING, PROBE, PROBE_AFTER_NEWS, SILENCE, UNREAD};
 
 /// Which side opened a connection.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,6 +25,8 @@ pub struct Liveness {
     /// How long a dialler lets the connection be quiet.
     probe: Duration,
     heard: Instant,
+    /// When a record last began that was no ping.
+    news: Instant,
     /// Since when we wait to hear from the peer.
     awaiting: Option<Instant>,
     /// Since when the peer waits to hear from us.
@@ -65,6 +67,7 @@ impl Liveness {
             side,
             probe: PROBE,
             heard: now,
+            news: now,
             awaiting,
             owing: None,
             reading: false,
@@ -119,6 +122,7 @@ impl Liveness {
 
     pub fn start_reading(&mut self, is_ping: bool, now: Instant) {
         self.reading = true;
+        self.news = if is_ping { self.news } else { now };
         self.owing = self.owing.or((!is_ping).then_some(now));
     }
 
@@ -144,13 +148,19 @@ impl Liveness {
             _ if self.reading => (self.heard + Duration::from_secs(u32::MAX.into()), Duty::GiveUp),
             (Some(since), _) => (since + SILENCE, Duty::GiveUp),
             (None, Side::Accepted) => (self.heard + PROBE + 2 * SILENCE, Duty::GiveUp),
-            (None, Side::Dialled) => (self.heard + self.probe, Duty::Probe),
+            (None, Side::Dialled) => (self.heard + self.quiet(), Duty::Probe),
         };
         let ping = self.owing.map(|since| (since + PING, Duty::Ping));
         [ping, self.enquire()]
             .into_iter()
             .flatten()
             .fold(quiet, |first, it| if it.0 < first.0 { it } else { first })
+    }
+
+    /// News tends to be followed by more. So a phone with other ways probes sooner after it, and then ever less often.
+    fn quiet(&self) -> Duration {
+        let since_news = self.heard.saturating_duration_since(self.news);
+        self.patience.map_or(self.probe, |_| since_news.max(PROBE_AFTER_NEWS).min(self.probe))
     }
 
     fn enquire(&self) -> Option<(Instant, Duty)> {
@@ -191,6 +201,23 @@ mod tests {
             assert_eq!(relay.next(), (now, Duty::Ping));
             relay.send(true, now);
         }
+    }
+
+    #[test]
+    fn a_phone_with_other_ways_that_only_listens_probes_soon_after_news() {
+        let start = Instant::now();
+        let mut phone = Liveness::new(Side::Dialled, start);
+        phone.probe_after(Duration::from_secs(15));
+        phone.doubt_after(Some(Duration::from_secs(1)));
+        let probes_s = [(); 6].map(|()| {
+            let (at, duty) = phone.next();
+            assert_eq!(duty, Duty::Probe);
+            phone.fulfil(duty, at);
+            phone.start_reading(true, at);
+            phone.finish_reading(at);
+            (at - start).as_secs()
+        });
+        assert_eq!(probes_s, [3, 6, 12, 24, 39, 54]);
     }
 
     /// The duties of a phone with other ways that sends these bytes and hears nothing, each with its time.

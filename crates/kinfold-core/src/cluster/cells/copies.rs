@@ -34,7 +34,7 @@ pub(super) struct Item {
     pub was_refused: bool,
     /// When a phone was first told that it is kept, or shown it.
     pub told: Option<Tick>,
-    /// When a disk that had it was last found without it.
+    /// When a disk that had it, or what has outlived it, was last found without.
     pub lost: Option<Tick>,
     /// No disk had it when it was first seen, and so no earlier state has it.
     was_new: bool,
@@ -71,6 +71,9 @@ struct Seen {
     digest: Digest,
     /// Its commits and facts. Neither count falls unless something is lost.
     counts: [u64; 2],
+    /// Its relay has started since the digest last changed. What a start drops shows only at the next sync, and twins
+    /// may have brought back the commits and facts by then.
+    has_started: bool,
     state: State,
 }
 
@@ -120,6 +123,7 @@ impl Copies {
         if seen.version.replace(disk.version()) == Some(disk.version()) && !has_started {
             return;
         }
+        seen.has_started |= has_started;
         seen.rows = disk.snapshot_of(&StoreDepot::prefix(Bin::Mailbox(self.id))).without_rot();
         let journal = open(&seen.rows, self.id).map_or(Journal::empty(self.id), |it| it.0);
         let (digest, counts) = (journal.digest(), [journal.root.chain, journal.fact_count()]);
@@ -129,13 +133,16 @@ impl Copies {
         }
         seen.counts = counts;
         let absent = std::mem::take(&mut seen.state.absent);
-        let doubted = match has_started || has_shrunk {
+        let doubted = match std::mem::replace(&mut seen.has_started, has_started) || has_shrunk {
             true => Vec::from_iter(0..self.items.len()),
             false => absent.keys().copied().collect(),
         };
         for item in doubted {
             seen.look_for(self.id, (item, &mut self.items[item]));
-            if seen.is_owing && !seen.state.has(item) && !absent.contains_key(&item) {
+            if let (None, Some(_)) | (Some(Absence::Outlived), Some(Absence::Lacked)) =
+                (absent.get(&item), seen.state.absent.get(&item))
+                && seen.is_owing
+            {
                 self.items[item].lost = Some(now);
             }
         }

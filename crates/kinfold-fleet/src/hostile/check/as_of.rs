@@ -17,6 +17,8 @@ pub(in crate::hostile) struct AsOf {
     closed_s: BTreeMap<(SeatKey, u64), u64>,
     /// The most that each host's clock has been ahead.
     ahead_s: BTreeMap<HostId, u64>,
+    /// The same for the dates that relays have given it.
+    told_ahead_s: BTreeMap<HostId, u64>,
 }
 
 impl AsOf {
@@ -25,12 +27,24 @@ impl AsOf {
         *ahead_s = (*ahead_s).max(clock_s.try_into().unwrap_or(0));
     }
 
-    /// Checks the words in a frame that is sent at `now_s`, and returns how many it has. One of the
-    /// `answering` hosts serves its link: a relay of cells forwards to those of the journal's cell.
+    /// Notes the dates in a relay's frame that reaches `phone` at `now_s`. Relays forward for each other, and may lie.
+    pub(in crate::hostile) fn heard(
+        &mut self,
+        (frame, journal): (&[u8], JournalId),
+        phone: HostId,
+        now_s: u64,
+    ) {
+        for date_s in tap::wanted_dates_s(frame, journal) {
+            let ahead_s = self.told_ahead_s.entry(phone).or_default();
+            *ahead_s = (*ahead_s).max(date_s.saturating_sub(now_s));
+        }
+    }
+
+    /// Checks the words in a frame that is sent at `now_s`, and returns how many it has.
     pub(in crate::hostile) fn sent(
         &mut self,
         (frame, journal): (&[u8], JournalId),
-        (from, answering): (HostId, &[HostId]),
+        from: HostId,
         now_s: u64,
     ) -> Result<usize> {
         let closings = tap::said(frame, journal).into_iter();
@@ -38,8 +52,8 @@ impl AsOf {
             self.closed_s.entry((closing.author, closing.epoch)).or_insert(now_s);
         }
         // A date may be as late as the better of the two clocks has been.
-        let ahead_s = |host: &HostId| self.ahead_s.get(host).copied().unwrap_or(0);
-        let (own_s, relays_s) = (ahead_s(&from), answering.iter().map(ahead_s).max().unwrap_or(0));
+        let [own_s, relays_s] =
+            [&self.ahead_s, &self.told_ahead_s].map(|it| it.get(&from).copied().unwrap_or(0));
         let words = tap::words(frame, journal);
         for word in &words {
             let closed =

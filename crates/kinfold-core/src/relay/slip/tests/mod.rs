@@ -3,6 +3,7 @@
 //! No model has rounds: a twin takes another's slip at any time, or never. So what holds here holds with old disks too.
 
 mod breaks;
+mod drops;
 mod gaps;
 mod merging;
 
