@@ -26,5 +26,6 @@ The first levelling only called the disk unsure. The model broke that in 13 step
 A tour that ended before the levelling has the same flaw. So neither a round nor a tour from the time of newness counts with an unsure twin.
 
 Each of the six conditions gives a stale answer when it is left out: the write-off's gap, both twins' word, that they were sure, that they synced, that the word is from this start, and that fresh beginning.
+With them all, the four wide runs have 17.7 million states, and no stale answer or cell that cannot heal.
 
 Levelling has a price. If both twins come back old before the new disk is filled, what all three once had is gone unnoticed. That takes a fault of all three disks, and two old ones were never covered.

@@ -11,3 +11,4 @@ None has had its second reading yet.
 | The model's refutation that an empty disk heals | | The same, with the ways out left off. | |
 | `a_ban_ends_though_its_line_went_while_its_relay_was_down` | Waited for `Done`. | Waits for `Denied`, and no longer for a minute. | An empty mailbox never says `Done`, so it could not have passed. |
 | The audit, after a start | It looked for lost statements at the start, and whenever commits or facts were fewer. | Also at the first change after a start. | In seed 92000088 of `releases` a relay dropped its rotten disk and was refilled within one sync, so the audit went on believing that it held a receipt. |
+| `bounded` | A relay could pass its limit by one statement. | In a cell, by three. | In seed 93000806 of `liars`, a liar gave each twin another closing of the largest size. Each took one, and a twin must take all that another has. |

@@ -126,6 +126,7 @@ impl<'a> Trial<'a> {
                 phone: plan.phone_limits(),
                 relay: plan.relay_limits(),
                 has_liars: kind == Kind::Liars,
+                twins: plan.keeping.cells().map_or(1, |_| crate::relaying::SITES as u64),
             },
             world,
             plan,

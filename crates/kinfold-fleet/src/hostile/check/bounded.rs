@@ -21,12 +21,15 @@ pub(in crate::hostile) struct Bounded {
     pub(in crate::hostile) phone: Limits,
     pub(in crate::hostile) relay: Limits,
     pub(in crate::hostile) has_liars: bool,
+    /// How many relays may each take their last piece of goods, and then give it to the others.
+    pub(in crate::hostile) twins: u64,
 }
 
 impl Bounded {
     pub(in crate::hostile) fn stepped(&self, is_relay: bool, counters: &Counters) -> Result<()> {
         let limits = if is_relay { &self.relay } else { &self.phone };
         let overshoot_bytes = if self.has_liars { LIE_BYTES } else { OVERSHOOT_BYTES };
+        let overshoot_bytes = overshoot_bytes * if is_relay { self.twins } else { 1 };
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
