@@ -95,8 +95,8 @@ impl Relaying {
             {
                 Some(format!("{count} cells need `--relays {}`", SITES * usize::from(count)))
             }
-            (Keeping::Cells(cells) | Keeping::Postgres(cells), &Action::Cells { count }) => {
-                let why = "a fleet cannot change the number of cells";
+            (Keeping::Postgres(cells), &Action::Cells { count }) => {
+                let why = "a fleet on PostgreSQL cannot change the number of cells";
                 (count != cells).then(|| format!("{why}, here from {cells} to {count}"))
             }
             (Keeping::Postgres(_), Action::Site { state: SiteState::Snapshot, .. }) => {

@@ -74,7 +74,21 @@ fn a_service_keeps_each_phones_budget_of_pushes() {
 fn they_hold_in_cells_whose_sites_disks_and_links_fail() {
     let cells = |kind| Trials { kind, cells: true, service: false };
     let sites = ["site_down", "site_cut", "site_silent", "site_empty", "site_put_back"];
-    hold(cells(Kind::Honest), 0..20, &[&sites[..], &["twins_parted", "audited_answers"]].concat());
+    hold(
+        cells(Kind::Honest),
+        0..20,
+        &[
+            &sites[..],
+            &[
+                "twins_parted",
+                "audited_answers",
+                "partition_moves",
+                "relay_replaced",
+                "two_sites_lost",
+            ],
+        ]
+        .concat(),
+    );
     hold(cells(Kind::Liars), 0..5, &["recovered"]);
     hold(cells(Kind::Narrow), 0..5, &["acked"]);
     hold(cells(Kind::Deletes), 0..5, &["deleted"]);

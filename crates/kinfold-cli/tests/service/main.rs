@@ -13,6 +13,7 @@ mod failures;
 mod import;
 mod keys;
 mod launcher;
+mod layouts;
 mod pushes;
 #[path = "../releases/mod.rs"]
 mod releases;

@@ -73,6 +73,7 @@ pub(super) fn end_equal(trial: &mut Trial<'_>) -> Result<()> {
     }
     trial.world.weather.clear_up();
     heal(trial);
+    super::layouts::finish(trial)?;
     trial.run_for(LEVEL_US, 0)?;
     let compared = if trial.turned.is_empty() { Compared::All } else { Compared::CommitsAndFacts };
     if let Some(why) = trial.world.unequal_twins(compared) {

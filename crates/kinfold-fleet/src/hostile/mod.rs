@@ -12,6 +12,7 @@ mod consent;
 mod deletion;
 mod dice;
 mod edits;
+mod layouts;
 mod ledger;
 mod lies;
 mod life;

@@ -54,6 +54,8 @@ pub(super) enum Move {
     Fork,
     Service,
     Cell,
+    /// An operator moves partitions, or replaces relays.
+    Layout,
 }
 
 impl Move {
@@ -120,6 +122,7 @@ pub(super) fn run(trial: &mut Trial<'_>) -> Result<()> {
             Move::Fork => super::repairs::fork(trial)?,
             Move::Service => super::service::strike(trial),
             Move::Cell => super::cells::strike(trial),
+            Move::Layout => super::layouts::strike(trial)?,
             Move::Lie => super::lies::strike(trial)?,
             fault => strike(trial, fault),
         }
@@ -362,7 +365,7 @@ fn strike(trial: &mut Trial<'_>, fault: Move) {
     match fault {
         Move::Save | Move::Look | Move::Operate | Move::Tear | Move::Lie | Move::Relapse => {}
         Move::NewPhone | Move::Haunt | Move::Unseat | Move::Damage | Move::Fork => {}
-        Move::Service | Move::Cell => {}
+        Move::Service | Move::Cell | Move::Layout => {}
         // A service's relay has no disk.
         Move::FailWrite | Move::FillDisk | Move::Rot
             if trial.world.peers[host].service.is_some() =>

@@ -49,6 +49,8 @@ pub(super) struct Trial<'a> {
     pub(super) resigned: BTreeMap<HostId, u64>,
     /// Hosts whose disk has ever been wiped, damaged or put back.
     pub(super) put_back: BTreeSet<HostId>,
+    /// That of the operator's last command.
+    pub(super) goal: Option<kinfold_core::layout::Goal>,
     /// Those in which a row has ever rotted.
     pub(super) rotted: BTreeSet<HostId>,
     /// The facts that each device held when a peer with a small limit told it that it is full.
@@ -110,6 +112,7 @@ impl<'a> Trial<'a> {
         plan.adapt(kind, &mut Dice::new("kind", seed));
         if cells {
             super::cells::adapt(&mut plan, &mut Dice::new("cells", seed));
+            super::layouts::adapt(&mut plan, kind, &mut Dice::new("layouts", seed));
         } else if service || kind == Kind::Pushes {
             super::service::adapt(&mut plan, &mut Dice::new("service", seed));
         }
@@ -138,6 +141,7 @@ impl<'a> Trial<'a> {
             turned: Vec::new(),
             resigned: BTreeMap::new(),
             put_back: BTreeSet::new(),
+            goal: None,
             rotted: BTreeSet::new(),
             told_full: BTreeMap::new(),
             has_asked_to_compact: false,

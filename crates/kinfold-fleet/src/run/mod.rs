@@ -103,7 +103,7 @@ pub fn run(script: &Script, options: &Options) -> anyhow::Result<f64> {
     Ok(lag)
 }
 
-/// Carries letters and pushes until the script ends, and does its `relays` and `site` lines on the way.
+/// Carries letters and pushes until the script ends, and does its `relays`, `site` and `cells` lines on the way.
 fn play(
     script: &Script,
     clock: Clock,
@@ -126,6 +126,7 @@ fn play(
         match step.action {
             Action::Relays { state, index } => servers.set_relays(state, index)?,
             Action::Site { index, state } => servers.set_site(index, state)?,
+            Action::Cells { count } => servers.set_cells(count)?,
             Action::Pushes(changed) => pushes = changed,
             _ => {}
         }

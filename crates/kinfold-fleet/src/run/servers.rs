@@ -9,7 +9,7 @@ use crate::history::Event;
 use crate::relaying::{Keeping, Relaying, SITES};
 use crate::script::{RelayState, Script, SiteState};
 use crate::sites::network::Network;
-use crate::sites::{Plan, Server, Service, State, Store};
+use crate::sites::{Balancing, Plan, Server, Service, State, Store};
 
 pub trait Servers {
     /// The relays, as phones are told of them.
@@ -20,6 +20,10 @@ pub trait Servers {
     fn set_relays(&mut self, state: RelayState, only: Option<usize>) -> anyhow::Result<()>;
     /// Does a `site` line.
     fn set_site(&mut self, site: usize, state: SiteState) -> anyhow::Result<()>;
+    /// Does a `cells` line, which means nothing to separate relays.
+    fn set_cells(&mut self, _count: u16) -> anyhow::Result<()> {
+        Ok(())
+    }
     /// The `stats` of each, summed over its lives. It is the last call.
     fn finish(&mut self) -> anyhow::Result<Vec<Event>>;
 }
@@ -37,17 +41,23 @@ pub fn start(
             let network = script.has_site(SiteState::Silent).then(Network::new).transpose()?;
             return Ok(Box::new(Relays::start(folder, relays, mail, network)?));
         }
-        Keeping::Cells(cells) => Plan::of_twins(cells.into(), relays),
+        Keeping::Cells(cells) => Plan::of_twins(script.cells_max(cells).into(), relays),
         Keeping::Postgres(cells) => Plan::new(cells.into(), relays),
     };
     if let Some(mail) = mail {
         plan.relay_settings.insert("urgent_mail".into(), toml::Value::try_from(mail)?);
     }
     let service = Service::start(&std::env::current_exe()?, &folder.service(), plan)?;
-    Ok(Box::new(Sites { service, running: [State::Up; SITES] }))
+    if let Some(first) =
+        relaying.keeping().cells().filter(|first| *first < script.cells_max(*first))
+    {
+        service.balance_over(first)?.wait();
+    }
+    Ok(Box::new(Sites { balancing: None, service, running: [State::Up; SITES] }))
 }
 
 struct Sites {
+    balancing: Option<Balancing>,
     service: Service,
     /// How each site's living servers are: up, cut off or frozen.
     running: [State; SITES],
@@ -82,7 +92,7 @@ impl Servers for Sites {
     }
 
     fn set_site(&mut self, site: usize, state: SiteState) -> anyhow::Result<()> {
-        let Self { service, running } = self;
+        let Self { service, running, .. } = self;
         running[site] = match state {
             SiteState::Down => return service.set_site(site, State::Down),
             SiteState::Snapshot => return service.snapshot_site(site),
@@ -95,6 +105,13 @@ impl Servers for Sites {
         };
         let will_run = |server| running[site] == State::Up || service.state(server) != State::Down;
         service.set(&service.servers(|it| it.site() == Some(site) && will_run(it)), running[site])
+    }
+
+    fn set_cells(&mut self, count: u16) -> anyhow::Result<()> {
+        if self.service.store() == Store::Twins {
+            self.balancing = Some(self.service.balance_over(count)?);
+        }
+        Ok(())
     }
 
     fn finish(&mut self) -> anyhow::Result<Vec<Event>> {

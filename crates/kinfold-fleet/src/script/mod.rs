@@ -245,6 +245,13 @@ impl Script {
         self.steps.iter().any(|step| matches!(step.action, Action::Pushes(_)))
     }
 
+    /// The most cells that a service ever has which begins with `first`. All are there from the start, some with no partitions.
+    pub fn cells_max(&self, first: u16) -> u16 {
+        let count =
+            |step: &Step| if let Action::Cells { count } = step.action { count } else { first };
+        self.steps.iter().map(count).fold(first, u16::max)
+    }
+
     /// Whether any site is ever in this state.
     pub fn has_site(&self, state: SiteState) -> bool {
         self.steps

@@ -73,7 +73,7 @@ pub fn run(
         seed: options.seed,
         relays: options.relaying.count(),
         service: keeping.postgres().map(Service::new),
-        cells: keeping.cells(),
+        cells: keeping.cells().map(|first| script.cells_max(first)),
         phone,
         direct: options.relaying.is_direct(),
         push_budget: script.has_pushes().then(PushBudget::default),
@@ -81,6 +81,12 @@ pub fn run(
     };
     let trace = Trace::new(&script.phones, options.trace.as_deref())?;
     let mut world = World::new(&script.phones, settings, trace)?;
+    if let Some(first) = keeping.cells().filter(|first| *first < script.cells_max(*first)) {
+        world.balance_over(first);
+        while world.command_outcome() != Some(&Ok(())) {
+            anyhow::ensure!(world.step_before(u64::MAX).is_some(), "the cells were not laid out");
+        }
+    }
     world.set_up(&script.identities)?;
     world.weather.forget();
     let mut player = Player {

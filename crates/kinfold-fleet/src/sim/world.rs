@@ -8,6 +8,7 @@ use kinfold_core::cluster::{
     Backup, Cluster, Host, HostId, Mode, SECOND_US, START, Service, SiteHealth, Weather, address,
 };
 use kinfold_core::crypto::{Rng, SigningSecret};
+use kinfold_core::layout::Goal;
 use kinfold_core::limits::Limits;
 use kinfold_core::memory::{MemoryDisk, Snapshot};
 use kinfold_core::{Cell, Config, Contact, Counters, Hash, Node, PeerKey, PushBudget};
@@ -178,8 +179,15 @@ impl<W: Weather> World<W> {
             Action::Fault { phone, fault } => self.befall(self.apps.phones[phone], *fault),
             Action::Relays { state, index } => self.set_relays(*state, *index),
             Action::Site { index, state } => self.set_site(*index, *state),
-            Action::Cells { .. } | Action::Pushes(_) | Action::End => {}
+            Action::Cells { count } => self.balance_over(*count),
+            Action::Pushes(_) | Action::End => {}
         }
+    }
+
+    /// Begins to give the first `count` cells equal shares of the partitions, and any others none.
+    pub(crate) fn balance_over(&mut self, count: Cell) {
+        let goal = self.settings.cells.map(|all| Goal::Balance((count..all).collect()));
+        self.command(goal);
     }
 
     /// Begins or ends a phone's window. Its links end without a goodbye.

@@ -24,6 +24,7 @@ impl Service {
         let mut description = Description::local(cells, (0..relays).map(ports));
         description.settings = self.relay_settings.clone();
         description.init(self.folder.path())?;
+        description.save(&self.description_file())?;
         for index in 0..relays {
             let (relay, door) = (Server::Relay(index), layout.door(site_of(index)));
             self.add(relay, Recipe::of_relay(&self.kinfold, Vec::new()), &[layout.twins(index)])?;

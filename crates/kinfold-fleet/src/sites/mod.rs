@@ -20,6 +20,7 @@ pub(crate) mod family;
 mod folder;
 mod launch;
 mod layout;
+mod layouts;
 pub(crate) mod lone;
 pub(crate) mod network;
 mod postgres;
@@ -41,6 +42,7 @@ use parking_lot::Mutex;
 
 use self::folder::Folder;
 pub use self::layout::{Layout, Port, Server};
+pub use self::layouts::Balancing;
 use self::network::Network;
 pub use self::network::PhoneTraffic;
 pub use self::programs::check as check_programs;

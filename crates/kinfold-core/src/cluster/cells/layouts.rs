@@ -18,7 +18,7 @@ use crate::{Cell, Hash, Membership, PeerKey, Result, VaultContents};
 const ASK_US: u64 = 2 * MILLISECOND_US;
 /// While it waits for the same thing, its pause doubles from the first of these to the second.
 const PAUSE_US_MIN: u64 = 100 * MILLISECOND_US;
-const PAUSE_US_MAX: u64 = 600 * SECOND_US;
+const PAUSE_US_MAX: u64 = 30 * SECOND_US;
 
 /// Whoever has the key that signs a cluster's layouts.
 pub(in crate::cluster) struct Operator {
@@ -29,6 +29,7 @@ pub(in crate::cluster) struct Operator {
 }
 
 struct Run {
+    goal: Goal,
     command: Command,
     /// Whom it has yet to ask in this turn, and what the others have replied.
     unasked: Vec<Post>,
@@ -44,6 +45,11 @@ pub(super) fn signer() -> SigningSecret {
 impl Operator {
     pub fn new(layout: Layout) -> Self {
         Self { layout, runs: 0, run: None, outcome: None }
+    }
+
+    fn begin(&mut self, goal: &Goal) -> Option<Command> {
+        self.runs += 1;
+        Command::new(goal.clone(), self.layout.clone(), signer(), self.runs).ok()
     }
 }
 
@@ -70,21 +76,27 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         Some(Staffing { sites: layout.plan().sites.clone(), relays, lost })
     }
 
-    /// Kills the command that runs, and begins one for `goal`, if there is one.
+    /// Kills the command that runs, and begins one for `goal`, if there is one. That is run again until it succeeds.
     pub fn command(&mut self, goal: Option<Goal>) {
         let due_us = self.now_us();
         let Some(operator) = &mut self.operator else { return };
-        operator.runs += 1;
-        let begin =
-            |goal| Command::new(goal, operator.layout.clone(), signer(), operator.runs).ok();
         let (unasked, replies, waited) = Default::default();
-        let run =
-            goal.and_then(begin).map(|command| Run { command, unasked, replies, waited, due_us });
-        (operator.run, operator.outcome) = (run, None);
+        let begin = |goal| {
+            Some(Run { command: operator.begin(&goal)?, goal, unasked, replies, waited, due_us })
+        };
+        (operator.run, operator.outcome) = (goal.and_then(begin), None);
         self.network.tell(0, due_us, Arrival::Operator);
     }
 
-    /// How the last command has ended, if it has.
+    /// Takes a relay and its disk away for good. Its host waits, out of reach, for the relay that replaces it.
+    pub fn lose_relay(&mut self, id: HostId) {
+        self.kill(id);
+        self.peers[id].disk.wipe();
+        self.peers[id].key = PeerKey::default();
+        self.peers[id].online.then(|| self.restart(id));
+    }
+
+    /// How the last run of that command has ended, if any has.
     pub fn command_outcome(&self) -> Option<&Result<()>> {
         self.operator.as_ref()?.outcome.as_ref()
     }
@@ -110,18 +122,25 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
             true => run.command.hear(&std::mem::take(&mut run.replies), now_ms),
             false => Ok(Step::Next),
         };
-        let pause_us = match step {
-            Ok(Step::Next) => ASK_US,
-            Ok(Step::Wait(what)) => {
-                let pause_us = if what == run.waited.0 { 2 * run.waited.1 } else { PAUSE_US_MIN };
-                run.waited = (what, pause_us.min(PAUSE_US_MAX));
-                run.waited.1
+        let Some(operator) = &mut self.operator else { return };
+        let what = match step {
+            Ok(Step::Done) => return self.end_command(run.command.settled()),
+            Ok(Step::Next) => None,
+            Ok(Step::Wait(what)) => Some(what),
+            Err(error) => {
+                operator.begin(&run.goal).into_iter().for_each(|again| run.command = again);
+                operator.outcome = Some(Err(error));
+                Some(run.waited.0.clone())
             }
-            ended => return self.end_command(run.command.settled(), ended.map(drop)),
         };
-        run.due_us = self.now_us() + pause_us;
+        let pause_us = what.map_or(ASK_US, |what| {
+            let pause_us = if what == run.waited.0 { 2 * run.waited.1 } else { 0 };
+            run.waited = (what, pause_us.clamp(PAUSE_US_MIN, PAUSE_US_MAX));
+            run.waited.1
+        });
+        run.due_us = self.network.now_us() + pause_us;
         self.network.tell(0, run.due_us, Arrival::Operator);
-        self.operator.as_mut().into_iter().zip([run]).for_each(|(it, run)| it.run = Some(run));
+        operator.run = Some(run);
     }
 
     /// Has whichever of two relays that meet has the later layout show it to the other.
@@ -141,7 +160,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     pub(super) fn host_of(&self, post: &Post) -> Option<HostId> {
         network::host_at(&post.address).filter(|id| {
             let host = &self.peers[*id];
-            host.answers_for(host.key) && host.post.as_ref().is_some_and(|it| it.1.key == post.key)
+            host.runs_in_service() && host.post.as_ref().is_some_and(|it| it.1.key == post.key)
         })
     }
 
@@ -153,11 +172,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         (host.kept, host.post) = (None, Some((layout, post.clone())));
     }
 
-    fn end_command(&mut self, layout: &Layout, outcome: Result<()>) {
+    fn end_command(&mut self, layout: &Layout) {
         let Some(operator) = &mut self.operator else { return };
-        if operator.outcome.insert(outcome).is_err() {
-            return;
-        }
+        operator.outcome = Some(Ok(()));
         let last = std::mem::replace(&mut operator.layout, layout.clone());
         for post in layout.relays().iter().filter(|it| last.relay_with(it.key).is_none()) {
             let Some(id) = network::host_at(&post.address) else { continue };
@@ -193,6 +210,10 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 }
 
 impl Host {
+    pub(super) fn runs_in_service(&self) -> bool {
+        self.post.as_ref().is_some_and(|(layout, _)| self.answers_for(layout.service()))
+    }
+
     /// Reads the layout under which a relay of a service starts. Its vault may be that of a relay which it has replaced.
     pub(in crate::cluster) fn load_layout(&mut self) -> Result<()> {
         let Some((given, own)) = self.post.clone() else { return Ok(()) };

@@ -152,13 +152,13 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
     fn dial_twins(&mut self, from: HostId) {
         let Some((_, own)) = self.peers[from].post.clone() else { return };
         for to in self.audit.iter().flat_map(Audit::relays).collect::<Vec<_>>() {
-            let is_up = |id: HostId| self.peers[id].answers_for(self.peers[id].key);
+            let is_up = |id: HostId| self.peers[id].runs_in_service();
             (is_up(from) && is_up(to) && self.network.joins(from, to))
                 .then(|| self.compare_layouts([from, to]));
         }
         let Some((layout, _)) = self.peers[from].post.clone() else { return };
         for other in layout.relays().iter().filter(|other| own.dials(other)) {
-            let is_up = self.peers[from].answers_for(layout.service());
+            let is_up = self.peers[from].runs_in_service();
             let agrees = |to: HostId| {
                 self.peers[to].post.as_ref().is_some_and(|it| it.0.digest() == layout.digest())
             };

@@ -114,4 +114,5 @@ async fn two_lost_sites_are_replaced_under_a_new_generation() {
         service.relays[index] = service.start_relay(index).await;
     }
     save(&ann, "note", b"after").await;
+    service.whole().await;
 }
