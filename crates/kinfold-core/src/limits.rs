@@ -196,6 +196,9 @@ pub const PARTITIONS: usize = 1024;
 /// What a relay may have forwarded on one leg that its visit has yet to take, and one frame more. At it, the phone's
 /// further frames wait in its socket.
 pub const LEG_WINDOW_BYTES: u64 = 256 << 10;
+/// What all fronts of a relay may hold of phones' frames that no cell has taken yet. With half of it, a frame of over
+/// [`LINK_SMALL_BYTES_MIN`] ends its link with `busy`, so that saves and votes still pass. With all of it, any frame does.
+pub const FRONTS_BYTES_MAX: usize = 256 << 20;
 /// The forwarded frames that a phone may leave unconfirmed, 24 bytes each. With more, its link ends.
 pub const FRONT_FRAMES_MAX: usize = 1 << 16;
 /// The most relays in a service's layout, which then takes about 300 KiB. One with more is refused.

@@ -136,6 +136,17 @@ impl Line {
         u64::from(rank.0) + ahead_us * 256 / AHEAD_US_MAX < 256
     }
 
+    /// Counts a phone that has dialled this relay, and that another has sent off with its crowd.
+    pub fn note_sent_off(&self, now_ms: u64) {
+        self.count_sent_off(&mut lock(&self.state), now_ms);
+    }
+
+    fn count_sent_off(&self, state: &mut State, now_ms: u64) {
+        let (now_us, gap_us) =
+            (now_ms * 1000, 1_000_000 / PLACE_SENT_OFF_PER_S / self.places as u64);
+        state.sent_off_us = (state.sent_off_us + gap_us).clamp(now_us, now_us + AHEAD_US_MAX);
+    }
+
     /// Gives the free places to the first in line, and sends off the last if it is too long.
     fn advance(&self, state: &mut State, asker: u64) {
         let tell = |((.., number), waker): (Position, Option<Waker>)| {
@@ -248,9 +259,7 @@ impl Ticket {
         let is_first = line.is_of_service && self.refused.is_none();
         self.refused.get_or_insert((now_ms, false));
         if is_crowd {
-            let (now_us, gap_us) =
-                (now_ms * 1000, 1_000_000 / PLACE_SENT_OFF_PER_S / line.places as u64);
-            state.sent_off_us = (state.sent_off_us + gap_us).clamp(now_us, now_us + AHEAD_US_MAX);
+            line.count_sent_off(&mut state, now_ms);
         }
         if need == Need::Send && !line.gate.has_room() {
             line.gate.note_refusal(now_ms);

@@ -189,3 +189,22 @@ fn a_second_relay_is_not_replaced_before_the_first_has_been_filled() {
     let error = it.world.command_outcome().cloned().unwrap().unwrap_err().to_string();
     assert!(error.contains("has not caught up"), "{error}");
 }
+
+#[test]
+fn a_phone_that_has_forgotten_its_seat_finds_it_through_a_front_after_a_move() {
+    let mut world = unfounded_with(2);
+    let (guardian, backup) = (GUARDIANS[0], world.peers[GUARDIANS[0]].disk.snapshot());
+    world.journal = world.found(OWNER, &[SECOND], &GUARDIANS, 0);
+    world.only(&[]);
+    let from = world.layout().unwrap().cell_of(&world.journal.0);
+    let mut it = Service { world, from, to: 1 - from };
+    it.move_to(it.to);
+    it.finish();
+    it.world.peers[guardian].disk.restore_everything(&backup);
+    it.world.peers[guardian].prefers = Some(it.relay(from, 0));
+    it.world.restart(guardian);
+    it.world.wake(&[guardian, OWNER]);
+    let journal = it.world.journal;
+    let members = it.world.call(OWNER, |node| node.status(journal)).unwrap().members;
+    assert_eq!(members.iter().filter(|member| member.needs_seat).count(), 1);
+}

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::Waker;
 
 use super::cutting::{self, Cut, Part};
@@ -13,9 +14,9 @@ use super::tally::{Down, Unconfirmed, Up};
 use super::{Call, Dialler, Forwarder, LOST_AFTER_MS, Pipe, Unserved};
 use crate::Time;
 use crate::layout::Layout;
-use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, LINK_SMALL_BYTES_MIN};
+use crate::limits::{FRAME_BYTES_MAX, FRONT_FRAMES_MAX, FRONTS_BYTES_MAX, LINK_SMALL_BYTES_MIN};
 use crate::relay::{Cell, Inbox, lock};
-use crate::sync::{BUSY_MS, CREDIT_BYTES_MIN};
+use crate::sync::{BUSY_MS, CREDIT_BYTES_MIN, CROWD_MS};
 use crate::wire::{Awaits, Header, Message, Urgency};
 
 /// How often a leg hears that its phone is alive, while the phone is busy with other legs.
@@ -54,6 +55,7 @@ pub struct Front {
 
 struct Leg {
     pipe: Pipe,
+    queued_bytes: Arc<AtomicUsize>,
     up: Up,
     down: Down,
     /// What its visit has last said in `Next`.
@@ -130,6 +132,10 @@ impl Front {
     /// Takes one frame. A malformed one ends the link.
     pub fn receive(&mut self, frame: &[u8], now: Time) {
         self.check_layout();
+        let bytes_max = FRONTS_BYTES_MAX / if frame.len() > LINK_SMALL_BYTES_MIN { 2 } else { 1 };
+        if self.forwarder.queued_bytes.load(Relaxed) >= bytes_max {
+            self.end_with(&Message::Busy { retry_ms: BUSY_MS });
+        }
         if !self.is_over && self.forward(frame, now).is_none() {
             lock(&self.forwarder.relay.counters).refused += 1;
             self.is_over = true;
@@ -315,7 +321,8 @@ impl Front {
         match self.forwarder.open_leg((cell, self.dialler), out, now) {
             Ok(pipe) => {
                 let (up, down, next) = Default::default();
-                let mut leg = Leg { pipe, up, down, next, sent_ms: now.monotonic_ms };
+                let queued_bytes = self.forwarder.queued_bytes.clone();
+                let mut leg = Leg { pipe, queued_bytes, up, down, next, sent_ms: now.monotonic_ms };
                 let Standing { bar, mismatch } = &self.standing;
                 let (bar, mut frame) = (bar.map(|it| Message::Bar(Some(it))), new_frame());
                 bar.iter().chain(mismatch).for_each(|message| message.write(&mut frame));
@@ -359,7 +366,7 @@ impl Front {
         while !self.is_over {
             let pipe = &self.legs[&cell].pipe;
             let goes_on = match pipe.take() {
-                Some(frame) => self.pass_on(cell, frame).is_some(),
+                Some(frame) => self.pass_on(cell, frame, now).is_some(),
                 None if pipe.has_ended() => false,
                 None => return,
             };
@@ -370,7 +377,7 @@ impl Front {
         }
     }
 
-    fn pass_on(&mut self, cell: Cell, mut frame: Vec<u8>) -> Option<()> {
+    fn pass_on(&mut self, cell: Cell, mut frame: Vec<u8>, now: Time) -> Option<()> {
         let (header, messages) = Header::read(&frame)?;
         let (general, rest) = cutting::split_general(messages)?;
         let leg = self.legs.get_mut(&cell)?;
@@ -380,6 +387,12 @@ impl Front {
         if !general.is_empty() {
             let mut joined = new_frame();
             for message in general {
+                // Only this relay can spare itself the next such handshake. Its own visits have told it already.
+                if matches!(message, Message::Busy { retry_ms: CROWD_MS })
+                    && self.forwarder.own.cell != Some(cell)
+                {
+                    self.forwarder.relay.line.note_sent_off(now.monotonic_ms);
+                }
                 is_last |= matches!(message, Message::Busy { .. } | Message::Elsewhere);
                 self.join_general(cell, message).inspect(|it| it.write(&mut joined));
             }
@@ -472,7 +485,7 @@ impl Leg {
         frame[..Header::BYTES].copy_from_slice(&header.encode());
         self.up.note_sent(frame.len(), awaits, part_of);
         self.sent_ms = now.monotonic_ms;
-        self.pipe.send(frame);
+        self.pipe.send_counted(frame, Some(&self.queued_bytes));
     }
 
     /// A visit gives up on a phone that owes it a confirmation, though that may only be behind other legs' frames.

@@ -29,6 +29,7 @@ mod tests;
 mod trunk;
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Mutex, PoisonError, RwLock};
 use std::task::Waker;
 
@@ -56,6 +57,8 @@ pub struct Forwarder {
     own: Post,
     links_max: usize,
     fronts: Mutex<Visits>,
+    /// The weight of the frames that its fronts have given their legs, and that still wait here.
+    queued_bytes: Arc<AtomicUsize>,
     /// By the own key of the relay at their far end.
     trunks: Mutex<BTreeMap<PeerKey, Arc<trunk::Shared>>>,
     /// The cells that had no relay for the last leg, each with when that was first so and last.
@@ -126,9 +129,20 @@ impl Forwarder {
         own: Post,
         links_max: usize,
     ) -> Arc<Self> {
-        let (fronts, trunks, unserved, counts, admitted) = Default::default();
+        let (fronts, queued_bytes, trunks, unserved, counts, admitted) = Default::default();
         let (relay, layout) = (relay.clone(), RwLock::new(layout));
-        Arc::new(Self { relay, layout, own, links_max, fronts, trunks, unserved, counts, admitted })
+        Arc::new(Self {
+            relay,
+            layout,
+            own,
+            links_max,
+            fronts,
+            queued_bytes,
+            trunks,
+            unserved,
+            counts,
+            admitted,
+        })
     }
 
     /// The one under which it works.

@@ -1,6 +1,7 @@
 //! A leg within one process: two ends, each of which takes the frames that the other sends.
 
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
@@ -21,13 +22,16 @@ pub struct Pipe {
 
 #[derive(Default)]
 struct Way {
-    frames: VecDeque<Vec<u8>>,
+    frames: VecDeque<(Vec<u8>, Option<Counted>)>,
     /// The weight of all that has been sent, and of what has reached the leg's other end and been taken there.
     sent: u64,
     taken: u64,
     /// That of the end which sends on this way, unless that has been dropped.
     sender: Sender,
 }
+
+/// A frame's share of a total, for as long as it waits in this process.
+struct Counted(Arc<AtomicUsize>, usize);
 
 enum Sender {
     Open(Option<Waker>),
@@ -53,9 +57,16 @@ impl Pipe {
 
     /// Sends a frame. Whether there is room for it is for the sender to mind.
     pub fn send(&self, frame: Vec<u8>) {
+        self.send_counted(frame, None);
+    }
+
+    /// The same, and its weight counts in `total` until it is taken, passed on or dropped.
+    pub(super) fn send_counted(&self, frame: Vec<u8>, total: Option<&Arc<AtomicUsize>>) {
+        let counted = total.map(|total| Counted(total.clone(), weight(&frame) as usize));
+        counted.iter().for_each(|Counted(total, bytes)| _ = total.fetch_add(*bytes, Relaxed));
         self.change(|out, _| {
             out.sent += weight(&frame);
-            out.frames.push_back(frame);
+            out.frames.push_back((frame, counted));
             ((), true)
         });
     }
@@ -63,7 +74,7 @@ impl Pipe {
     /// The next frame.
     pub fn take(&self) -> Option<Vec<u8>> {
         self.change(|_, back| {
-            let (frame, before) = (back.frames.pop_front(), back.taken);
+            let (frame, before) = (back.frames.pop_front().map(|it| it.0), back.taken);
             back.taken += frame.as_deref().map_or(0, weight);
             (frame, back.taken / TAKEN_STEP_BYTES > before / TAKEN_STEP_BYTES)
         })
@@ -89,7 +100,7 @@ impl Pipe {
     /// there is a longer one.
     pub(super) fn pass_on(&self, bytes_max: usize) -> Result<Vec<u8>, bool> {
         let frames = &mut lock(&self.ways)[1 - self.out].frames;
-        frames.pop_front_if(|frame| frame.len() <= bytes_max).ok_or(!frames.is_empty())
+        frames.pop_front_if(|it| it.0.len() <= bytes_max).map(|it| it.0).ok_or(!frames.is_empty())
     }
 
     /// The weight that has been taken of what this end has sent.
@@ -128,6 +139,12 @@ impl Drop for Pipe {
             (out.sender, back.frames) = (Sender::Dropped, VecDeque::new());
             ((), true)
         });
+    }
+}
+
+impl Drop for Counted {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
     }
 }
 

@@ -355,3 +355,39 @@ proptest::proptest! {
         }
     }
 }
+
+#[test]
+fn all_fronts_together_hold_a_bounded_amount_and_small_frames_pass_longest() {
+    let mut rig = Rig::new();
+    let upload = |bytes| {
+        frame((Awaits::No, 0, 256), &[Message::For(IDS[0]), Message::Filler(vec![0; bytes])])
+    };
+    // The trunk takes nothing meanwhile.
+    let is_taken = |rig: &mut Rig, frame: &[u8]| {
+        rig.redial();
+        rig.front.receive(frame, rig.now);
+        !rig.front.is_over()
+    };
+    let (large, small) = (upload(1_000_000), upload(30_000));
+    let half = crate::limits::FRONTS_BYTES_MAX / 2;
+    for frame in [&large, &small] {
+        let count = (0..2 * half / frame.len()).take_while(|_| is_taken(&mut rig, frame)).count();
+        assert!((count * frame.len()).abs_diff(half) < half / 50, "{count}");
+    }
+    rig.pump();
+    assert!(is_taken(&mut rig, &large));
+}
+
+#[test]
+fn a_relay_that_only_forwards_turns_away_the_crowd_that_a_cell_sends_off() {
+    let mut rig = Rig::new();
+    for _ in 0..300 {
+        rig.redial();
+        rig.say(&frame((Awaits::Now, 0, 256), &[Message::For(IDS[0]), Message::Missed]));
+        confirm(&rig.leg(0), &[Message::Busy { retry_ms: crate::sync::CROWD_MS }]);
+        rig.hear();
+    }
+    let takes =
+        |is_waiting| rig.forwarders[FRONT].relay.takes_dial(DialRank::new(is_waiting, 0), rig.now);
+    assert!(takes(true) && !takes(false));
+}
