@@ -106,6 +106,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Testing lists of hashes](testing-lists-of-hashes.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [The layout, and the links between relays](layout-and-links.md)
+- [Changing the layout while relays run](changing-layouts.md)
 - [Forwarding a phone to its cells](forwarding.md)
 - [Rounds: three relays that replicate by union](rounds.md)
 - [A relay of a cell is unsure after each start](unsure-disks.md)

@@ -49,5 +49,5 @@ A visit gives up on a phone that confirms nothing for 30 s. On a slow path its f
 - One slow cell delays the confirmation of a phone's later frames to others, since a link has one offset.
 - When one relay dies, every link with a leg on it ends, which is most of that site's.
 - A trunk is one connection, and so has one core each way.
-- A front holds up to a window and one frame for each leg. Nothing bounds that over all links but their number.
-- A relay turns a crowd away before the handshake only by its own mailboxes' load. One that only forwards never does.
+- A front holds up to a window and one frame for each leg. Past `FRONTS_BYTES_MAX` for all of them it says `Busy`, also to phones whose own cell is well. Not reading instead would have left each link its one frame of 1 MiB.
+- A front learns of another cell's crowd only from its own phones that are sent off. It then turns the last ranks away before the handshake, whichever cells they need.

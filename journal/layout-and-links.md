@@ -23,7 +23,7 @@ None of the choices below was timed. They were made by argument, and the tests s
 | Who dials | Both sides, and a rule for which connection stays | Two connections may each replace the other. |
 | | **The earlier site** | Chosen. Both sides probe each second, so the side that cannot dial still notices. |
 
-A new layout may change addresses, and relays that only forward, but no cell's relays. Any two pairs that work together then share a relay, whichever layout each pair has. So a rolling restart is safe without a lock.
+At first a new layout could change no cell's relays, so that a rolling restart was safe without a lock. [changing-layouts.md](changing-layouts.md) has what replaced that.
 
 ## Wrong guesses
 
@@ -31,7 +31,3 @@ A new layout may change addresses, and relays that only forward, but no cell's r
 - **That three sure relays are a whole cell.** A relay stays sure while it is cut off. `status` now also wants a catching up that ended after the link came back. And it said "catching up" of a new disk beside an unsure twin, which never ends by itself.
 - **That a 24 MiB save which hung showed a fault in the pump.** The test had dropped its guardians.
 - **That two impostors would be unhealthy.** They were each other's twins. That test passed only while it won a race, and now asks for the cause of the refused link.
-
-## Still open
-
-Every relay has the service's key, and so could sign a layout. No relay takes a layout from another yet, so that is harmless today. Once they do, a key that only the operator has should sign it.

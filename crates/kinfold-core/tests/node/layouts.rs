@@ -203,7 +203,7 @@ fn a_phone_that_has_forgotten_its_seat_finds_it_through_a_front_after_a_move() {
     it.world.peers[guardian].disk.restore_everything(&backup);
     it.world.peers[guardian].prefers = Some(it.relay(from, 0));
     it.world.restart(guardian);
-    it.world.wake(&[guardian, OWNER]);
+    it.world.wake(&[guardian, OWNER, guardian, OWNER]);
     let journal = it.world.journal;
     let members = it.world.call(OWNER, |node| node.status(journal)).unwrap().members;
     assert_eq!(members.iter().filter(|member| member.needs_seat).count(), 1);

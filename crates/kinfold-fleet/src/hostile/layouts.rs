@@ -78,7 +78,7 @@ pub(super) fn finish(trial: &mut Trial<'_>) -> Result<()> {
             if outcome == Some(&Ok(())) {
                 break;
             }
-            ensure!(second < END_S, "a command does not end: {outcome:?}");
+            ensure!(second < END_S, "a command does not end: {outcome:?} {}", describe(trial));
             trial.run_for(SECOND_US, 0)?;
         }
     }
@@ -94,6 +94,17 @@ pub(super) fn finish(trial: &mut Trial<'_>) -> Result<()> {
         ensure!(foreign.is_none(), "{} keeps a mailbox of another cell", trial.name(relay));
     }
     Ok(())
+}
+
+fn describe(trial: &Trial<'_>) -> String {
+    let describe = |id: HostId| {
+        let host = &trial.world.peers[id];
+        let layout = host.post.as_ref().map(|(it, _)| (it.number(), it.moving()));
+        let figures =
+            host.relay.as_ref().map(|it| it.mailboxes().cell_figures(trial.world.time(id)));
+        format!("\n{}: {layout:?} {figures:?}", trial.name(id))
+    };
+    trial.plan.relay_hosts().map(describe).collect()
 }
 
 fn unfinished_staffing(trial: &Trial<'_>) -> Option<Goal> {

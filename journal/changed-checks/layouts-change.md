@@ -1,0 +1,10 @@
+# Checks that said a layout cannot change
+
+| Check | Demanded | Now |
+| --- | --- | --- |
+| `relays_work_together_only_under_the_same_layout` | A relay that restarts with a new layout is refused by its twins until they restart too | Relays pass layouts on, so that state does not last. `a_relay_that_has_missed_a_layout_gets_it_from_the_others_and_keeps_it` replaces it. That twins of different layouts end their link is still checked in `twins/tests/bounds.rs`. |
+| `a_cell_keeps_its_relays` | `init` refuses any replacement | `a_change_that_could_lose_saves_is_refused_with_its_cause`: it refuses two of one cell, the removal of a cell with partitions, and a relay that changes its cell. |
+| `the_manuals_description_makes_a_service` | `balance` exits 2 on a description | It exits 2 on a relay's settings, where the key that signs layouts is not. |
+| `a_line_that_the_relays_cannot_play_exits_2_before_the_run` | A `cells` line that changes the count is refused | It is refused with `--postgres`, and with too few relays. |
+| `a_cell_that_cannot_mend_itself_is_not_said_to_catch_up` | A new disk beside an unsure twin is `stuck` | It is `catching_up`, since that now ends by itself. |
+| The audit of cells | It followed the three disks of the journal's cell | It follows every disk that has had the journal. Two sites are still needed, however many disks have it in one. A disk that the layout has let go of is not taken for a wiped one, so it excuses no answer. |
