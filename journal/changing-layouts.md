@@ -39,11 +39,25 @@ None of these was timed against another. Those marked "in the model" were decide
 - **The relay in the last site dials nobody.** Once it is replaced, nobody dials it either, so it would never have learnt of that. Each relay now asks those that should have dialled it. The layout lists retired keys, so that those still get an answer.
 - **A rerun of `init` would have waited for the new relay,** which cannot start before that very run has written its folder. So a command does not lock the relays that its operator's own layout lacks.
 - **The audit would have excused a former cell that drops too early,** since it took any disk that loses goods for a wiped one. A disk on which the layout no longer counts now excuses nothing.
+- **A relay that could not arrive kept its site's phones,** which heard `Busy` although both its twins served. With an empty disk that takes hours. It now makes way after 2 s.
+- **Healing a simulated cluster left relays of one site parted.** Nothing had needed such a link, until `hostile` found moves that never ended.
 - **The simulated operator stopped whenever one phone went offline,** since its timer was tied to a host.
+
+## Checks
+
+The model of the lock has 39,590 states, and that of a move with an old disk in both cells 344,913. Leaving out any of their ten conditions gives a fault.
+
+These are the longest waits for a note's acknowledgement in `tests/service/layouts.rs`, with 12 identities. They are from one run of a debug build on a crowded machine. A move of a large cell has not been timed.
+
+| While | Seconds |
+| --- | --- |
+| A relay is replaced | 0.3 to 0.7 |
+| A site is killed amid a move | 0.1 to 1.2 |
+| It returns, and the move is run again | 0.9 to 2.0 |
+| 512 partitions move, and then 1,024 | 2.1 and 4.0 |
 
 ## What it gives up
 
-- Each layout ends every phone's link, even where no partition has moved.
+- Each layout ends every phone's link, even where no partition has moved. Phones back off when that repeats, and that is most of the waits below.
 - If one former relay is lost and another restarts between the handover and the arrival, those partitions wait until the first is back, or until `init --lost`.
-- A relay that has not arrived goes on taking phones of its site, which hear `Busy` for those partitions even if both its twins serve.
 - Without `layout.key`, no layout can follow.

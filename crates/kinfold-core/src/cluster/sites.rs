@@ -85,8 +85,9 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         let sites = (0..self.peers.len()).filter_map(|id| Some((id, self.peers[id].site?)));
         let sites = Vec::from_iter(sites);
         for &(from, here) in &sites {
-            for &(to, there) in sites.iter().filter(|(_, there)| *there != here) {
-                self.network.set_parted(from, to, self.cut_sites[here] || self.cut_sites[there]);
+            for &(to, there) in sites.iter().filter(|(to, _)| *to != from) {
+                let is_cut = there != here && (self.cut_sites[here] || self.cut_sites[there]);
+                self.network.set_parted(from, to, is_cut);
             }
         }
     }

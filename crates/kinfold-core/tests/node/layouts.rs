@@ -1,6 +1,6 @@
 //! Commands that change the layout of cells. The cluster audits every frame that a relay sends to a phone.
 
-use kinfold_core::cluster::{Compared, SiteHealth};
+use kinfold_core::cluster::{Compared, MemoryBucket, SiteHealth};
 use kinfold_core::layout::{Goal, Partition, Stage};
 use kinfold_core::*;
 
@@ -207,4 +207,47 @@ fn a_phone_that_has_forgotten_its_seat_finds_it_through_a_front_after_a_move() {
     let journal = it.world.journal;
     let members = it.world.call(OWNER, |node| node.status(journal)).unwrap().members;
     assert_eq!(members.iter().filter(|member| member.needs_seat).count(), 1);
+}
+
+#[test]
+fn a_new_relay_that_cannot_catch_up_leaves_its_phones_to_its_twins() {
+    let mut it = Service::new();
+    it.passes_on(b"one", |it| {
+        let slow = it.relay(it.to, SECOND % 3);
+        it.move_to(it.to);
+        it.run_until(|it| it.stage_on(it.relay(1, 2)) == Some(Stage::HandedOver));
+        for former in [0, 1, 2].map(|site| it.relay(it.from, site)) {
+            it.world.set_parted(former, slow, true);
+        }
+        it.world.peers[SECOND].prefers = Some(slow);
+        it.world.run_for(5_000);
+        assert_eq!(it.world.command_outcome(), None);
+    });
+}
+
+#[test]
+fn a_move_condemns_no_object_and_the_new_cell_reads_them() {
+    let (mut it, bucket) = (Service::new(), MemoryBucket::default());
+    let relays = PHONES..PHONES + 6;
+    for relay in relays.clone() {
+        it.world.peers[relay].bucket = Some(bucket.of_store(relay as u8));
+        it.world.restart(relay);
+    }
+    it.passes_on(&[7; 700_000], |it| {
+        let before = bucket.state().objects.clone();
+        it.move_to(it.to);
+        it.finish();
+        for relay in relays {
+            let (now, journal) = (it.world.time(relay), it.world.journal);
+            let names = Vec::from_iter(before.keys().map(|(_, name)| *name));
+            let mailboxes = it.world.peers[relay].relay.as_ref().unwrap().mailboxes();
+            mailboxes.note_listed(journal, &names, now).unwrap();
+            it.world.stir(relay);
+        }
+        it.world.run_for(60_000);
+        let state = bucket.state();
+        assert!(!before.is_empty());
+        assert_eq!(Vec::from_iter(state.objects.keys()), Vec::from_iter(before.keys()));
+        assert_eq!(state.warrants, [].into());
+    });
 }

@@ -16,9 +16,10 @@ use crate::{Cell, Hash, Membership, PeerKey, Result, VaultContents};
 
 /// How long a command takes for each relay, so that faults come between them.
 const ASK_US: u64 = 2 * MILLISECOND_US;
-/// While it waits for the same thing, its pause doubles from the first of these to the second.
+/// While it waits for the same thing, its pause doubles from the first of these to the second, until a relay or
+/// a link changes. So a site that is away for months costs few steps.
 const PAUSE_US_MIN: u64 = 100 * MILLISECOND_US;
-const PAUSE_US_MAX: u64 = 30 * SECOND_US;
+const PAUSE_US_MAX: u64 = 86_400 * SECOND_US;
 
 /// Whoever has the key that signs a cluster's layouts.
 pub(in crate::cluster) struct Operator {
@@ -141,6 +142,17 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
         run.due_us = self.network.now_us() + pause_us;
         self.network.tell(0, run.due_us, Arrival::Operator);
         operator.run = Some(run);
+    }
+
+    /// Ends a long pause of the command.
+    pub(super) fn hurry_command(&mut self) {
+        let due_us = self.now_us() + PAUSE_US_MIN;
+        let Some(run) = self.operator.as_mut().and_then(|it| it.run.as_mut()) else { return };
+        run.waited.1 = 0;
+        if run.due_us > due_us {
+            run.due_us = due_us;
+            self.network.tell(0, due_us, Arrival::Operator);
+        }
     }
 
     /// Has whichever of two relays that meet has the later layout show it to the other.

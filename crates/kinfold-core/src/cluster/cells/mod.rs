@@ -92,6 +92,7 @@ impl<W: Weather, A: Apps> Cluster<W, A> {
 
     /// Has each relay of a cell soon dial the twins to which it has no link.
     pub(super) fn call_twins(&mut self) {
+        self.hurry_command();
         let at_us = self.now_us() + if self.mode == Mode::Lifelike { REDIAL_US } else { 0 };
         for id in self.audit.iter().flat_map(Audit::relays) {
             self.network.tell(id, at_us, Arrival::Redial);

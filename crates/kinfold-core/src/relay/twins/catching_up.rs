@@ -266,6 +266,7 @@ impl TwinLink {
             let source = tour.source?;
             if self.peer == Peer::Other(self.site) {
                 self.finish_copy(state, source, now);
+                self.relay.review_twins(twins, state, now);
                 return None;
             }
             it.has_taken_all |= source > Certainty::Damaged;

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Certainty, Membership, Site, State, Twin, TwinLane, TwinLink};
 use crate::layout::{Custody, Move, Partition, Stage};
-use crate::relay::Mailboxes;
+use crate::relay::{CELL_WAIT_MS, Mailboxes};
 use crate::{JournalId, Time};
 
 /// A copy is good enough for the handover once a tour has been this quick, or after this many.
@@ -66,7 +66,9 @@ struct Coming {
     /// The tours that have brought all that a sure relay had, and those that have not since.
     good_tours: u32,
     failed_tours: u32,
+    /// When the last tour began, and when it took this layout.
     began_ms: u64,
+    since_ms: Option<u64>,
 }
 
 impl fmt::Display for Arrival {
@@ -91,8 +93,16 @@ impl Moves {
         let sites = Site::ALL.into_iter().filter(|_| layout.partner_of(*cell).is_some());
         self.others = sites.map(|site| (site, Twin::default())).collect();
         self.coming = layout.moving().filter(|it| it.to == *cell).map(|moving| {
-            let (met, good_tours, failed_tours, began_ms) = Default::default();
-            Coming { moving: moving.clone(), site: *site, met, good_tours, failed_tours, began_ms }
+            let (met, good_tours, failed_tours, began_ms, since_ms) = Default::default();
+            Coming {
+                moving: moving.clone(),
+                site: *site,
+                met,
+                good_tours,
+                failed_tours,
+                began_ms,
+                since_ms,
+            }
         });
     }
 
@@ -141,9 +151,15 @@ impl Moves {
     }
 
     /// Whether partitions have been handed over to this relay, and have yet to arrive.
-    fn is_awaited(&self) -> bool {
+    pub fn is_awaited(&self) -> bool {
         let moving = self.coming.as_ref().map(|it| &it.moving);
         moving.is_some_and(|it| it.stage == Stage::HandedOver && self.arrived != Some(it.number))
+    }
+
+    /// Whether that has lasted for so long that its phones are better off with a twin that has them.
+    pub fn is_overdue(&mut self, now: Time) -> bool {
+        let since_ms = self.coming.as_mut().map(|it| *it.since_ms.get_or_insert(now.monotonic_ms));
+        self.is_awaited() && since_ms.is_some_and(|it| it + CELL_WAIT_MS <= now.monotonic_ms)
     }
 
     /// The former relays that it may begin to tour.

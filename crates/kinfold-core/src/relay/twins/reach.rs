@@ -80,22 +80,25 @@ impl Mailboxes {
         let roomy = state.twins.values().filter(|it| !it.is_out && !it.report.is_short).count();
         let is_any_short = state.twins.values().any(|it| it.report.is_short);
         twins.are_others_short.store(roomy == 0 && is_any_short, Relaxed);
-        let cut_off_ms = if state.should_make_way() || (is_short && roomy == state.twins.len()) {
-            0
-        } else {
-            all_out_ms
-        };
+        let is_passed = state.moves.is_overdue(now)
+            && state.twins.values().any(|it| !it.is_out && it.report.serves_all);
+        let cut_off_ms =
+            if state.should_make_way() || is_passed || (is_short && roomy == state.twins.len()) {
+                0
+            } else {
+                all_out_ms
+            };
         if twins.is_cut_off(now) && now.monotonic_ms < cut_off_ms {
             twins.returns.fetch_add(1, Relaxed);
         }
         twins.cut_off_ms.store(cut_off_ms, Relaxed);
 
-        let certainty = state.disk.certainty;
+        let (certainty, serves_all) = (state.disk.certainty, !state.moves.is_awaited());
         let sure_twins = state.twins.values().filter(|it| it.is_sure_and_in_reach()).count();
         for twin in state.twins.values_mut().filter(|it| it.is_greeted(TwinLane::Rounds)) {
             let has_sure_third =
                 certainty == Certainty::Sure && sure_twins > twin.is_sure_and_in_reach().into();
-            let report = Report { certainty, has_sure_third, is_short };
+            let report = Report { certainty, has_sure_third, is_short, serves_all };
             if twin.told.replace(report) != Some(report) {
                 twin.send(TwinLane::Rounds, &TwinMessage::Report(report));
             }

@@ -69,6 +69,8 @@ pub(super) struct Report {
     pub has_sure_third: bool,
     /// Its disk has no room for more from phones.
     pub is_short: bool,
+    /// No partitions that have been handed over to its cell have yet to arrive.
+    pub serves_all: bool,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
