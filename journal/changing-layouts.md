@@ -39,6 +39,7 @@ None of these was timed against another. Those marked "in the model" were decide
 - **The relay in the last site dials nobody.** Once it is replaced, nobody dials it either, so it would never have learnt of that. Each relay now asks those that should have dialled it. The layout lists retired keys, so that those still get an answer.
 - **A rerun of `init` would have waited for the new relay,** which cannot start before that very run has written its folder. So a command does not lock the relays that its operator's own layout lacks.
 - **The audit would have excused a former cell that drops too early,** since it took any disk that loses goods for a wiped one. A disk on which the layout no longer counts now excuses nothing.
+- **The former cell condemned every object that it had written.** Dropping a mailbox plans a haul, which finds no notes. Only listings had been guarded. The new cell would have objected in time, but a move must not rest on that. The guard is now where every warrant and deletion passes.
 - **A relay that could not arrive kept its site's phones,** which heard `Busy` although both its twins served. With an empty disk that takes hours. It now makes way after 2 s.
 - **Healing a simulated cluster left relays of one site parted.** Nothing had needed such a link, until `hostile` found moves that never ended.
 - **The simulated operator stopped whenever one phone went offline,** since its timer was tied to a host.

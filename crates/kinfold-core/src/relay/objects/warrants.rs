@@ -81,9 +81,7 @@ impl Mailboxes {
                 continue;
             }
             let haul = Haul { relay: self, bucket: &**bucket, id, clock };
-            match haul.judge(of_one, |it| {
-                self.leads_alone(id) && patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000
-            }) {
+            match haul.judge(of_one, |it| patrol.wait_ms(it) >= WARRANT_WAIT_S * 1000) {
                 Ok(()) => of_one.iter().for_each(|it| patrol.note_compared(it)),
                 Err(Halt::Later) => {}
                 Err(Halt::Failed(error)) => return Err(error),
@@ -171,7 +169,11 @@ impl Haul<'_> {
         Ok(())
     }
 
+    /// None, if another cell has the journal or is getting it. This relay has then dropped its notes, or soon will.
     fn deletable(&self, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
+        if self.relay.twins.is_some() && !self.relay.leads_alone(self.id) {
+            return Ok(Vec::new());
+        }
         self.bucket.deletable(self.relay.generation(self.id), names)
     }
 
