@@ -20,7 +20,8 @@ fn check(name: &str, mode: &str, relays: &str) {
     let (script, history) =
         (root.join(format!("scripts/{name}.jsonl")), scratch.path().join("out"));
     let mut fleet = Command::new(PROGRAM);
-    fleet.args(["fleet", mode]).arg(&script).args(["--relays", relays, "--history"]).arg(&history);
+    fleet.args(["fleet", mode]).arg(&script).arg("--history").arg(&history);
+    fleet.arg("--relays").args(relays.split(' '));
     let mut checker = Command::new("python3");
     checker.arg(root.join("tools/check_history.py")).arg(&script).arg(&history);
     checker.arg("--expect").arg(script.with_extension("expect.json"));
@@ -76,6 +77,11 @@ mod never_together {
     fn run() {
         super::check("never-together", "run", "2");
     }
+}
+
+#[test]
+fn a_service_of_cells_grows_and_shrinks() {
+    ["sim", "run"].into_iter().for_each(|mode| check("growing", mode, "9 --cells 1"));
 }
 
 /// Its guardians are online only when a push wakes them.
