@@ -62,6 +62,11 @@ Renewing it in each wake after any change would let a thief who saves in the for
 
 In 3 of 60 seeds of the kind `repairs`, the first build copied an orphan that lay behind damage. A stale read calls it pending once its journal is no longer the phone's own. The pass now asks for that log's state itself.
 
+## What a tester found
+
+An orphan outlasted the owner's later save of its key, so `orphans --keep` overwrote that save. It now ends as one of R11 does, once that save is settled.
+The lists of 0.9.0 name no deletes, so an orphaned delete stayed after its phone had joined. A device that keeps the former journal now ends it once the delete is firm there.
+
 ## Earlier releases
 
 What 0.9.0 has copied or set aside stays so: it may be the only copy. A value that it had withheld is firm and has no copy, so the next pass copies it beside the pending edit. `old-succession-carries-on` runs each stage on the released program.

@@ -98,6 +98,21 @@ fn a_discarded_orphan_is_not_listed_again_and_spares_no_copy() {
 }
 
 #[test]
+fn the_owners_later_save_ends_an_orphan_and_spares_no_copy() {
+    let mut world = with_orphans();
+    ["pin", "secret"].iter().for_each(|key| _ = world.put(OWNER, key, b"later"));
+    wake(&mut world, &[OWNER]);
+    assert_eq!(listed(&mut world), []);
+    copy(&mut world, OWNER).unwrap();
+    assert_eq!(listed(&mut world), []);
+    add(&mut world, SECOND);
+    let mut pins = world.settled(OWNER, "pin");
+    pins.sort();
+    assert_eq!(pins, [&b"later"[..], b"new"]);
+    assert_eq!(world.settled(OWNER, "secret"), [b"later"]);
+}
+
+#[test]
 fn a_kept_orphan_is_not_copied_again_when_its_phone_joins() {
     let mut world = with_orphans();
     decide(&mut world, Node::keep_orphan);

@@ -250,13 +250,15 @@ impl Owner<'_> {
                             none => none.insert(self.read_lists(successor, Vec::new())?),
                         };
                         lists.state_of(&[name]) == Some(SaveState::Acknowledged)
+                            || self.has_owner_saved_since(successor, &key.name)?
                     }
                     None => self.has_owner_replaced(successor, &key.name)?,
                 };
                 if is_over {
                     let ended = self.end_doubt(successor, &key);
                     self.seal(successor).and(ended)?;
-                } else if open_name(&key.name).is_none() {
+                } else if open_name(&key.name).is_none() || key.context == DELETES {
+                    // The lists of 0.9.0 have no deletes, so the former journal must tell.
                     doubted.push(key);
                 }
             }
@@ -266,6 +268,28 @@ impl Owner<'_> {
                 })?;
             }
         }
+    }
+
+    /// Whether the owner has written an orphan's key after it was listed, and that is settled. As in R11, that ends it.
+    fn has_owner_saved_since(&mut self, journal: &Journal, name: &str) -> Result<bool> {
+        let (Some(doubt), Some(note)) = (self.doubt(journal, name)?, self.note_of(journal, name)?)
+        else {
+            return Ok(false);
+        };
+        let Some(listed) = journal.find(&mut self.home.rows, &note.save)? else { return Ok(false) };
+        let (newest, mut saves) = (self.newest(journal, &doubt.key)?, Vec::new());
+        self.visit_history(journal, &doubt.key, newest, |write| {
+            let is_save = write.origin.is_none() && journal.root.settled.has(write.place);
+            saves.extend(is_save.then_some(write.place));
+        })?;
+        // Each branch's latest is first, and descends from the rest.
+        saves.dedup_by_key(|it| it.branch);
+        for save in saves {
+            if journal.closure(&mut self.home.rows, save)?.ancestors.has(listed) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Whether the owner's settled save has replaced another device's copy of a value in doubt, while that showed.
@@ -423,7 +447,10 @@ impl Copying<'_, '_> {
             && self.former.find(&mut self.owner.home.rows, &original)?.is_some()
             && let Some(plan) = self.plan_unasked(&key)?
             && let of = Original::of(original, None)
-            && self.read(|owner, it| owner.is_replaced(it, &plan.verdict, &of, heeds_releases))?
+            && match aside.context == DELETES {
+                true => plan.verdict.deletes.contains(&of.id) && plan.outdated.is_empty(),
+                false => self.read(|owner, it| owner.is_replaced(it, &plan.verdict, &of, heeds_releases))?,
+            }
         {
             self.owner.end_doubt(self.successor, aside)?;
         }
