@@ -42,8 +42,32 @@ Sharing the audit's verdicts among disks with equal digests would save about a t
 | `honest` 91000017, `liars` 92000056 | A word with too late a date | The checker of `as_of` |
 | `liars` 93000806 | A relay past its limit | The checker lacked the rule that twins take all |
 | `moves` 92000110 | A device's own acknowledged save was gone | Probably the ledger: a write had replaced it through two others, of which one had listed it by hash. Not confirmed. |
-| `months` 93000029 | A replaced value stayed for 130 days | **Open.** The recovered device's asked compaction committed on day 3 and was released on day 33, without that value. The next compaction came on day 66. |
+| `months` 93000029 | A replaced value stayed for 130 days | **Open.** [A write that lists another waits for that one's release](#two-waits-in-a-row). Neither the cell nor the recovery has a part in it. |
 | `months --service` 93000183 | A service on PostgreSQL held 101,127 bytes, with 98,304 allowed | **Open.** Guardians were refilling two cells. |
+
+## Two waits in a row
+
+Seed 93000029 of `months` ends with `e2590a52` still held. Its trace shows these writes of one key, all made while the earlier ones were pending.
+
+| Write | Its device holds | So it |
+| --- | --- | --- |
+| `797cb033`, 142 KB | | |
+| `e2590a52`, 32 bytes, on the same device | The large value, in its other log | Lists that by hash |
+| `33c9174e`, a delete on another device | The small value, but not the large one | Lists the small one, and descends from neither |
+
+Only the small value's list then hides the large one. So `take_needed_lists` in `survey/steps.rs` keeps it until `needs_hiding` finds the large one *released*. Being named in the same compaction is not enough.
+
+| Day | What happens |
+| --- | --- |
+| 3 | The asked compaction commits, without the small value. |
+| 33 | It is released. Only now can the small value go. |
+| 66 | The device has found it at a weekly look, has gathered for 21 days, and compacts again. |
+| 156 | That wait would end. The trial ends on day 130. |
+
+The writes, what each device showed and the days are from the replay. The trace shows no lists, so that step is from reading the code, whose timers fit the days. The first guess, that the recovery had hidden the value, has nothing for it.
+
+Nothing is lost, but each link of such a chain costs a whole further wait, and a small value stays readable for that long. The checker is right, and must stay.
+A cure to try: let a listing write go in the compaction that names all that it hides. Both the plan and each device's check must then see to it that a crowded compaction never names the one without the other.
 
 ## Months on a service
 

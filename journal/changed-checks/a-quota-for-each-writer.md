@@ -9,4 +9,21 @@
 | `known_issue_a_guardian_counts_the_row_of_a_recoverys_wait` | A count that is 106 bytes short. | As `the_row_that_0_9_0_did_not_count_goes_with_the_first_commit`: an exact count after one change. |
 | `words_outlast_a_mailbox_that_starts_again_for_a_phone_that_lacks_what_it_let_go` | In its set-up, that a wiped device shows no photo, since the mailbox has let that go. | That it answers `busy`, since its vault now remembers the photo. The check of the words is unchanged. |
 
-No second reading yet.
+## Second reading
+
+It read the diffs, and ran nothing.
+
+| Check | Verdict |
+| --- | --- |
+| The films that fit | Stricter. It reads four of the films, not all. |
+| The two tests past an allotment | As strict about the new rule. Ten films take 1,100,000 bytes of an allotment of 937,500, so it does take two deletes. Three losses fit and four do not, which pins the bound from both sides. |
+| `what_a_twin_has_given_…` | Its assertion is as strict. For its helper, see below. |
+| The room model | Stricter. |
+| The row that 0.9.0 did not count | Looser with a sound reason: the count is 106 bytes short until the first commit. `resign` keeps the copy, so the test does not pass by dropping it. |
+| `words_outlast_…` | As strict. Had the mailbox kept the photos, the read would succeed. |
+| The disk that has filled since the last wake (not listed above) | The same body, now expected to pass. A disk that fills amid a wake can still fail that read, and has no row among the known issues. |
+| The model of proposals (not listed) | Stricter. Its thief also rotates, and each proposal must be stored in any order. |
+| `tests/node/shelves.rs` (not listed) | New. Its commit changes no older check. |
+| `Twin::fill` (not listed) | **Looser, and to be narrowed.** It used to fail if nothing was stored. It now returns the head of the refused run, for all callers, though only `x.fill(&people, u8::MAX)` may store nothing. |
+
+**Edit.** Let `fill` return `tip` as an `Option<Head>`, and unwrap it in every other call. The three forks are then known to have been stored.

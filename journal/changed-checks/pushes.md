@@ -13,3 +13,14 @@ The arguments are in [pushes-on-a-service.md](../pushes-on-a-service.md) and [wh
 
 The hostile simulator's checker of the budget counts across wipes and restores of the store. `known_issue_a_phones_budget_outlasts_a_wipe_of_the_store` is now an ordinary test,
 which also demands that pushes begin again.
+
+## Pushes in cells, and providers
+
+These changes were not listed with their commits. A second reading found them in the diffs, and ran nothing. None is an exemption.
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `known_issue_a_cell_keeps_each_phones_budget_of_pushes` | It must pass on the same seeds, and reach a second push, a dead site, a site that is put back and a wrong clock. | Stricter |
+| The simulated relays' seeds for pushes | They were the count of openings, and now have the host's number too. This came after 35 of 120 seeds had failed. | Looser with a sound reason. Real relays draw theirs at random, and the cure is also in the product, whose claims now have the site in their numbers. No run shows that this cure suffices by itself. |
+| `answers_mean_what_apple_says` | `BadDeviceToken` had to be anything short of `Dead`. It must now be `Rejected`, for an hour. | Stricter |
+| The model of pushes, and the tests' service | One field has a new name, and one is new. | As strict |
