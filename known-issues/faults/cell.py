@@ -14,27 +14,68 @@ from links import D, K, need
 from ports import free_port
 
 SITES, GUARDIANS = "abc", ("g1", "g2", "g3", "g4", "g5")
-running, listens = {}, {}
+running, listens, addresses, own_settings = {}, {}, {}, {}
 
 
 def init(cells=1, settings="", folder="service"):
     """Describes a service, runs `init`, and copies each relay's folder to its machine."""
-    names, lines = [f"{site}{cell}" for cell in range(cells) for site in SITES], []
-    for name in names:
-        listens[name] = f"127.0.0.1:{free_port()}"
-        lines.append(
-            f'{{ name = "{name}", site = "{name[0]}", cell = {name[1:]}, '
-            f'address = "127.0.0.1:{free_port()}", settings = {{ listen = "{listens[name]}" }} }},'
-        )
+    names = [f"{site}{cell}" for cell in range(cells) for site in SITES]
     os.mkdir(f"{D}/{folder}")
-    with open(f"{D}/{folder}/service.toml", "w") as file:
-        relays = "\n".join(lines)
-        file.write(f"sites = {list(SITES)}\nrelays = [\n{relays}\n]\n[settings]\n{settings}\n")
+    describe(names, settings, folder)
     key = links.k("operator", "service", "init", "--config", f"{D}/{folder}/service.toml")["key"]
     links.contacts[:] = [f"{key}@{'+'.join(listens[name] for name in names)}"]
     for name in names:
         deploy(name, folder)
     return names
+
+
+def describe(names, settings="", folder="service"):
+    """Writes `service.toml`. A replacement's name goes on after the cell, as in `a0x`."""
+    lines = []
+    for name in names:
+        listens.setdefault(name, f"127.0.0.1:{free_port()}")
+        addresses.setdefault(name, f"127.0.0.1:{free_port()}")
+        lines.append(
+            f'{{ name = "{name}", site = "{name[0]}", cell = {name[1]}, address = "{addresses[name]}", '
+            f'settings = {{ listen = "{listens[name]}"{own_settings.get(name, "")} }} }},'
+        )
+    with open(f"{D}/{folder}/service.toml", "w") as file:
+        relays = "\n".join(lines)
+        file.write(f"sites = {list(SITES)}\nrelays = [\n{relays}\n]\n[settings]\n{settings}\n")
+
+
+def service(*words):
+    return links.run("operator", "service", *words, "--config", f"{D}/service/service.toml")
+
+
+def change(names, *words, settings=""):
+    """Makes these the service's relays, and starts the new ones."""
+    describe(names, settings)
+    done = service("init", *words)
+    need(done.returncode == 0, done.stderr)
+    for name in (it for it in names if it not in running):
+        deploy(name)
+        start(name)
+
+
+def partition_of(journal):
+    return int(journal[:4], 16) >> 6
+
+
+def stage_on(name):
+    with open(f"{D}/{name}/layout.toml") as file:
+        return "".join(re.findall(r'stage = "(\w+)"', file.read()))
+
+
+def move_until(stage, *words, on="a0"):
+    """Kills `service move` once a relay has synced that stage, and says whether it has stayed there."""
+    config = f"{D}/service/service.toml"
+    command = links.spawn(K, "service", "move", *words, "--config", config)
+    while stage_on(on) != stage and command.poll() is None:
+        time.sleep(0.001)
+    command.kill(), command.wait()
+    time.sleep(0.5)
+    return stage_on(on) == stage
 
 
 def deploy(name, folder="service"):
