@@ -10,3 +10,5 @@ For separate relays and for PostgreSQL nothing has changed. In a cell:
 | Each stray is condemned, and gone in a week | A stray is not named by this relay | A stray is written by this relay, and named by none of the three |
 
 **A second reading** found the first and last as strict about the new rule, and nothing changed for other relays. The second is looser: that the naming twin objects is checked only by its result, that the object is not deleted.
+
+**A third reading** agrees that only the second is looser. None of the three says who condemns a stray that a former cell wrote before a move.

@@ -42,13 +42,14 @@ impl Staffing {
         retired.extend(dismissed.map(|it| Retired { name: it.name.clone(), key: it.key }));
         retired.drain(..retired.len().saturating_sub(LAYOUT_RELAYS_MAX));
 
-        // A move ends where it is if either cell is lost. Partitions that were handed over may not have arrived.
+        // A loss in either cell withdraws a move. One that was handed over goes on, since either may have a save's last copy.
         let (mut moving, lost) = (last.moving().cloned(), &self.lost);
-        let ended = moving.take_if(|it| lost.contains(&it.from) || lost.contains(&it.to));
-        let stranded = ended.filter(|it| it.stage == Stage::HandedOver);
+        let stranded = last.moving().filter(|it| lost.contains(&it.from) || lost.contains(&it.to));
+        moving.take_if(|it| stranded.is_some() && it.stage != Stage::HandedOver);
+        let stranded = stranded.filter(|it| it.stage == Stage::HandedOver);
         let holdings = last.holdings_where(|partition, holding| {
-            let is_lost = lost.contains(&holding.cell)
-                || stranded.as_ref().is_some_and(|it| it.has(partition));
+            let is_lost =
+                lost.contains(&holding.cell) || stranded.is_some_and(|it| it.has(partition));
             (holding.cell, if is_lost { self.number_after(last) } else { holding.generation })
         });
         let (sites, relays) = (self.sites.clone(), self.relays.clone());

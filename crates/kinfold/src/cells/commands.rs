@@ -19,15 +19,19 @@ impl Operator {
     /// Changes the layout until `goal` is reached, and returns the last. It tells `progress` what it waits for,
     /// whenever that changes. If it is dropped or killed, the relays go on serving, and the next run finishes it.
     pub async fn carry_out(&self, goal: Goal, progress: impl FnMut(&str)) -> Result<Layout> {
-        self.run(goal, progress, |layout| save_layout(&self.layout_file, layout)).await
+        let keep = |command: &Command| match command.settled() {
+            settled if settled == self.layout() => Ok(()),
+            settled => save_layout(&self.layout_file, settled),
+        };
+        self.run(goal, progress, keep).await
     }
 
-    /// `keep` is given each layout that the operator should have from then on.
+    /// `keep` stores what the operator must remember of the command, before it takes its next step.
     pub(super) async fn run(
         &self,
         goal: Goal,
         mut progress: impl FnMut(&str),
-        keep: impl Fn(&Layout) -> Result<()>,
+        keep: impl Fn(&Command) -> Result<()>,
     ) -> Result<Layout> {
         let key_file = self.layout_file.with_file_name(LAYOUT_KEY);
         if !key_file.exists() {
@@ -39,7 +43,7 @@ impl Operator {
             (open_key_file(&key_file)?, u32::from_le_bytes(entropy()?.as_chunks().0[0]));
         let asker = Asker::new(&secret);
         let mut command = Command::new(goal, self.layout().clone(), secret, run)?;
-        let (start, mut kept, mut said) = (Instant::now(), self.layout().digest(), String::new());
+        let (start, mut said) = (Instant::now(), String::new());
         loop {
             let request = command.request();
             let frame = serde_json::to_vec(&request).map_err(|it| Error::Io(it.to_string()))?;
@@ -50,9 +54,7 @@ impl Operator {
             let replies = join_all(command.relays().into_iter().map(ask)).await;
             let replies = BTreeMap::from_iter(replies.into_iter().flatten());
             let step = command.hear(&replies, start.elapsed().as_millis() as u64);
-            if std::mem::replace(&mut kept, command.settled().digest()) != kept {
-                keep(command.settled())?;
-            }
+            keep(&command)?;
             match step? {
                 Step::Next => {}
                 Step::Done => return Ok(command.settled().clone()),

@@ -8,12 +8,12 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use kinfold_core::crypto::SigningSecret;
-use kinfold_core::layout::{Goal, Layout, Post, Staffing};
+use kinfold_core::layout::{Command, Goal, Layout, Post, Staffing};
 use kinfold_core::{Cell, Hash, PeerKey};
 
 use super::{
     DescribedRelay, Description, LAYOUT, LAYOUT_KEY, NEW_CELL, OWN_KEY, Operator, SERVICE_KEY,
-    SETTINGS, load_layout, merge_settings, save_layout,
+    SETTINGS, UNFINISHED, load_layout, merge_settings, save_layout,
 };
 use crate::files::{self, cannot, open_key_file};
 use crate::{Error, RelayOptions, Result};
@@ -22,6 +22,8 @@ const SETTINGS_HEADING: &str =
     "# `kinfold service init` writes this file anew from the service's description.\n";
 const NEW_CELL_TEXT: &str =
     "This relay's cell has never held anything. The relay deletes this file at its first start.\n";
+const UNFINISHED_TEXT: &str =
+    "The relays may have a later layout than this folder. Run `kinfold service init` again.\n";
 
 impl Description {
     /// Writes the service's keys and layout into `folder`, and a folder of each relay's name with all that this relay
@@ -48,6 +50,7 @@ impl Description {
         let (secret, last) = self.open_service(folder)?;
         let keys = self.relays.iter().map(|relay| own_key(folder, relay, last.as_ref()));
         let plan = self.plan(keys.collect::<Result<Vec<_>>>()?);
+        let unfinished = folder.join(UNFINISHED);
         let layout = match last.clone() {
             None => {
                 let signer = open_key_file(&folder.join(LAYOUT_KEY))?;
@@ -55,6 +58,7 @@ impl Description {
             }
             Some(last)
                 if lost.is_empty()
+                    && !unfinished.exists()
                     && (&plan.sites, &plan.relays) == (&last.plan().sites, &last.plan().relays) =>
             {
                 last
@@ -63,9 +67,19 @@ impl Description {
                 let goal = Goal::Staff(Staffing { sites: plan.sites, relays: plan.relays, lost });
                 let secret = SigningSecret::from_bytes(secret.to_bytes());
                 let operator = Operator { secret, layout, layout_file: folder.join(LAYOUT) };
-                block_on(|| operator.run(goal, progress, |_| Ok(())))?
+                // From its first note on, a change can take effect though this run fails.
+                let keep = |command: &Command| match command.request().change {
+                    Some(_) => files::replace(&unfinished, UNFINISHED_TEXT),
+                    None => Ok(()),
+                };
+                block_on(|| operator.run(goal, progress, keep))?
             }
         };
+        // Before the layout is saved, or the next run would wait for relays that have no folder yet.
+        if unfinished.exists() {
+            let cannot = cannot(format!("remove {}", unfinished.display()));
+            fs::remove_file(&unfinished).map_err(cannot)?;
+        }
         // Only now, since a new relay must not start before its twins have this layout.
         let is_new = |cell| last.as_ref().is_none_or(|it| !it.cells().contains(&cell));
         for relay in self.relays.iter().filter(|relay| relay.cell.is_some_and(is_new)) {
@@ -124,6 +138,17 @@ impl Description {
             return Err(Error::Invalid(format!(
                 "{} is missing: put it back from any relay, since phones know the service by it",
                 key_file.display()
+            )));
+        }
+        // A first run that was killed has made the relays' keys before this one.
+        let has_own_key = |it: &DescribedRelay| folder.join(&it.name).join(OWN_KEY).exists();
+        if paths.is_empty()
+            && folder.join(LAYOUT_KEY).exists()
+            && !self.relays.iter().all(has_own_key)
+        {
+            return Err(Error::Invalid(format!(
+                "{} is missing: put it back from any relay, or this would make a second service with the same key",
+                folder.join(LAYOUT).display()
             )));
         }
         let secret = open_key_file(&key_file)?;

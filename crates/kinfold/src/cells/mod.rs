@@ -30,6 +30,7 @@ const LAYOUT_KEY: &str = "layout.key";
 const OWN_KEY: &str = "own.key";
 const NEW_CELL: &str = "new-cell";
 const LAYOUT: &str = "layout.toml";
+const UNFINISHED: &str = "unfinished-change";
 /// A relay's settings, in the folder that [`Description::init`] makes for it.
 pub const SETTINGS: &str = "relay.toml";
 
