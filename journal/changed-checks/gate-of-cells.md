@@ -68,3 +68,5 @@ The factor also applies without liars, where it raises the bound of such a relay
 
 **Edit.** In `Bounded::stepped`, multiply by `self.twins` only `if is_relay && self.has_liars`.
 The manual's "at most a quarter more" was untrue of a cell, and now says so.
+
+**A third reading,** of the diffs alone, also found the tests of new disks, the model and the ban as strict, and the receipts, `as_of`, `months` and `bounded` looser.

@@ -8,3 +8,6 @@
 | `a_line_that_the_relays_cannot_play_exits_2_before_the_run` | A `cells` line that changes the count is refused | It is refused with `--postgres`, and with too few relays. |
 | `a_cell_that_cannot_mend_itself_is_not_said_to_catch_up` | A new disk beside an unsure twin is `stuck` | It is `catching_up`, since that now ends by itself. |
 | The audit of cells | It followed the three disks of the journal's cell | It follows every disk that has had the journal. Two sites are still needed, however many disks have it in one. A disk that the layout has let go of is not taken for a wiped one, so it excuses no answer. |
+
+**A second reading** found the tests of layouts, replacements, `balance` and `stuck` as strict about the new rules. It did not check the fleet's `cells` line.
+The audit is a little looser: a site counts once any of its disks has synced an item, even one that a move then empties. Such a loss shows only in a later answer.
