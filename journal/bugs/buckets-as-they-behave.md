@@ -18,7 +18,19 @@ Nine faults from other systems' public bug reports showed on 0.9.0.
 
 **The failed write's delete** skips the [warrant](../warrants.md), since no store can name that object. A machine that is cloned with its memory amid that very write is the exception, and members would refill those 4 MB.
 
-**Left.** An object that alone takes over 3 s to begin is still refilled. A server that pages listings only by `marker` shows the first page of warrants, so it frees 1,000 objects a week.
-A put's progress is not measured, because the S3 client does not show it.
+**Other paths to the same faults.**
 
-**Tests.** `bucket/tests/s3.rs`, `credentials_are_read_again_and_the_last_whole_ones_stay`, `an_object_that_a_listing_leaves_out_is_not_uploaded_again` and `writes_that_keep_failing_are_tried_ever_more_rarely`. The slow path and the name server have none.
+| Fault | Fix | Rejected |
+| --- | --- | --- |
+| An object that alone took over 3 s to begin was refilled. | A time-out is `Miss::Late`, which casts no doubt. The object's next read may take 15 s. | Failing the probe for 30 s, as after throttling: one object that hangs would hold up all of its journal's hauls. |
+| A server that pages only by `marker` showed one page. | `pages.rs` makes a token of the last key, and signs the next request again. A page that brings no later key is an error. | Refusing it at the start, which needs objects to list. |
+| `https://BUCKET.HOST` was refused. | An address with no path names its bucket by the host. | |
+| A new relay failed its start behind a dead name server. | It waits for the name before its first request. Pushes and the bucket share `names::of_host`. | |
+| Versioning that was turned on later kept what was deleted, unseen. | Deletes wait, and the bucket has a fault. The verdict may be a minute old. | Only a warning: nothing would find that version again. |
+| `--mark-bucket` as root made folders that the relay could not write to. | It is refused. | Changing their owner, as root and in a folder that another user controls. |
+
+**Not built: one rule for errors.** SeaweedFS begins the answer for a rotten object and breaks it off. So a read could resume where it broke, and "twice no byte at the same place, though the answer began" could count as a wrong hash, with every error status unknown. An object that its server answers only with 500 would then never be refilled.
+
+**Left.** A put's progress is not measured, because the S3 client does not show it. Pieces that report when they are dropped would show only what the kernel has taken, which can be the whole object.
+
+**Tests.** `bucket/tests/s3.rs`, `credentials_are_read_again_and_the_last_whole_ones_stay`, `an_object_that_a_listing_leaves_out_is_not_uploaded_again` and `writes_that_keep_failing_are_tried_ever_more_rarely`. The slow path has none.

@@ -19,6 +19,28 @@ tests:
         exp_alerts:
           - exp_labels: { severity: page }
             exp_annotations: { summary: "Most relays do not answer." }
+  - name: one relay crashes each minute, and another is restarted twice
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_start_time_seconds{instance="a"}', values: 0+60x20 }
+      - { series: 'kinfold_start_time_seconds{instance="b"}', values: 0x3 200x3 440x12 }
+    alert_rule_test:
+      - alertname: KinfoldRelayRestarting
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { instance: a, severity: ticket }
+            exp_annotations: { summary: "Relay a keeps starting again." }
+  - name: a relay objects to a warrant
+    interval: 1m
+    input_series:
+      - { series: 'kinfold_bucket_objections_total{instance="a"}', values: 0x9 1x10 }
+    alert_rule_test:
+      - { alertname: KinfoldNeededObjectsCondemned, eval_time: 9m, exp_alerts: [] }
+      - alertname: KinfoldNeededObjectsCondemned
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "Another copy of the store wants objects deleted that this one needs." }
   - name: a disk fails and opens again between two scrapes
     interval: 1m
     input_series:

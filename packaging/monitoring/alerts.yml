@@ -8,6 +8,10 @@ groups:
         for: 5m
         labels: { severity: ticket }
         annotations: { summary: "Relay {{ $labels.instance }} does not answer." }
+      - alert: KinfoldRelayRestarting
+        expr: changes(kinfold_start_time_seconds[30m]) > 3
+        labels: { severity: ticket }
+        annotations: { summary: "Relay {{ $labels.instance }} keeps starting again." }
       - alert: KinfoldMostRelaysDown
         expr: avg(up{job="kinfold"}) < 0.5
         for: 2m
@@ -154,6 +158,10 @@ groups:
         expr: sum(increase(kinfold_bucket_spared_total[6h])) > 0
         labels: { severity: ticket }
         annotations: { summary: "The bucket keeps objects for another copy of the store." }
+      - alert: KinfoldNeededObjectsCondemned
+        expr: sum(increase(kinfold_bucket_objections_total[6h])) > 0
+        labels: { severity: ticket }
+        annotations: { summary: "Another copy of the store wants objects deleted that this one needs." }
       - alert: KinfoldPushesFailing
         expr: sum(rate(kinfold_pushes_delivered_total[30m])) / sum(rate(kinfold_pushes_planned_total[30m])) < 0.8
         for: 30m

@@ -14,8 +14,10 @@ const READS_MAX: usize = DEVICES_MAX;
 /// Why a bucket has not done what it was asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Miss {
-    /// It is down, hangs or refuses, or is not the relay's bucket.
+    /// It is down or refuses, or is not the relay's bucket.
     OutOfReach,
+    /// A read has run out of time. That says nothing of its object, however often it happens.
+    Late,
     /// It is the relay's bucket, and lacks those bytes.
     Lost,
 }

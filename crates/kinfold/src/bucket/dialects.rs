@@ -2,7 +2,6 @@
 
 use std::net::SocketAddr;
 use std::ops::Range;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -14,17 +13,15 @@ use object_store::client::{
     HttpResponse, HttpService, ReqwestConnector,
 };
 
+use super::pages::{self, Signer};
 use crate::net::names;
-
-/// After this long, a name's last answer is used in place of the next.
-const LOOK_UP_WAIT: Duration = Duration::from_millis(250);
 
 /// Makes clients that mend or refuse what a server says in another way than Amazon.
 #[derive(Debug)]
-pub(super) struct Dialects;
+pub(super) struct Dialects(pub Signer);
 
 #[derive(Debug)]
-struct Interpreter(HttpClient);
+struct Interpreter(HttpClient, Signer);
 
 /// Looks names up as phones do, so an answer that is late for one request serves the next.
 #[derive(Debug)]
@@ -32,27 +29,29 @@ pub(super) struct Names;
 
 impl HttpConnector for Dialects {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
-        Ok(HttpClient::new(Interpreter(ReqwestConnector::default().connect(options)?)))
+        Ok(HttpClient::new(Interpreter(
+            ReqwestConnector::default().connect(options)?,
+            self.0.clone(),
+        )))
     }
 }
 
 #[async_trait]
 impl HttpService for Interpreter {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_get = request.method() == Method::GET;
         let is_listing = request.uri().query().is_some_and(|it| it.contains("list-type="));
         let range = request.headers().get(RANGE).and_then(range_in);
+        let marker = self.1.ask_by_marker(&mut request).await?;
         let answer = self.0.execute(request).await?;
         if !is_get || answer.status() != StatusCode::OK {
             return Ok(answer);
         }
         let (mut head, body) = answer.into_parts();
         if is_listing {
-            let text = body.bytes().await?;
-            let is_listing = String::from_utf8_lossy(&text).contains("ListBucketResult");
-            return is_listing
-                .then(|| HttpResponse::from_parts(head, text.into()))
-                .ok_or_else(foreign);
+            let page = pages::mend(&String::from_utf8_lossy(&body.bytes().await?), marker)?;
+            head.headers.remove(CONTENT_LENGTH);
+            return Ok(HttpResponse::from_parts(head, page.into()));
         }
         let kind = head.headers.get(CONTENT_TYPE).map(HeaderValue::as_bytes);
         if kind.is_some_and(|it| it.starts_with(b"text/html")) || !head.headers.contains_key(ETAG) {
@@ -79,19 +78,10 @@ impl HttpService for Interpreter {
 
 impl DnsResolver for Names {
     fn resolve(&self, host: &str) -> DnsFuture {
-        let name = format!("{host}:0");
-        Box::pin(async move {
-            let (last, next) = (names::last_answer(&name), names::look_up(name));
-            let found = match last[..] {
-                [] => next.await?,
-                _ => tokio::time::timeout(LOOK_UP_WAIT, next)
-                    .await
-                    .ok()
-                    .and_then(Result::ok)
-                    .unwrap_or(last),
-            };
-            Ok(found.iter().map(SocketAddr::ip).collect())
-        })
+        let host = host.to_owned();
+        Box::pin(
+            async move { Ok(names::of_host(&host).await?.iter().map(SocketAddr::ip).collect()) },
+        )
     }
 }
 
@@ -100,7 +90,7 @@ fn range_in(header: &HeaderValue) -> Option<Range<usize>> {
     Some(first.parse().ok()?..last.parse::<usize>().ok()?.checked_add(1)?)
 }
 
-fn foreign() -> HttpError {
+pub(super) fn foreign() -> HttpError {
     let why = "something else answers for it, such as a gateway's page";
     HttpError::new(HttpErrorKind::Decode, std::io::Error::other(why))
 }

@@ -15,6 +15,7 @@ mod dialects;
 mod folder;
 mod marker;
 mod options;
+mod pages;
 mod stamps;
 #[cfg(test)]
 mod tests;
@@ -48,6 +49,7 @@ use self::trouble::{Refusal, Trouble};
 pub(crate) use self::workers::Employer;
 use self::writers::Tag;
 use crate::files::cannot;
+use crate::net::names;
 use crate::{Error, Result};
 
 /// How long the bucket may take to begin an answer, and to go on with one.
@@ -59,6 +61,10 @@ const PUT_WAIT_MAX: Duration = Duration::from_secs(16 * 60);
 const READ_BACKS_MAX: u32 = 3;
 /// For this long after the bucket has asked for fewer requests, no failed read speaks against an object.
 const THROTTLE_AGE_MAX: Duration = Duration::from_secs(30);
+/// Objects that are remembered as slow to begin, at about 200 bytes each. At it, one is forgotten.
+const SLOW_OBJECTS_MAX: usize = 1024;
+/// How long a first use waits for the server's name. A dead name server costs the resolver 5 s.
+const NAME_WAIT: Duration = Duration::from_secs(30);
 /// So many deletes count as one transfer. Each is a request, and 20 run at once.
 const TRANSFER_DELETES: usize = 100;
 
@@ -108,6 +114,8 @@ struct Shared {
     keeps_versions: tokio::sync::Mutex<Option<(bool, Instant)>>,
     put_wait: Mutex<Duration>,
     throttled_at: Mutex<Option<Instant>>,
+    /// The objects whose answer has once not begun within `ANSWER_WAIT`. They get `TRANSFER_WAIT`.
+    slow: Mutex<BTreeSet<Path>>,
     counts: Counts,
 }
 
@@ -153,6 +161,7 @@ impl OpenBucket {
             keeps_versions: Default::default(),
             put_wait: Mutex::new(TRANSFER_WAIT),
             throttled_at: Mutex::default(),
+            slow: Mutex::default(),
             counts: Counts::default(),
         });
         let user = Arc::new(User::Separate(Vec::new()));
@@ -172,6 +181,14 @@ impl Drop for OpenBucket {
 impl Client {
     pub fn counts(&self) -> &Counts {
         &self.shared.counts
+    }
+
+    /// Waits for the server's name, which may take longer than a request may. A failure shows in the next request.
+    pub fn await_name(&self) {
+        if let Some(host) = self.shared.options.host() {
+            let found = async { tokio::time::timeout(NAME_WAIT, names::of_host(&host)).await };
+            self.shared.runtime.block_on(found).ok();
+        }
     }
 
     /// Why some or all requests fail for now.
@@ -269,12 +286,13 @@ impl Client {
 
     /// An object is lost only if the bucket says so twice, and has its marker in between.
     async fn fetch(&self, path: Path, range: Range<u64>) -> Result<Vec<u8>, Miss> {
+        let miss = |it: Trouble| if it == Trouble::Silent { Miss::Late } else { it.into() };
         let counts = &self.shared.counts;
         counts.reads.fetch_add(1, Relaxed);
-        let mut read = self.read_part(&path, range.clone()).await?;
+        let mut read = self.read_part(&path, range.clone()).await.map_err(miss)?;
         if read.is_none() {
             self.find_marker().await?;
-            read = self.read_part(&path, range).await?;
+            read = self.read_part(&path, range).await.map_err(miss)?;
         }
         let Some(bytes) = read else {
             counts.missing.fetch_add(1, Relaxed);
@@ -302,7 +320,16 @@ impl Client {
                 },
             }
         };
-        let Some(answer) = self.within(ANSWER_WAIT, begin).await? else { return Ok(None) };
+        let wait = if self.shared.slow.lock().contains(path) { TRANSFER_WAIT } else { ANSWER_WAIT };
+        let begun = self.within(wait, begin).await;
+        if matches!(begun, Err(Trouble::Silent)) {
+            let slow = &mut *self.shared.slow.lock();
+            if slow.len() >= SLOW_OBJECTS_MAX {
+                slow.pop_first();
+            }
+            slow.insert(path.clone());
+        }
+        let Some(answer) = begun? else { return Ok(None) };
         if self.shared.options.folder.is_some() {
             return Ok(Some(self.within(TRANSFER_WAIT, answer.bytes()).await?.into()));
         }
@@ -446,6 +473,12 @@ impl Bucket for Client {
     }
 
     fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
+        // A version would stay, and no listing would show it again. A full bucket takes no probe, but must take deletes.
+        if !names.is_empty()
+            && self.shared.runtime.block_on(self.require_erasure()) == Err(Trouble::Versioned)
+        {
+            return self.shared.refused_delete.note(Err(Trouble::Versioned));
+        }
         self.remove_for_good(names.iter().map(|name| self.object_path(id, *name)))?;
         self.shared.counts.deletes.fetch_add(names.len() as u64, Relaxed);
         Ok(())

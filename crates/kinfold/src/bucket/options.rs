@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use zeroize::Zeroizing;
 
 use super::dialects::{Dialects, Names};
+use super::pages::Signer;
 use super::{ANSWER_WAIT, Trouble};
 use crate::files::read_text;
 use crate::{Error, Result};
@@ -30,7 +31,7 @@ const CREDENTIALS_AGE_MAX: Duration = Duration::from_secs(1);
 pub struct BucketOptions {
     /// A folder, which all relays of a service must share.
     pub folder: Option<PathBuf>,
-    /// An S3 bucket that exists, as `https://HOST/BUCKET`.
+    /// An S3 bucket that exists, as `https://HOST/BUCKET` or `https://BUCKET.HOST`.
     pub url: Option<String>,
     /// Its region: `us-east-1`.
     pub region: Option<String>,
@@ -60,6 +61,11 @@ impl BucketOptions {
         Self { folder, credentials_file, ca_file, ..self }
     }
 
+    /// The server's name, if it has one.
+    pub(super) fn host(&self) -> Option<String> {
+        Some(Url::parse(self.url.as_ref()?.trim()).ok()?.domain()?.into())
+    }
+
     /// This asks no server.
     #[expect(
         deprecated,
@@ -82,12 +88,20 @@ impl BucketOptions {
         let needs_no_roots = self.ca_file.is_some() || endpoint.starts_with("http:");
         // The library takes the process's provider, and panics if there is none.
         rustls::crypto::ring::default_provider().install_default().ok();
+        // Without any, the library would ask a cloud's metadata address.
+        let last = Mutex::new((Arc::new(self.credentials()?), Instant::now()));
+        let signer = Signer {
+            credentials: Arc::new(Credentials { options: self.clone(), last }),
+            region: self.region.as_deref().map_or("us-east-1", str::trim).into(),
+        };
         let s3 = AmazonS3Builder::new()
             .with_client_options(client.with_no_system_certificates(needs_no_roots))
-            .with_http_connector(Dialects)
+            .with_credentials(signer.credentials.clone())
+            .with_region(&signer.region)
+            .with_http_connector(Dialects(signer))
             .with_endpoint(endpoint)
-            .with_bucket_name(bucket)
-            .with_region(self.region.as_deref().map_or("us-east-1", str::trim))
+            .with_virtual_hosted_style_request(bucket.is_none())
+            .with_bucket_name(bucket.unwrap_or_default())
             // Not every server can delete many objects in one request.
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig {
@@ -95,9 +109,6 @@ impl BucketOptions {
                 retry_timeout: ANSWER_WAIT,
                 ..Default::default()
             });
-        // Without any, the library would ask a cloud's metadata address.
-        let last = Mutex::new((Arc::new(self.credentials()?), Instant::now()));
-        let s3 = s3.with_credentials(Arc::new(Credentials { options: self.clone(), last }));
         Ok(Arc::new(s3.build().map_err(unusable)?))
     }
 
@@ -164,18 +175,18 @@ fn assignments(text: &str) -> Option<BTreeMap<&'static str, String>> {
     Some(values)
 }
 
-/// The server and the bucket. An error does not repeat the address, which may hold a password.
-fn split_url(url: &str) -> Result<(String, String)> {
+/// The server, and the bucket unless the server's name has it. An error does not repeat the address, which may hold a password.
+fn split_url(url: &str) -> Result<(String, Option<String>)> {
     let parts = Url::parse(url.trim()).ok().and_then(|url| {
         let bucket = url.path().trim_matches('/');
         let is_plain = url.username().is_empty() && url.password().or(url.query()).is_none();
         (is_plain
             && matches!(url.scheme(), "http" | "https")
-            && !bucket.is_empty()
+            && (!bucket.is_empty() || url.domain().is_some_and(|it| it.contains('.')))
             && !bucket.contains('/'))
-        .then(|| (url.origin().ascii_serialization(), bucket.into()))
+        .then(|| (url.origin().ascii_serialization(), (!bucket.is_empty()).then(|| bucket.into())))
     });
-    let why = "`[bucket] url` must be https://HOST/BUCKET, with no key in it, such as \
+    let why = "`[bucket] url` must be https://HOST/BUCKET or https://BUCKET.HOST, with no key in it, such as \
                https://s3.eu-west-1.amazonaws.com/my-bucket";
     parts.ok_or_else(|| Error::Invalid(why.into()))
 }
@@ -215,10 +226,17 @@ mod tests {
 
     #[test]
     fn an_address_names_one_bucket_and_no_key() {
-        let parts = ("https://s3.example.org:9000".into(), "photos".into());
+        let parts = ("https://s3.example.org:9000".into(), Some("photos".into()));
         assert_eq!(split_url(" HTTPS://s3.example.org:9000/photos/ "), Ok(parts));
-        for url in ["s3://photos", "https://host", "host/photos", "https://id:hunter2@host/photos"]
-        {
+        let host = "https://photos.s3.example.org";
+        assert_eq!(split_url(&format!("{host}/")), Ok((host.into(), None)));
+        for url in [
+            "s3://photos",
+            "http://127.0.0.1:9000",
+            "https://host",
+            "host/photos",
+            "https://id:hunter2@host/photos",
+        ] {
             let error = split_url(url).unwrap_err().to_string();
             assert!(error.contains("`[bucket] url`") && !error.contains("hunter2"), "{error}");
         }

@@ -41,6 +41,7 @@ impl Client {
         {
             return Ok(());
         }
+        self.await_name();
         let is_unmarked = || match self.check() {
             Err(Trouble::Unmarked) => Ok(true),
             checked => checked.map(|()| false).map_err(|trouble| self.error(&trouble)),

@@ -217,7 +217,7 @@ impl Door {
 }
 
 /// Takes the header off the stream, in however many pieces it comes, and leaves what follows it.
-async fn read_proxy_header(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
+pub async fn read_proxy_header(stream: &mut TcpStream) -> io::Result<Option<IpAddr>> {
     let (mut buffer, mut taken) = (Vec::new(), 0);
     let config = ParseConfig { include_tlvs: false, ..ParseConfig::default() };
     loop {

@@ -25,6 +25,8 @@ pub(crate) use bounds::Bounds;
 pub(crate) use connection::Connection;
 pub(crate) use dial::fault;
 pub(crate) use directory::Directory;
+#[cfg(feature = "relay")]
+pub(crate) use door::read_proxy_header;
 pub(crate) use door::{Entry, Handshakes};
 pub(crate) use host::{Host, Settings};
 pub use listener::Listener;

@@ -19,6 +19,10 @@ const WELL_KNOWN: (&str, Ipv4Addr) = ("ipv4only.arpa", Ipv4Addr::new(192, 0, 0, 
 const LAYOUTS: [[usize; 4]; 6] =
     [[12, 13, 14, 15], [9, 10, 11, 12], [7, 9, 10, 11], [6, 7, 9, 10], [5, 6, 7, 9], [4, 5, 6, 7]];
 
+/// After this long, an HTTP client takes a name's last answer in place of the next.
+#[cfg(feature = "relay")]
+const LAST_ANSWER_AFTER: std::time::Duration = std::time::Duration::from_millis(250);
+
 type Answer = Result<Vec<SocketAddr>, String>;
 
 struct Names {
@@ -33,6 +37,21 @@ pub fn last_answer(name: &str) -> Vec<SocketAddr> {
     NAMES.lock().answered.get(name).cloned().unwrap_or_default()
 }
 
+/// The addresses of `host` for an HTTP client, which cannot begin with some and go on with others as a dial does.
+#[cfg(feature = "relay")]
+pub async fn of_host(host: &str) -> io::Result<Vec<SocketAddr>> {
+    let name = format!("{host}:0");
+    let (last, next) = (last_answer(&name), look_up(name));
+    if last.is_empty() {
+        return next.await;
+    }
+    Ok(tokio::time::timeout(LAST_ANSWER_AFTER, next)
+        .await
+        .ok()
+        .and_then(Result::ok)
+        .unwrap_or(last))
+}
+
 /// The addresses of `host:port`. For an IPv4 address, those are what stands for it under NAT64.
 pub async fn look_up(name: String) -> io::Result<Vec<SocketAddr>> {
     if name.parse().is_ok_and(|it: SocketAddr| it.is_ipv6() || it.ip().is_loopback()) {
@@ -43,7 +62,7 @@ pub async fn look_up(name: String) -> io::Result<Vec<SocketAddr>> {
     answer.unwrap_or(Ok(Vec::new())).map_err(io::Error::other)
 }
 
-fn begin(
+pub(crate) fn begin(
     name: String,
     resolve: impl FnOnce(&str) -> io::Result<Vec<SocketAddr>> + Send + 'static,
 ) -> io::Result<watch::Receiver<Option<Answer>>> {

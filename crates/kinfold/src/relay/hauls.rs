@@ -1,5 +1,7 @@
 //! Lending one opening's mailboxes to the bucket's workers.
 
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::mpsc::Sender;
 
@@ -62,7 +64,11 @@ impl RelayOptions {
     pub fn mark_bucket(&self) -> Result<()> {
         let missing = || Error::Invalid("the settings have no `[bucket]`".into());
         let options = self.bucket.as_ref().ok_or_else(missing)?;
+        if options.folder.is_some() {
+            require_owner_of(&self.data, rustix::process::geteuid().as_raw())?;
+        }
         let client = &OpenBucket::new(options, self.public_key()?)?.client;
+        client.await_name();
         let marked = match &self.generations()?[..] {
             [] => client.mark_if_new(&[]),
             generations => client.take_over(generations),
@@ -80,5 +86,32 @@ impl RelayOptions {
         let all = samples().map(|id| Some(cells.generation(id)).filter(|it| *it != 0));
         let why = "not all partitions are served: see `kinfold service status`";
         all.collect::<Option<_>>().ok_or_else(|| Error::Invalid(why.into()))
+    }
+}
+
+/// Root would make folders in the bucket that the relay may not write to.
+fn require_owner_of(data: &Path, user: u32) -> Result<()> {
+    match std::fs::metadata(data).map(|it| it.uid()) {
+        Ok(owner) if user == 0 && owner != 0 => Err(Error::Invalid(format!(
+            "mark a bucket's folder as user {owner}, who owns {}. The relay could not write to what root makes",
+            data.display()
+        ))),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn root_marks_no_folder_for_another_users_relay() {
+        let data = tempfile::tempdir().unwrap();
+        // Only root may, and any other user owns it already.
+        std::os::unix::fs::chown(&data, Some(1234), None).ok();
+        let owner = data.path().metadata().unwrap().uid();
+        assert_eq!(require_owner_of(data.path(), owner), Ok(()));
+        let error = require_owner_of(data.path(), 0).unwrap_err().to_string();
+        assert!(error.contains(&format!("as user {owner}")), "{error}");
     }
 }

@@ -45,6 +45,8 @@ pub struct Service {
     pub stop: Sender<Stop>,
     pub opening: Mutex<Result<Weak<Opening>>>,
     pub handshakes: Arc<Mutex<Handshakes>>,
+    /// When it started, by the wall clock.
+    pub started_s: u64,
     pub disk_failures: AtomicU64,
     /// When the disk last took all that was stored.
     pub tended_ms: AtomicU64,

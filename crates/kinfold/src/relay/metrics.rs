@@ -3,6 +3,7 @@
 mod figures;
 
 use std::convert::Infallible;
+use std::io;
 use std::net::SocketAddr;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak, mpsc};
@@ -15,6 +16,7 @@ use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use kinfold_core::{DiskError, TEND_MS};
 use prometheus_client::encoding::prometheus_text;
+use tokio::net::TcpStream;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -22,7 +24,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 pub use self::figures::QuorumWaits;
 use super::keeper::Service;
 use crate::files::cannot;
-use crate::net::{Incoming, Port};
+use crate::net::{Incoming, Port, read_proxy_header};
 use crate::{Error, Result};
 
 /// Requests served at once. Further ones wait in the kernel's backlog.
@@ -77,16 +79,26 @@ async fn serve(incoming: Incoming, relay: Arc<Service>) {
         if requests.len() >= REQUESTS_MAX {
             requests.join_next().await;
         }
-        let stream = TokioIo::new(incoming.next().await.0);
-        let relay = relay.clone();
-        let service = service_fn(move |request: hyper::Request<_>| {
-            std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &relay)))
-        });
-        // `writev` can raise `SIGPIPE`.
-        let served =
-            http1::Builder::new().keep_alive(false).writev(false).serve_connection(stream, service);
-        requests.spawn(timeout(PATIENCE, served));
+        requests.spawn(timeout(PATIENCE, answer(incoming.next().await.0, relay.clone())));
     }
+}
+
+async fn answer(mut stream: TcpStream, relay: Arc<Service>) -> io::Result<()> {
+    // A load balancer may begin with a PROXY header, and Prometheus does not. No GET or HEAD begins as one does.
+    let mut first = [0];
+    stream.peek(&mut first).await?;
+    if relay.options.proxy_protocol && matches!(first, [b'P' | b'\r']) {
+        read_proxy_header(&mut stream).await?;
+    }
+    let service = service_fn(move |request: hyper::Request<_>| {
+        std::future::ready(Ok::<_, Infallible>(respond(request.uri().path(), &relay)))
+    });
+    // `writev` can raise `SIGPIPE`.
+    let served = http1::Builder::new()
+        .keep_alive(false)
+        .writev(false)
+        .serve_connection(TokioIo::new(stream), service);
+    served.await.map_err(io::Error::other)
 }
 
 fn respond(path: &str, service: &Service) -> Response<String> {

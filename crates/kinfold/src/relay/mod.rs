@@ -110,6 +110,7 @@ impl Relay {
                 proxy: Arc::default(),
             },
             pusher: urgent::Pusher::start(&options, credentials.key, directory, clock.clone())?,
+            started_s: clock.now().wall_s,
             clock,
             between,
             waits: Waits::new(options.disk_threads_max)?,

@@ -283,6 +283,24 @@ async fn idle_phones_at_the_bound_on_connections_give_way() {
 }
 
 #[tokio::test]
+async fn health_is_answered_with_either_proxy_header_and_with_none() {
+    let cluster = Cluster::start_with(1, |options| {
+        (options.proxy_protocol, options.admission) = (true, Some(kinfold::Admission::Open));
+        options.metrics = Some(([127, 0, 0, 1], 0).into());
+    })
+    .await;
+    let address = cluster.relays[0].metrics_address().unwrap();
+    for header in ["", "PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\n", "\r\n\r\n\0\r\nQUIT\n\x20\0\0\0"] {
+        let mut stream = tokio::net::TcpStream::connect(address).await.unwrap();
+        let (request, mut answer) =
+            (format!("{header}GET /health HTTP/1.0\r\n\r\n"), String::new());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        soon(stream.read_to_string(&mut answer)).await.unwrap();
+        assert!(answer.ends_with("ok\n"), "{header:?}: {answer}");
+    }
+}
+
+#[tokio::test]
 async fn a_proxy_header_with_no_address_is_served() {
     let mut cluster = Cluster::start_with(1, |options| {
         (options.proxy_protocol, options.admission) = (true, Some(kinfold::Admission::Open));

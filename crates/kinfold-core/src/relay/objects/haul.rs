@@ -71,12 +71,12 @@ impl Haul<'_> {
         if chore.lists { self.take_inventory(chore) } else { Ok(()) }
     }
 
-    /// A server that finds its own copy damaged answers with an error, or not at all. Such an object stays until a
+    /// A server that finds its own copy damaged answers with an error. Such an object stays until a
     /// member has refilled it, so an error that passes after all costs an upload at most.
     fn read_again(&self, chore: &mut Chore) -> Result<(), Halt> {
         for (name, failures) in chore.unread.clone() {
             let fails = self.look(|_, _, ledger| Ok(!ledger.lacks(&name)))?
-                && read_whole(self.bucket, self.id, name).is_err();
+                && read_whole(self.bucket, self.id, name) == Err(Miss::OutOfReach);
             if fails {
                 self.bucket.probe(self.id)?;
                 if failures + 1 < FAILED_READS_MAX {

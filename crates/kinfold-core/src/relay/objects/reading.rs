@@ -53,7 +53,7 @@ impl Caller<'_> {
             match miss {
                 Miss::Lost if refill::is_wanted(journal, rows, &name)? => {}
                 Miss::Lost => relay.objects.plan(id, |chore| _ = chore.lost.insert(name)),
-                Miss::OutOfReach => relay.note_short(id),
+                Miss::OutOfReach | Miss::Late => relay.note_short(id),
             }
         }
         Ok(!has_stalled)

@@ -12,6 +12,21 @@ struct Server {
     objects: std::collections::BTreeMap<String, String>,
     /// Requests whose first line has this text get this status and code.
     fault: Option<(&'static str, u16, &'static str)>,
+    paging: Paging,
+    /// Whether it has a deleted object's version.
+    keeps_versions: bool,
+    /// How long it takes to begin an answer about an object.
+    delay: Duration,
+}
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Paging {
+    #[default]
+    None,
+    /// Two keys at a time.
+    ByMarker,
+    /// It gives the first two again and again.
+    Stuck,
 }
 
 impl Server {
@@ -50,7 +65,11 @@ impl Server {
              last-modified: Wed, 01 Jan 2020 00:00:00 GMT\r\ncontent-length: {}\r\n\r\n{body}",
             body.len()
         );
-        stream.write_all(answer.as_bytes()).unwrap();
+        if head[0].contains("/objects/") {
+            std::thread::sleep(self.delay);
+        }
+        // The client may have given up.
+        stream.write_all(answer.as_bytes()).ok();
     }
 
     fn answer(&mut self, request: &str, body: String) -> (u16, String) {
@@ -60,26 +79,39 @@ impl Server {
             None => {}
         }
         let words = Vec::from_iter(request.split(' '));
-        let found = match (words[0], words[1].strip_prefix("/b/")) {
+        // The bucket is named by the path or by the host.
+        let target = words[1].strip_prefix("/b").unwrap_or(words[1]);
+        let key = target.strip_prefix('/').filter(|it| !it.starts_with('?'));
+        let found = match (words[0], key) {
+            ("GET", Some(key)) if self.keeps_versions && key.contains("versionId") => Some(body),
             ("PUT", Some(key)) => self.objects.insert(key.into(), body).or(Some(String::new())),
             ("DELETE", Some(key)) => self.objects.remove(key),
             ("GET" | "HEAD", Some(key)) => self.objects.get(key).cloned(),
-            ("GET", None) => words[1].split_once("prefix=").map(|(_, it)| self.listing(it)),
+            ("GET", None) => Some(self.listing(target)),
             _ => return (400, "<Code>NotImplemented</Code>".into()),
         };
         found.map_or((404, String::new()), |it| (200, it))
     }
 
-    fn listing(&self, prefix: &str) -> String {
-        let prefix = prefix.replace("%2F", "/");
-        let rows = self.objects.iter().filter(|it| it.0.starts_with(&prefix)).map(|(key, body)| {
+    fn listing(&self, target: &str) -> String {
+        let target = target.replace("%2F", "/");
+        let value =
+            |name| target.split(['?', '&']).find_map(|it| it.strip_prefix(name)).unwrap_or("");
+        let marker = if self.paging == Paging::ByMarker { value("marker=") } else { "" };
+        let mut all = self
+            .objects
+            .iter()
+            .filter(|(key, _)| key.starts_with(value("prefix=")) && key.as_str() > marker);
+        let count = if self.paging == Paging::None { usize::MAX } else { 2 };
+        let rows = all.by_ref().take(count).map(|(key, body)| {
             format!(
                 "<Contents><Key>{key}</Key><Size>{}</Size>\
                  <LastModified>2020-01-01T00:00:00Z</LastModified></Contents>",
                 body.len()
             )
         });
-        format!("<ListBucketResult>{}</ListBucketResult>", String::from_iter(rows))
+        let (rows, has_more) = (String::from_iter(rows), all.next().is_some());
+        format!("<ListBucketResult><IsTruncated>{has_more}</IsTruncated>{rows}</ListBucketResult>")
     }
 
     fn probes(&self) -> usize {
@@ -207,4 +239,59 @@ fn a_put_that_runs_out_of_time_doubles_that_of_the_next() {
     *client.shared.put_wait.lock() = wait;
     let put = client.shared.runtime.block_on(client.put_patiently(&client.path("any"), vec![1]));
     assert_eq!((put, *client.shared.put_wait.lock()), (Err(Trouble::Silent), 2 * wait));
+}
+
+#[test]
+fn a_listing_goes_on_by_marker_and_one_that_cannot_is_not_taken_for_whole() {
+    let (server, bucket) = Server::start();
+    let names = BTreeSet::from_iter((0..5).map(|_| put(&bucket.client, ORIGINAL).unwrap()));
+    server.lock().paging = Paging::ByMarker;
+    assert_eq!(bucket.client.list(ID), Ok(Vec::from_iter(names)));
+    server.lock().paging = Paging::Stuck;
+    assert_eq!(bucket.client.list(ID), Err(Miss::OutOfReach));
+}
+
+#[test]
+fn an_object_that_is_slow_to_begin_is_not_blamed_and_is_then_waited_for() {
+    let (server, bucket) = Server::start();
+    let name = put(&bucket.client, ORIGINAL).unwrap();
+    server.lock().delay = ANSWER_WAIT + Duration::from_millis(500);
+    assert_eq!(read(&bucket.client, name, 0..1), Err(Miss::Late));
+    assert_eq!(read(&bucket.client, name, 0..1), Ok(vec![1]));
+}
+
+#[test]
+fn an_object_waits_to_be_deleted_while_versioning_is_on() {
+    let (server, OpenBucket { client, .. }) = &Server::start();
+    let name = put(client, ORIGINAL).unwrap();
+    let delete = |keeps_versions| {
+        server.lock().keeps_versions = keeps_versions;
+        // A minute passes.
+        *client.shared.keeps_versions.blocking_lock() = None;
+        (client.delete(ID, &[name]).is_ok(), client.fault(), client.list(ID).unwrap())
+    };
+    assert_eq!(delete(true), (false, Some(Trouble::Versioned), vec![name]));
+    assert_eq!(delete(false), (true, None, Vec::new()));
+}
+
+/// The resolver is the test's own, and its last answer serves all requests.
+#[test]
+fn a_bucket_that_its_host_names_is_used_behind_a_dead_name_server() {
+    let (_, marked) = Server::start();
+    let options = marked.client.shared.options.clone();
+    let port = reqwest::Url::parse(options.url.as_ref().unwrap()).unwrap().port().unwrap();
+    let resolve = |_: &str| {
+        std::thread::sleep(ANSWER_WAIT + Duration::from_millis(500));
+        Ok(vec![([127, 0, 0, 1], 0).into()])
+    };
+    names::begin("b.localhost:0".into(), resolve).unwrap();
+    let options = BucketOptions { url: Some(format!("http://b.localhost:{port}")), ..options };
+    let OpenBucket { client, .. } = &OpenBucket::new(&options, KEY).unwrap();
+    client.await_name();
+    let (_never, dead) = mpsc::channel();
+    names::begin("b.localhost:0".into(), move |_| dead.recv().map_err(std::io::Error::other))
+        .unwrap();
+    assert_eq!(client.check(), Ok(()));
+    let name = put(client, ORIGINAL).unwrap();
+    assert_eq!(marked.client.list(ID), Ok(vec![name]));
 }

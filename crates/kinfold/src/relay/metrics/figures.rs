@@ -61,6 +61,7 @@ pub fn gather(service: &Service) -> Registry {
         (Figures(Registry::with_prefix("kinfold")), service.opening().ok());
     figures.gauge("disk_open", opening.is_some(), "Whether the mailboxes are open");
     figures.gauge("healthy", super::check_health(service).is_ok(), "Whether /health answers 200");
+    figures.gauge("start_time_seconds", service.started_s, "When the relay started, in Unix time");
     figures.of_relay(service);
     figures.of_network(service);
     figures.of_waits(service);

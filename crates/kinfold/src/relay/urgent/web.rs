@@ -110,8 +110,9 @@ fn asked_wait(value: &HeaderValue, now: SystemTime) -> Option<Duration> {
 
 impl Resolve for Resolver {
     fn resolve(&self, name: Name) -> Resolving {
-        let addresses = net::names::look_up(format!("{}:0", name.as_str()));
-        Box::pin(async { Ok(Box::new(addresses.await?.into_iter()) as _) })
+        Box::pin(
+            async move { Ok(Box::new(net::names::of_host(name.as_str()).await?.into_iter()) as _) },
+        )
     }
 }
 
