@@ -4,12 +4,12 @@
 mod story;
 
 use std::fs;
-use std::process::Command;
+use std::process::{Child, Command};
 
 use kinfold::{BucketOptions, Import, JournalId, Relay, RelayOptions};
 use kinfold_fleet::sites::{Plan, Server, State};
 
-use self::story::{Family, Hands, Objects, folder_of};
+use self::story::{Family, Folder, Hands, Objects, folder_of};
 use crate::cluster::Cluster;
 use crate::crowd::Crowd;
 use crate::support::{PROGRAM, Rig, output, until};
@@ -174,4 +174,44 @@ pub fn refuse(rig: &Rig, change: &str) {
          CREATE TRIGGER refuse BEFORE {change} FOR EACH ROW EXECUTE FUNCTION refuse()"
     );
     rig.sql(0, &sql).unwrap();
+}
+
+/// A second real server, which shares no code with SeaweedFS. It ends with this value.
+struct Rclone(Child);
+
+impl Drop for Rclone {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).ok();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "needs ./test-service"]
+async fn photos_go_through_rclone_and_outlast_an_outage_and_a_loss() {
+    let mut cluster = Cluster::start(0).await;
+    let [served, keys, log] = ["served", "keys", "rclone.log"].map(|it| cluster.home(it));
+    fs::create_dir_all(served.join("photos")).unwrap();
+    fs::write(&keys, "AWS_ACCESS_KEY_ID=id\nAWS_SECRET_ACCESS_KEY=secret").unwrap();
+    let mut rclone = Command::new("rclone");
+    rclone.args(["serve", "s3", "--addr=127.0.0.1:0", "--auth-key=id,secret", "--config="]);
+    // The test changes the folder behind its back.
+    rclone.arg("--dir-cache-time=0").arg(&served).stderr(fs::File::create(&log).unwrap());
+    let _rclone = Rclone(rclone.spawn().unwrap());
+    let address = until("rclone to listen", || {
+        let said = fs::read_to_string(&log).unwrap();
+        Some(said.split_once("http://")?.1.split_once('/')?.0.to_owned())
+    });
+    let bucket = BucketOptions {
+        url: Some(format!("http://{address}/photos")),
+        credentials_file: Some(keys),
+        ..BucketOptions::default()
+    };
+    let options = RelayOptions { bucket: Some(bucket), ..cluster.relay_options(0) };
+    let folder = Folder(served.join("photos"), Relay::start(options).await.unwrap());
+    cluster.contacts = vec![folder.1.contact()];
+
+    let family = Family::found(&cluster).await;
+    family.outlast_an_outage_and_a_loss(&folder).await;
+    family.delete(&cluster, &folder).await;
+    folder.1.close().await.unwrap();
 }

@@ -5,47 +5,11 @@ mod story;
 use std::fs;
 use std::io::{BufRead, BufReader, Write};
 use std::net::TcpListener;
-use std::path::PathBuf;
 
-use kinfold::{BucketOptions, JournalId, Relay, RelayOptions};
+use kinfold::{BucketOptions, Relay, RelayOptions};
 
-use self::story::{Family, Hands, Objects, folder_of};
+use self::story::{Family, Folder, folder_of};
 use crate::cluster::*;
-
-struct Folder(PathBuf, Relay);
-
-impl Folder {
-    fn path(&self, folder: &str) -> PathBuf {
-        self.0.join(format!("{}/{folder}", self.1.contact().key))
-    }
-}
-
-impl Hands for Folder {
-    fn files(&self, folder: &str) -> Objects {
-        let files = fs::read_dir(self.path(folder)).into_iter().flatten().flatten();
-        let sized = files
-            .filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len())));
-        sized.filter(|(name, _)| !name.contains('#')).collect()
-    }
-
-    async fn held_bytes(&self) -> u64 {
-        self.1.counters().await.unwrap().held_bytes
-    }
-
-    fn lose(&self, journal: JournalId, object: &str) {
-        fs::write(self.path(&folder_of(journal)).join(object), "").unwrap();
-    }
-
-    /// As a volume that is no longer mounted.
-    fn set_reachable(&self, is_reachable: bool) {
-        let aside = self.0.with_extension("aside");
-        if is_reachable {
-            fs::remove_dir_all(&self.0).and_then(|()| fs::rename(aside, &self.0)).unwrap();
-        } else {
-            fs::rename(&self.0, aside).and_then(|()| fs::create_dir(&self.0)).unwrap();
-        }
-    }
-}
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_relay_that_is_given_a_folder_outlasts_its_outage_and_a_loss_and_empties_it_at_a_deletion()

@@ -1,8 +1,10 @@
 //! A family's life on relays whose bucket fails. The service's tests play it on S3 too.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::PathBuf;
 
-use kinfold::{Direct, JournalId, Operation, Phase, Phone, PhoneOptions};
+use kinfold::{Direct, JournalId, Operation, Phase, Phone, PhoneOptions, Relay};
 
 use crate::cluster::*;
 
@@ -29,6 +31,42 @@ pub trait Hands {
         let warrants = self.files(&format!("warrants/{journal}"));
         objects.retain(|name, _| !warrants.keys().any(|it| it.starts_with(name)));
         objects
+    }
+}
+
+/// A bucket whose objects are the files of a folder, and its relay.
+pub struct Folder(pub PathBuf, pub Relay);
+
+impl Folder {
+    pub fn path(&self, folder: &str) -> PathBuf {
+        self.0.join(format!("{}/{folder}", self.1.contact().key))
+    }
+}
+
+impl Hands for Folder {
+    fn files(&self, folder: &str) -> Objects {
+        let files = fs::read_dir(self.path(folder)).into_iter().flatten().flatten();
+        let sized = files
+            .filter_map(|it| Some((it.file_name().into_string().ok()?, it.metadata().ok()?.len())));
+        sized.filter(|(name, _)| !name.contains('#')).collect()
+    }
+
+    async fn held_bytes(&self) -> u64 {
+        self.1.counters().await.unwrap().held_bytes
+    }
+
+    fn lose(&self, journal: JournalId, object: &str) {
+        fs::write(self.path(&folder_of(journal)).join(object), "").unwrap();
+    }
+
+    /// As a volume that is no longer mounted.
+    fn set_reachable(&self, is_reachable: bool) {
+        let aside = self.0.with_extension("aside");
+        if is_reachable {
+            fs::remove_dir_all(&self.0).and_then(|()| fs::rename(aside, &self.0)).unwrap();
+        } else {
+            fs::rename(&self.0, aside).and_then(|()| fs::create_dir(&self.0)).unwrap();
+        }
     }
 }
 
