@@ -14,6 +14,11 @@ impl<T> Secret<T> {
         Ok(Self { last: read()?, read: Box::new(read) })
     }
 
+    /// As it was last read.
+    pub fn last(&self) -> &T {
+        &self.last
+    }
+
     /// Reads all its parts again. If any cannot be read, all stay as they were.
     pub fn newest(&mut self) -> &T {
         match (self.read)() {

@@ -18,6 +18,7 @@ use super::dialects::{Dialects, Names};
 use super::pages::Signer;
 use super::{ANSWER_WAIT, Trouble};
 use crate::files::read_text;
+use crate::secrets::Secret;
 use crate::{Error, Result};
 
 const KEY_ID: &str = "AWS_ACCESS_KEY_ID";
@@ -88,10 +89,9 @@ impl BucketOptions {
         let needs_no_roots = self.ca_file.is_some() || endpoint.starts_with("http:");
         // The library takes the process's provider, and panics if there is none.
         rustls::crypto::ring::default_provider().install_default().ok();
-        // Without any, the library would ask a cloud's metadata address.
-        let last = Mutex::new((Arc::new(self.credentials()?), Instant::now()));
         let signer = Signer {
-            credentials: Arc::new(Credentials { options: self.clone(), last }),
+            // Without any, the library would ask a cloud's metadata address.
+            credentials: Arc::new(Credentials::open(self.clone())?),
             region: self.region.as_deref().map_or("us-east-1", str::trim).into(),
         };
         let s3 = AmazonS3Builder::new()
@@ -137,11 +137,20 @@ impl BucketOptions {
     }
 }
 
-/// The credentials as they were last read whole. Temporary ones are replaced while the relay runs.
-#[derive(Debug)]
-struct Credentials {
-    options: BucketOptions,
-    last: Mutex<(Arc<AwsCredential>, Instant)>,
+/// The credentials, and when they were last read. Temporary ones are replaced while the relay runs.
+struct Credentials(Mutex<(Secret<Arc<AwsCredential>>, Instant)>);
+
+impl Credentials {
+    fn open(options: BucketOptions) -> Result<Self> {
+        let secret = Secret::open(move || options.credentials().map(Arc::new))?;
+        Ok(Self(Mutex::new((secret, Instant::now()))))
+    }
+}
+
+impl std::fmt::Debug for Credentials {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_tuple("Credentials").finish_non_exhaustive()
+    }
 }
 
 #[async_trait]
@@ -149,12 +158,12 @@ impl CredentialProvider for Credentials {
     type Credential = AwsCredential;
 
     async fn get_credential(&self) -> object_store::Result<Arc<AwsCredential>> {
-        let (last, read_at) = &mut *self.last.lock();
-        if read_at.elapsed() >= CREDENTIALS_AGE_MAX {
-            *read_at = Instant::now();
-            self.options.credentials().into_iter().for_each(|it| *last = Arc::new(it));
+        let (secret, read_at) = &mut *self.0.lock();
+        if read_at.elapsed() < CREDENTIALS_AGE_MAX {
+            return Ok(secret.last().clone());
         }
-        Ok(last.clone())
+        *read_at = Instant::now();
+        Ok(secret.newest().clone())
     }
 }
 
@@ -213,13 +222,13 @@ mod tests {
         let file = tempfile::NamedTempFile::new().unwrap();
         let options =
             BucketOptions { credentials_file: Some(file.path().into()), ..Default::default() };
-        let first = AwsCredential { key_id: "first".into(), secret_key: "s".into(), token: None };
-        let credentials = Credentials { options, last: Mutex::new((first.into(), Instant::now())) };
+        std::fs::write(&file, "AWS_ACCESS_KEY_ID=first\nAWS_SECRET_ACCESS_KEY=s").unwrap();
+        let credentials = Credentials::open(options).unwrap();
         for (text, key_id) in
             [("", "first"), ("AWS_ACCESS_KEY_ID=next\nAWS_SECRET_ACCESS_KEY=s", "next")]
         {
             std::fs::write(&file, text).unwrap();
-            credentials.last.lock().1 -= CREDENTIALS_AGE_MAX;
+            credentials.0.lock().1 -= CREDENTIALS_AGE_MAX;
             assert_eq!(credentials.get_credential().await.unwrap().key_id, key_id);
         }
     }
