@@ -39,8 +39,12 @@ pub struct BucketState {
     pub hides_writes: bool,
     /// It runs once, after the next write and before its writer hears of that.
     pub after_write: Option<Box<dyn FnOnce() + Send>>,
+    /// The stores whose objects a whole cell inherits, by their tags.
+    pub former_stores: BTreeSet<u8>,
     /// The objects that a relay has deleted.
     pub deleted: Vec<ObjectName>,
+    /// How many warrants have been left, whether or not they still stand.
+    pub warrants_left: usize,
     /// How many objects have been written.
     pub writes: u64,
     /// How many reads it has answered.
@@ -140,8 +144,16 @@ impl Bucket for MemoryBucket {
         }
     }
 
-    fn deletable(&self, _: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
-        Ok(names.iter().copied().filter(|name| self.has_written(name)).collect())
+    fn deletable(
+        &self,
+        _: u64,
+        twins: &[u64],
+        names: &[ObjectName],
+    ) -> Result<Vec<ObjectName>, Miss> {
+        let state = self.state();
+        let inherits =
+            |name: &ObjectName| !twins.is_empty() && state.former_stores.contains(&name[0]);
+        Ok(names.iter().copied().filter(|name| self.has_written(name) || inherits(name)).collect())
     }
 
     fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
@@ -152,6 +164,7 @@ impl Bucket for MemoryBucket {
 
     fn condemn(&self, journal: JournalId, names: &[ObjectName]) -> Result<(), Miss> {
         let mut state = self.state();
+        state.warrants_left += names.len();
         for &object in names {
             let number = state.fresh_number();
             state.warrants.insert(Warrant { journal, object, number });

@@ -85,6 +85,25 @@ fn a_move_takes_a_pending_save_along_and_the_former_cell_drops_it() {
 }
 
 #[test]
+fn a_former_cell_condemns_none_of_the_objects_that_it_has_handed_over() {
+    let (mut it, bucket) = (Service::new(), MemoryBucket::default());
+    for relay in PHONES..PHONES + 6 {
+        it.world.peers[relay].bucket = Some(bucket.of_store(relay as u8));
+        it.world.restart(relay);
+    }
+    it.world.run_for(30_000);
+    it.passes_on(&vec![7; 700_000], |it| {
+        it.world.run_for(30_000);
+        it.move_to(it.to);
+        it.finish();
+        it.world.run_for(60_000);
+    });
+    assert_eq!(it.mailboxes(it.from), [0; 3]);
+    assert!(!bucket.state().objects.is_empty());
+    assert_eq!(bucket.state().warrants_left, 0);
+}
+
+#[test]
 fn a_command_may_be_killed_after_any_step_and_run_again() {
     for steps in 0.. {
         let mut it = Service::new();

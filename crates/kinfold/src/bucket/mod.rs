@@ -7,6 +7,7 @@
 //! | `warrants/JOURNAL/NAME.RANDOM` | nothing; it says that some store wants the object `NAME` deleted |
 //! | `waits/RANDOM` | for how long each warrant has stood |
 //! | `twins/CELL/SITE/RANDOM` | a word; it says that this relay of a cell uses the bucket |
+//! | `twins/met/TAG.TAG/RANDOM` | a word; it says that the disks with these tags have met, and so are of one store |
 //! | `stamps/TAG/NAME.RUN.COUNT` | nothing that is read; it says how far a store had come under 0.9.0 |
 //! | `probes/RANDOM` | a word, for a moment; it shows whether the bucket keeps what is deleted |
 //! | `objects/JO/JOURNAL/NAME` | bodies of one journal's facts, end to end |
@@ -460,8 +461,20 @@ impl Bucket for Client {
         Ok(all.iter().filter_map(identify).map(|(_, name)| name).collect())
     }
 
-    fn deletable(&self, generation: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
-        let own = self.shared.runtime.block_on(self.own_of(generation, names))?;
+    fn deletable(
+        &self,
+        generation: u64,
+        twins: &[u64],
+        names: &[ObjectName],
+    ) -> Result<Vec<ObjectName>, Miss> {
+        let is_of = |name: &ObjectName, of: u64| writers::tag_of(name) == writers::tag(of);
+        let mut names = names.to_vec();
+        // A twin judges its own objects. Until the cell is whole, any other may be a twin's.
+        match (&*self.user, twins) {
+            (User::Twin(..), []) => names.retain(|name| is_of(name, generation)),
+            _ => names.retain(|name| twins.iter().all(|twin| !is_of(name, *twin))),
+        }
+        let own = self.shared.runtime.block_on(self.own_of(generation, &names))?;
         let spared = (names.len() - own.len()) as u64;
         if spared > 0 && self.shared.counts.spared.fetch_add(spared, Relaxed) == 0 {
             tracing::warn!(

@@ -50,7 +50,13 @@ fn put(client: &Client, generation: u64) -> Result<ObjectName, Miss> {
 
 /// What is left once a mailbox of `generation` has been forgotten, and its warrants have been carried out.
 fn left_by(client: &Client, generation: u64) -> BTreeSet<ObjectName> {
-    client.delete(ID, &client.deletable(generation, &client.list(ID).unwrap()).unwrap()).unwrap();
+    left_beside(client, generation, &[])
+}
+
+/// The same on a relay whose twins have these generations.
+fn left_beside(client: &Client, generation: u64, twins: &[u64]) -> BTreeSet<ObjectName> {
+    let deletable = client.deletable(generation, twins, &client.list(ID).unwrap()).unwrap();
+    client.delete(ID, &deletable).unwrap();
     client.list(ID).unwrap().into_iter().collect()
 }
 
@@ -195,4 +201,25 @@ fn a_store_deletes_nothing_once_a_copy_on_0_9_0_has_written_and_leaves_that_one_
     client.take_over(&[ORIGINAL]).unwrap();
     put(client, ORIGINAL).unwrap();
     assert!(left_by(client, ORIGINAL).is_empty() && stamps() == 1);
+}
+
+#[test]
+fn a_cell_inherits_the_objects_of_the_disks_that_it_descends_from_and_a_trial_does_not() {
+    let folder = Folder::new();
+    let bucket = folder.open(ORIGINAL);
+    let [client, twin] = [Site::A, Site::B].map(|site| used_by(&bucket, User::Twin(0, site)));
+    assert!(twin.check().is_err() && client.check().is_ok());
+    let meet = |own, others: &[u64]| {
+        client.shared.runtime.block_on(client.note_met(own, others)).unwrap();
+    };
+    // Disk 1 has met only 2, which has met the cell of 3, 4 and 5. The trial runs on 11, 12 and 13.
+    for (own, others) in [(1, &[2][..]), (3, &[2, 4, 5]), (4, &[3, 5]), (11, &[12, 13])] {
+        meet(own, others);
+    }
+    let [of_gone, of_twin, of_trial] = [1, 5, 12].map(|it| put(&client, it).unwrap());
+    assert_eq!(left_beside(&client, 4, &[]), [of_gone, of_twin, of_trial].into());
+    assert_eq!(client.counts().spared.load(Relaxed), 0);
+    assert_eq!(left_beside(&client, 11, &[12, 13]), [of_gone, of_twin, of_trial].into());
+    assert_eq!(left_beside(&client, 4, &[3, 5]), [of_twin, of_trial].into());
+    assert_eq!(fs::read_dir(folder.path("twins/met")).unwrap().count(), 7);
 }

@@ -1,12 +1,15 @@
-//! Making sure that the relays of a cell have the same bucket.
+//! The words that the relays of cells leave for each other in the bucket.
 //!
-//! Twins pass on only the place of a body that lies in an object. So if each had marked a folder of its own, a
-//! confirmed photo would be on one disk.
+//! Twins pass on only the place of a body that lies in an object. So they must have the same bucket: if each had marked
+//! a folder of its own, a confirmed photo would be on one disk. And an object outlives the disk that wrote it. So the
+//! bucket keeps which disks have met, where a copy of a disk cannot take it along.
 
 use std::collections::BTreeSet;
 
+use hex::FromHex;
 use object_store::path::Path;
 
+use super::writers::{Tag, tag};
 use super::{Client, Trouble, User};
 
 impl Client {
@@ -27,5 +30,42 @@ impl Client {
         }
         *self.shared.marker_of_cell.lock() = Some(marker.clone());
         Ok(())
+    }
+
+    /// Leaves word that the disk of `generation` has met those `others`, unless the bucket has that.
+    pub(super) async fn note_met(&self, generation: u64, others: &[u64]) -> Result<(), Trouble> {
+        let known = self.meetings().await?;
+        for other in others {
+            let mut pair = [tag(generation), tag(*other)];
+            pair.sort_unstable();
+            if !known.contains(&pair) {
+                let folder = self.path("twins/met").join(pair.map(hex::encode).join("."));
+                self.put_under(folder, "kinfold\n").await?;
+            }
+        }
+        self.find_marker().await
+    }
+
+    /// The tags of all disks that a chain of meetings joins to the one with this tag.
+    pub(super) async fn tags_of_store(&self, own: Tag) -> Result<BTreeSet<Tag>, Trouble> {
+        let mut tags = BTreeSet::from([own]);
+        if matches!(*self.user, User::Twin(..)) {
+            let meetings = self.meetings().await?;
+            while let Some(pair) =
+                meetings.iter().find(|[one, other]| tags.contains(one) != tags.contains(other))
+            {
+                tags.extend(pair);
+            }
+        }
+        Ok(tags)
+    }
+
+    async fn meetings(&self) -> Result<BTreeSet<[Tag; 2]>, Trouble> {
+        let words = self.all_under(&self.path("twins/met")).await?;
+        let pairs = words.iter().filter_map(|word| {
+            let (one, other) = super::folder_of(word)?.split_once('.')?;
+            Some([Tag::from_hex(one).ok()?, Tag::from_hex(other).ok()?])
+        });
+        Ok(pairs.collect())
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt};
 use itertools::Itertools;
-use kinfold_core::{Bucket, Mailboxes, Time};
+use kinfold_core::{Bucket, JournalId, Mailboxes, Time};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::{Client, Trouble, User, identify};
@@ -104,8 +104,18 @@ impl Client {
     }
 
     fn patrol(&self, relay: &dyn Employer) -> Result<()> {
+        let (mailboxes, mut noted) = (relay.mailboxes(), Vec::new());
         while self.rest(WATCH_TURN) {
-            relay.mailboxes().patrol(&|| relay.now())?;
+            mailboxes.patrol(&|| relay.now())?;
+            // A disk of a cell has one generation for all its journals.
+            let (own, met) =
+                (mailboxes.generation(JournalId::default()), mailboxes.generations_met());
+            if met != noted
+                && self.is_up()
+                && self.shared.runtime.block_on(self.note_met(own, &met)).is_ok()
+            {
+                noted = met;
+            }
         }
         Ok(())
     }

@@ -54,10 +54,14 @@ impl Client {
         if names.is_empty() || self.has_mute_copy(tag(generation)).await? {
             return Ok(Vec::new());
         }
+        if names.iter().all(|name| tag_of(name) == tag(generation)) {
+            return Ok(names.to_vec());
+        }
+        let tags = self.tags_of_store(tag(generation)).await?;
         let (mut own, others): (Vec<_>, Vec<_>) =
-            names.iter().partition(|name| tag_of(name) == tag(generation));
+            names.iter().partition(|name| tags.contains(&tag_of(name)));
         if !others.is_empty()
-            && let Some(marker) = self.marker_of(generation).await?
+            && let Some(marker) = self.marker_of(generation, &tags).await?
         {
             let writers = self.all_under(&self.path("writers")).await?;
             let writers = writers.iter().filter_map(super::folder_of);
@@ -67,9 +71,12 @@ impl Client {
         Ok(own)
     }
 
-    /// The marker that makes `generation` an owner. The other tags in it are those of the same store.
-    async fn marker_of(&self, generation: u64) -> Result<Option<String>, Trouble> {
-        let tag = hex::encode(tag(generation));
+    /// The marker that makes `generation` an owner, whose store has these `tags`. Those in it are of the same store too.
+    async fn marker_of(
+        &self,
+        generation: u64,
+        tags: &BTreeSet<Tag>,
+    ) -> Result<Option<String>, Trouble> {
         for marker in self.all_under(&self.path("markers")).await? {
             let text = self.within(ANSWER_WAIT, text_of(self.objects().await?, &marker)).await?;
             let is_owner = match &*text {
@@ -78,7 +85,7 @@ impl Client {
                     began_s(generation) as i64 <= marker.last_modified.timestamp()
                 }
                 OLD_MARKER => generation == 0,
-                text => text.lines().contains(&&*tag),
+                text => tags.iter().any(|tag| text.lines().contains(&&*hex::encode(tag))),
             };
             if is_owner {
                 return Ok(Some(text));

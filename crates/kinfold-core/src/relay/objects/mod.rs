@@ -61,7 +61,14 @@ pub trait Bucket: Send + Sync {
     fn list(&self, id: JournalId) -> Result<Vec<ObjectName>, Miss>;
 
     /// Those of `names` that a mailbox of `generation` may condemn and delete. The others are another store's.
-    fn deletable(&self, generation: u64, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss>;
+    ///
+    /// A whole cell gives the generations of its `twins`. It then inherits what its former disks and cells have written.
+    fn deletable(
+        &self,
+        generation: u64,
+        twins: &[u64],
+        names: &[ObjectName],
+    ) -> Result<Vec<ObjectName>, Miss>;
 
     /// Deletes those of these objects that exist.
     fn delete(&self, id: JournalId, names: &[ObjectName]) -> Result<(), Miss>;

@@ -169,12 +169,25 @@ impl Haul<'_> {
         Ok(())
     }
 
-    /// None, if another cell has the journal or is getting it. This relay has then dropped its notes, or soon will.
+    /// A cell that is giving the journal away, or has done so, does not know which objects the other cell needs.
     fn deletable(&self, names: &[ObjectName]) -> Result<Vec<ObjectName>, Miss> {
-        if self.relay.twins.is_some() && !self.relay.leads_alone(self.id) {
+        let Self { relay, id, .. } = *self;
+        if relay.twins.is_some() && !relay.leads_alone(id) {
             return Ok(Vec::new());
         }
-        self.bucket.deletable(self.relay.generation(self.id), names)
+        self.bucket.deletable(relay.generation(id), &relay.generations_of_twins(), names)
+    }
+
+    /// Twins note different objects, and so object to each other. But none condemns what another has written.
+    fn report_objection(&self, warrants: &[Warrant]) -> Result<(), Miss> {
+        let mut names = Vec::from_iter(warrants.iter().map(|it| it.object));
+        if self.relay.twins.is_some() {
+            names = self.bucket.deletable(self.relay.generation(self.id), &[], &names)?;
+        }
+        if !names.is_empty() {
+            self.bucket.note_objection(self.id, names.len());
+        }
+        Ok(())
     }
 
     /// Withdraws the warrants of the objects that the current head has notes of, and carries out the others that are ripe.
@@ -184,7 +197,7 @@ impl Haul<'_> {
             warrants.iter().partition(|it| ledger.has(&it.object));
         if !wrong.is_empty() {
             self.bucket.withdraw(&wrong)?;
-            self.bucket.note_objection(self.id, wrong.len());
+            self.report_objection(&wrong)?;
         }
         let ripe = Vec::from_iter(others.into_iter().filter(is_ripe).map(|it| it.object));
         self.erase(&self.deletable(&ripe)?)

@@ -9,7 +9,7 @@ use super::inflow::Inflow;
 use super::wire::{Hello, Origin, TwinMessage, VERSION};
 use super::{Membership, Peer, Site, State, Twin, TwinLane, Twins};
 use crate::limits::{TWIN_FRAME_BYTES_FULL, TWIN_FRAME_BYTES_MAX, TWIN_QUEUE_BYTES_MAX};
-use crate::relay::{Mailboxes, lock};
+use crate::relay::{Cells, Mailboxes, lock};
 use crate::{Result, Time};
 
 /// This relay's side of one connection to a twin, which has proved who it is. Drop it when that ends.
@@ -105,8 +105,8 @@ impl TwinLink {
         while !frame.is_empty() && self.end().is_none() {
             let (whole, is_greeted) = (frame, self.with_twin(|it| it.is_greeted(self.lane)));
             match (TwinMessage::take(&mut frame), is_greeted) {
-                (Some(TwinMessage::Hello(hello, origin)), Some(false)) => {
-                    self.on_hello(hello, origin, now)
+                (Some(TwinMessage::Hello(hello, origin, generation)), Some(false)) => {
+                    self.on_hello(hello, (origin, generation), now)
                 }
                 (Some(message), Some(true)) => match (message.mailbox(), self.lane) {
                     (Some(id), TwinLane::Rounds) => {
@@ -186,7 +186,8 @@ impl TwinLink {
         let Membership { layout, cell, site } = twins.membership();
         let hello =
             Hello { version: VERSION, layout: layout.number(), cell, site, lane: self.lane };
-        let hello = TwinMessage::Hello(hello, state.disk.origin_for(self.site));
+        let (origin, generation) = (state.disk.origin_for(self.site), twins.depot.stint().folder);
+        let hello = TwinMessage::Hello(hello, origin, generation);
         let twin = state.peer(self.peer).ok_or(TwinEnd::NoTwin)?;
         twin.end_link(self.lane, TwinEnd::Replaced);
         let (quiet_ms, frames, bytes, is_greeted) = Default::default();
@@ -236,7 +237,7 @@ impl TwinLink {
         Ok(())
     }
 
-    fn on_hello(&self, theirs: Hello, origin: Origin, now: Time) {
+    fn on_hello(&self, theirs: Hello, (origin, generation): (Origin, u64), now: Time) {
         self.with_state(|twins, state| {
             let ours = self.expected_hello(twins);
             let Some(twin) = state.peer(self.peer) else { return };
@@ -248,6 +249,8 @@ impl TwinLink {
                 };
                 return twin.end_link(self.lane, end);
             }
+            twin.generation = Some(generation);
+            state.note_met(generation);
             match self.peer {
                 Peer::Twin(site) => state.meet(site, origin, self.relay.tick()),
                 Peer::Other(site) => state.moves.note_met(site),

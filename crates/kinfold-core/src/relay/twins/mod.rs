@@ -12,6 +12,7 @@
 //! | `link.rs`, `wire.rs`, `reach.rs` | One connection, what crosses it, and which twins are in reach |
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
+//! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
 //! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
@@ -27,6 +28,7 @@ mod link;
 mod memory;
 mod moves;
 mod new_disks;
+mod objects;
 mod offers;
 mod pulls;
 mod reach;
@@ -108,6 +110,8 @@ struct State {
     /// Whether the disk may have mailboxes that the layout gives to other cells.
     may_have_foreign: bool,
     disk: certainty::Disk,
+    /// The generations of the disks that it has met in this run, the latest last.
+    met: Vec<u64>,
     saved_note: Option<certainty::Note>,
     /// When it last had to do as if it had just started, and the last such time for which its phones' links have ended.
     restarted_at: Tick,
@@ -125,6 +129,8 @@ struct State {
 #[derive(Default)]
 struct Twin {
     links: BTreeMap<TwinLane, link::Outbox>,
+    /// That of its disk, as of its last greeting.
+    generation: Option<u64>,
     pulls: BTreeMap<JournalId, pulls::Pull>,
     /// What it may be told after this relay's next commit, and after the one that runs.
     unsynced: Vec<wire::Holds>,

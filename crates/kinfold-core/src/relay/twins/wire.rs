@@ -18,8 +18,8 @@ pub(super) const VERSION: u32 = 1;
 /// Each kind's number is its place here.
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum TwinMessage<'a> {
-    /// Begins each link, in both directions.
-    Hello(Hello, Origin),
+    /// Begins each link, in both directions. The number is the generation of the sender's disk.
+    Hello(Hello, Origin, u64),
     #[serde(borrow)]
     Offer(Offer<'a>),
     /// In reply to an offer, at once: the twin holds something else, and pulls what the sender holds.

@@ -93,6 +93,7 @@ fn a_mailbox_that_is_busy_holds_up_no_others_reply() {
     receive(&TwinMessage::Hello(
         Hello { version: VERSION, layout: 1, cell: 0, site: B, lane },
         Origin::Unknown,
+        0,
     ));
     let mailbox = link.relay.cache.mailbox(busy);
     std::thread::scope(|threads| {
@@ -117,6 +118,7 @@ fn a_link_ends_with_its_cause_unless_it_begins_with_the_twins_greeting() {
         encode(&TwinMessage::Hello(
             Hello { version, layout, cell: 0, site, lane: TwinLane::Rounds },
             Origin::Unknown,
+            0,
         ))
     };
     let (good, got) = (hello(VERSION, 1, B), encode(&TwinMessage::Got { bytes: 1 }));

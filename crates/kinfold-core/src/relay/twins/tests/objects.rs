@@ -119,3 +119,24 @@ fn a_pending_photo_that_a_twin_has_in_an_object_of_its_own_stays() {
     trio.run(HAUL_MS);
     assert!(trio.was_shown(phone, &people, head));
 }
+
+#[test]
+fn only_a_whole_cell_condemns_what_a_former_disk_has_written() {
+    let people = People::new(1);
+    let ((mut trio, bucket), stray) = (with_bucket(&people), [9; 8]);
+    bucket.state().objects.insert((people.id, stray), vec![1]);
+    bucket.state().former_stores.insert(stray[0]);
+    let is_condemned = |trio: &mut Trio| {
+        let now = trio.now();
+        trio.relay(A).mailboxes().note_listed(people.id, &[stray], now).unwrap();
+        trio.fetch(A, &people);
+        trio.run(HAUL_MS);
+        bucket.uncondemned().is_empty()
+    };
+    trio.kill(C);
+    trio.run(HAUL_MS);
+    assert!(!is_condemned(&mut trio));
+    trio.start(C);
+    trio.run(HAUL_MS);
+    assert!(is_condemned(&mut trio));
+}

@@ -1,0 +1,21 @@
+# Objects that outlive their disk
+
+## Who condemns them
+
+**The problem.** An object's name has the tag of the disk that wrote it, and a store condemns only its own tag. In a cell the mailbox outlives the disk, and a move takes it to other disks.
+So a ban or a compaction left those objects for good. The advice, `--mark-bucket` on one relay, makes just one relay of a service the owner.
+Reading the code showed the other half: a former cell that dropped a mailbox condemned all that it had written for it. The new cell's objections saved those objects, and raised an alert.
+
+| Option | Verdict |
+| --- | --- |
+| A cell condemns any tag, and relies on objections | A trial would delete the objects of an original that is stopped for a week. Tags exist to prevent that. |
+| One tag for a service, from its layout | A trial on copied folders has the same layout. |
+| Each disk keeps the tags that it has met | A copy of the disk has that list too. |
+| **The bucket keeps which disks have met** | Chosen. A copy has a new generation, and meets only other copies. It costs a listing at each start, and one for each haul that finds another disk's stray. |
+
+A relay leaves its twins' tags to them. Each twin may haul its own copy of a body, so otherwise each would condemn the others' copies at every listing.
+That still happens to an inherited object that only some twins name. They object, so a twin now reports an objection only for an object that it has written itself.
+A twin's objects also no longer count as spared, which would have raised an alert in any cell.
+
+**Not covered.** If the bucket is out of reach for all the time that two disks know of each other, their meeting is not noted. Objects are then only kept.
+`--mark-bucket` makes an owner of one store. Cells that no move has joined are separate stores, so after an import only one of them deletes the old service's objects at a time.
