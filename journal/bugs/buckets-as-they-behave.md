@@ -33,4 +33,4 @@ Nine faults from other systems' public bug reports showed on 0.9.0.
 
 **Left.** A put's progress is not measured, because the S3 client does not show it. Pieces that report when they are dropped would show only what the kernel has taken, which can be the whole object.
 
-**Tests.** `bucket/tests/s3.rs`, `credentials_are_read_again_and_the_last_whole_ones_stay`, `an_object_that_a_listing_leaves_out_is_not_uploaded_again` and `writes_that_keep_failing_are_tried_ever_more_rarely`. The slow path has none.
+**Tests.** `bucket/tests/s3.rs`, `credentials_are_read_again_and_the_last_whole_ones_stay`, `an_object_that_a_listing_leaves_out_is_not_uploaded_again` and `writes_that_keep_failing_are_tried_ever_more_rarely`.

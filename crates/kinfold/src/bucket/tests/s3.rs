@@ -17,6 +17,8 @@ struct Server {
     keeps_versions: bool,
     /// How long it takes to begin an answer about an object.
     delay: Duration,
+    /// How long it takes to read each MiB of a request.
+    pace: Duration,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -56,7 +58,10 @@ impl Server {
         let lines = reader.by_ref().lines().map_while(Result::ok);
         let head = Vec::from_iter(lines.take_while(|it| !it.is_empty()));
         let length = head.iter().find_map(|it| it.strip_prefix("content-length: ")?.parse().ok());
-        let body = std::io::read_to_string(reader.take(length.unwrap_or(0))).unwrap();
+        let (mut reader, mut body) = (reader.take(length.unwrap_or(0)), String::new());
+        while reader.by_ref().take(1 << 20).read_to_string(&mut body).is_ok_and(|it| it > 0) {
+            std::thread::sleep(self.pace);
+        }
         let (status, body) = self.answer(&head[0], body);
         let kind = if body == GATEWAYS_PAGE { "text/html" } else { "binary/octet-stream" };
         let answer = format!(
@@ -294,4 +299,25 @@ fn a_bucket_that_its_host_names_is_used_behind_a_dead_name_server() {
     assert_eq!(client.check(), Ok(()));
     let name = put(client, ORIGINAL).unwrap();
     assert_eq!(marked.client.list(ID), Ok(vec![name]));
+}
+
+/// How many tries a put takes that keeps moving, but needs four times as long as the first may take.
+fn tries_on_a_slow_path() -> usize {
+    let ((server, bucket), wait) = (Server::start(), Duration::from_millis(200));
+    let Client { shared, .. } = &bucket.client;
+    (server.lock().pace, *shared.put_wait.lock()) = (wait / 4, wait);
+    let path = bucket.client.path("large");
+    let put = || shared.runtime.block_on(bucket.client.put_patiently(&path, vec![b'a'; 16 << 20]));
+    (1..=10).find(|_| put().is_ok()).expect("it never gets through")
+}
+
+#[test]
+fn a_put_on_a_slow_path_gets_through_in_the_end() {
+    assert!(tries_on_a_slow_path() < 10);
+}
+
+#[test]
+#[should_panic(expected = "a put that was moving has failed")]
+fn known_issue_a_put_fails_only_when_it_makes_no_progress() {
+    assert_eq!(tries_on_a_slow_path(), 1, "a put that was moving has failed");
 }
