@@ -16,7 +16,7 @@ A, B and C are twins. Most orders ran on the real programs, with `known-issues/f
 | C is away. A and B are set up again from the folders that `init` wrote. | `sync` succeeded without an acknowledged save. | `new-cell` came back with the folders, and exempted both empty disks. | A twin that has been sure knows the first disks by their numbers (`copied-folder-exempts-empty-disk`). |
 | All three disks fill up, as they do together. | No answer at all, where a lone relay goes on answering. | A full relay ends its links to its twins. | A relay says `full` at half its disk, and a full one stays in rounds (`full-disks-stop-reads`). Still open if other files fill the disks: `shared-full-disks-stop-reads`. Most likely a full twin cannot take the last chunks of another, so no round ends. |
 | Each relay has a bucket's `folder` of its own. A photo is confirmed, and its relay dies. | No phone could read it. | Each empty relay marks whatever folder it finds, and only a body's place crosses. | A relay uses a bucket only once it finds that a twin does (`private-bucket-holds-only-copy`). |
-| The bucket loses an object. A tablet asks B for it, and the owner dials A. | The tablet waited for ever. | What is wanted is a row of the relay that has missed it. | Open: `lost-object-asks-one-site`. It belongs in the slip. |
+| The bucket loses an object. A tablet asks B for it, and the owner dials A. | The tablet waited for ever. | What is wanted is a row of the relay that has missed it. | It [asks its twins](objects-in-cells.md#who-refills-them) too (`lost-object-asks-one-site`). |
 | A machine is lost, and the operator has kept just what the manual said. | It could not be replaced. | Its `own.key` was nowhere else. | The manual now says to keep a copy. |
 | A twin that has been frozen is thawed. | `status` said `whole` while it was 18 MiB behind. | It looked only at links and certainties. | It waits until they have caught up since they met. |
 | `status` for relays without `metrics`, after 10 s. | Each was "not healthy". | Only with metrics did anything note that connections are served. | It is always noted. |

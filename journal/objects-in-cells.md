@@ -19,3 +19,14 @@ A twin's objects also no longer count as spared, which would have raised an aler
 
 **Not covered.** If the bucket is out of reach for all the time that two disks know of each other, their meeting is not noted. Objects are then only kept.
 `--mark-bucket` makes an owner of one store. Cells that no move has joined are separate stores, so after an import only one of them deletes the old service's objects at a time.
+
+## Who refills them
+
+**The problem.** Only the relay that had missed an object asked for it, and only its own phones. A tablet on B waited for ever while the owner dialled A.
+
+| Option | Verdict |
+| --- | --- |
+| The loss goes into the slip | Each twin would ask its own members, so a relay that no holder dials would still lack the bodies. |
+| The twin passes on what a member gives it | Megabytes with no window, and nothing repeats them if the link was down. |
+| The relay's rows name the twin's new object | Stores it once. But a row names one object, and the twin's new objects may end within that row. |
+| **The twin names places, and the relay reads and hauls them** | Chosen. The messages are small and keep no state, so a lost one only delays. A refilled object is stored three times. |

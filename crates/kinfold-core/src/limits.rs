@@ -259,6 +259,8 @@ pub const TWIN_LISTED_MAX: usize = 1024;
 pub const TWIN_FILLS_MAX: usize = 1 << 21;
 /// The shelves whose sums a pull names. The twin sends all of any later one.
 pub const TWIN_SHELVES_MAX: usize = 1 << 16;
+/// The places of lost bodies that a twin names at once, in about 50 bytes each. The relay then asks for the rest.
+pub const TWIN_PLACES_MAX: usize = 1024;
 /// The disks that a relay remembers having met, until its bucket has a word of that. At it, the earliest is forgotten.
 pub const TWIN_DISKS_MET_MAX: usize = 256;
 

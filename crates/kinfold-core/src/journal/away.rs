@@ -13,6 +13,7 @@ use crate::fact::FactBody;
 use crate::ids::decode;
 use crate::limits::OBJECT_BYTES_MAX;
 use crate::rows::{RowKey, Rows, Table, unreadable};
+use crate::wire::Stretch;
 use crate::{Hash, Head, LogId, Result};
 
 /// A shorter body takes less room than the word on where it has gone.
@@ -196,6 +197,26 @@ impl Journal {
             }
         }
         Ok(changed)
+    }
+
+    /// Shows each body of a stretch that lies in an object, for as long as `visit` says to go on.
+    pub fn visit_away(
+        &self,
+        rows: &mut Rows,
+        Stretch { first, last }: &Stretch,
+        mut visit: impl FnMut(&Away) -> bool,
+    ) -> Result<()> {
+        let [from, to] = [first.saturating_sub(1), last.seq].map(|it| self.up_to([(last.log, it)]));
+        for mut next in self.firsts_between(&from, &to) {
+            while to.has(next) {
+                let run = self.run_from(rows, next)?.run;
+                if !run.bodies.iter().filter_map(FactBody::away).all(&mut visit) {
+                    return Ok(());
+                }
+                next.seq = run.last() + 1;
+            }
+        }
+        Ok(())
     }
 
     /// Puts back into the rows that wait for a refill each body that is among an object's `bytes`.

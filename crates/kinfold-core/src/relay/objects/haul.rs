@@ -62,6 +62,7 @@ impl Haul<'_> {
         for thin in self.review(chore)? {
             self.recall(thin, chore)?;
         }
+        self.borrow(chore)?;
         self.take_back()?;
         self.set_aside(chore)?;
         while self.is_worth_sending(chore)? {
@@ -91,7 +92,7 @@ impl Haul<'_> {
         Ok(())
     }
 
-    fn review(&self, chore: &mut Chore) -> Result<Vec<Thin>, Halt> {
+    pub(super) fn review(&self, chore: &mut Chore) -> Result<Vec<Thin>, Halt> {
         let now = (self.clock)();
         if chore.lost.is_empty()
             && !self.look(|journal, _, it| Ok(it.needs_review(journal, now)))?
@@ -108,6 +109,7 @@ impl Haul<'_> {
         })?;
         chore.lists = lists || has_removed;
         if !std::mem::take(&mut chore.lost).is_empty() {
+            self.look(|journal, rows, _| self.relay.ask_twins((journal, rows), None))?;
             self.relay.have_compared(self.id);
         }
         Ok(thin)
@@ -298,7 +300,7 @@ impl Haul<'_> {
             ledger.end_writing(&load, bytes);
             ledger.save(rows).map(|()| true)
         })?;
-        is_named.then_some(()).ok_or(Halt::Later)
+        is_named.then(|| self.relay.tell_twins_of_haul(self.id)).ok_or(Halt::Later)
     }
 
     /// Reads the mailbox as this relay has it, which may be out of date.

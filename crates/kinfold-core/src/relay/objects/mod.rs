@@ -3,6 +3,7 @@
 //! A *haul* moves bodies that the store holds. In a service, most chunks skip the store, in an [`Upload`].
 //! No lock or commit ever waits for the bucket.
 
+mod borrowing;
 mod haul;
 mod ledger;
 mod queue;

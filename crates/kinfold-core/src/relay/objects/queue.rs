@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::ObjectName;
 use super::ledger::WRITING_S_MAX;
-use crate::journal::Journal;
+use crate::journal::{Away, Journal};
 use crate::limits::OBJECT_BYTES_MAX;
 use crate::{JournalId, Lane, LogId};
 
@@ -40,6 +40,8 @@ pub(super) struct Chore {
     pub unread: BTreeMap<ObjectName, u8>,
     /// Logs with lost bodies that their author cannot give again.
     pub unheld: BTreeSet<LogId>,
+    /// Lost bodies that a twin has in its objects. If the haul fails, the twin is asked again when a member next asks.
+    pub offered: Vec<Away>,
     chunk_bytes: u64,
     quiet_tendings: u8,
     vain_tries: u8,
@@ -99,6 +101,7 @@ impl Chore {
         let is_urgent = self.chunk_bytes >= OBJECT_BYTES_MAX as u64
             || !self.lost.is_empty()
             || !self.unheld.is_empty()
+            || !self.offered.is_empty()
             || self.unread.values().max() == Some(&0);
         (is_urgent || (!self.is_early() && self.pause_tendings == 0))
             && !std::mem::replace(&mut self.is_due, true)

@@ -5,7 +5,7 @@ use std::ops::Range;
 use super::ledger::Ledger;
 use super::{ObjectName, unheld};
 use crate::fact::Run;
-use crate::journal::{Cut, Journal, Place, Usage};
+use crate::journal::{Away, Cut, Journal, Place, Usage};
 use crate::limits::{HEADS_MAX, OBJECT_BYTES_MAX, RUN_BYTES_FULL};
 use crate::relay::mailbox::Caller;
 use crate::rows::{RowKey, Rows, Table};
@@ -23,6 +23,8 @@ const VAIN_TURNS_MAX: u8 = 3;
 pub(in crate::relay) struct Refill {
     turn_ends_ms: u64,
     vain_turns: u8,
+    /// When a member's question may next have the twins asked. What they were told before may have been lost.
+    twins_due_ms: u64,
 }
 
 impl Refill {
@@ -49,6 +51,10 @@ impl Refill {
             caller.relay.objects.plan(journal.id, |_| {});
         }
         let wanted = wanted(rows)?;
+        if !wanted.is_empty() && caller.now.monotonic_ms >= self.twins_due_ms {
+            self.twins_due_ms = caller.now.monotonic_ms + TURN_MS;
+            caller.relay.ask_twins((journal, rows), None)?;
+        }
         let (held, may_give) = match &ask.detail {
             _ if wanted.is_empty() => return Ok(()),
             Some(it) if it.chunks != Chunks::OnlyCommits => {
@@ -177,10 +183,20 @@ pub(in crate::relay) fn take_lacked(
     rows: &mut Rows,
     run: &Run,
 ) -> Result<bool> {
+    take_found((journal, rows), (run.log, run.first..run.last() + 1), |seq, _| {
+        Some(run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes())
+    })
+}
+
+/// The same for those at these positions of a log that `find` has.
+pub(super) fn take_found<'a>(
+    (journal, rows): (&mut Journal, &mut Rows),
+    span: (LogId, Range<u64>),
+    find: impl Fn(u64, &Away) -> Option<&'a [u8]>,
+) -> Result<bool> {
     let mut ledger = Ledger::load(journal, rows)?;
-    let back = journal.bring_back(rows, (run.log, run.first..run.last() + 1), |seq, away| {
-        let body = run.bodies.get(seq.checked_sub(run.first)? as usize)?.bytes();
-        (ledger.lacks(&away.object) && away.is(body)).then_some(body)
+    let back = journal.bring_back(rows, span, |seq, away| {
+        find(seq, away).filter(|body| ledger.lacks(&away.object) && away.is(body))
     })?;
     if back.is_empty() {
         return Ok(false);
@@ -208,7 +224,7 @@ pub(super) fn is_wanted(journal: &Journal, rows: &mut Rows, name: &ObjectName) -
     Ok(Ledger::load(journal, rows)?.is_lost(name) && !wanted(rows)?.is_empty())
 }
 
-fn wanted(rows: &mut Rows) -> Result<Vec<Stretch>> {
+pub(super) fn wanted(rows: &mut Rows) -> Result<Vec<Stretch>> {
     Ok(rows.get(&row())?.unwrap_or_default())
 }
 

@@ -232,6 +232,11 @@ impl TwinLink {
             (TwinMessage::Seen { tour, certainty, contents }, TwinLane::Bulk) => {
                 self.on_seen(tour, certainty, contents)?
             }
+            (TwinMessage::Lacks(lacks), TwinLane::Bulk) => self.on_lacks(&lacks, now)?,
+            (TwinMessage::Places { id, bodies }, TwinLane::Bulk) => {
+                self.relay.note_places(id, bodies)
+            }
+            (TwinMessage::Hauled { id }, TwinLane::Bulk) => self.on_hauled(id, now)?,
             _ => self.close(TwinEnd::Malformed),
         }
         Ok(())

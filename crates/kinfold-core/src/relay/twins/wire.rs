@@ -6,10 +6,12 @@ use serde_bytes::ByteBuf;
 use super::fills::Filler;
 use super::spans::{Contents, Span};
 use super::{Certainty, Site, TwinLane};
-use crate::journal::Holding;
-use crate::limits::{HEADS_MAX, ITEMS_MAX, PARTITIONS, TWIN_LISTED_MAX, TWIN_SHELVES_MAX};
+use crate::journal::{Away, Holding, ObjectName};
+use crate::limits::{
+    HEADS_MAX, ITEMS_MAX, PARTITIONS, TWIN_LISTED_MAX, TWIN_PLACES_MAX, TWIN_SHELVES_MAX,
+};
 use crate::relay::slip::Spell;
-use crate::wire::Digest;
+use crate::wire::{Digest, Stretch};
 use crate::{Cell, JournalId};
 
 /// The version of this format.
@@ -60,6 +62,25 @@ pub(super) enum TwinMessage<'a> {
     },
     /// To a relay whose disk is new: since this link began, the sender has caught up with the third and synced, while both were sure.
     Level,
+    /// On the bulk lane, as are the next two.
+    Lacks(Lacks),
+    /// In reply: where the sender has some of those bodies.
+    Places {
+        id: JournalId,
+        bodies: Vec<Away>,
+    },
+    /// The sender has written an object, which may have bodies that the twin lacks.
+    Hauled {
+        id: JournalId,
+    },
+}
+
+/// The bodies that the sender has lost with some objects.
+#[derive(Debug, Serialize, Deserialize)]
+pub(in crate::relay) struct Lacks {
+    pub id: JournalId,
+    pub objects: Vec<ObjectName>,
+    pub wanted: Vec<Stretch>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -184,6 +205,10 @@ impl<'a> TwinMessage<'a> {
             Self::Page { end: Some((End::Sent { holding, .. }, _)), .. } => {
                 holding.heads.len() <= HEADS_MAX
             }
+            Self::Lacks(Lacks { objects, wanted, .. }) => {
+                objects.len().max(wanted.len()) <= HEADS_MAX
+            }
+            Self::Places { bodies, .. } => bodies.len() <= TWIN_PLACES_MAX,
             Self::Look { span, .. } => span.is_well_formed(),
             Self::Seen { contents: Contents::Sums(sums), .. } => sums.len() <= PARTITIONS,
             Self::Seen { contents: Contents::Mailboxes(all), .. } => all.len() <= TWIN_LISTED_MAX,

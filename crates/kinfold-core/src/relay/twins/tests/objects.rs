@@ -140,3 +140,46 @@ fn only_a_whole_cell_condemns_what_a_former_disk_has_written() {
     trio.run(HAUL_MS);
     assert!(is_condemned(&mut trio));
 }
+
+/// Whether a guardian that asks this relay is shown the fact, once the hauls have had their time.
+fn is_read_through(trio: &mut Trio, site: Site, people: &People, head: Head) -> bool {
+    trio.fetch(site, people);
+    trio.run(HAUL_MS);
+    let phone = trio.fetch(site, people);
+    trio.was_shown(phone, people, head)
+}
+
+#[test]
+fn a_lost_object_comes_back_from_a_member_that_dials_another_twin() {
+    let people = People::new(1);
+    let ((mut trio, bucket), (goods, head)) = (with_bucket(&people), chunks(&people, 20));
+    trio.give(A, &people, chunks(&people, 20).0);
+    trio.run(HAUL_MS);
+    bucket.state().objects.clear();
+    assert!(!is_read_through(&mut trio, B, &people, head));
+    // Only a relay that knows of the loss takes these again.
+    trio.give(A, &people, goods);
+    trio.run(HAUL_MS);
+    trio.kill(A);
+    for site in [B, C] {
+        let phone = trio.fetch(site, &people);
+        assert!(trio.was_shown(phone, &people, head));
+    }
+}
+
+#[test]
+fn a_twins_own_object_refills_a_lost_one_though_the_first_word_of_that_was_lost() {
+    let people = People::new(1);
+    let ((mut trio, bucket), (goods, head)) = (with_bucket(&people), chunks(&people, 20));
+    bucket.state().is_down = true;
+    assert!(trio.upload(A, &people, goods));
+    bucket.state().is_down = false;
+    trio.run(HAUL_MS);
+    bucket.state().objects.retain(|(_, name), _| bucket.of_store(2).has_written(name));
+    trio.isolate(B);
+    trio.rejoin(B);
+    assert!(!is_read_through(&mut trio, B, &people, head));
+    B.others().into_iter().for_each(|other| trio.link(B, other));
+    trio.run(HAUL_MS);
+    assert!(is_read_through(&mut trio, B, &people, head));
+}
