@@ -4,7 +4,7 @@
 
 **The problem.** An object's name has the tag of the disk that wrote it, and a store condemns only its own tag. In a cell the mailbox outlives the disk, and a move takes it to other disks.
 So a ban or a compaction left those objects for good. The advice, `--mark-bucket` on one relay, makes just one relay of a service the owner.
-Reading the code showed the other half: a former cell that dropped a mailbox condemned all that it had written for it. The new cell's objections saved those objects, and raised an alert.
+The case `former-cell-strands-objects` shows that, and the other half too: a former cell that dropped a mailbox condemned all that it had written for it. The new cell's objections saved those objects, and raised an alert.
 
 | Option | Verdict |
 | --- | --- |
@@ -30,3 +30,8 @@ A twin's objects also no longer count as spared, which would have raised an aler
 | The twin passes on what a member gives it | Megabytes with no window, and nothing repeats them if the link was down. |
 | The relay's rows name the twin's new object | Stores it once. But a row names one object, and the twin's new objects may end within that row. |
 | **The twin names places, and the relay reads and hauls them** | Chosen. The messages are small and keep no state, so a lost one only delays. A refilled object is stored three times. |
+
+## A photo is stored once
+
+The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.007 times their 29.4 MB, where the target is 1.3.
+What is uploaded while the bucket is out of reach is still stored three times.

@@ -38,6 +38,7 @@ holder = "0" if CONTROL else "1"
 if not CONTROL:
     kill("a0"), deploy("a0"), start("a0")
     need(becomes_whole(), "the empty disk is filled")
+    need(save("ann", "later", os.urandom(1 << 20)), "the new disk writes an object too")
     k("operator", "service", "move", partition, "--to", holder, *service)
 need(becomes_whole(), "the cells are whole again")
 if becomes(lambda: names("warrants"), seconds=8):
