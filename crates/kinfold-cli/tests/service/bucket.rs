@@ -191,9 +191,9 @@ async fn photos_go_through_rclone_and_outlast_an_outage_and_a_loss() {
     let mut cluster = Cluster::start(0).await;
     let [served, keys, log] = ["served", "keys", "rclone.log"].map(|it| cluster.home(it));
     fs::create_dir_all(served.join("photos")).unwrap();
-    fs::write(&keys, "AWS_ACCESS_KEY_ID=id\nAWS_SECRET_ACCESS_KEY=secret").unwrap();
+    fs::write(&keys, "AWS_ACCESS_KEY_ID=relay\nAWS_SECRET_ACCESS_KEY=secret").unwrap();
     let mut rclone = Command::new("rclone");
-    rclone.args(["serve", "s3", "--addr=127.0.0.1:0", "--auth-key=id,secret", "--config="]);
+    rclone.args(["serve", "s3", "--addr=127.0.0.1:0", "--auth-key=relay,secret", "--config="]);
     // The test changes the folder behind its back.
     rclone.arg("--dir-cache-time=0").arg(&served).stderr(fs::File::create(&log).unwrap());
     let _rclone = Rclone(rclone.spawn().unwrap());
