@@ -33,5 +33,5 @@ A twin's objects also no longer count as spared, which would have raised an aler
 
 ## A photo is stored once
 
-The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.007 times their 29.4 MB, where the target is 1.3.
+The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.01 to 1.02 times their 29.4 MB, where the target is 1.3.
 What is uploaded while the bucket is out of reach is still stored three times.
