@@ -25,3 +25,10 @@ These have no answer to give, so they only pin the limit: `…cut_off_from_its_c
 
 `a_wake_goes_on_whichever_page_is_damaged` has a guardian whose own identity is a draft with a save. Its `sync` may now end with that cause, and with no other failure.
 `a_draft_whose_vault_was_copied_back_can_sync` expects that cause before the copy.
+
+**A second reading** found each successor as strict about the honest answer, but for these two.
+
+- `inode-alone-misses-copy` was the only check that the real file system's probe notices a blind system. A disk in memory is just told so. `health-names-guardian-that-misses-copies` brings that back on the real programs.
+- `…a_stolen_phone_that_connects…` demands only the device's name, which 0.9.0 gave too. It pins the limit, and checks no new answer.
+
+`disk-snapshot-signs-again` needs no successor of its own. `halted-identity-looks-current` plays its history on the real programs, and demands the halt. It took a missing halt for a failed set-up, and now takes it for a bug.

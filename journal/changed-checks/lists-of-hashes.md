@@ -25,3 +25,6 @@
   Those in `short_path.rs` and `lost_facts.rs` are about a save that waits for its ancestor, which only such an identity has.
 
 No check had a device sleep through a compaction of a listing write, or demanded that such a write is freed in the end. [Both failed](../testing-lists-of-hashes.md).
+
+**A third reading,** of the rows that came later, found `Ledger::is_included` and the bound of 20,056 bytes as strict about the new rule. The first follows only saves whose past is known, and still needs a save that shows.
+The check of riders is looser: no test had more riders than the room for deletes holds, and [that failed](../testing-riders-and-batches.md). One does now. The upgraded variant of `stand_in` leaves out the conditional put.

@@ -18,3 +18,5 @@ An object with no note is now [condemned, and deleted a week later](../warrants.
 - `run_days` gave up in silence if no patrol counted a day, and "the object is kept" then passed with no days gone. That is now a failed set-up.
 - The two tests about old heads counted only objects with no warrant, and so allowed further ones. They again count all, and allow no warrant.
 - The tests of stamps were the only check that a copy spares what an original on 0.9.0 has written since, and [that no longer held](../testing-objects-and-removals.md). `snapshot-of-other-release-deletes-objects` checks it.
+
+**A third reading** of the tests and the first cases found them as strict as this table says. Each that counts objects with no warrant where it demands a deletion also waits out the week, except `bucket/story.rs`, which checks the deleted identity's instead.

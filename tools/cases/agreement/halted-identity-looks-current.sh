@@ -1,7 +1,6 @@
 #!/bin/bash
 # Once the mailboxes hold the proof that an identity has two chains, a look-up must not give one side's keys as current.
 source "$(dirname "$0")/../../../known-issues/faults/json.bash"
-die() { echo "SET-UP FAILED: $*"; exit 2; }
 CONTROL=${CONTROL:-0}
 G="g1 g2 g3 g4 g5"
 ids() { J=$(k a status | jq -r .own.journal); I=$(k a status | jq -r .own.identity); }
@@ -16,7 +15,8 @@ if [ $CONTROL != 1 ]; then                                             # a snaps
 fi
 rounds 3 $G one two
 echo "phases: $(for p in one two; do k $p status | jq -r .own.phase; done | xargs), guardians $(for g in $G; do k $g status a | jq -r .phase; done | xargs)"
-[ "$(k two status | jq -r .own.phase)" = halted ] || { [ $CONTROL = 1 ] && exit 0; die "no halt"; }
+[ $CONTROL != 1 ] || exit 0
+want "the second winner's phase" "$(k two status | jq -r .own.phase)" halted
 out=$(keys); rc=$?; echo "exit $rc: $(jq -c '{epoch,as_of,keys:(.keys|length)}' <<<"$out")"
 want "a look-up of a halted identity succeeds with keys" "$([ $rc = 0 ] && jq '.keys|length > 0' <<<"$out" || echo false)" false
 exit $BAD

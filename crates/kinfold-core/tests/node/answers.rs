@@ -6,7 +6,7 @@ use crate::consent::causes;
 use crate::world::*;
 
 /// The names that are pending, each with how many versions it shows, in pages of `count`.
-fn pending(world: &mut World, count: usize) -> (Vec<(String, usize)>, usize) {
+pub fn pending(world: &mut World, count: usize) -> (Vec<(String, usize)>, usize) {
     let (mut all, mut after, mut pages) = (Vec::new(), None, 0);
     loop {
         let list = |node: &mut Node| {
@@ -45,6 +45,20 @@ fn a_pending_delete_is_listed_whether_or_not_its_value_is_known_to_be_acknowledg
     assert_eq!(pending(&mut world, 2), (expected, 51));
     world.only(&ROSTER);
     assert_eq!(pending(&mut world, 2), (Vec::new(), 1));
+}
+
+#[test]
+fn a_pending_delete_is_listed_beside_another_devices_acknowledged_edit() {
+    let mut world = World::new(1);
+    world.put(OWNER, "note", b"first");
+    world.run();
+    world.only(&[&GUARDIANS[..], &[SECOND]].concat());
+    world.put(SECOND, "note", b"edit");
+    world.run();
+    world.only(&[]);
+    world.call(OWNER, |node| node.delete(&"note".into())).unwrap();
+    world.only(&[OWNER]);
+    assert_eq!(pending(&mut world, 2).0, [("note".into(), 1)]);
 }
 
 #[test]

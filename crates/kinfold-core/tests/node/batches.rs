@@ -46,6 +46,61 @@ fn a_photo_that_is_renamed_on_a_metered_link_has_exactly_one_name() {
     }
 }
 
+/// The owner renames an acknowledged photo, which the metered guardians do not fetch. `writer` then uses the old name.
+fn reuse_the_old_name(writer: usize, changes: &[KeyEdit]) -> (World, Vec<u8>) {
+    let (mut world, photo) = (World::new(1), bytes(1, 300_000));
+    world.put(OWNER, "old", &photo);
+    world.run();
+    set_guardians_metered(&mut world, true);
+    rename(&mut world, OWNER, &photo).unwrap();
+    world.run_for(60_000);
+    for change in changes {
+        let write = |node: &mut Node| match change {
+            KeyEdit::Put(_, value) if value == b"batch" => {
+                Ok(node.apply(std::slice::from_ref(change), &[])?[0])
+            }
+            KeyEdit::Put(key, value) => node.put(key, value),
+            KeyEdit::Delete(key) => node.delete(key),
+        };
+        world.call(writer, write).unwrap();
+    }
+    let later = world.put(writer, "bank", b"pin");
+    world.run_for(60_000);
+    assert!(world.acked(writer, later));
+    assert!(world.settled(writer, "old") == [&photo[..]], "the photo has no name");
+    (world, photo)
+}
+
+fn set_guardians_metered(world: &mut World, is_metered: bool) {
+    for guardian in GUARDIANS {
+        world.peers[guardian].node.as_mut().unwrap().set_metered(is_metered);
+    }
+}
+
+#[test]
+fn a_save_under_the_old_name_waits_for_the_rename_and_holds_up_no_other() {
+    let delete = KeyEdit::Delete("old".into());
+    for changes in [
+        vec![put("old", b"note")],
+        vec![put("old", b"batch")],
+        vec![put("old", b"note"), put("old", b"edit")],
+        vec![put("old", b"note"), delete],
+    ] {
+        let (mut world, photo) = reuse_the_old_name(OWNER, &changes);
+        set_guardians_metered(&mut world, false);
+        world.run_for(60_000);
+        assert!(world.settled(SECOND, "new") == [photo]);
+        assert_eq!(world.settled(SECOND, "old"), Vec::from_iter(changes.last().unwrap().value()));
+        assert_eq!(world.put(OWNER, "old", b"after").log.lane, Lane::Main);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the photo has no name")]
+fn known_issue_another_devices_save_under_the_old_name_waits_for_the_rename() {
+    reuse_the_old_name(SECOND, &[put("old", b"note")]);
+}
+
 #[test]
 fn the_largest_batch_is_one_run_with_several_large_values() {
     let mut world = World::new(1);

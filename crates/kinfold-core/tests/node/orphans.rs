@@ -47,6 +47,23 @@ fn a_rename_that_is_saved_again_keeps_the_old_name_until_the_new_one_is_acknowle
 }
 
 #[test]
+fn the_delete_of_a_rename_stays_an_orphan_if_its_put_does() {
+    let mut world = removed_while_away(&["old", "other"]);
+    add_again(&mut world, OWNER);
+    world.put(OWNER, "new", b"taken");
+    world.run();
+    for (from, to) in [("old", "new"), ("other", "free")] {
+        let changes = [KeyEdit::Put(to.into(), b"old".into()), KeyEdit::Delete(from.into())];
+        world.call(SECOND, |node| node.apply(&changes, &[])).unwrap();
+    }
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    let settled = ["old", "new", "other", "free"].map(|key| world.settled(OWNER, key).concat());
+    assert_eq!(settled, [&b"old"[..], b"taken", b"", b"old"]);
+    assert_eq!(world.status(SECOND).orphaned_saves, 2);
+}
+
+#[test]
 fn a_phone_that_was_added_again_while_away_saves_its_orphans_again_once() {
     let mut world = removed_while_away(&["changed", "deleted"]);
     add_again(&mut world, OWNER);

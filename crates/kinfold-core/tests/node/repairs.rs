@@ -253,6 +253,25 @@ fn orphans_are_listed_among_the_keys_and_in_pages_and_end_when_discarded() {
 }
 
 #[test]
+fn a_page_of_pending_saves_crowds_no_orphan_out_of_their_listing() {
+    let mut world = World::new(1);
+    world.only(&[]);
+    let row = put_one_to_hit(&mut world);
+    let names = ["note1", "note2", "note3", "note4", "note5", "note6"];
+    names[..3].iter().for_each(|name| _ = world.put(OWNER, name, b"orphan"));
+    hit(&mut world, OWNER, RUNS, row);
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    assert_eq!(world.status(OWNER).orphaned_saves, 3);
+    world.only(&[]);
+    names[3..].iter().for_each(|name| _ = world.put(OWNER, name, b"pending"));
+    for count in 1..=6 {
+        let listed = crate::answers::pending(&mut world, count).0;
+        assert_eq!(Vec::from_iter(listed.iter().map(|it| &it.0)), names, "pages of {count}");
+    }
+}
+
+#[test]
 fn a_removed_phone_still_reads_out_all_that_the_damage_did_not_hit() {
     for (table, nth, keys) in [(RUNS, 0, 2), (BEGINNINGS, 1, 3)] {
         let mut world = World::new(1);

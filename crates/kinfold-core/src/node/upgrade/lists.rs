@@ -26,7 +26,15 @@ impl Letter for ReadsLists {
 impl Journal {
     /// The first device that is not known to read lists.
     pub(in crate::node) fn first_to_upgrade(&self, rows: &mut Rows) -> Result<Option<&Device>> {
-        for device in &self.epoch.devices {
+        self.first_to_upgrade_in(rows, &self.epoch)
+    }
+
+    fn first_to_upgrade_in<'a>(
+        &self,
+        rows: &mut Rows,
+        epoch: &'a Epoch,
+    ) -> Result<Option<&'a Device>> {
+        for device in &epoch.devices {
             if !self.reads_lists(rows, &device.seat)? {
                 return Ok(Some(device));
             }
@@ -50,8 +58,14 @@ impl Journal {
         let [Device { seat, .. }] = &epoch.devices[..] else { return Ok(false) };
         Ok(is_recovery
             && seat.card.is_of_earlier_release()
-            && self.have_lists_begun(rows)?
-            && !self.reads_lists(rows, seat)?)
+            && !self.reads_lists(rows, seat)?
+            && self.had_lists_begun_in(rows, epoch.number - 1)?)
+    }
+
+    /// A guardian that has lost its note with its data folder asks the epoch `number` itself.
+    fn had_lists_begun_in(&self, rows: &mut Rows, number: u64) -> Result<bool> {
+        let epoch = self.epoch_at(rows, number)?;
+        Ok(self.have_lists_begun(rows)? || self.first_to_upgrade_in(rows, &epoch)?.is_none())
     }
 
     /// Whether lists have begun, as far as this phone has noted.

@@ -273,6 +273,24 @@ fn a_journal_that_is_full_of_one_keys_pending_drafts_takes_its_delete() {
     assert!(world.acked(SECOND, delete) && world.settled(OWNER, "note").is_empty());
 }
 
+#[test]
+fn a_delete_of_many_small_drafts_leaves_a_full_journal_room_for_other_deletes() {
+    let mut world = World::with_limits(1, |limits| limits.journal_bytes_max = super::QUOTA_BYTES);
+    world.put(OWNER, "film", &bytes(1, 100_000));
+    world.run();
+    world.only(&[]);
+    while world.call(OWNER, |node| node.put(&"note".into(), &bytes(2, 500))).is_ok() {}
+    world.only(&[OWNER, SECOND]);
+    let delete = |world: &mut World, key: &str| world.call(SECOND, |node| node.delete(&key.into()));
+    assert!(matches!(delete(&mut world, "note"), Err(Error::Full { .. })));
+    delete(&mut world, "film").unwrap();
+    world.only(&ROSTER);
+    world.run_for(60_000);
+    delete(&mut world, "note").unwrap();
+    world.run_for(60_000);
+    assert!(["film", "note"].iter().all(|key| world.settled(OWNER, key).is_empty()));
+}
+
 /// Whether the second device's edit of the owner's pending note descends from that.
 fn edit_descends(world: &mut World) -> bool {
     world.only(&[OWNER, SECOND]);
@@ -320,6 +338,13 @@ fn a_phone_of_an_earlier_release_recovers_and_gets_the_keys_once_it_says_that_it
         let question = world.call(guardian, |node| node.hand_request(&request)).unwrap();
         world.call(guardian, |node| node.answer(journal, question, true)).unwrap();
     }
+    world.run_for(60_000);
+    // These forget their note that lists have begun.
+    for guardian in &GUARDIANS[..3] {
+        world.peers[*guardian].disk.wipe();
+        world.restart(*guardian);
+    }
+    world.only(&GUARDIANS);
     world.run_for(60_000);
     world.only(&[NEW]);
     world.run_for(60_000);

@@ -100,8 +100,9 @@ impl Owner<'_> {
             });
             let mut seqs = journal.root.settled.get(last.branch).max(earlier) + 1..=last.seq;
             self.state.budget = Budget::Allotment;
+            let mut left_put = 0;
             let saved = seqs.try_for_each(|seq| {
-                self.save_again(journal, Place { seq, ..last }, &followed)?;
+                self.save_again(journal, Place { seq, ..last }, &followed, &mut left_put)?;
                 // Or all the copies would wait in memory as news.
                 self.home.shed_news(journal)
             });
@@ -148,21 +149,33 @@ impl Owner<'_> {
     }
 
     /// Repeats the put or delete at `place`, if that is one and is its key's last word.
-    fn save_again(&mut self, journal: &mut Journal, place: Place, followed: &Cut) -> Result<()> {
+    /// `left_put` is the position of the last put in that log which was not repeated.
+    fn save_again(
+        &mut self,
+        journal: &mut Journal,
+        place: Place,
+        followed: &Cut,
+        left_put: &mut u64,
+    ) -> Result<()> {
         let plain = self.plaintext(journal, place)?.unwrap_or_default();
         // What a pass wrote means something only with its ancestors, so the next pass redoes that (R20).
         let saved = Mutation::decode(&plain).filter(|it| !it.is_of_pass());
         let Some(saved) = saved else { return Ok(()) };
         let key = Key::new(saved.context, saved.name);
         if !self.is_last_word(journal, &key, place, followed)? {
+            if saved.value.bytes().is_some() {
+                *left_put = place.seq;
+            }
             return Ok(());
         }
         let save = journal.head_at(&mut self.home.rows, place)?;
-        match saved.is_bound_at(save) {
-            // The puts of its batch have just been saved again, in that lane or before it.
-            true => self.delete_behind(journal, &key, save.log.lane).map(drop),
-            false => self.repeat_save(journal, &key, &save, Lost::Dismiss).map(drop),
+        if !saved.is_bound_at(save) {
+            self.repeat_save(journal, &key, &save, Lost::Dismiss)?;
+        } else if *left_put < journal.segment_index(&mut self.home.rows, place)?.first {
+            // All puts of its batch have just been saved again, in that lane or before it.
+            self.delete_behind(journal, &key, save.log.lane)?;
         }
+        Ok(())
     }
 
     /// Makes the put or delete of `key` at `place` again, as a new save.

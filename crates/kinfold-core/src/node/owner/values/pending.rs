@@ -21,10 +21,16 @@ impl Candidates<'_> {
         if context != self.prefix.context || !name.starts_with(&self.prefix.name) {
             return false;
         }
-        if self.after < Some(name.as_str()) {
-            self.names.insert(name);
+        if self.names.len() == self.count && self.names.last() <= Some(&name) {
+            return false;
         }
-        self.names.len() <= self.count || self.names.pop_last().is_none()
+        if self.after < Some(name.as_str())
+            && self.names.insert(name)
+            && self.names.len() > self.count
+        {
+            self.names.pop_last();
+        }
+        true
     }
 }
 
@@ -46,12 +52,13 @@ impl Owner<'_> {
             let key = Key::new(&prefix.context, name);
             let newest = self.newest(journal, &key)?;
             let entry = self.entry(journal, key, newest.clone(), scope)?;
-            let is_pending = if entry.versions.is_empty() && scope == Scope::Latest {
-                let (deletes, _) = self.current(journal, &entry.key, newest, scope)?;
-                deletes.iter().any(|it| !journal.root.settled.has(it.place))
-            } else {
-                entry.versions.iter().any(|it| it.state != SaveState::Acknowledged)
-            };
+            let mut is_pending =
+                entry.versions.iter().any(|it| it.state != SaveState::Acknowledged);
+            if !is_pending && scope == Scope::Latest {
+                // A delete has no version.
+                let (writes, _) = self.current(journal, &entry.key, newest, scope)?;
+                is_pending = writes.iter().any(|it| !journal.root.settled.has(it.place));
+            }
             entries.extend(is_pending.then_some(entry));
         }
         Ok((entries, next))

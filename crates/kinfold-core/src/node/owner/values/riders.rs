@@ -9,10 +9,13 @@ use std::collections::BTreeSet;
 use super::body::{Dismissed, Mutation, Value};
 use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal};
+use crate::limits::DELETE_BYTES_MAX;
 use crate::node::Owner;
 use crate::{Head, Key, Lane, Result};
 
 pub(in crate::node::owner) const CONTEXT: &str = "kinfold:riders";
+/// More than a rider costs against the quota.
+const RIDER_BYTES_MAX: usize = 256;
 
 impl Owner<'_> {
     /// Whether `cut` has a rider for the write `head`.
@@ -35,6 +38,11 @@ impl Owner<'_> {
         must_fit: bool,
     ) -> Result<()> {
         self.seal(journal)?;
+        // Riders for a delete that is then refused would take the room of all other deletes.
+        let bytes = (heads.len() * RIDER_BYTES_MAX + DELETE_BYTES_MAX) as u64;
+        if must_fit && self.check_room(journal, bytes, 0).is_err() {
+            self.spare_room(journal, bytes)?;
+        }
         let (parents, imprint) = (self.seen(journal)?, self.home.imprint(self.home.now.wall_s));
         for head in heads {
             let plain =

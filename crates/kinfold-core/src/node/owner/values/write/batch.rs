@@ -3,7 +3,7 @@
 //! A batch is one run. Only a run's last fact is signed, so no replica can hold a part of it.
 
 use super::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX, Lost, weight_bytes};
-use crate::journal::Journal;
+use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
 use crate::node::Owner;
 use crate::node::home::stretches::Stretch;
@@ -42,9 +42,13 @@ impl Owner<'_> {
         journal: &mut Journal,
         parts: &[Part],
     ) -> Result<Vec<Head>> {
-        let has_large = parts.iter().any(|part| part.large().is_some());
-        let lane = if has_large { Lane::Bulk } else { Lane::Main };
         self.seal(journal)?;
+        let mut lane = Lane::Main;
+        for part in parts {
+            if part.large().is_some() || self.is_moving_in_bulk(journal, part.key)? {
+                lane = Lane::Bulk;
+            }
+        }
         self.check_batch_fits(journal, parts, lane)?;
         let (mut parents, mut writes) = (Vec::new(), Vec::new());
         for part in parts {
@@ -64,6 +68,34 @@ impl Owner<'_> {
             .write_run(journal, lane, parents, writes)
             .inspect_err(|_| self.state.unsigned = None)?;
         self.seal(journal).map(|()| saves)
+    }
+
+    /// Whether a batch that is pending in this device's bulk lane has deleted `key`. A write of that key goes
+    /// behind it. In the main lane it would replace the old value while that has no new name yet.
+    pub(in crate::node) fn is_moving_in_bulk(
+        &mut self,
+        journal: &Journal,
+        key: &Key,
+    ) -> Result<bool> {
+        let own = self.home.device(journal).map(|it| it.number);
+        let is_waiting = |place: Place| {
+            let log = journal.root.branches[place.branch].tip.log;
+            Some(log.seat) == own && log.lane == Lane::Bulk && !journal.root.settled.has(place)
+        };
+        if !journal.branches().any(|(tip, _)| is_waiting(tip)) {
+            return Ok(false);
+        }
+        for newest in self.newest(journal, key)? {
+            let mut next = Some(newest);
+            while let Some(write) = next.filter(|it| is_waiting(it.place)) {
+                if write.bytes.is_none() && lists_previous(write.head(journal), write.hashes()) {
+                    return Ok(true);
+                }
+                next =
+                    self.older(journal, key, Place { seq: write.place.seq - 1, ..write.place })?;
+            }
+        }
+        Ok(false)
     }
 
     /// Fails unless the batch fits one run and the quota, so that no chunk is written in vain.
@@ -134,8 +166,11 @@ impl Mutation<'_> {
     /// Whether this write, which is the fact `head`, is a delete that must never count without the puts of its
     /// batch: it may be the old name of a value that has moved. Such a delete lists the fact before it.
     pub(in crate::node::owner) fn is_bound_at(&self, head: Head) -> bool {
-        let mut listed = self.dismissed.iter().flatten().filter_map(Stretch::hash);
-        self.value.bytes().is_none()
-            && listed.any(|it| it.log == head.log && it.seq == head.seq - 1)
+        let listed = self.dismissed.iter().flatten().filter_map(Stretch::hash);
+        self.value.bytes().is_none() && lists_previous(head, listed)
     }
+}
+
+fn lists_previous(head: Head, mut listed: impl Iterator<Item = Head>) -> bool {
+    listed.any(|it| it.log == head.log && it.seq == head.seq - 1)
 }

@@ -100,7 +100,11 @@ impl Owner<'_> {
         Ok(self.may_write_in(journal, spare)?.then_some(spare))
     }
 
-    pub(super) fn spare_room(&self, journal: &Journal, weight_bytes: u64) -> Result<Room> {
+    pub(in crate::node::owner) fn spare_room(
+        &self,
+        journal: &Journal,
+        weight_bytes: u64,
+    ) -> Result<Room> {
         let (used_bytes, quota_bytes) =
             (self.used_bytes(journal), self.home.config.limits.journal_bytes_max);
         let room = self.home.quota().room_after_delete(journal, weight_bytes);
