@@ -221,17 +221,28 @@ impl Owner<'_> {
         standing: &[Write],
         branches: usize,
     ) -> Result<bool> {
-        let (named, rows) = (write.stretch(former), &mut self.home.rows);
+        let named = write.stretch(former);
         for by in standing {
-            if former.closure(rows, by.place)?.ancestors.has(write.place)
-                || by.lists_hash(write.fact)
-                || by.dismisses(former, rows, &named)?
-                || by.hides(former, rows, write, branches)?
+            if self.replaces(former, by, write.place, &write.head(former))?
+                || by.dismisses(former, &mut self.home.rows, &named)?
+                || by.hides(former, &mut self.home.rows, write, branches)?
             {
                 return Ok(true);
             }
         }
         Ok(false)
+    }
+
+    /// Whether `by` descends from the write `head` at `place`, lists it, or follows a rider for it (R5).
+    fn replaces(
+        &mut self,
+        former: &Journal,
+        by: &Write,
+        place: Place,
+        head: &Head,
+    ) -> Result<bool> {
+        let below = former.closure(&mut self.home.rows, by.place)?.ancestors;
+        Ok(below.has(place) || by.lists_hash(head.fact) || self.has_rider(former, head, &below)?)
     }
 
     /// Whether the `original` of a copy is replaced for good, though the index may no longer have it.
@@ -251,15 +262,13 @@ impl Owner<'_> {
         let rows = &mut self.home.rows;
         let Some((place, head)) = original.find(former, rows)? else { return Ok(false) };
         for write in verdict.firm.iter().filter(|it| it.place != place) {
-            if write.lists_hash(head.fact)
-                || former.closure(rows, write.place)?.ancestors.has(place)
-            {
+            if self.replaces(former, write, place, &head)? {
                 return Ok(true);
             }
         }
         // A write can replace a lost save without descending from it. A release names only positions.
         Ok(heeds_releases
             && (former.root.settled.has(place) && !former.is_forked(head.log))
-            && former.is_compacted(rows, &head)?)
+            && former.is_compacted(&mut self.home.rows, &head)?)
     }
 }

@@ -19,7 +19,12 @@ const RIDER_BYTES_MAX: usize = 256;
 
 impl Owner<'_> {
     /// Whether `cut` has a rider for the write `head`.
-    pub(super) fn has_rider(&mut self, journal: &Journal, head: &Head, cut: &Cut) -> Result<bool> {
+    pub(in crate::node::owner) fn has_rider(
+        &mut self,
+        journal: &Journal,
+        head: &Head,
+        cut: &Cut,
+    ) -> Result<bool> {
         let key = key_of(head);
         for newest in self.newest(journal, &key)? {
             if self.write_within(journal, &key, &newest, cut)?.is_some() {
