@@ -105,6 +105,7 @@ Numbers such as P26, K4 and L8 are from working lists of promises, known bugs an
 - [Objects that outlive their disk](objects-in-cells.md)
 - [Testing warrants, bars and leaving devices](testing-objects-and-removals.md)
 - [Testing lists of hashes](testing-lists-of-hashes.md)
+- [Testing firm copies](testing-firm-copies.md)
 - [Mailboxes by journal, or an inbox for each phone](inbox-or-mailboxes.md)
 - [The layout, and the links between relays](layout-and-links.md)
 - [Changing the layout while relays run](changing-layouts.md)

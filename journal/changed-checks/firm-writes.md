@@ -46,3 +46,12 @@ It wanted each key's values to equal those of a stale read before. It now wants:
 - exactly the settled values, if the device has nothing pending.
 
 The seeded storms and histories in `successors_copies/` are unchanged.
+
+## A second reading
+
+Each test was read beside its former text. **The new checks are as strict as the old, except in the three places below.** Where only the set-up changed, the assertions are indeed the same.
+The model, `assert_has_values` and the tests of the history are stricter. Two tests that the tables leave out were only renamed, and a third, of a sleeper's late copy, has one more assertion.
+
+- **The simulator's checker is looser than equality.** It objects to no surplus orphan, and does not ask for the orphan of a pending delete. So it would pass [the orphan of a replaced draft](../testing-firm-copies.md).
+- **`the_end_of_a_copy_does_not_account_for_the_same_value_in_doubt` has no equal.** 0.9.0 can leave that state, and `account_for` still guards against it, but no case makes a further successor from it.
+- **The tests of keeping and discarding what is "in doubt" now use orphans of pending puts.** Those are stored alike but end by another rule. A true doubt is kept only in `placing.rs`, with room to spare.
