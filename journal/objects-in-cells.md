@@ -35,3 +35,8 @@ A twin's objects also no longer count as spared, which would have raised an aler
 
 The case `photo-stored-once` saves photos of 0.3, 1, 2.5 and 6 MB through each of the three relays. The bucket then has 1.01 to 1.02 times their 29.4 MB, where the target is 1.3.
 What is uploaded while the bucket is out of reach is still stored three times.
+
+## A seed that stays open
+
+Of `fleet hostile --cells --kind buckets`, seeds 0 to 83 were run, and 72 failed. A relay got a receipt of epoch 4 before commit 4. It then pushed that receipt ahead of the commit,
+though the audit found it on no disk. An object had been lost 10 s before. The cause is not known. The seed has another history without the rules above, and passes there.
