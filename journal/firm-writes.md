@@ -66,6 +66,7 @@ In 3 of 60 seeds of the kind `repairs`, the first build copied an orphan that la
 
 An orphan outlasted the owner's later save of its key, so `orphans --keep` overwrote that save. It now ends as one of R11 does, once that save is settled.
 The lists of 0.9.0 name no deletes, so an orphaned delete stayed after its phone had joined. A device that keeps the former journal now ends it once the delete is firm there.
+A kept orphan [hid its phone's later edit](bugs/kept-orphan-hides-its-phones-later-edit.md).
 
 ## Earlier releases
 

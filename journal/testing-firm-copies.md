@@ -19,13 +19,12 @@ An ordinary orphan ends when its key is written. A successor's stands under anot
 
 ## What stays open
 
-These ran before that cure, which also ends an orphaned delete where the former journal shows it to be firm. In the two cases of deletes no upgraded device can see that, but they have not run since.
+These ran before that cure, which also ends an orphaned delete where the former journal shows it to be firm. In the two cases of deletes no upgraded device can see that, but they have not run since. A kept orphan that hid its phone's later edit [has been cured since](bugs/kept-orphan-hides-its-phones-later-edit.md).
 
 | What goes wrong | Cause | On 0.9.0 | A cure to try |
 | --- | --- | --- | --- |
 | The orphan of a delete stays after its phone has joined, or is made though the founder had brought it. Keeping it deletes that phone's later value. | It ends by a list, and the lists of 0.9.0 have no deletes. The founder's mark makes it firm only for a device that holds the very fact which the mark names. | No such orphans | End it once a settled mark of its own phone names a later position in its log. |
 | A joiner's pending film of 5 MB never shows in a quota of 8 MB. `succeed` and `--keep` are full, `wait` does not end, and `abandon --former` is refused. | The founder's orphan has taken the room, and ends only after the copy. | Passes | Let a copy or a kept save name the orphan's chunks. |
-| The owner keeps an orphan. Its phone joins with a later edit, which shows second. Its later delete has no effect. | A kept orphan is her own save, so nothing ends it. The rule chose that, but not the order. | Passes | Order a copy that ends a kept write before the save that kept it. |
 | A renamed film has neither name, if the new one does not fit or waits for an unmetered link. | A pass ends the old name first and in the main lane, to make room. It does not know a batch. The former journal and the history still have the film. | No batches | A delete that is bound to its batch's puts follows their copies. |
 | A joiner on 0.9.0 copies a thief's pending edit over the acknowledged value, though the owner has discarded its orphan. | It follows its own rule, and no list of the founder's names that write. | The old rule | List a discarded write as replaced for such a joiner, or seat only upgraded devices. |
 

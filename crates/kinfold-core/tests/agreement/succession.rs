@@ -8,6 +8,7 @@
 
 mod accounts;
 mod firm;
+mod kept;
 mod marks;
 
 use stateright::{Model, Property};

@@ -123,6 +123,32 @@ fn a_kept_orphan_is_not_copied_again_when_its_phone_joins() {
 }
 
 #[test]
+fn a_kept_orphan_gives_way_to_its_phones_later_write_but_the_owners_edit_does_not() {
+    for (is_deleted, is_edited) in [(false, false), (true, false), (true, true)] {
+        let mut world = with_orphans();
+        match is_deleted {
+            true => delete(&mut world, SECOND, "pin"),
+            false => _ = world.put(SECOND, "pin", b"later"),
+        }
+        decide(&mut world, Node::keep_orphan);
+        if is_edited {
+            world.put(OWNER, "pin", b"hers");
+            wake(&mut world, &[OWNER]);
+        }
+        add(&mut world, SECOND);
+        let pin = if is_edited {
+            "hers"
+        } else if is_deleted {
+            ""
+        } else {
+            "later"
+        };
+        assert_eq!(shown(&mut world), [pin, ""]);
+        abandon(&mut world, SECOND).unwrap();
+    }
+}
+
+#[test]
 fn an_orphan_of_a_write_that_its_phone_has_replaced_ends_as_that_joins() {
     let mut world = with_orphans();
     delete(&mut world, SECOND, "pin");

@@ -198,6 +198,24 @@ impl Owner<'_> {
         Ok(())
     }
 
+    /// The put with that `name`, if it is replaced by one of the last firm writes that `is_new`.
+    pub(super) fn newly_replaced(
+        &mut self,
+        former: &Journal,
+        verdict: &Verdict,
+        name: SaveId,
+        is_new: impl Fn(&Write) -> bool,
+    ) -> Result<Option<Original>> {
+        let new = Vec::from_iter(verdict.firm.iter().filter(|it| is_new(it)).cloned());
+        let branches = verdict.history.chunk_by(|a, b| a.place.branch == b.place.branch).count();
+        for write in verdict.history.iter().filter(|it| it.names().any(|it| it == name)) {
+            if self.is_dismissed(former, write, &new, branches)? {
+                return Ok(Some(Original::of(write.head(former), write.originals().last())));
+            }
+        }
+        Ok(None)
+    }
+
     /// The rank of a copy of `source`. What that lists by hash counts as an ancestor.
     pub(super) fn rank_of_copy(&mut self, former: &Journal, source: &Source) -> Result<Rank> {
         if let Some(original) = source.write.as_ref().and_then(Write::copy_of) {

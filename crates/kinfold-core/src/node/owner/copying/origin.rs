@@ -189,6 +189,16 @@ impl Write {
         self.copy_of().into_iter().flat_map(Original::names)
     }
 
+    /// The former save whose orphan it has kept. That comes first in its ends, and twice.
+    pub fn kept(&self) -> Option<SaveId> {
+        match self.origin.as_ref()? {
+            Origin { original: None, ends } if self.bytes.is_some() => {
+                ends.first().copied().filter(|it| ends.get(1) == Some(it))
+            }
+            _ => None,
+        }
+    }
+
     /// The hashes by which a further successor may know it.
     pub fn names(&self) -> impl Iterator<Item = SaveId> {
         [SaveId::of(self.fact)].into_iter().chain(self.originals())
@@ -254,7 +264,7 @@ impl Owner<'_> {
         let seat = self.home.device(journal).map(|it| it.number);
         let is_at_risk =
             |it: Place| !journal.root.settled.has(it) && Some(journal.seat_at(it)) != seat;
-        let mut ends = Vec::from_iter(kept);
+        let mut ends = Vec::from_iter(kept.into_iter().flat_map(|it| [it, it]));
         if journal.branches().any(|(tip, _)| is_at_risk(tip))
             && let newest = self.newest(journal, key)?
             && newest.iter().any(|it| is_at_risk(it.place) && it.copy_of().is_some())

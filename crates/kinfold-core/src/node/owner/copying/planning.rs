@@ -45,7 +45,7 @@ impl Copying<'_, '_> {
         let brought = self.reach.brought.clone();
         let verdict = self.read(|owner, former| owner.judge(former, key, shown, &brought))?;
         let newest = self.owner.newest(self.successor, key)?;
-        let (held, orphans) =
+        let (mut held, orphans) =
             self.owner.current(self.successor, key, newest.clone(), Scope::Latest)?;
         let known = self.known(key, newest, &held)?;
         // A device that has left no mark held saves of this key that this one lacks.
@@ -76,6 +76,9 @@ impl Copying<'_, '_> {
                 plan.orphans.push(source.clone());
             }
         }
+        for write in &mut held {
+            self.regard_kept_as_copy(write, &verdict, &plan.values)?;
+        }
         let heeds_releases = self.pass.heeds_releases;
         for of in held.iter().chain(&orphans).filter_map(Write::copy_of) {
             if self.read(|owner, it| owner.is_replaced(it, &verdict, &of, heeds_releases))? {
@@ -92,6 +95,24 @@ impl Copying<'_, '_> {
             && !self.read(|owner, former| owner.doubted_of(former, key))?.is_empty();
         plan.is_safe &= !plan.awaits_doubts;
         Ok(Plan { verdict, held, ..plan })
+    }
+
+    /// A kept orphan gives way to what had replaced its original, if that is one of the `values` to copy or
+    /// a delete that no list has. The owner may have kept it over any other write, on purpose.
+    fn regard_kept_as_copy(
+        &mut self,
+        write: &mut Write,
+        verdict: &Verdict,
+        values: &[Source],
+    ) -> Result<()> {
+        let (Some(kept), Some(origin)) = (write.kept(), &mut write.origin) else { return Ok(()) };
+        let deletes = verdict.deletes.iter().copied();
+        let mut new =
+            Vec::from_iter(deletes.filter(|it| self.pass.lists.state_of(&[*it]).is_none()));
+        new.extend(values.iter().map(|it| SaveId::of(it.version.save.fact)));
+        let is_new = |it: &Write| new.contains(&SaveId::of(it.fact));
+        origin.original = self.read(|owner, it| owner.newly_replaced(it, verdict, kept, is_new))?;
+        Ok(())
     }
 
     /// How safe the facts are that account for `source`, if there are any. The mark will follow them.
