@@ -1,6 +1,6 @@
 # Checks that the gate of cells changed
 
-[The second reading](#second-reading) wants four of them narrowed.
+[The second reading](#second-reading) narrowed four of them.
 
 | Check | Was | Is | Why |
 | --- | --- | --- | --- |
@@ -15,7 +15,7 @@
 
 ## Second reading
 
-It read the diffs and replayed two seeds. The edits below have not been built or run.
+It read the diffs and replayed two seeds. The edits below have been made, but for one part: no test reaches `compacted_past_a_leaver`.
 
 | Check | Verdict |
 | --- | --- |

@@ -24,12 +24,14 @@ impl Journal {
         Ok(self.find_held(rows, &counted_heads(epoch, statement))?.ancestors)
     }
 
-    /// Whether the receipt that is held in the place of this one counts for each fact that it names.
+    /// Whether the receipt that is held in the place of this one has a lower version, and counts for more.
     pub(crate) fn has_better_receipt(&self, rows: &mut Rows, receipt: &Statement) -> Result<bool> {
         let Body::Receipt { heads, .. } = &receipt.body else { return Ok(false) };
         let Some(held) = self.statement(rows, receipt.slot())? else { return Ok(false) };
-        Ok(self.find_all(rows, heads)?.is_some()
-            && self.vouches_for_all(rows, &self.epoch, &held, receipt)?)
+        Ok(held.version < receipt.version
+            && self.find_all(rows, heads)?.is_some()
+            && self.vouches_for_all(rows, &self.epoch, &held, receipt)?
+            && !self.vouches_for_all(rows, &self.epoch, receipt, &held)?)
     }
 
     /// Whether `statement` counts here for all that `other` does.

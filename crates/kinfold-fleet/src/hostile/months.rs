@@ -12,7 +12,7 @@ use super::edits;
 use super::life::pass_days;
 use super::people::must;
 use super::storm::{self, phones};
-use super::trial::Trial;
+use super::trial::{Harm, Trial};
 use crate::sim::{HostId, MILLISECOND_US};
 
 /// The manual's 118 days for a replaced value to go, and the days between the wakes that it takes.
@@ -60,6 +60,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         trial.record("stays_metered", phone, format_args!(""));
         trial.world.set_metered(phone, true);
     }
+    let is_held_up = must(trial, lead, Node::space)?.release_s.is_some() && has_mute_leaver(trial);
     for serial in 0..2 {
         let value = vec![serial; 70_000];
         trial.world.call(lead, |node| node.put(&kinfold_core::Key::new(PHOTOS, "photo"), &value));
@@ -84,7 +85,7 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         for device in &devices {
             trial.world.call(*device, Node::contexts);
         }
-        if asks || has_mute_leaver(trial) {
+        if asks || is_held_up {
             say_second_yeses(trial)?;
         }
     }
@@ -97,7 +98,12 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
         "stuck: {DAYS} days after they were replaced, {} still holds {replaced:?}",
         trial.name(lead)
     );
-    trial.record(if asks { "compacted_on_yeses" } else { "compacted" }, lead, format_args!(""));
+    let how = match (asks, is_held_up) {
+        (true, _) => "compacted_on_yeses",
+        (false, true) => "compacted_past_a_leaver",
+        (false, false) => "compacted",
+    };
+    trial.record(how, lead, format_args!(""));
     trial.devices.clone().into_iter().try_for_each(|phone| read_history(trial, phone).map(drop))
 }
 
@@ -105,7 +111,8 @@ pub(super) fn waits_end(trial: &mut Trial<'_>, calm: &mut Calm) -> Result<()> {
 fn has_mute_leaver(trial: &mut Trial<'_>) -> bool {
     let failed = trial.failed_holders();
     let Some(last) = trial.durable.rosters().next_back() else { return false };
-    failed.into_iter().map(|phone| trial.name(phone)).any(|name| {
+    let lost = failed.into_iter().filter(|phone| trial.failed[phone] >= Harm::Lost);
+    lost.map(|phone| trial.name(phone)).any(|name| {
         !last.guardians.contains(&name)
             && trial.durable.rosters().any(|it| it.guardians.contains(&name))
     })

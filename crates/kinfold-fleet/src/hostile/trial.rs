@@ -357,7 +357,9 @@ impl<'a> Trial<'a> {
                     }
                 }
                 Deed::Heard(frame) => {
-                    self.as_of.heard((&frame, self.journal), host, self.true_s(host))
+                    let honest =
+                        (!self.world.weather.has_tampered).then(|| self.plan.relay_hosts());
+                    self.as_of.heard((&frame, self.journal), (host, self.true_s(host)), honest)
                 }
                 Deed::Woke { is_caught_up } => {
                     self.woke(host, is_caught_up).with_context(|| self.name(host))?

@@ -182,9 +182,10 @@ impl Copies {
         (0..SITES).filter(|site| self.seen_in(*site).any(counts)).count() >= 2
     }
 
-    /// Whether any disk has `item` now.
+    /// Whether any disk has `item` now, or what has outlived it.
     pub fn is_anywhere(&self, item: ItemId) -> bool {
-        self.seen.values().any(|seen| seen.state.has(item))
+        let is_outlived = |state: &State| state.absent.get(&item) == Some(&Absence::Outlived);
+        self.seen.values().any(|seen| seen.state.has(item) || is_outlived(&seen.state))
     }
 
     /// Whether `item` is a receipt that a site would keep only in memory, until its facts come.

@@ -36,7 +36,7 @@ fn a_confirmed_save_crosses_though_a_thief_has_used_up_his_allotment_at_the_twin
         let [mut a, _, mut x] = Twin::three(&people, bounds);
         let [tip, _] = [(&mut a, 1), (&mut x, 2)].map(|(twin, byte)| {
             twin.limits.journal_bytes_max = 64 << 10;
-            twin.fill(&people, byte)
+            twin.fill(&people, byte).unwrap()
         });
         let (save, head) = people.run(1, None, &[tip], b"s");
         assert!(a.upload([Message::Run(save)]).has_stored);
@@ -50,7 +50,7 @@ fn what_a_twin_has_given_counts_against_what_phones_may_give() {
     let people = People::new(1);
     let [mut a, _, mut x] = Twin::three(&people, Bounds::None);
     (a.limits.journal_bytes_max, x.limits.journal_bytes_max) = (64 << 10, 64 << 10);
-    (1..=SEAT_WRITERS_MAX as u8).for_each(|fork| _ = a.fill(&people, fork));
+    (1..=SEAT_WRITERS_MAX as u8).for_each(|fork| _ = a.fill(&people, fork).unwrap());
     assert!(a.level(&mut x));
     // A run that has crossed as one with its neighbours may leave the room for small deletes unused.
     x.fill(&people, u8::MAX);
@@ -243,12 +243,12 @@ impl Twin {
     }
 
     /// Has the first device save facts of `byte` until no more are taken, and returns the last.
-    fn fill(&mut self, people: &People, byte: u8) -> Head {
+    fn fill(&mut self, people: &People, byte: u8) -> Option<Head> {
         let mut tip = None;
         loop {
             let (next, head) = people.run(0, tip, &[], &[byte; 50]);
             if !self.upload([Message::Run(next)]).has_stored {
-                return tip.unwrap_or(head);
+                return tip;
             }
             tip = Some(head);
         }

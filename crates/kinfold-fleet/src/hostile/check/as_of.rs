@@ -4,6 +4,7 @@
 //! after its guardian has closed that epoch, or after it was sent. Watching the wire finds that without a look-up.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::{Result, ensure};
 use kinfold_core::tap::{self, Word};
@@ -28,15 +29,19 @@ impl AsOf {
     }
 
     /// Notes the dates in a relay's frame that reaches `phone` at `now_s`. Relays forward for each other, and may lie.
+    /// While none has, pass them as `honest`: a date then counts only as far as one of their clocks has been ahead.
     pub(in crate::hostile) fn heard(
         &mut self,
         (frame, journal): (&[u8], JournalId),
-        phone: HostId,
-        now_s: u64,
+        (phone, now_s): (HostId, u64),
+        honest: Option<Range<HostId>>,
     ) {
+        let most_s = honest.map_or(u64::MAX, |relays| {
+            self.ahead_s.range(relays).map(|(_, ahead_s)| *ahead_s).max().unwrap_or(0)
+        });
         for date_s in tap::wanted_dates_s(frame, journal) {
             let ahead_s = self.told_ahead_s.entry(phone).or_default();
-            *ahead_s = (*ahead_s).max(date_s.saturating_sub(now_s));
+            *ahead_s = (*ahead_s).max(date_s.saturating_sub(now_s).min(most_s));
         }
     }
 

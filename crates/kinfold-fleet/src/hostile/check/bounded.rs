@@ -28,8 +28,12 @@ pub(in crate::hostile) struct Bounded {
 impl Bounded {
     pub(in crate::hostile) fn stepped(&self, is_relay: bool, counters: &Counters) -> Result<()> {
         let limits = if is_relay { &self.relay } else { &self.phone };
-        let overshoot_bytes = if self.has_liars { LIE_BYTES } else { OVERSHOOT_BYTES };
-        let overshoot_bytes = overshoot_bytes * if is_relay { self.twins } else { 1 };
+        let overshoot_bytes = match (self.has_liars, is_relay) {
+            // A liar can give each twin another statement, and a twin takes all that another has.
+            (true, true) => LIE_BYTES * self.twins,
+            (true, false) => LIE_BYTES,
+            (false, _) => OVERSHOOT_BYTES,
+        };
         for (what, used, most) in [
             ("links", counters.links, limits.links_max as u64),
             ("channels", counters.channels, limits.channels_max as u64),
