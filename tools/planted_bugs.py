@@ -58,11 +58,11 @@ class Edit:
 
 BUGS: dict[str, list[Edit]] = {
     "push-after-a-failed-swap": [
-        Edit("relay/waking/plan.rs", "Ok(true) => done", "Ok(true) | Err(_) => done")
+        Edit("relay/push/plan.rs", "Ok(true) => done", "Ok(true) | Err(_) => done")
     ],
     "each-relay-has-its-own-budget": [
         Edit(
-            "relay/waking/plan.rs",
+            "relay/push/plan.rs",
             "record.forget_old(now_ms, &self.pace);",
             "record.forget_old(now_ms, &self.pace); if record.planner != self.id { record.sent.clear(); }",
         )
@@ -72,7 +72,7 @@ BUGS: dict[str, list[Edit]] = {
         Edit(
             "node/mod.rs",
             "if commit || !waits {",
-            "if commit || self.home.own_journal().is_some() {",
+            "if commit || self.env.own_journal().is_some() {",
         )
     ],
     "relay-skips-a-statement": [
@@ -91,17 +91,17 @@ BUGS: dict[str, list[Edit]] = {
     # The vote goes with the data folder. The vault's own check is off, so a checker must catch it.
     "forgotten-vote": [
         Edit(
-            "node/home/record/marks.rs",
+            "node/env/record/marks.rs",
             "self.skip_versions();",
             "self.skip_versions(); self.0.guardian.0.vote = None;",
         ),
-        Edit("node/home/record/versions.rs", "&& keeps_vote", ""),
+        Edit("node/env/record/versions.rs", "&& keeps_vote", ""),
     ],
     "skip-take-over": [
         Edit(
             "node/guardian/closing.rs",
-            "self.heard.closings_to_take_over(self.home, journal, epoch.number)? else",
-            "self.heard.closings_to_take_over(self.home, journal, epoch.number)?.or(Some(Vec::new())) else",
+            "self.heard.closings_to_take_over(self.env, journal, epoch.number)? else",
+            "self.heard.closings_to_take_over(self.env, journal, epoch.number)?.or(Some(Vec::new())) else",
         )
     ],
     # R3: a guardian's receipts of earlier epochs are not kept.
@@ -145,30 +145,30 @@ BUGS: dict[str, list[Edit]] = {
     # R14: a guardian that lost its data folder signs before it has refetched what it vouched for.
     "sign-while-behind": [
         Edit(
-            "node/mending/behind.rs",
-            "journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_none()",
+            "node/repair/behind.rs",
+            "journal.find_all(&mut self.env.rows, &record.guardian.held)?.is_none()",
             "false",
         )
     ],
     # R13: a copy from between the store's sync and the vault's releases what the vault never held.
     "release-unremembered-words": [
-        Edit("node/opening.rs", "self.mending().unsay(journal, doubt)?;", "let _ = doubt;"),
-        Edit("node/home/record/marks.rs", "self.skip_versions();", ""),
+        Edit("node/opening.rs", "self.repairer().unsay(journal, doubt)?;", "let _ = doubt;"),
+        Edit("node/env/record/marks.rs", "self.skip_versions();", ""),
     ],
     # R15: a phone that was put back does not look for the seats that it took after the copy.
     "forget-later-seats": [
-        Edit("node/home/binding/unbound.rs", "self.unbound.search.days_left > 0", "false")
+        Edit("node/env/binding/unbound.rs", "self.unbound.search.days_left > 0", "false")
     ],
     # R13: the store does not get back the commits that a power loss took.
     "log-not-redone": [
-        Edit("node/home/binding/log.rs", "|redo| !redo.is_empty()", "|_| false"),
+        Edit("node/env/binding/log.rs", "|redo| !redo.is_empty()", "|_| false"),
     ],
     # R13: a new secret empties the vault's log while the store still needs it.
-    "log-emptied-before-sync": [Edit("node/home/binding/log.rs", "rows.sync()?;", "let _ = rows;")],
+    "log-emptied-before-sync": [Edit("node/env/binding/log.rs", "rows.sync()?;", "let _ = rows;")],
     # R13: an entry of the log has the rows, and not what the phone has said.
     "log-forgets-records": [
         Edit(
-            "node/home/binding/log.rs",
+            "node/env/binding/log.rs",
             "bound.records.extend(decode_all(encoded)",
             "drop(decode_all(encoded)",
         )
@@ -176,7 +176,7 @@ BUGS: dict[str, list[Edit]] = {
     # R15: a vault that was put back from a file copy keeps its seats.
     "trust-a-copied-vault": [
         Edit(
-            "node/home/binding.rs",
+            "node/env/binding.rs",
             "Copied(blob) => (Zeroizing::new(blob), true)",
             "Copied(blob) => (Zeroizing::new(blob), false)",
         )
@@ -225,7 +225,7 @@ BUGS: dict[str, list[Edit]] = {
     # `status` shows whatever epoch and roster the data folder has.
     "old-folder-shows-old-roster": [
         Edit(
-            "node/mending/behind.rs",
+            "node/repair/behind.rs",
             "record.is_stale() || journal.root.chain < record.chain",
             "false",
         )
@@ -263,25 +263,25 @@ BUGS: dict[str, list[Edit]] = {
     # R19: the old phone keeps its keys and its seats.
     "both-phones-sign": [
         Edit(
-            "node/home/binding/moving.rs",
+            "node/env/binding/moving.rs",
             "self.blank(Moving::Leaving { to, packed, unlock }, Vec::new(), rng)",
             "self.unbound.moving = Moving::Leaving { to, packed, unlock }; self.is_spent = true; "
             "self.store_vault()",
         ),
         Edit(
-            "node/home/binding/moving.rs",
+            "node/env/binding/moving.rs",
             "self.blank(Moving::Finished { gone, unlock }, Vec::new(), rng)",
             "self.unbound.moving = Moving::Finished { gone, unlock }; self.is_spent = true; "
             "self.store_vault()",
         ),
-        Edit("node/mod.rs", "self.home.check_not_moving()?; let mut journal", "let mut journal"),
+        Edit("node/mod.rs", "self.env.check_not_moving()?; let mut journal", "let mut journal"),
     ],
     # R19: a copy of a frozen phone can still give the key, though its original may have cancelled.
-    "copy-keeps-the-key": [Edit("node/home/binding.rs", "keeper = keeper.thawed()?;", "")],
+    "copy-keeps-the-key": [Edit("node/env/binding.rs", "vault = vault.thawed()?;", "")],
     # R19: every parcel of a phone has the same lock.
     "parcels-share-a-key": [
         Edit(
-            "node/home/binding/moving.rs",
+            "node/env/binding/moving.rs",
             "MoveKey(DataKey::generate(rng))",
             "MoveKey(self.local_key().clone())",
         )
@@ -296,12 +296,12 @@ BUGS: dict[str, list[Edit]] = {
     ],
     # R19: a copy of the new phone takes the same parcel again, seats and all.
     "parcel-taken-twice": [
-        Edit("node/home/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
+        Edit("node/env/binding/moving.rs", "is_copy: asking.is_copy", "is_copy: false")
     ],
     # R20: a key's concurrent values are copied one over the other.
     "successor-keeps-one-value": [
         Edit(
-            "node/owner/copying/placing.rs",
+            "node/owner/successor/placing.rs",
             "self.pass.own.side(stream)",
             "self.pass.own.side(0 * stream)",
         )
@@ -318,14 +318,14 @@ BUGS: dict[str, list[Edit]] = {
     # R5: a list goes by positions alone.
     "snapshot-passes-for-lost": [
         Edit(
-            "node/home/stretches.rs",
+            "node/env/stretches.rs",
             "self.joined(other) == Some(*self)",
             "self.joined(other).is_some() && other.last <= self.last",
         )
     ],
     "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
     "second-copy-ignored": [
-        Edit("node/home/second_copy.rs", "if !has_first && let", "if has_first && let")
+        Edit("node/env/second_copy.rs", "if !has_first && let", "if has_first && let")
     ],
     "parked-saves-stay-hidden": [
         Edit(
@@ -336,7 +336,7 @@ BUGS: dict[str, list[Edit]] = {
     ],
     "repair-drops-the-rest": [
         Edit(
-            "node/mending/parked.rs",
+            "node/repair/parked.rs",
             "for table in SOURCES.map(",
             "for table in [Table::Spent].map(",
         )
@@ -395,7 +395,7 @@ BUGS: dict[str, list[Edit]] = {
     "acceptance-never-expires": [
         Edit(
             "node/operations.rs",
-            "node.home.check_dates(journal, intent.seats())?;",
+            "node.env.check_dates(journal, intent.seats())?;",
             "",
         )
     ],
@@ -460,7 +460,7 @@ KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget":
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")
 KINDS |= dict.fromkeys(CELL_BUGS, "honest --cells")
 
-HOME = "node/home/journal_home.rs"
+HOME = "node/env/journal_home.rs"
 # These need real files, or an order of wakes that no seed draws, so each has a test that must fail.
 TESTED: dict[str, tuple[str, Edit]] = {
     "one-receipt-for-all-photos": (
@@ -473,7 +473,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "a-receipt-precedes-the-sync": (
         "a_relay_that_loses_power_as_a_save_is_acknowledged_still_has_it",
-        Edit("sync/push.rs", "self.has_statements || self.has_more || self.settles", "false"),
+        Edit("sync/news.rs", "self.has_statements || self.has_more || self.settles", "false"),
     ),
     "a-guessed-home-counts": (
         "guardians_that_do_not_know_the_home_say_so_until_a_token_names_it",
@@ -489,7 +489,7 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "any-mailbox-is-filled": (
         "a_lost_mailbox_is_not_taken_for_the_home",
-        Edit("node/net/refill.rs", "has_all(it) && self.has_a_say(home, id, it)", "has_all(it)"),
+        Edit("node/net/refill.rs", "has_all(it) && self.has_a_say(env, id, it)", "has_all(it)"),
     ),
     "a-silent-spare-is-excused": (
         "a_service_is_not_current_while_a_spare_that_was_named_is_silent",
@@ -517,23 +517,23 @@ TESTED: dict[str, tuple[str, Edit]] = {
     ),
     "a-late-copy-is-not-checked": (
         "a_copy_that_arrives_after_the_last_pass_is_ended_too",
-        Edit("node/owner/copying/outdated.rs", "if !copies.is_empty() {", "if false {"),
+        Edit("node/owner/successor/outdated.rs", "if !copies.is_empty() {", "if false {"),
     ),
     "a-listed-copy-stays": (
         "stale_copies_end_though_no_device_of_the_former_identity_is_left",
         Edit(
-            "node/owner/copying/outdated.rs",
+            "node/owner/successor/outdated.rs",
             "listed.contains(&name)",
             "false && listed.contains(&name)",
         ),
     ),
     "a-thiefs-delete-ends-a-copy": (
         "a_later_delete_in_the_former_journal_ends_no_copy_unasked",
-        Edit("node/owner/copying/outdated.rs", "self.has_uncovered_write(key)?", "false"),
+        Edit("node/owner/successor/outdated.rs", "self.has_uncovered_write(key)?", "false"),
     ),
     "a-copy-goes-before-its-twin": (
         "a_copy_that_stays_unsent_through_a_compaction_brings_back_no_deleted_value",
-        Edit("node/owner/copying/twins.rs", "!= own", "== own && false"),
+        Edit("node/owner/successor/twins.rs", "!= own", "== own && false"),
     ),
     "a-version-may-go-back": (
         "a_phone_that_has_seen_a_later_version_notices_a_disk_that_was_put_back",

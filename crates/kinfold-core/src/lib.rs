@@ -10,9 +10,9 @@ mod api;
 mod cards;
 mod chain;
 mod clock;
-pub mod cluster;
 pub mod consent;
 pub mod crypto;
+mod dial_rank;
 mod disk;
 pub mod eligibility;
 mod error;
@@ -22,35 +22,33 @@ mod journal;
 pub mod layout;
 pub mod limits;
 mod looks;
-pub mod memory;
 mod node;
 mod packed;
 mod pass;
 #[doc(hidden)]
 pub mod patch;
 mod proposal;
-#[cfg(any(test, feature = "puppets"))]
-pub mod puppets;
 mod relay;
 mod rendezvous;
 mod roster;
 mod rows;
-#[cfg(any(test, feature = "fuzzing"))]
-mod samples;
 mod sign_in;
 #[cfg(test)]
 mod snapshots;
 mod statement;
 mod sync;
-pub mod tap;
+mod testing;
 mod text;
 mod timers;
 mod token;
+mod turns;
+mod upgrade;
 mod wire;
 mod word;
 
 pub use api::*;
 pub use chain::{Chain, ChainSummary, CommitSignature};
+pub use dial_rank::DialRank;
 pub use disk::{DiskError, KeyRange, Row, Store, Vault, VaultContents, Visitor, Wish};
 pub use error::{Busy, Error, Result};
 pub use ids::{FactId, Hash, Head, IdentityId, JournalId, Lane, LogId, PeerKey, SeatKey};
@@ -63,18 +61,24 @@ pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
 pub use relay::{
     Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
-    Certainty, Committed, Courier, Delivery, Depot, DialRank, Dialler, Draft, Edit, ForwardCounts,
-    Forwarder, Front, HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes,
-    Membership, Miss, ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush,
-    Pipe, PushBudget, PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint,
-    Stopped, StoreDepot, Swap, SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput,
-    Turns, TwinEnd, TwinFigures, TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
+    Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts, Forwarder,
+    Front, HeadVersion, Imported, Indexed, Keep, Losses, MailboxRank, Mailboxes, Membership, Miss,
+    ObjectName, Opened, PUSH_REQUEST_MS, PUSH_WAIT_MS, PassTerms, PhonePush, Pipe, PushBudget,
+    PushFate, PushReason, PushWays, RecordSwap, RelayNode, Search, Stint, Stopped, StoreDepot,
+    Swap, SwapOutcome, Swapped, TEND_MS, Term, Trunk, TrunkEnd, TrunkOutput, TwinEnd, TwinFigures,
+    TwinLane, TwinLink, TwinOutput, Visit, Waking, Warrant,
 };
 pub use rendezvous::mailboxes;
 pub use rows::BORDER_KEY;
 pub use sign_in::{Inquiry, Jwk, KeySet, KeyState, LookUp, LookedUp, Next, TOKEN_TYPE};
+#[cfg(any(test, feature = "puppets"))]
+pub use testing::puppets;
+#[cfg(any(test, feature = "fuzzing"))]
+use testing::samples;
+pub use testing::{cluster, memory, tap};
 pub use token::{
     Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
     Revocation,
 };
+pub use turns::Turns;
 pub use wire::WIRE_VERSION;

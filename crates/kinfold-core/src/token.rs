@@ -16,8 +16,8 @@ pub(crate) use self::terms::{Inviter, Offer, Terms};
 use crate::cards::CardKey;
 use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
-use crate::node::upgrade::tokens as earlier;
 use crate::roster::Seat;
+use crate::upgrade::tokens as earlier;
 use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey, text};
 
 /// A phone's name and contact.

@@ -2,8 +2,8 @@
 
 use zeroize::Zeroizing;
 
-use super::home::standing::MaySign;
-use super::{Home, Node};
+use super::env::standing::MaySign;
+use super::{Env, Node};
 use crate::cards::{CardKey, Restated, SeatCard};
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
@@ -12,9 +12,9 @@ use crate::roster::Seat;
 use crate::statement::{Body, Kind, Section, Slot};
 use crate::{Card, Contact, Hash, JournalId, Result, Role, SeatKey, same_name};
 
-impl Home {
+impl Env {
     pub(super) fn card_key(&self, id: JournalId) -> Option<&CardKey> {
-        self.keeper.records().get(&id)?.card_key.as_ref()
+        self.vault.records().get(&id)?.card_key.as_ref()
     }
 
     pub(crate) fn first_card(&self, id: JournalId, seat: &Seat) -> Card {
@@ -48,19 +48,19 @@ impl Home {
 impl Node {
     /// The card that `seat` was taken with.
     pub(crate) fn first_card(&self, id: JournalId, seat: &Seat) -> Card {
-        self.home.first_card(id, seat)
+        self.env.first_card(id, seat)
     }
 
     /// Names the owner of journal `id` to someone who must decide on a request. Any one device can
     /// rename its owner, and anyone can take a name, so neither may make this pass for another.
     pub(super) fn owner_to_decide_for(&self, id: JournalId) -> Result<String> {
-        let record = self.home.keeper.record(id)?;
+        let record = self.env.vault.record(id)?;
         let mut marks = Vec::new();
         if let Some(first) = record.first_owner.as_ref().filter(|first| **first != record.owner) {
             marks.push(format!("renamed from \"{first}\""));
         }
         let mut others =
-            self.home.keeper.records().iter().filter(|(other, it)| **other != id && !it.has_left());
+            self.env.vault.records().iter().filter(|(other, it)| **other != id && !it.has_left());
         if others.any(|(_, other)| same_name(&other.owner, &record.owner)) {
             marks.extend(record.identity.map(|identity| format!("identity {identity:.12}")));
         }
@@ -77,7 +77,7 @@ impl Node {
         journal: &mut Journal,
         may_sign: Option<MaySign>,
     ) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         // A phone that is not seated yet keeps what it was handed, which may be newer.
         let seat = record.seat_in(&journal.epoch).and_then(|(_, key)| journal.epoch.seat(key));
         let Some((role, seat)) = seat.map(|(role, seat)| (role, seat.clone())) else {
@@ -94,22 +94,22 @@ impl Node {
         }
         if may_sign.is_some() {
             // Without a word of the journal's own, a token's name for the owner would stay.
-            if role == Role::Device && self.home.keeper.record(journal.id)?.renamed == (0, 0) {
-                self.home.keeper.record_mut(journal.id)?.confirm_first_name();
+            if role == Role::Device && self.env.vault.record(journal.id)?.renamed == (0, 0) {
+                self.env.vault.record_mut(journal.id)?.confirm_first_name();
             }
             self.restate_card(journal, role, &seat)?;
             if role == Role::Device {
                 self.hand_over_card_key(journal, seat.key)?;
             }
         }
-        let (contacts, digest) = (self.home.contacts(journal)?, self.cards_digest(journal));
-        if may_sign.is_some() || contacts != self.home.keeper.record(journal.id)?.contacts {
-            self.home
-                .keeper
+        let (contacts, digest) = (self.env.contacts(journal)?, self.cards_digest(journal));
+        if may_sign.is_some() || contacts != self.env.vault.record(journal.id)?.contacts {
+            self.env
+                .vault
                 .record_mut(journal.id)?
                 .follow_cards(contacts, if may_sign.is_some() { digest } else { 0 });
             // Its note of this journal may be out of date.
-            self.home.due.extend(self.home.own_journal().filter(|own| *own != journal.id));
+            self.env.due.extend(self.env.own_journal().filter(|own| *own != journal.id));
         }
         Ok(())
     }
@@ -121,8 +121,8 @@ impl Node {
         let said = said.fold(0u64, |sum, item| sum.wrapping_add(item.id));
         let epoch = &journal.epoch;
         let roster = (epoch.identity, epoch.dealt, epoch.devices_seated, epoch.removal);
-        let own = (&self.home.config.name, &self.home.config.address, journal.root.local.keys > 0);
-        Hash::of("kinfold 1 cards", &(roster, said, own, self.home.card_key(journal.id))).short()
+        let own = (&self.env.config.name, &self.env.config.address, journal.root.local.keys > 0);
+        Hash::of("kinfold 1 cards", &(roster, said, own, self.env.card_key(journal.id))).short()
     }
 
     /// A device works the key out. A holder takes the one that a present device has sealed to it.
@@ -130,15 +130,15 @@ impl Node {
         let key = if role == Role::Device {
             self.owner().data_key(journal, 0)?.as_ref().map(CardKey::of)
         } else {
-            let said = journal.statements(&mut self.home.rows, Section::STANDING, Kind::CardKey)?;
-            let (secret, context) = (self.home.keeper.secret(seat)?, card_key_context(journal.id));
+            let said = journal.statements(&mut self.env.rows, Section::STANDING, Kind::CardKey)?;
+            let (secret, context) = (self.env.vault.secret(seat)?, card_key_context(journal.id));
             said.iter().find_map(|statement| {
                 let Body::CardKey(sealed) = &statement.body else { return None };
                 decode(&secret.open(&context, &sealed.iter().find(|(to, _)| *to == seat)?.1)?)
             })
         };
-        if let Some(key) = key.filter(|key| Some(key) != self.home.card_key(journal.id)) {
-            self.home.keeper.record_mut(journal.id)?.learn_card_key(key);
+        if let Some(key) = key.filter(|key| Some(key) != self.env.card_key(journal.id)) {
+            self.env.vault.record_mut(journal.id)?.learn_card_key(key);
         }
         Ok(())
     }
@@ -147,13 +147,13 @@ impl Node {
     fn learn_owner(&mut self, journal: &Journal) -> Result<()> {
         for device in &journal.epoch.devices {
             if let Some((renamed, name)) =
-                self.home.restated(journal, device.seat.key)?.and_then(|it| it.owner)
-                && let record = self.home.keeper.record(journal.id)?
+                self.env.restated(journal, device.seat.key)?.and_then(|it| it.owner)
+                && let record = self.env.vault.record(journal.id)?
                 && (renamed, &name) > (record.renamed, &record.owner)
                 && renamed.0 <= journal.epoch.number
                 && name.len() <= NAME_BYTES_MAX
             {
-                self.home.keeper.record_mut(journal.id)?.learn_owner(renamed, name);
+                self.env.vault.record_mut(journal.id)?.learn_owner(renamed, name);
             }
         }
         Ok(())
@@ -161,8 +161,8 @@ impl Node {
 
     /// Renaming a device renames its owner if the two had one name, or it is the only device.
     fn rename_owner(&mut self, journal: &Journal, seat: &Seat) -> Result<()> {
-        let (before, name) = (self.home.card_of(journal, seat)?.name, &self.home.config.name);
-        let (record, epoch) = (self.home.keeper.record(journal.id)?, &journal.epoch);
+        let (before, name) = (self.env.card_of(journal, seat)?.name, &self.env.config.name);
+        let (record, epoch) = (self.env.vault.record(journal.id)?, &journal.epoch);
         let is_owners = before == record.owner || epoch.devices.len() == 1;
         if is_owners
             && ![&before, &record.owner].contains(&name)
@@ -172,43 +172,38 @@ impl Node {
             // It must outrank the first name, which other devices may state meanwhile.
             let count = if record.renamed.0 == epoch.number { record.renamed.1.max(1) } else { 0 };
             let renamed = (epoch.number, count.saturating_add(1));
-            self.home.keeper.record_mut(journal.id)?.rename_owner(renamed, name.clone());
+            self.env.vault.record_mut(journal.id)?.rename_owner(renamed, name.clone());
         }
         Ok(())
     }
 
     fn restate_card(&mut self, journal: &mut Journal, role: Role, seat: &Seat) -> Result<()> {
         let (card, said) =
-            (self.home.card_of(journal, seat)?, self.home.restated(journal, seat.key)?);
-        let record = self.home.keeper.record(journal.id)?;
+            (self.env.card_of(journal, seat)?, self.env.restated(journal, seat.key)?);
+        let record = self.env.vault.record(journal.id)?;
         // A statement goes with its seat, so each device repeats the owner's name.
         let now = Restated {
-            name: if self.home.config.name.is_empty() {
-                &card.name
-            } else {
-                &self.home.config.name
-            }
-            .clone(),
-            address: self.home.config.address.clone(),
+            name: if self.env.config.name.is_empty() { &card.name } else { &self.env.config.name }
+                .clone(),
+            address: self.env.config.address.clone(),
             owner: (role == Role::Device).then(|| (record.renamed, record.owner.clone())),
         };
         let first = Restated { name: card.name, address: card.contact.address, owner: None };
         if let Some(key) = record.card_key.as_ref().filter(|_| now != said.unwrap_or(first)) {
             let body = Body::Card(key.for_seat(seat.key).restate(&now));
-            self.home.say(journal, seat.key, 0, body)?;
+            self.env.say(journal, seat.key, 0, body)?;
         }
         Ok(())
     }
 
     fn hand_over_card_key(&mut self, journal: &mut Journal, device: SeatKey) -> Result<()> {
-        let Some(key) = self.home.card_key(journal.id) else { return Ok(()) };
+        let Some(key) = self.env.card_key(journal.id) else { return Ok(()) };
         let plain = Zeroizing::new(encode(key));
         let lacks = |seat: &&Seat| {
             matches!(seat.card, SeatCard::Clear(_)) || !self.is_readable(journal, seat)
         };
         let lacking: Vec<_> = journal.epoch.circle.seats().filter(lacks).cloned().collect();
-        let said =
-            journal.statement(&mut self.home.rows, Slot::new(0, Kind::CardKey, device, 0))?;
+        let said = journal.statement(&mut self.env.rows, Slot::new(0, Kind::CardKey, device, 0))?;
         let has = |seat: &Seat| match said.as_ref().map(|said| &said.body) {
             Some(Body::CardKey(sealed)) => sealed.iter().any(|(to, _)| *to == seat.key),
             _ => false,
@@ -216,16 +211,16 @@ impl Node {
         if !lacking.iter().all(has) {
             let context = card_key_context(journal.id);
             let seal = |seat: &Seat| {
-                Some((seat.key, seat.seal.seal(&mut self.home.rng, &context, &plain)?))
+                Some((seat.key, seat.seal.seal(&mut self.env.rng, &context, &plain)?))
             };
             let body = Body::CardKey(lacking.iter().filter_map(seal).collect());
-            self.home.say(journal, device, 0, body)?;
+            self.env.say(journal, device, 0, body)?;
         }
         Ok(())
     }
 
     fn is_readable(&self, journal: &Journal, seat: &Seat) -> bool {
-        let key = self.home.card_key(journal.id).map(|key| key.for_seat(seat.key));
+        let key = self.env.card_key(journal.id).map(|key| key.for_seat(seat.key));
         seat.card.open(key.as_ref()).is_some()
     }
 }

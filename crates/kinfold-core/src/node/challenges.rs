@@ -1,7 +1,7 @@
 //! What a device notes about its challenges, to tell what the answers and the silences mean.
 
-use super::home::record::{Moment, Setting};
-use super::{DAY_S, Home, Node};
+use super::env::record::{Moment, Setting};
+use super::{DAY_S, Env, Node};
 use crate::journal::Journal;
 use crate::limits::GRACE_S;
 use crate::statement::{Kind, Slot};
@@ -12,7 +12,7 @@ const ANSWER_WITHIN_S: u64 = 7 * DAY_S;
 /// The wall clock and steady time drift apart by less while a proof is fresh, and a restart takes more.
 const DRIFT_S_MAX: u64 = 30;
 
-impl Home {
+impl Env {
     /// Notes the challenge that is about to be made, and starts the clock of each guardian that has
     /// met all earlier ones.
     pub(in crate::node) fn expect_answers(&mut self, journal: &Journal, now: Moment) -> Result<()> {
@@ -35,20 +35,20 @@ impl Home {
             reported,
             unanswered,
         };
-        self.keeper.device_mut(journal.id)?.expect_answers(setting);
+        self.vault.device_mut(journal.id)?.expect_answers(setting);
         Ok(())
     }
 
     /// Forgets the challenges that this phone made before it was last removed.
     pub(in crate::node) fn expect_no_answers(&mut self, journal: &Journal) -> Result<()> {
-        self.keeper.device_mut(journal.id)?.expect_no_answers();
+        self.vault.device_mut(journal.id)?.expect_no_answers();
         Ok(())
     }
 
     /// Whether answers to the last challenge can no longer show that a recovery would work, or that
     /// a guardian still has a seat which a copy of its vault has reported as lost.
     pub(in crate::node) fn needs_challenge(&mut self, journal: &Journal) -> Result<bool> {
-        let challenged = self.keeper.record(journal.id)?.device.challenged;
+        let challenged = self.vault.record(journal.id)?.device.challenged;
         for seat in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
             if self.is_reported_lost(journal, seat)?
                 && self.setting(journal)?.is_some_and(|it| time_of(&it.reported, seat).is_none())
@@ -77,7 +77,7 @@ impl Home {
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<u64> {
-        let challenged = self.keeper.record(journal.id)?.device.challenged;
+        let challenged = self.vault.record(journal.id)?.device.challenged;
         let unanswered = match self.setting(journal)? {
             Some(last) => last.unanswered,
             None => self.unanswered_before_upgrade(journal)?,
@@ -91,7 +91,7 @@ impl Home {
 
     /// A device that is behind checks no proof, so for it time stops at its last challenge.
     fn listened_until_s(&self, journal: &Journal) -> Result<u64> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.vault.record(journal.id)?;
         Ok(if record.is_behind() { record.device.challenged.steady_s } else { self.steady_s() })
     }
 
@@ -130,7 +130,7 @@ impl Home {
     }
 
     fn setting(&self, journal: &Journal) -> Result<Option<Setting>> {
-        Ok(self.keeper.record(journal.id)?.device.setting.clone())
+        Ok(self.vault.record(journal.id)?.device.setting.clone())
     }
 
     pub(in crate::node) fn is_reported_lost(
@@ -146,17 +146,17 @@ impl Node {
     /// Whether a vault has said that `seat` is lost, and no other has lately shown that it is not.
     /// A copy of a vault makes that report, and the original may go on.
     pub(super) fn is_lost(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        Ok(self.home.has_disowned(journal, seat)?
-            || (self.home.is_reported_lost(journal, seat)? && self.is_silent(journal, seat)?))
+        Ok(self.env.has_disowned(journal, seat)?
+            || (self.env.is_reported_lost(journal, seat)? && self.is_silent(journal, seat)?))
     }
 
     /// Only a device challenges, so only a device can tell.
     pub(super) fn is_silent(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
-        let until_s = self.home.listened_until_s(journal)?;
+        let until_s = self.env.listened_until_s(journal)?;
         let is_old = |at: Moment| until_s.saturating_sub(at.steady_s) > GRACE_S;
-        Ok(self.home.device(journal).is_some()
-            && (self.home.answered(journal, seat)?.is_some_and(is_old)
-                || self.home.has_ignored_challenges(journal, seat)?))
+        Ok(self.env.device(journal).is_some()
+            && (self.env.answered(journal, seat)?.is_some_and(is_old)
+                || self.env.has_ignored_challenges(journal, seat)?))
     }
 }
 

@@ -1,8 +1,8 @@
 //! The calls that say up to when a device lacks nothing. `owner/completeness.rs` has the rule.
 
-use super::home::standing::Standing;
+use super::env::standing::Standing;
 use crate::node::Node;
-use crate::node::home::record::Moment;
+use crate::node::env::record::Moment;
 use crate::{Asked, Completeness, Phase, Result};
 
 impl Node {
@@ -10,19 +10,19 @@ impl Node {
     /// none on a phone that is no device, is catching up, or has had too few proofs. Ask after a flush.
     pub fn complete_as_of(&self) -> Option<Completeness> {
         let (at, lacks_large_values) = self.last_complete()?;
-        let (wall_s, age_s) = (self.home.dated_s(at), self.home.age_s(at));
+        let (wall_s, age_s) = (self.env.dated_s(at), self.env.age_s(at));
         Some(Completeness { wall_s, age_s, lacks_large_values })
     }
 
     /// Challenges the guardians as soon as a peer has answered.
     pub fn ask_if_complete(&mut self) -> Result<Asked> {
-        self.with(self.home.own()?, |Self { home, net, .. }, journal| {
-            match net.phase(home, journal)? {
+        self.with(self.env.own()?, |Self { env, net, .. }, journal| {
+            match net.phase(env, journal)? {
                 Phase::Active | Phase::CatchingUp | Phase::Recovering | Phase::Invited => {}
-                phase => return Err(net.inactive(home, journal, phase)?),
+                phase => return Err(net.inactive(env, journal, phase)?),
             }
-            home.want_challenge(journal)?;
-            Ok(Asked { after_s: home.keeper.record(journal.id)?.device.challenged.steady_s })
+            env.want_challenge(journal)?;
+            Ok(Asked { after_s: env.vault.record(journal.id)?.device.challenged.steady_s })
         })
     }
 
@@ -33,8 +33,8 @@ impl Node {
 
     /// Also says whether that leaves out large values.
     fn last_complete(&self) -> Option<(Moment, bool)> {
-        let id = self.home.own_journal().filter(|id| self.home.standing(*id) == Standing::Sound)?;
-        let (record, marks) = (self.home.keeper.record(id).ok()?, self.state.reader.complete?);
+        let id = self.env.own_journal().filter(|id| self.env.standing(*id) == Standing::Sound)?;
+        let (record, marks) = (self.env.vault.record(id).ok()?, self.state.reader.complete?);
         if !record.seats.contains(&marks.seat) || !record.device.ready {
             return None;
         }

@@ -4,7 +4,7 @@
 //! but would tell the owner that there is more time than there is. So guardians say their dates, and a
 //! phone shows the earlier of theirs and its own. No wait rests on them.
 
-use super::{DAY_S, Home, Node};
+use super::{DAY_S, Env, Node};
 use crate::journal::{Journal, Waiting};
 use crate::limits::COMPACTIONS_MAX;
 use crate::statement::{Body, Kind, Section, Slot, Statement};
@@ -21,18 +21,18 @@ impl Node {
         if waits.peek().is_none() {
             return Ok(None);
         }
-        let said = journal.statements(&mut self.home.rows, Section::STANDING, Kind::Waits)?;
+        let said = journal.statements(&mut self.env.rows, Section::STANDING, Kind::Waits)?;
         let date = |waiting: &Waiting| {
             let mut dates = Vec::from_iter(said.iter().filter_map(|it| date_in(it, waiting)));
             dates.sort_unstable();
             let theirs = dates.iter().take(journal.epoch.quorum()).next_back();
-            self.home.own_date(waiting).min(theirs.copied().unwrap_or(u64::MAX))
+            self.env.own_date(waiting).min(theirs.copied().unwrap_or(u64::MAX))
         };
         Ok(waits.map(date).min())
     }
 }
 
-impl Home {
+impl Env {
     /// On a guardian: says its dates, if one is new or has moved by a day.
     pub(super) fn publish_dates(&mut self, journal: &mut Journal, seat: SeatKey) -> Result<()> {
         let mut waits = journal.root.compactions.waiting.iter().take(COMPACTIONS_MAX);

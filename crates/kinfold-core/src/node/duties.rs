@@ -1,20 +1,20 @@
 //! Everything that a phone does for one journal without being asked, and how it signs.
 
-use super::home::calm::Dutiful;
-use super::home::record::Notice;
-use super::home::standing::{MaySign, Standing};
-use super::home::timers::Timer;
+use super::env::calm::Dutiful;
+use super::env::record::Notice;
+use super::env::standing::{MaySign, Standing};
+use super::env::timers::Timer;
 use super::owner::values::wards::{CONTEXT, Note};
 
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Table};
 use crate::statement::{Body, Statement};
 use crate::{Event, Invitation, JournalId, Result, Role, Scope, SeatKey};
 
 impl Dutiful for Node {
-    fn home(&mut self) -> &mut Home {
-        &mut self.home
+    fn env(&mut self) -> &mut Env {
+        &mut self.env
     }
 
     fn was_calm(&self, journal: &Journal) -> bool {
@@ -26,9 +26,9 @@ impl Node {
     /// Does the duties of a journal that is due, or the few of one that was only nudged.
     pub(super) fn pass_over_duties(&mut self, id: JournalId) -> Result<()> {
         self.net.nudged.remove(&id);
-        if !self.home.due.remove(&id)
+        if !self.env.due.remove(&id)
             && self.net.is_calm(id)
-            && self.cache.get(id).is_some_and(|it| self.home.has_nothing_open(it))
+            && self.cache.get(id).is_some_and(|it| self.env.has_nothing_open(it))
         {
             return self.tend(id);
         }
@@ -43,40 +43,40 @@ impl Node {
     fn has_calmed(&mut self, id: JournalId) -> Result<bool> {
         let Some(journal) = self.cache.get(id) else { return Ok(false) };
         if !self.heard(id).has_fetched
-            || self.home.due.contains(&id)
-            || !self.home.has_nothing_open(journal)
+            || self.env.due.contains(&id)
+            || !self.env.has_nothing_open(journal)
         {
             return Ok(false);
         }
-        if self.home.own_journal() == Some(id) {
+        if self.env.own_journal() == Some(id) {
             for row in [RowKey::of_astray_key(id), RowKey::new(0, Table::ParkedWrites).bytes(&id.0)]
             {
-                if self.home.rows.first_bytes(&row, &row.clone().end())?.is_some() {
+                if self.env.rows.first_bytes(&row, &row.clone().end())?.is_some() {
                     return Ok(false);
                 }
             }
         }
-        Ok(journal.poll(&mut self.home.rows)?.proposals.is_empty()
-            && !journal.opposition(&mut self.home.rows)?.objects
-            && self.home.parked(id)?.is_empty())
+        Ok(journal.poll(&mut self.env.rows)?.proposals.is_empty()
+            && !journal.opposition(&mut self.env.rows)?.objects
+            && self.env.parked(id)?.is_empty())
     }
 
     /// Does every step that what the phone holds allows.
     pub(super) fn do_duties(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.standing(journal.id).is_repairing() {
+        if self.env.standing(journal.id).is_repairing() {
             return Ok(());
         }
         self.drop_released(journal)?;
-        if self.home.own_journal() == Some(journal.id) {
+        if self.env.own_journal() == Some(journal.id) {
             self.owner().replace_stuck_base(journal)?;
         }
-        if !self.home.standing(journal.id).takes_part() {
+        if !self.env.standing(journal.id).takes_part() {
             return Ok(());
         }
-        if journal.epoch.has_ended() || self.home.keeper.record(journal.id)?.is_deleted() {
+        if journal.epoch.has_ended() || self.env.vault.record(journal.id)?.is_deleted() {
             return self.keep_deleted(journal);
         }
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         // It left, and then its data folder was put back. Nobody would ever tell it to let go again.
         if record.has_let_go() && journal.fact_count() > 0 {
             self.guardian(journal.id).keep_only_commits(journal)?;
@@ -86,21 +86,21 @@ impl Node {
             node.notice_forgotten_seat(journal)
         })?;
         self.net.stirred.insert(journal.id);
-        if self.home.own_journal() == Some(journal.id) {
+        if self.env.own_journal() == Some(journal.id) {
             self.owner().gather_keys(journal)?;
             self.index_hearsay(journal)?;
-            self.net.note_waiting_values(&mut self.home, journal)?;
+            self.net.note_waiting_values(&mut self.env, journal)?;
         }
-        self.mending().catch_up(journal)?;
+        self.repairer().catch_up(journal)?;
         self.unless_calm(journal, Self::heed_removal)?;
 
-        if self.home.standing(journal.id) == Standing::Behind {
+        if self.env.standing(journal.id) == Standing::Behind {
             self.guard_while_behind(journal)?;
         }
         if journal.epoch.has_ended() {
             return self.keep_deleted(journal);
         }
-        if self.home.standing(journal.id) == Standing::Behind {
+        if self.env.standing(journal.id) == Standing::Behind {
             return self.act_while_behind(journal);
         }
         let may_sign = self.may_sign(journal);
@@ -122,16 +122,12 @@ impl Node {
             return self.keep_deleted(journal);
         }
         self.unless_calm(journal, |node, it| node.guardian(it.id).keep_grounds(it))?;
-        if self.home.own_journal() == Some(journal.id) {
-            let challenged = self.home.keeper.record(journal.id)?.device.challenged;
+        if self.env.own_journal() == Some(journal.id) {
+            let challenged = self.env.vault.record(journal.id)?.device.challenged;
             self.owner().serve_owner(journal, may_sign)?;
             self.state.has_new_view |= self.net.online;
             self.deliver_revocations(journal)?;
-            if self
-                .home
-                .keeper
-                .record(journal.id)
-                .is_ok_and(|it| it.device.challenged != challenged)
+            if self.env.vault.record(journal.id).is_ok_and(|it| it.device.challenged != challenged)
             {
                 self.warn_of_margin(journal)?;
             }
@@ -141,10 +137,10 @@ impl Node {
 
     /// Indexes the new facts. If they wait for a commit, then so does their index, until it is read.
     fn index_hearsay(&mut self, journal: &mut Journal) -> Result<()> {
-        let before = self.home.rows.dirty;
+        let before = self.env.rows.dirty;
         self.owner().index_in_batches(journal)?;
-        if before == Dirty::Hearsay && self.home.rows.dirty == Dirty::Yes {
-            (self.home.rows.dirty, self.home.index_unsynced) = (before, true);
+        if before == Dirty::Hearsay && self.env.rows.dirty == Dirty::Yes {
+            (self.env.rows.dirty, self.env.index_unsynced) = (before, true);
         }
         Ok(())
     }
@@ -152,11 +148,11 @@ impl Node {
     /// What a phone may do though it lacks what its seat vouched for, and may never get it: take a
     /// fresh seat, which has vouched for nothing, hold no deal up, and notice that it has no seat left (R14).
     fn act_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if journal.root.chain < record.chain.max(1) || record.has_left() {
             // Nobody gives the commits back to a phone that never got its seat, but it may resign.
             let drops = record.guardian.notice == Some(Notice::DropsNow);
-            return if drops || self.net.is_turned_away(&self.home, journal.id) {
+            return if drops || self.net.is_turned_away(&self.env, journal.id) {
                 self.guardian(journal.id).retire_if_free(journal)
             } else {
                 Ok(())
@@ -172,7 +168,7 @@ impl Node {
 
             self.owner().object_while_behind(journal, proof)?;
         }
-        if !seated && self.home.own_journal() == Some(journal.id) {
+        if !seated && self.env.own_journal() == Some(journal.id) {
             self.owner().serve_owner(journal, None)?;
         }
         self.guardian(journal.id).retire_if_free(journal)
@@ -180,8 +176,7 @@ impl Node {
 
     /// A seat that this phone took after its vault was copied is lost too.
     fn notice_forgotten_seat(&mut self, journal: &Journal) -> Result<()> {
-        let (record, phone) =
-            (self.home.keeper.record(journal.id)?, self.home.keeper.phone().public());
+        let (record, phone) = (self.env.vault.record(journal.id)?, self.env.vault.phone().public());
         let mut seats = journal.epoch.seats().map(|(_, seat)| seat);
         if let Some(seat) = seats.find(|seat| seat.phone().0 == phone)
             && journal.root.chain >= record.chain
@@ -189,24 +184,24 @@ impl Node {
             && !record.seats.contains(&seat.key)
             && !record.lost.contains(&seat.key)
         {
-            self.home
-                .keeper
+            self.env
+                .vault
                 .record_mut(journal.id)?
                 .lose_forgotten_seat(seat.key, journal.root.chain);
-            self.home.emit(Event::SeatLost(journal.id));
+            self.env.emit(Event::SeatLost(journal.id));
         }
         Ok(())
     }
 
     fn report_lost_seat(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
-        let lost = self.home.keeper.record(journal.id)?.lost.iter();
+        let lost = self.env.vault.record(journal.id)?.lost.iter();
         if let Some(seat) = lost.copied().find(|seat| journal.epoch.seat(*seat).is_some())
-            && let Some(version) = journal.unreported_version(&mut self.home.rows, seat)?
+            && let Some(version) = journal.unreported_version(&mut self.env.rows, seat)?
         {
             let statement = Statement::new(seat, 0, version, Body::SeatLost);
             journal.keep_statement(
-                &mut self.home.rows,
-                &statement.sign(journal.id, self.home.keeper.phone()),
+                &mut self.env.rows,
+                &statement.sign(journal.id, self.env.vault.phone()),
             )?;
         }
         Ok(())
@@ -214,12 +209,12 @@ impl Node {
 
     /// Keeps the record's role in line with the roster.
     fn follow_roster(&mut self, journal: &Journal) -> Result<()> {
-        let (record, epoch) = (self.home.keeper.record(journal.id)?, &journal.epoch);
+        let (record, epoch) = (self.env.vault.record(journal.id)?, &journal.epoch);
         if journal.root.chain == 0 || journal.root.chain < record.chain {
             return Ok(());
         }
         let seated = match record.unseated {
-            Some(seat) => journal.was_seated(&mut self.home.rows, seat)?,
+            Some(seat) => journal.was_seated(&mut self.env.rows, seat)?,
             None => false,
         };
         let seat = record.seat_in(epoch);
@@ -227,13 +222,13 @@ impl Node {
         // It took this seat after it was found stale, so all that it showed came before.
         let is_renewed = record.is_stale() && (seated || seat.is_some());
         if seated || is_renewed || role != record.role || record.identity.is_none() {
-            let record = self.home.keeper.record_mut(journal.id)?;
+            let record = self.env.vault.record_mut(journal.id)?;
             let fresh = record.follow_roster(role, epoch.identity, seated);
             if seat.is_some() || is_renewed {
                 record.recall_all(journal.root.chain);
             }
             if role != Role::Device {
-                self.home.due.extend(self.home.own_journal());
+                self.env.due.extend(self.env.own_journal());
                 fresh
                     .into_iter()
                     .try_for_each(|fresh| self.guardian(journal.id).begin_seat(journal, fresh))?;
@@ -245,22 +240,22 @@ impl Node {
     /// Gives out again what it has signed, and goes back to its duties as soon as it holds all that
     /// it has vouched for. Only its view waits for more.
     pub(super) fn guard_while_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if !record.is_holder() {
             return Ok(());
         }
         self.guardian(journal.id).restore_vote(journal)?;
-        journal.try_commit(&mut self.home.rows)?;
-        self.mending().catch_up(journal)?;
-        if self.home.standing(journal.id) == Standing::Behind
+        journal.try_commit(&mut self.env.rows)?;
+        self.repairer().catch_up(journal)?;
+        if self.env.standing(journal.id) == Standing::Behind
             && let Some(proof) = self.may_sign(journal)
             && self.guardian(journal.id).holds_all_vouched(journal)?
         {
             self.guardian(journal.id).guard(journal, proof)?;
             self.guardian(journal.id).keep_grounds(journal)?;
-            self.mending().catch_up(journal)?;
+            self.repairer().catch_up(journal)?;
         }
-        self.net.fetch_vouched(&mut self.home, journal)
+        self.net.fetch_vouched(&mut self.env, journal)
     }
 
     /// Tells the owner that this guardian is leaving. It keeps its duties and the data until it has
@@ -278,7 +273,7 @@ impl Node {
 
     /// The journal of the identity of which this phone is, or is becoming, a device.
     pub fn own_journal(&self) -> Option<JournalId> {
-        self.home.own_journal()
+        self.env.own_journal()
     }
 
     /// The journals that one of this person's devices held and this phone does not. Accept each
@@ -312,7 +307,7 @@ impl Node {
 
     /// Whether this phone neither has nor awaits a seat that is as good as the noted one, nor has outlasted that.
     fn lacks_seat_for(&mut self, Note { invitation: ward, revocations }: &Note) -> Result<bool> {
-        let Ok(record) = self.home.keeper.record(ward.journal) else { return Ok(true) };
+        let Ok(record) = self.env.vault.record(ward.journal) else { return Ok(true) };
         if record.is_deleted() {
             return Ok(false);
         }
@@ -320,13 +315,13 @@ impl Node {
             return self.with(ward.journal, |node, journal| {
                 let mut was_seated = false;
                 for (seat, _) in revocations {
-                    was_seated |= journal.was_seated(&mut node.home.rows, *seat)?;
+                    was_seated |= journal.was_seated(&mut node.env.rows, *seat)?;
                 }
                 Ok(!was_seated || revocations.iter().any(|it| journal.epoch.seat(it.0).is_some()))
             });
         }
         self.with(ward.journal, |node, journal| {
-            let record = node.home.keeper.record(journal.id)?;
+            let record = node.env.vault.record(journal.id)?;
             Ok(record.unseated.is_none()
                 && journal.root.chain >= record.chain
                 && record.seat_in(&journal.epoch).is_none_or(|(role, _)| role > ward.role))
@@ -334,7 +329,7 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     /// Signs and stores a statement. It leaves only after the vault remembers its version.
     pub(super) fn say(
         &mut self,
@@ -347,21 +342,21 @@ impl Home {
         let version = if let Body::KeyShares { .. } = body {
             0
         } else {
-            self.keeper.note_statement(journal.id, journal.root.chain)?
+            self.vault.note_statement(journal.id, journal.root.chain)?
         };
         let statement = Statement::new(author, epoch, version, body);
-        let statement = statement.sign(journal.id, self.keeper.secret(author)?);
+        let statement = statement.sign(journal.id, self.vault.secret(author)?);
         journal.keep_statement(&mut self.rows, &statement)?;
         Ok(statement)
     }
 
     pub(super) fn lose_seats(&mut self, id: JournalId) -> Result<()> {
-        let record = self.keeper.record_mut(id)?;
+        let record = self.vault.record_mut(id)?;
         let had_seats = !record.seats.is_empty();
         // With none, it may still have had one since, and shown more.
         record.lose_seats();
         if had_seats {
-            self.keeper.begin_search();
+            self.vault.begin_search();
             self.arm(Timer::Search, 0);
             self.emit(Event::SeatLost(id));
             self.due.insert(id);

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::limits::REVIEWED_KEYS_MAX;
@@ -31,7 +31,7 @@ impl Node {
             let mut keys = BTreeSet::new();
             for (top, _) in journal.branches() {
                 let settled = journal.root.settled.get(top.branch);
-                let Some(vouched) = node.home.vouched_before_removal(journal, top.branch)? else {
+                let Some(vouched) = node.env.vouched_before_removal(journal, top.branch)? else {
                     continue;
                 };
                 for place in (vouched + 1..=settled).map(|seq| Place { seq, ..top }) {
@@ -50,7 +50,7 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     /// If `branch` is a removed device's: how much of it all closings in the removal's commit name.
     /// A quorum held that before there was any commit.
     fn vouched_before_removal(&mut self, journal: &Journal, branch: usize) -> Result<Option<u64>> {
@@ -110,7 +110,7 @@ impl Home {
         seat: SeatKey,
     ) -> Result<()> {
         // The probe can fail on a full disk, which must hold up no proof. The next challenge asks again.
-        let Ok(tells) = self.keeper.tells_copies() else { return Ok(()) };
+        let Ok(tells) = self.vault.tells_copies() else { return Ok(()) };
         let news = MissesCopies(!tells);
         if news != journal.letter(&mut self.rows, seat, None)?.unwrap_or_default() {
             self.say(journal, seat, 0, news.body())?;

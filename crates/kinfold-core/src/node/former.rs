@@ -3,8 +3,8 @@
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use super::home::record::Former;
-use super::owner::copying::{Audit, Copied};
+use super::env::record::Former;
+use super::owner::successor::{Audit, Copied};
 use super::succession::if_readable;
 use crate::journal::Journal;
 use crate::limits::ORPHANS_COUNTED_MAX;
@@ -45,7 +45,7 @@ impl Node {
     }
 
     pub(super) fn judge_former(&mut self, reuse: Reuse) -> Result<Option<FormerJournal>> {
-        let Some(&Former { journal, claimed, .. }) = self.home.former() else { return Ok(None) };
+        let Some(&Former { journal, claimed, .. }) = self.env.former() else { return Ok(None) };
         let mut covers = |scope| -> Result<bool> {
             let copied = self.marks(journal, scope)?.flatten();
             self.with(journal, |node, former| match copied {
@@ -58,8 +58,8 @@ impl Node {
         let audit = if is_marked { self.audit(journal, reuse)? } else { None };
         let audit = audit.filter(|it| !it.has_uncopied);
         for ground in audit.iter().flat_map(|it| &it.grounds) {
-            is_safe &= self.with(self.home.own()?, |node, own| {
-                let place = own.find(&mut node.home.rows, ground)?;
+            is_safe &= self.with(self.env.own()?, |node, own| {
+                let place = own.find(&mut node.env.rows, ground)?;
                 Ok(place.is_some_and(|it| own.root.settled.has(it)))
             })?;
         }
@@ -72,7 +72,7 @@ impl Node {
     }
 
     pub(super) fn renew_audit(&mut self) -> Result<()> {
-        match self.home.former().filter(|it| !it.owes_copy) {
+        match self.env.former().filter(|it| !it.owes_copy) {
             Some(former) => self.audit(former.journal, Reuse::IfMarksAreSame).map(drop),
             None => Ok(()),
         }
@@ -80,13 +80,13 @@ impl Node {
 
     /// Looks for each value of the former journal `id` in the successor, if this phone can read both.
     fn audit(&mut self, id: JournalId, reuse: Reuse) -> Result<Option<Audit>> {
-        if self.home.standing(id).is_repairing() {
+        if self.env.standing(id).is_repairing() {
             return Ok(None);
         }
         if_readable(self.with(id, |node, former| {
             node.inspecting(|node, own| {
                 let (row, basis) = (own.key(Table::Audited), node.basis_of_audit(former, own)?);
-                if let Some(last) = node.home.rows.get::<Audited>(&row)?
+                if let Some(last) = node.env.rows.get::<Audited>(&row)?
                     && last.will_do(&basis, reuse)
                 {
                     return Ok(last.audit);
@@ -95,9 +95,9 @@ impl Node {
                 let audit = node.owner().audit(former, own, copied.unwrap_or_default())?;
                 let audited = Audited { audit, basis: node.basis_of_audit(former, own)? };
                 let store = |rows: &mut Rows| rows.put(&row, &audited);
-                match node.home.is_disk_full() {
-                    true => node.home.rows.with_next_commit(store)?,
-                    false => node.home.rows.write_hearsay(store)?,
+                match node.env.is_disk_full() {
+                    true => node.env.rows.with_next_commit(store)?,
+                    false => node.env.rows.write_hearsay(store)?,
                 }
                 Ok(audited.audit)
             })
@@ -109,7 +109,7 @@ impl Node {
         for scope in [Scope::Latest, Scope::Settled] {
             marks.push(self.owner().copied_from(own, former.id, scope)?.map(|it| it.saves));
         }
-        let (seat, root) = (self.home.device(own).map(|it| it.number), &former.root);
+        let (seat, root) = (self.env.device(own).map(|it| it.number), &former.root);
         let held = Vec::from_iter(former.branches().map(|(_, it)| it.tip));
         let others = own.branches().map(|(_, it)| it.tip).filter(|it| Some(it.log.seat) != seat);
         let stores = [root, &own.root].map(|it| (it.number, it.chain));
@@ -127,11 +127,11 @@ impl Node {
 
     /// Whether the marks name all that this phone holds of the `former` journal, or knows of.
     fn is_all_copied(&mut self, former: &Journal, copied: &Copied) -> Result<bool> {
-        let owes_copy = self.home.former().is_some_and(|it| it.owes_copy);
+        let owes_copy = self.env.former().is_some_and(|it| it.owes_copy);
         // Only its own mark makes its pending saves firm for the other devices.
-        let own = Vec::from_iter(self.home.keeper.record(former.id)?.device.saves().copied());
-        let own = former.find_held(&mut self.home.rows, &own)?.ancestors;
-        let standing = self.home.standing(former.id);
+        let own = Vec::from_iter(self.env.vault.record(former.id)?.device.saves().copied());
+        let own = former.find_held(&mut self.env.rows, &own)?.ancestors;
+        let standing = self.env.standing(former.id);
         Ok(!standing.is_repairing()
             && (standing.has_caught_up() || !owes_copy)
             && (copied.has_own || former.root.settled.covers(&own))
@@ -141,10 +141,10 @@ impl Node {
 
     /// Whether this phone knows of a fact that it lacks, and that no mark names.
     pub(super) fn knows_of_gap(&mut self, journal: &Journal, copied: &Copied) -> Result<bool> {
-        let mut known = self.home.lacked(journal)?;
-        let record = self.home.keeper.record(journal.id)?;
+        let mut known = self.env.lacked(journal)?;
+        let record = self.env.vault.record(journal.id)?;
         known.extend(record.device.saves().chain(&record.shown).chain(&journal.root.local.waiting));
-        for proof in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Proof)? {
+        for proof in journal.statements(&mut self.env.rows, Section::STANDING, Kind::Proof)? {
             if let Body::Proof { holds, .. } = proof.body {
                 known.extend(holds.heads);
             }
@@ -159,12 +159,12 @@ impl Node {
         copied: &Copied,
     ) -> Result<bool> {
         heads.retain(|head| !copied.vouches_for(head));
-        Ok(!journal.not_held(&mut self.home.rows, &heads)?.is_empty())
+        Ok(!journal.not_held(&mut self.env.rows, &heads)?.is_empty())
     }
 
     /// Whether another device's log ends here in a chunk, so that its save is still to come.
     fn ends_amid_value(&mut self, journal: &Journal) -> Result<bool> {
-        let own = self.home.device(journal).map(|it| it.number);
+        let own = self.env.device(journal).map(|it| it.number);
         for (tip, branch) in journal.live_branches() {
             if branch.tip.log.lane == Lane::Bulk
                 && Some(branch.tip.log.seat) != own
@@ -179,13 +179,13 @@ impl Node {
     /// Adds to a successor's `status` the writes that it has set aside, and what this phone has yet to copy there or
     /// has lost before it could.
     pub(super) fn with_backlog(&mut self, mut status: Status) -> Result<Status> {
-        let is_own = self.home.own_journal() == Some(status.journal);
+        let is_own = self.env.own_journal() == Some(status.journal);
         if is_own && matches!(status.phase, Phase::Draft | Phase::Active | Phase::Halted) {
             let doubted = self.with(status.journal, |node, own| node.owner().count_doubted(own))?;
             status.orphaned_saves =
                 (status.orphaned_saves + doubted).min(ORPHANS_COUNTED_MAX as u64);
         }
-        let Some(&Former { journal: id, owes_copy, .. }) = self.home.former().filter(|_| is_own)
+        let Some(&Former { journal: id, owes_copy, .. }) = self.env.former().filter(|_| is_own)
         else {
             return Ok(status);
         };
@@ -196,7 +196,7 @@ impl Node {
         let misses_value =
             !owes_all && self.audit(id, Reuse::IfCurrent)?.is_some_and(|it| it.misses_value);
         self.with(id, |node, former| {
-            let record = node.home.keeper.record(id)?;
+            let record = node.env.vault.record(id)?;
             let own = Vec::from_iter(record.device.saves().filter(|it| !copied.has(it)).copied());
             // Until it has asked its peers, one of them may have a save or its copy.
             let is_sure = has_all_marks && !record.is_behind() && !record.device.unsure;

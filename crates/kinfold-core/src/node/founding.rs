@@ -2,9 +2,9 @@
 
 use zeroize::Zeroizing;
 
-use super::home::record::Record;
-use super::home::shares::{Label, derive_key};
-use super::{Home, Node};
+use super::env::record::Record;
+use super::env::shares::{Label, derive_key};
+use super::{Env, Node};
 use crate::cards::CardKey;
 use crate::chain::Beginning;
 use crate::crypto::{DataKey, Signature};
@@ -17,17 +17,17 @@ use crate::{Busy, Error, Hash, Holders, IdentityId, JournalId, PeerKey, Result, 
 impl Node {
     /// Starts an identity as a draft. Saves work at once, and stay pending until it is founded.
     pub fn create_identity(&mut self) -> Result<JournalId> {
-        self.home.check_not_moving()?;
+        self.env.check_not_moving()?;
         self.check_not_restored()?;
         self.check_free(None)?;
         self.begin_draft()
     }
 
     pub(super) fn begin_draft(&mut self) -> Result<JournalId> {
-        let founding = self.home.keeper.new_secret(&mut self.home.rng);
+        let founding = self.env.vault.new_secret(&mut self.env.rng);
         let id = JournalId::of(founding);
         let card_key = CardKey::of(&self.first_data_key(founding)?);
-        self.add_record(id, Record::draft(founding, self.home.config.name.clone(), card_key))?;
+        self.add_record(id, Record::draft(founding, self.env.config.name.clone(), card_key))?;
         self.new_seat(id)?;
         self.become_own(id)?;
         self.with(id, Self::redraft)?;
@@ -36,9 +36,9 @@ impl Node {
 
     /// Signs the genesis and deals the threshold key. `devices` are the owner's other devices.
     pub fn found(&mut self, devices: &[PeerKey], holders: &Holders) -> Result<IdentityId> {
-        self.with(self.home.own()?, |node, journal| {
-            let record = node.home.keeper.record(journal.id)?;
-            let (Some(founding_key), Some(device)) = (record.founding, node.home.device(journal))
+        self.with(self.env.own()?, |node, journal| {
+            let record = node.env.vault.record(journal.id)?;
+            let (Some(founding_key), Some(device)) = (record.founding, node.env.device(journal))
             else {
                 return Err(Error::Refused(
                     "this identity is already founded, or this phone is not its founder".into(),
@@ -49,30 +49,30 @@ impl Node {
                 seats.push(node.acceptance(journal, *phone, Role::Device)?.seat);
             }
             let circle = node.circle(journal, holders)?;
-            node.home.check_dates(journal, seats.iter().chain(circle.seats()))?;
+            node.env.check_dates(journal, seats.iter().chain(circle.seats()))?;
             circle.check(seats.iter()).map_err(Error::Invalid)?;
             let (deal, secret) =
                 node.owner().deal(journal, &circle)?.ok_or(Error::Busy(Busy::Keys))?;
-            let (signature, former) = (Signature::NONE, node.home.former().map(|it| it.claimed));
+            let (signature, former) = (Signature::NONE, node.env.former().map(|it| it.claimed));
             let mut genesis =
                 Genesis { founding_key, devices: seats, circle, deal, signature, former };
             let identity = genesis.identity();
-            genesis.signature = node.home.keeper.secret(founding_key)?.sign(&Hash(identity.0));
+            genesis.signature = node.env.vault.secret(founding_key)?.sign(&Hash(identity.0));
             let beginning = Beginning::Genesis(genesis);
-            if journal.offer_beginning(&mut node.home.rows, 0, &beginning, || 0)? != Verdict::Stored
+            if journal.offer_beginning(&mut node.env.rows, 0, &beginning, || 0)? != Verdict::Stored
             {
                 return Err(Error::Invalid("the genesis does not check".into()));
             }
             for label in [Label::Wrap(0), Label::Data(0)] {
                 let key = derive_key(
-                    &secret.sign(label.namespace(), &node.home.key_message(journal, label)?),
+                    &secret.sign(label.namespace(), &node.env.key_message(journal, label)?),
                 );
                 node.owner().keep_key(journal, label, &key)?;
             }
-            node.home.keeper.record_mut(journal.id)?.found(identity, beginning);
-            node.home.keep_home(journal.id);
-            node.net.note_founded(&mut node.home, journal.id)?;
-            node.net.reopen_all(&mut node.home, journal)?;
+            node.env.vault.record_mut(journal.id)?.found(identity, beginning);
+            node.env.keep_home(journal.id);
+            node.net.note_founded(&mut node.env, journal.id)?;
+            node.net.reopen_all(&mut node.env, journal)?;
             Ok(identity)
         })
     }
@@ -81,11 +81,11 @@ impl Node {
     pub(super) fn notice_founding(&mut self, id: JournalId, messages: &[Message]) -> Result<()> {
         for message in messages {
             if let Message::Commit(0, genesis) = message
-                && self.home.is_draft(id)
+                && self.env.is_draft(id)
             {
                 self.with(id, |node, journal| {
-                    match journal.offer_beginning(&mut node.home.rows, 0, genesis, || 0)? {
-                        Verdict::Stored => node.home.lose_seats(id),
+                    match journal.offer_beginning(&mut node.env.rows, 0, genesis, || 0)? {
+                        Verdict::Stored => node.env.lose_seats(id),
                         _ => Ok(()),
                     }
                 })?;
@@ -97,15 +97,15 @@ impl Node {
     /// Gives a draft its rows and its first key, when it is new or its data folder was lost. Also
     /// puts back a genesis that no other phone may have yet.
     pub(in crate::node) fn redraft(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if let Some(genesis) = record.genesis.as_ref().filter(|_| journal.root.chain == 0) {
             journal
-                .offer_beginning(&mut self.home.rows, 0, genesis, || self.home.totals.allocate())?;
+                .offer_beginning(&mut self.env.rows, 0, genesis, || self.env.totals.allocate())?;
         }
         let founders = record.seats.first().copied().zip(record.founding);
         if let Some((founder, founding)) = founders.filter(|_| journal.root.number == 0) {
             let founder = self.seat(journal.id, founder)?;
-            journal.draft(&mut self.home.rows, self.home.totals.allocate(), &founder)?;
+            journal.draft(&mut self.env.rows, self.env.totals.allocate(), &founder)?;
             let key = self.first_data_key(founding)?;
             self.owner().keep_data_key(journal, 0, &key)?;
         }
@@ -114,11 +114,11 @@ impl Node {
 
     /// Lets the vault forget the genesis once a quorum of guardians has answered it.
     pub(in crate::node) fn forget_spread_genesis(&mut self, journal: &Journal) -> Result<()> {
-        if self.home.keeper.record(journal.id).is_ok_and(|record| record.genesis.is_some()) {
-            let items = journal.items(&mut self.home.rows, Section::of(0))?;
+        if self.env.vault.record(journal.id).is_ok_and(|record| record.genesis.is_some()) {
+            let items = journal.items(&mut self.env.rows, Section::of(0))?;
             let shares = items.iter().filter(|item| item.slot.kind == Kind::KeyShares).count();
             if journal.root.chain > 1 || shares >= journal.epoch.quorum().max(1) {
-                self.home.keeper.record_mut(journal.id)?.forget_genesis();
+                self.env.vault.record_mut(journal.id)?.forget_genesis();
             }
         }
         Ok(())
@@ -126,23 +126,23 @@ impl Node {
 
     /// It comes from the founding key, so the card key in a draft's invitations outlasts its folder.
     fn first_data_key(&self, founding: SeatKey) -> Result<DataKey> {
-        let seed = Zeroizing::new(self.home.keeper.secret(founding)?.to_bytes());
+        let seed = Zeroizing::new(self.env.vault.secret(founding)?.to_bytes());
         Ok(DataKey::derive("kinfold 1 first data key", &*seed))
     }
 }
 
-impl Home {
+impl Env {
     pub(in crate::node) fn is_draft(&self, id: JournalId) -> bool {
-        self.keeper.record(id).is_ok_and(|record| record.founding.is_some())
+        self.vault.record(id).is_ok_and(|record| record.founding.is_some())
     }
 
     pub(in crate::node) fn has_saved_in(&self, id: JournalId) -> bool {
-        self.keeper.record(id).is_ok_and(|record| !record.device.written.is_empty())
+        self.vault.record(id).is_ok_and(|record| !record.device.written.is_empty())
     }
 
     /// Whether its vault was put back from a draft's, and nothing has shown since that it was founded.
     pub(in crate::node) fn is_copied_draft(&self, id: JournalId) -> bool {
-        self.keeper.record(id).is_ok_and(|record| {
+        self.vault.record(id).is_ok_and(|record| {
             (record.identity, record.chain) == (None, 0)
                 && record.lost.iter().any(|key| JournalId::of(*key) == id)
         })

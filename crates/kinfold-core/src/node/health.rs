@@ -1,10 +1,10 @@
 //! Whether the owner could recover today: challenges on stored bytes and on the guardians' shares.
 
-use super::home::record::{DeviceFields, Moment};
-use super::home::seal_keys::ROUND_BYTES;
-use super::home::standing::MaySign;
-use super::home::timers::Timer;
-use super::{Home, Node};
+use super::env::record::{DeviceFields, Moment};
+use super::env::seal_keys::ROUND_BYTES;
+use super::env::standing::MaySign;
+use super::env::timers::Timer;
+use super::{Env, Node};
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::{CHALLENGE_EVERY_S, CHALLENGE_FACTS_MAX, PROOF_AGE_S_MAX};
@@ -27,25 +27,25 @@ pub(super) fn challenged_at_s(nonce: &Hash) -> Option<u64> {
 impl Node {
     /// Challenges every guardian now. Each answers in its next wake.
     pub fn check_health(&mut self) -> Result<()> {
-        self.with(self.home.own()?, |node, journal| {
-            let phase = node.net.phase(&node.home, journal)?;
+        self.with(self.env.own()?, |node, journal| {
+            let phase = node.net.phase(&node.env, journal)?;
             if phase != Phase::Active {
-                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+                return Err(node.net.inactive(&mut node.env, journal, phase)?);
             }
-            node.home.want_challenge(journal)
+            node.env.want_challenge(journal)
         })
     }
 
     /// Whether the owner could recover today, as far as this device can tell.
     pub fn health(&mut self) -> Result<Health> {
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             let members = node.guardians(journal)?;
             let (margin, members) = (node.margin(journal, &members)?, members.into_iter());
-            let stances = journal.stances(&mut node.home.rows)?;
-            let passed_over = node.home.passed_over(journal)?;
-            let missing_copies = node.home.seats_that_miss_copies(journal)?;
+            let stances = journal.stances(&mut node.env.rows)?;
+            let passed_over = node.env.passed_over(journal)?;
+            let missing_copies = node.env.seats_that_miss_copies(journal)?;
             let DeviceFields { challenged, wants_challenge, ref proved, .. } =
-                *node.home.keeper.record(journal.id)?.device;
+                *node.env.vault.record(journal.id)?.device;
             let guardians =
                 members.zip(&journal.epoch.circle.guardians).map(|(member, seat)| GuardianHealth {
                     phone: member.phone,
@@ -61,7 +61,7 @@ impl Node {
                         .find(|(by, _)| *by == seat.key)
                         .and_then(|(_, s)| s.resigned_until_s),
                 });
-            let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.home.now.wall_s);
+            let (guardians, wall_s): (Vec<_>, _) = (guardians.collect(), node.env.now.wall_s);
             let threshold = journal.epoch.quorum();
             let seats = journal.epoch.circle.guardians.iter().zip(&guardians);
             let left = seats.filter(|(_, guardian)| !has_failed(guardian, wall_s));
@@ -69,12 +69,12 @@ impl Node {
             for (seat, _) in left.clone().filter(|(_, it)| it.trouble != Some(Trouble::CatchingUp))
             {
                 // A full guardian may have no room to take over what the others' closings name.
-                if let Some(at) = node.home.proved(journal, seat.key)?
-                    && !node.home.is_full(journal, seat.key)?
+                if let Some(at) = node.env.proved(journal, seat.key)?
+                    && !node.env.is_full(journal, seat.key)?
                 {
-                    let age = node.home.age_s(at);
+                    let age = node.env.age_s(at);
                     fresh +=
-                        usize::from(age <= PROOF_AGE_S_MAX && node.home.knows_age_of(journal, at)?);
+                        usize::from(age <= PROOF_AGE_S_MAX && node.env.knows_age_of(journal, at)?);
                     ages_s.push(age);
                 }
             }
@@ -82,7 +82,7 @@ impl Node {
             let lacks_room = node.lacks_room(journal, left.clone().map(|(seat, _)| seat.key))?;
             let evidence_age_s =
                 threshold.checked_sub(1).and_then(|last| ages_s.get(last).copied());
-            let recoverable = match node.net.phase(&node.home, journal)? {
+            let recoverable = match node.net.phase(&node.env, journal)? {
                 Phase::Draft | Phase::Halted | Phase::Deleted => Some(false),
                 Phase::Active
                     if left.count() < threshold || node.owner().has_bad_wrap(journal)? =>
@@ -92,7 +92,7 @@ impl Node {
                 Phase::Active if fresh >= threshold => Some(true),
                 _ => None,
             };
-            let needs_deal = node.home.has_lost_dealer(journal)?;
+            let needs_deal = node.env.has_lost_dealer(journal)?;
             Ok(Health {
                 recoverable,
                 evidence_age_s,
@@ -113,9 +113,9 @@ impl Node {
     ) -> Result<bool> {
         let (mut full, mut taking) = (0, 0);
         for seat in left {
-            if self.home.is_full(journal, seat)? {
+            if self.env.is_full(journal, seat)? {
                 full += 1;
-            } else if !self.home.has_ignored_challenges(journal, seat)? {
+            } else if !self.env.has_ignored_challenges(journal, seat)? {
                 taking += 1;
             }
         }
@@ -123,17 +123,17 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     pub(super) fn want_challenge(&mut self, journal: &Journal) -> Result<()> {
         self.note_proofs(journal)?;
-        self.keeper.device_mut(journal.id)?.want_challenge();
+        self.vault.device_mut(journal.id)?.want_challenge();
         self.due.insert(journal.id);
         Ok(())
     }
 
     pub(super) fn challenge_when_due(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
         let DeviceFields { challenged, wants_challenge, .. } =
-            *self.keeper.record(journal.id)?.device;
+            *self.vault.record(journal.id)?.device;
         let left_s = CHALLENGE_EVERY_S.saturating_sub(self.age_s(challenged));
         if left_s > 0 && !wants_challenge && !self.needs_challenge(journal)? {
             // A device that stays online may have no other reason to look again.
@@ -169,15 +169,15 @@ impl Home {
         let mut nonce = self.nonce(journal, now);
         self.ask_for_seal_keys(journal, &mut nonce)?;
         self.say(journal, device.seat.key, 0, Body::Challenge { nonce, facts })?;
-        self.keeper.keep_clock();
-        self.keeper.device_mut(journal.id)?.challenge(now);
+        self.vault.keep_clock();
+        self.vault.device_mut(journal.id)?.challenge(now);
         Ok(())
     }
 
     /// No guardian can foresee it. It ties a challenge to its time, so that an older one in a data
     /// folder that was put back cannot pass for the newest. It ends with that time in the clear.
     fn nonce(&self, journal: &Journal, at: Moment) -> Hash {
-        let secret = self.keeper.local_key().encrypt(&journal.id.0, &encode(&at));
+        let secret = self.vault.local_key().encrypt(&journal.id.0, &encode(&at));
         let mut nonce = Hash::of("kinfold 1 nonce", &secret);
         nonce.0[NONCE_SECRET_BYTES..NONCE_WALL_AT].copy_from_slice(&at.steady_s.to_le_bytes());
         nonce.0[NONCE_WALL_AT..].copy_from_slice(&at.wall_s.to_le_bytes());
@@ -206,7 +206,7 @@ impl Home {
 
     /// The record's `proved` and `lacked`, or later ones that a full disk has kept out of the vault.
     fn proofs(&self, journal: &Journal) -> Result<[&Vec<(SeatKey, Moment)>; 2]> {
-        let device = &self.keeper.record(journal.id)?.device;
+        let device = &self.vault.record(journal.id)?.device;
         let unstored = self.upkeep.unstored_proofs.get(&journal.id);
         Ok(unstored.map_or([&device.proved, &device.lacked], |both| both.each_ref()))
     }
@@ -233,7 +233,7 @@ impl Home {
         // A challenge may be older than a compaction, and its answer changes with the release.
         let waits = journal.root.compactions.waiting.iter().map(|waiting| waiting.epoch);
         let asked = challenges.map(|item| item.id).chain(waits).fold(0, u64::wrapping_add);
-        let me = self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let me = self.vault.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let Some(me) = me.filter(|_| asked != journal.root.local.answered) else { return Ok(true) };
         let deal = self.deal_at(journal, journal.epoch.dealt)?;
         let Some(share) = self.open_share(journal.id, &deal, me) else { return Ok(false) };
@@ -277,7 +277,7 @@ impl Home {
 
     /// What this guardian has vouched for, if it holds all of that.
     fn holds(&mut self, journal: &Journal) -> Result<Option<Holds>> {
-        let guardian = &self.keeper.record(journal.id)?.guardian;
+        let guardian = &self.vault.record(journal.id)?.guardian;
         let epoch = journal.epoch.number.max(guardian.next_closing);
         let Some(heads) = journal.heads_to_prove(&mut self.rows, &guardian.held)? else {
             return Ok(None);
@@ -302,7 +302,7 @@ impl Home {
         };
         let challenge =
             journal.statement(&mut self.rows, Slot::new(0, Kind::Challenge, device.seat.key, 0))?;
-        let record = self.keeper.record(journal.id)?;
+        let record = self.vault.record(journal.id)?;
         let Some(Body::Challenge { nonce, facts }) =
             challenge.filter(|_| !record.is_behind()).map(|c| c.body)
         else {
@@ -347,11 +347,11 @@ impl Home {
             times.retain(|(by, _)| *by != seat);
             times.push((seat, at));
         }
-        let before = &self.keeper.record(journal.id)?.device;
+        let before = &self.vault.record(journal.id)?.device;
         if !stores {
             self.upkeep.unstored_proofs.insert(journal.id, [proved, lacked]);
         } else if proved != before.proved || lacked != before.lacked {
-            self.keeper.device_mut(journal.id)?.check_proofs(proved, lacked);
+            self.vault.device_mut(journal.id)?.check_proofs(proved, lacked);
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 mod admitted;
 
 use self::admitted::{Admitted, row};
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::journal::Journal;
 use crate::proposal::{Change, Motion};
 use crate::roster::{Circle, Seat};
@@ -14,16 +14,16 @@ use crate::{Acceptance, Busy, Error, Holders, Invitation, PeerKey, Result, Role}
 impl Node {
     /// An invitation to a seat in this phone's identity. Several people may use the same one, for 30 days.
     pub fn invite(&mut self, role: Role) -> Result<Invitation> {
-        let id = self.home.own()?;
+        let id = self.env.own()?;
         self.with(id, |node, journal| node.keep_cards(journal, None))?;
-        let mut invitation = self.home.keeper.record(id)?.invitation(id, role);
+        let mut invitation = self.env.vault.record(id)?.invitation(id, role);
         invitation.chain = self.with(id, |_, journal| Ok(journal.root.chain))?;
-        self.home.keep_home(id);
-        (invitation.mailboxes, invitation.home) = self.home.mailboxes_to_name(id);
+        self.env.keep_home(id);
+        (invitation.mailboxes, invitation.home) = self.env.mailboxes_to_name(id);
         invitation.claims = self.claims_for(id, role)?;
-        let (offer, phone) = (self.home.offer(), self.home.keeper.phone());
+        let (offer, phone) = (self.env.offer(), self.env.vault.phone());
         invitation.terms = Some(Terms::new((id, role), Inviter::Device, offer, phone));
-        let own = self.home.card()?.contact;
+        let own = self.env.card()?.contact;
         if own.address.is_some() && !invitation.contacts.contains(&own) {
             invitation.contacts.push(own);
         }
@@ -39,16 +39,16 @@ impl Node {
         let Invitation { journal: id, role, .. } = *invitation;
         let mut terms = invitation.terms.clone().ok_or_else(|| undated("invitation"))?;
         if terms.inviter == Inviter::Predecessor {
-            terms.offer = self.home.offer();
+            terms.offer = self.env.offer();
         }
-        let (needed, quota) = (terms.offer.quota_bytes, self.home.config.limits.journal_bytes_max);
+        let (needed, quota) = (terms.offer.quota_bytes, self.env.config.limits.journal_bytes_max);
         if role != Role::Device && quota < needed {
             return Err(Error::Refused(format!(
                 "that identity may grow to {needed} bytes, and this phone's `journal_bytes_max` \
                  lets it hold only {quota}"
             )));
         }
-        if self.home.requested_seat(id).is_some() {
+        if self.env.requested_seat(id).is_some() {
             return Err(Error::Refused("this phone has asked to recover that identity: cancel that operation before it takes another seat".into()));
         }
         Self::check_mailboxes(&invitation.mailboxes)?;
@@ -60,14 +60,11 @@ impl Node {
             &invitation.contacts,
             &invitation.card_key,
         )?;
-        self.net.learn_mailboxes(&mut self.home, id, (&invitation.mailboxes, &invitation.home))?;
+        self.net.learn_mailboxes(&mut self.env, id, (&invitation.mailboxes, &invitation.home))?;
         // Accepting twice gives one seat. After a commit, that seat may have come and gone.
-        let (record, invited) = (self.home.keeper.record(id)?, Some((role, invitation.chain)));
-        let own = self
-            .home
-            .own_journal()
-            .filter(|own| *own != id)
-            .map(|own| self.home.keeper.record(own));
+        let (record, invited) = (self.env.vault.record(id)?, Some((role, invitation.chain)));
+        let own =
+            self.env.own_journal().filter(|own| *own != id).map(|own| self.env.vault.record(own));
         let own = own.transpose()?;
         let is_revoked = own.is_some_and(|own| own.has_left());
         let is_device = own.is_some_and(|own| own.device.ready && own.founding.is_none());
@@ -79,28 +76,28 @@ impl Node {
             None => self.new_seat(id)?,
         };
         self.await_seat(id, role, seat.key)?;
-        let record = self.home.keeper.record_mut(id)?;
+        let record = self.env.vault.record_mut(id)?;
         record.accept_invitation(role, invitation.chain);
         if role != Role::Device && is_device && !is_revoked {
             // Its note waits for a fetch. If that brings its removal, it must revoke the seat itself.
             record.owe_note();
         }
         let consent = self.consent(id, &seat)?;
-        let accepted = Accepted::new(id, role, seat, consent, &terms, self.home.keeper.phone());
-        Ok(Acceptance { accepted, name: self.home.config.name.clone(), terms: Some(terms) })
+        let accepted = Accepted::new(id, role, seat, consent, &terms, self.env.vault.phone());
+        Ok(Acceptance { accepted, name: self.env.config.name.clone(), terms: Some(terms) })
     }
 
     /// Keeps an acceptance for a genesis or an operation to seat, until its invitation is 30 days old.
     pub fn admit(&mut self, acceptance: &Acceptance) -> Result<()> {
         let Acceptance { accepted, name, terms } = acceptance;
         let terms = terms.as_ref().ok_or_else(|| undated("acceptance"))?;
-        if accepted.journal != self.home.own()? {
+        if accepted.journal != self.env.own()? {
             return Err(Error::Invalid("this acceptance answers someone else's invitation".into()));
         }
         // A device that 0.5.0 seated has no key to the cards before this.
         self.with(accepted.journal, |node, journal| node.keep_cards(journal, None))?;
         if !accepted.is_genuine(terms)
-            || *name != self.home.first_card(accepted.journal, &accepted.seat).name
+            || *name != self.env.first_card(accepted.journal, &accepted.seat).name
         {
             return Err(Error::Invalid("this acceptance has a bad signature".into()));
         }
@@ -108,16 +105,16 @@ impl Node {
             if journal.root.number == 0 {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            node.home.admit(journal, accepted, terms)
+            node.env.admit(journal, accepted, terms)
         })
     }
 
     /// The acceptances that wait for a seat.
     pub fn admitted(&mut self) -> Result<Vec<Acceptance>> {
-        self.with(self.home.own()?, |node, journal| {
-            let all = node.home.all_admitted(journal)?.into_iter();
+        self.with(self.env.own()?, |node, journal| {
+            let all = node.env.all_admitted(journal)?.into_iter();
             let acceptance = |Admitted { accepted, terms }| Acceptance {
-                name: node.home.first_card(journal.id, &accepted.seat).name,
+                name: node.env.first_card(journal.id, &accepted.seat).name,
                 accepted,
                 terms: terms.map(|(terms, _)| terms),
             };
@@ -127,12 +124,12 @@ impl Node {
 
     /// The current holders of this phone's identity.
     pub fn holders(&mut self) -> Result<Holders> {
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             node.check_roster(journal)?;
             let Circle { guardians, friends, threshold, wait_s } = &journal.epoch.circle;
             if journal.root.chain == 0 {
-                let phase = node.net.phase(&node.home, journal)?;
-                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+                let phase = node.net.phase(&node.env, journal)?;
+                return Err(node.net.inactive(&mut node.env, journal, phase)?);
             }
             let phones = |seats: &[Seat]| seats.iter().map(Seat::phone).collect();
             Ok(Holders {
@@ -164,10 +161,10 @@ impl Node {
         phone: PeerKey,
         role: Role,
     ) -> Result<Accepted> {
-        match self.home.admitted(journal, phone)?.map(|it| it.accepted) {
+        match self.env.admitted(journal, phone)?.map(|it| it.accepted) {
             Some(found)
                 if found.role == role
-                    && !journal.was_seated(&mut self.home.rows, found.seat.key)? =>
+                    && !journal.was_seated(&mut self.env.rows, found.seat.key)? =>
             {
                 if role == Role::Device {
                     self.owner().check_may_seat(journal, &found.seat)?;
@@ -194,7 +191,7 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     /// Forgets the acceptances with which present holders would have got the seats of `circle`.
     /// One that accepted and never came would otherwise hold up the next change too. Returns `why`
     /// the change ended, with a word on them.
@@ -226,7 +223,7 @@ impl Home {
     ) -> Result<()> {
         if let Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } =
             journal.winner(&mut self.rows, number - 1)?.motion
-            && !self.keeper.record(journal.id)?.seats.contains(&proposer)
+            && !self.vault.record(journal.id)?.seats.contains(&proposer)
         {
             let before = journal.epoch_at(&mut self.rows, number - 1)?;
             for seat in circle.seats().filter(|seat| before.seat(seat.key).is_none()) {

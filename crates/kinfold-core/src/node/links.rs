@@ -9,30 +9,30 @@ use crate::{Cause, JournalId, LinkId, Outcome, PeerKey, Result};
 impl Node {
     /// Takes a link that was dialled or accepted, once its peer has proved `peer`.
     pub fn link_up(&mut self, link: LinkId, peer: PeerKey) {
-        self.net.link_up(&mut self.home, link, peer)
+        self.net.link_up(&mut self.env, link, peer)
     }
 
     /// Forgets a link that has ended.
     pub fn link_down(&mut self, link: LinkId) {
-        self.net.link_down(&mut self.home, link)
+        self.net.link_down(&mut self.env, link)
     }
 
     /// Takes one frame. A malformed one ends the link.
     pub fn handle_frame(&mut self, link: LinkId, frame: &[u8]) -> Result<()> {
-        let now_ms = self.home.now.monotonic_ms;
+        let now_ms = self.env.now.monotonic_ms;
         let Some(state) = self.net.links.get_mut(&link) else { return Ok(()) };
-        self.home.counters.frames_received += 1;
-        self.home.counters.bytes_received += frame.len() as u64;
+        self.env.counters.frames_received += 1;
+        self.env.counters.bytes_received += frame.len() as u64;
         let Some(batches) = state.session.receive(frame, now_ms) else {
-            self.home.counters.refused += 1;
-            self.net.close_link(&mut self.home, link);
+            self.env.counters.refused += 1;
+            self.net.close_link(&mut self.env, link);
             return Ok(());
         };
         state.frame_ms = Some(now_ms);
         let batches = self.net.put_off.sort(link, batches, frame.len());
         self.handle_batches(batches, Some(link))?;
-        self.net.note_leaving(&mut self.home, link);
-        self.net.note_confirmed(&self.home, link);
+        self.net.note_leaving(&mut self.env, link);
+        self.net.note_confirmed(&self.env, link);
         Ok(())
     }
 
@@ -40,7 +40,7 @@ impl Node {
     pub(super) fn handle_put_off(&mut self) -> Result<()> {
         let batches = self.net.put_off.take_due();
         // A phone that has since begun a move takes no frames.
-        if self.home.check_not_moving().is_err() {
+        if self.env.check_not_moving().is_err() {
             return Ok(());
         }
         self.handle_batches(batches, None)
@@ -68,36 +68,34 @@ impl Node {
     /// Says how long the next frame has waited for this phone since it arrived. While all frames
     /// wait, backlogs are answered `busy`.
     pub fn note_wait(&mut self, waited_ms: u64) {
-        self.net.gate.note_wait(self.home.now.monotonic_ms, waited_ms);
+        self.net.gate.note_wait(self.env.now.monotonic_ms, waited_ms);
     }
 
     fn handle_general(&mut self, link: LinkId, message: Message) -> Result<()> {
         match message {
             Message::Busy { retry_ms } => {
-                self.home.counters.busy_received += 1;
-                self.net.back_off(&mut self.home, link, retry_ms.into());
+                self.env.counters.busy_received += 1;
+                self.net.back_off(&mut self.env, link, retry_ms.into());
             }
             Message::Probed { gap_ms } => self.net.on_probed(link, gap_ms),
-            Message::Elsewhere => self.net.go_elsewhere(&mut self.home, link),
+            Message::Elsewhere => self.net.go_elsewhere(&mut self.env, link),
             Message::Seek(from) => self.on_seek(link, from)?,
             Message::Found { seatings, next } => {
-                self.net.on_found(&mut self.home, link, &seatings, next)
+                self.net.on_found(&mut self.env, link, &seatings, next)
             }
             Message::FoundAgain(seating, version) if self.net.has_room_on(link) => {
-                self.net.disown(&mut self.home, link, &seating, version)
+                self.net.disown(&mut self.env, link, &seating, version)
             }
             Message::TakesWarnings => self.net.on_takes_warnings(link),
-            Message::TakesTokens { book } => {
-                self.net.on_takes_tokens(&mut self.home, link, book)?
-            }
+            Message::TakesTokens { book } => self.net.on_takes_tokens(&mut self.env, link, book)?,
             Message::Rejected(serial) => {
                 let refusal = Some(crate::PushRefusal::Rejected);
-                self.net.on_registered(&mut self.home, link, serial, refusal)?
+                self.net.on_registered(&mut self.env, link, serial, refusal)?
             }
             Message::Registered { serial, refusal } => {
-                self.net.on_registered(&mut self.home, link, serial, refusal)?
+                self.net.on_registered(&mut self.env, link, serial, refusal)?
             }
-            _ => self.home.counters.refused += 1,
+            _ => self.env.counters.refused += 1,
         }
         Ok(())
     }
@@ -115,7 +113,7 @@ impl Node {
 
     /// Whether no dial, comparison, transfer or unconfirmed frame is outstanding.
     pub fn is_idle(&self) -> bool {
-        self.net.is_idle(&self.home)
+        self.net.is_idle(&self.env)
     }
 
     /// Whether the phone is online, its [outcome](Self::outcome) has no shortfall, and no mailbox is
@@ -130,18 +128,18 @@ impl Node {
     pub(super) fn step_sync(&mut self) -> Result<bool> {
         if let Some(id) = self.net.stirred.pop_first() {
             self.with(id, |node, journal| {
-                node.net.plan(&mut node.home, journal)?;
-                node.net.ask_due(&mut node.home, journal)?;
-                node.net.review_pace(&mut node.home, id);
-                node.net.review_withdrawn(&mut node.home, journal)?;
-                node.net.note_level_mailboxes(&mut node.home, journal)?;
-                node.net.witness_refills(&mut node.home, journal)?;
-                node.net.note_silent_holders(&mut node.home, journal)?;
-                node.net.review_drained(&mut node.home, id);
+                node.net.plan(&mut node.env, journal)?;
+                node.net.ask_due(&mut node.env, journal)?;
+                node.net.review_pace(&mut node.env, id);
+                node.net.review_withdrawn(&mut node.env, journal)?;
+                node.net.note_level_mailboxes(&mut node.env, journal)?;
+                node.net.witness_refills(&mut node.env, journal)?;
+                node.net.note_silent_holders(&mut node.env, journal)?;
+                node.net.review_drained(&mut node.env, id);
                 if node.net.is_word_wanted(id)
                     && let Some(proof) = node.may_sign(journal)
                 {
-                    node.net.give_words(&mut node.home, journal, proof)?;
+                    node.net.give_words(&mut node.env, journal, proof)?;
                 }
                 Ok(())
             })?;
@@ -150,15 +148,15 @@ impl Node {
         for link in Vec::from_iter(self.net.links.keys().copied()) {
             self.send_backlog(link)?;
         }
-        Ok(!self.net.stirred.is_empty() || !self.home.due.is_empty())
+        Ok(!self.net.stirred.is_empty() || !self.env.due.is_empty())
     }
 
     /// Takes the messages of one frame about journal `id`.
     fn handle(&mut self, link: LinkId, id: JournalId, mut messages: Vec<Message>) -> Result<()> {
         self.notice_founding(id, &messages)?;
         let asks = messages.iter().any(|message| matches!(message, Message::Ask(_)));
-        let is_held = self.home.keeper.record(id).is_ok_and(|record| record.founding.is_none());
-        if !is_held || self.home.standing(id).is_repairing() {
+        let is_held = self.env.vault.record(id).is_ok_and(|record| record.founding.is_none());
+        if !is_held || self.env.standing(id).is_repairing() {
             // No commits that it might be given would change that.
             let denied = asks.then_some(Message::Denied { chain: u64::MAX });
             denied.into_iter().for_each(|denied| self.net.send(link, id, &denied));
@@ -174,15 +172,13 @@ impl Node {
                         | Message::Refilling(_)
                 )
             });
-            if messages.is_empty()
-                || !self.home.is_draft(id)
-                || self.net.channel(id, link).is_none()
+            if messages.is_empty() || !self.env.is_draft(id) || self.net.channel(id, link).is_none()
             {
                 return Ok(());
             }
         }
         self.with(id, |node, journal| {
-            let notices = node.net.receive(&mut node.home, journal, link, messages)?;
+            let notices = node.net.receive(&mut node.env, journal, link, messages)?;
             notices.into_iter().try_for_each(|notice| match notice {
                 Notice::Pending(positions) => {
                     node.guardian(journal.id).note_pending(journal, &positions)
@@ -201,16 +197,16 @@ impl Node {
         let mut seatings = Vec::new();
         for id in shared.by_ref().take(PAGE_JOURNALS) {
             let found =
-                self.with(id, |node, journal| seatings_of(journal, &mut node.home.rows, phone))?;
+                self.with(id, |node, journal| seatings_of(journal, &mut node.env.rows, phone))?;
             seatings.extend(found.into_iter().flatten());
             if let Some(again) =
-                self.with(id, |node, it| it.found_again(&mut node.home.rows, phone))?
+                self.with(id, |node, it| it.found_again(&mut node.env.rows, phone))?
             {
-                self.net.send_confirmed(&mut self.home, link, None, &again);
+                self.net.send_confirmed(&mut self.env, link, None, &again);
             }
         }
         self.net.send_confirmed(
-            &mut self.home,
+            &mut self.env,
             link,
             None,
             &Message::Found { seatings, next: shared.next() },
@@ -220,18 +216,19 @@ impl Node {
 
     /// Writes pages of backlog for `link`, as far as its credit and the gate allow.
     pub(super) fn send_backlog(&mut self, link: LinkId) -> Result<()> {
-        let now_ms = self.home.now.monotonic_ms;
-        while !self.net.yields_path(&mut self.home, link)
+        let now_ms = self.env.now.monotonic_ms;
+        while !self.net.yields_path(&mut self.env, link)
             && let Some(state) = self.net.links.get_mut(&link)
-            && let Some(turn) = state.session.next_turn(now_ms, &mut self.home.counters)
+            && let Some(turn) = state.session.next_turn(now_ms, &mut self.env.counters)
         {
             state.used_ms = now_ms;
             match turn {
-                Turn::Page(id) => self
-                    .with(id, |node, journal| node.net.send_page(&mut node.home, journal, link))?,
+                Turn::Page(id) => {
+                    self.with(id, |node, journal| node.net.send_page(&mut node.env, journal, link))?
+                }
                 Turn::Refused => {}
                 Turn::Withheld(id, retry_ms) => self.with(id, |node, journal| {
-                    node.net.on_busy(&mut node.home, journal, link, retry_ms);
+                    node.net.on_busy(&mut node.env, journal, link, retry_ms);
                     Ok(())
                 })?,
             }

@@ -8,17 +8,17 @@ impl Node {
     /// `guardians` are the members in that role, in the roster's order.
     pub(super) fn margin(&mut self, journal: &Journal, guardians: &[Member]) -> Result<Margin> {
         let (mut left, mut leaving) = (0, 0);
-        let stances = journal.stances(&mut self.home.rows)?;
+        let stances = journal.stances(&mut self.env.rows)?;
         for (seat, member) in journal.epoch.circle.guardians.iter().zip(guardians) {
             left += usize::from(match member.trouble {
                 None | Some(Trouble::CatchingUp | Trouble::Full) => true,
                 // A proof also grows old while the device sleeps, which says nothing of its guardian.
-                Some(Trouble::Silent) => !self.home.has_ignored_challenges(journal, seat.key)?,
+                Some(Trouble::Silent) => !self.env.has_ignored_challenges(journal, seat.key)?,
                 Some(_) => false,
             });
             // One that has resigned and keeps its copy still votes, so the owner can replace it.
             let mut own = stances.iter().filter(|(by, _)| *by == seat.key);
-            let keeps = own.any(|(_, it)| it.resigned_until_s > Some(self.home.now.wall_s));
+            let keeps = own.any(|(_, it)| it.resigned_until_s > Some(self.env.now.wall_s));
             leaving += usize::from(keeps && member.trouble == Some(Trouble::Resigned));
         }
         Ok(match left {
@@ -39,7 +39,7 @@ impl Node {
         let guardians = self.guardians(journal)?;
         let margin = self.margin(journal, &guardians)?;
         if margin != Margin::Whole {
-            self.home.emit(Event::GuardiansLost(margin));
+            self.env.emit(Event::GuardiansLost(margin));
         }
         Ok(())
     }

@@ -1,14 +1,14 @@
 //! What a journal has newly stored means for the app and the vault.
 
-use super::Home;
+use super::Env;
+use super::env::heard::Want;
 use super::health::{challenged_at_s, voids_proofs};
-use super::home::heard::Want;
 use crate::journal::{Journal, News};
 use crate::limits::PUSH_BYTES_MAX;
 use crate::statement::Body;
 use crate::{Event, Result, Role};
 
-impl Home {
+impl Env {
     /// Returns whether the news is another device's facts, which this one has yet to open.
     pub(super) fn report(
         &mut self,
@@ -30,7 +30,7 @@ impl Home {
             }
             News::Statement(statement) => {
                 // A statement of its own that a phone does not remember proves that its vault is stale.
-                if self.keeper.records().get(&id).is_some_and(|record| record.forgot(statement)) {
+                if self.vault.records().get(&id).is_some_and(|record| record.forgot(statement)) {
                     self.lose_seats(id)?;
                 }
                 // The time of a fetch says nothing of when the device last worked.
@@ -40,7 +40,7 @@ impl Home {
                 }
                 if self.own_journal() == Some(id) && voids_proofs(&statement.body) {
                     // The vault moves on, so that a data folder without this report is known to be old.
-                    self.keeper.record_mut(id)?;
+                    self.vault.record_mut(id)?;
                 }
                 if statement.body == Body::Revoked {
                     self.emit(Event::Revoked(id));
@@ -62,7 +62,7 @@ impl Home {
                 }
             }
             News::Facts(run, ids) => {
-                let Some(record) = self.keeper.records().get(&id) else { return Ok(false) };
+                let Some(record) = self.vault.records().get(&id) else { return Ok(false) };
                 let mut devices = journal.epoch.devices.iter();
                 let own =
                     devices.any(|d| d.number == run.log.seat && record.seats.contains(&d.seat.key));

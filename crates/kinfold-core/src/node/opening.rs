@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use crate::crypto::Rng;
 use crate::journal::Journal;
-use crate::node::home::binding::{Alignment, Doubt, Keeper};
-use crate::node::home::timers::Timers;
+use crate::node::env::binding::{Alignment, Doubt, OpenVault};
+use crate::node::env::timers::Timers;
 use crate::node::{Node, Totals, net};
 use crate::rows::{RowKey, Rows, Table};
 use crate::statement::{Kind, Statement};
@@ -22,46 +22,46 @@ impl Node {
         repair: bool,
     ) -> Result<Self> {
         let mut rng = Rng::new(seed);
-        let (keeper, copied) = Keeper::load(vault, &mut rng)?;
-        let mut node = Self::new(store, keeper, config, rng, now);
-        node.home.card()?.check().map_err(Error::Invalid)?;
-        node.home.keeper.redo(&mut node.home.rows)?;
+        let (vault, copied) = OpenVault::load(vault, &mut rng)?;
+        let mut node = Self::new(store, vault, config, rng, now);
+        node.env.card()?.check().map_err(Error::Invalid)?;
+        node.env.vault.redo(&mut node.env.rows)?;
         if copied {
             // First, so that no later write can make a copied vault look current.
             node.lose_all_seats()?;
-            node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
+            node.env.vault.store_now(&mut node.env.rows, &mut node.env.rng)?;
         }
-        if node.home.keeper.moving().is_frozen() {
+        if node.env.vault.moving().is_frozen() {
             return node.open_frozen(repair).map(|()| node);
         }
         let is_migrated = node.open_store(repair)?;
-        let (alignment, doubts) = node.home.keeper.compare(&mut node.home.rows)?;
+        let (alignment, doubts) = node.env.vault.compare(&mut node.env.rows)?;
         let alignment = node.realign_old_store(alignment, is_migrated)?;
         if alignment == Alignment::VaultStale {
-            node.home.keeper.begin_search();
+            node.env.vault.begin_search();
             node.lose_all_seats()?;
-            node.home.keeper.store_now(&mut node.home.rows, &mut node.home.rng)?;
+            node.env.vault.store_now(&mut node.env.rows, &mut node.env.rng)?;
         }
         if alignment == Alignment::StoreBehind {
-            net::Net::forget_push_token(&mut node.home)?;
+            net::Net::forget_push_token(&mut node.env)?;
         }
-        for id in node.home.journals() {
+        for id in node.env.journals() {
             if node.upgrade_journal(id)? || alignment != Alignment::InStep {
                 node.with(id, |node, journal| node.distrust(journal, doubts.get(&id)))?;
             }
         }
-        if repair || alignment != Alignment::InStep || !node.home.totals.repairs.is_empty() {
-            node.home.keeper.bind_afresh();
+        if repair || alignment != Alignment::InStep || !node.env.totals.repairs.is_empty() {
+            node.env.vault.bind_afresh();
             node.resume_repairs()?;
             node.commit()?;
-        } else if node.home.keeper.has_old_binding() && node.keyless_journals()?.is_empty() {
+        } else if node.env.vault.has_old_binding() && node.keyless_journals()?.is_empty() {
             // A journal that the vault lacks may be the identity of a restored phone.
-            node.home.keeper.name_own();
+            node.env.vault.name_own();
         }
         node.drop_unfinished_successor()?;
         // Before its user saves anything, if a kill has interrupted that.
         if let Some(own) =
-            node.home.own_journal().filter(|own| !node.home.standing(*own).is_repairing())
+            node.env.own_journal().filter(|own| !node.env.standing(*own).is_repairing())
         {
             node.mend(own)?;
         }
@@ -72,16 +72,22 @@ impl Node {
         Ok(node)
     }
 
-    fn new(store: Box<dyn Store>, mut keeper: Keeper, config: Config, rng: Rng, now: Time) -> Self {
-        keeper.set_time(now);
+    fn new(
+        store: Box<dyn Store>,
+        mut vault: OpenVault,
+        config: Config,
+        rng: Rng,
+        now: Time,
+    ) -> Self {
+        vault.set_time(now);
         Self {
-            home: crate::node::Home {
+            env: crate::node::Env {
                 config,
                 now,
                 rng,
-                rows: Rows::new(store).sealing(keeper.local_key().clone()),
+                rows: Rows::new(store).sealing(vault.local_key().clone()),
                 totals: Totals::default(),
-                keeper,
+                vault,
                 timers: Timers::default(),
                 upkeep: Default::default(),
                 due: BTreeSet::new(),
@@ -104,37 +110,37 @@ impl Node {
 
     /// Says whether the store had layout 2.
     pub(super) fn open_store(&mut self, repair: bool) -> Result<bool> {
-        let lost = if repair { self.home.rows.salvage()? } else { Some(Vec::new()) };
+        let lost = if repair { self.env.rows.salvage()? } else { Some(Vec::new()) };
         let repair = repair || self.is_incomplete()?;
         let lost = if repair { self.with_lost_in_move(lost)? } else { None };
         let is_old = self.raise_version(repair)?;
-        self.home.totals = Totals { scrubbed_s: self.home.now.wall_s, ..Totals::default() };
+        self.env.totals = Totals { scrubbed_s: self.env.now.wall_s, ..Totals::default() };
         if is_old {
             self.convert_old_store(repair)?;
         } else if repair {
-            self.mending().begin_repairs(lost.as_deref())?;
-        } else if let Some(totals) = self.home.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
-            (self.home.totals, self.totals_stored) = (totals.clone(), totals);
-            self.mending().park_old_repairs()?;
+            self.repairer().begin_repairs(lost.as_deref())?;
+        } else if let Some(totals) = self.env.rows.get::<Totals>(&RowKey::new(0, Table::Totals))? {
+            (self.env.totals, self.totals_stored) = (totals.clone(), totals);
+            self.repairer().park_old_repairs()?;
         }
         Ok(is_old)
     }
 
     fn lose_all_seats(&mut self) -> Result<()> {
-        let ids: Vec<JournalId> = self.home.journals();
-        ids.into_iter().try_for_each(|id| self.home.lose_seats(id))
+        let ids: Vec<JournalId> = self.env.journals();
+        ids.into_iter().try_for_each(|id| self.env.lose_seats(id))
     }
 
     /// Whether the store has a statement that this vault has forgotten, or a report that one of its
     /// seats is lost.
     pub(in crate::node) fn shows_seats_lost(&mut self) -> Result<bool> {
-        for id in self.home.journals() {
-            for number in self.with(id, |node, journal| node.mending().prefixes(journal))? {
+        for id in self.env.journals() {
+            for number in self.with(id, |node, journal| node.repairer().prefixes(journal))? {
                 let (record, table) =
-                    (self.home.keeper.record(id)?, RowKey::new(number, Table::Statement));
+                    (self.env.vault.record(id)?, RowKey::new(number, Table::Statement));
                 let mut from = table.clone();
                 while let Some((key, it)) =
-                    self.home.rows.scan::<Statement>(&from, &table.clone().end(), 1)?.pop()
+                    self.env.rows.scan::<Statement>(&from, &table.clone().end(), 1)?.pop()
                 {
                     let is_report = it.slot().kind == Kind::SeatLost;
                     if record.forgot(&it) || (is_report && record.seats.contains(&it.author)) {
@@ -149,10 +155,10 @@ impl Node {
 
     /// Rids a data folder that is not the vault's latest of all that may no longer hold.
     fn distrust(&mut self, journal: &mut Journal, doubt: Option<&Doubt>) -> Result<()> {
-        self.mending().forget_consents(journal)?;
-        self.mending().unsay(journal, doubt)?;
-        self.mending().shed_foreign_keys(journal)?;
-        if self.home.standing(journal.id).is_repairing() {
+        self.repairer().forget_consents(journal)?;
+        self.repairer().unsay(journal, doubt)?;
+        self.repairer().shed_foreign_keys(journal)?;
+        if self.env.standing(journal.id).is_repairing() {
             Ok(())
         } else {
             self.fall_behind(journal)
@@ -161,13 +167,13 @@ impl Node {
 
     /// The data folder may hold less than the vault remembers of this journal.
     pub(super) fn fall_behind(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.own_journal() == Some(journal.id) {
+        if self.env.own_journal() == Some(journal.id) {
             self.owner().renew_notes()?;
-            self.home.doubt_second_copies(journal.id)?;
+            self.env.doubt_second_copies(journal.id)?;
         }
-        self.home.keeper.record_mut(journal.id)?.distrust_folder();
+        self.env.vault.record_mut(journal.id)?.distrust_folder();
         self.redraft(journal)?;
         self.owner().remember_held_part(journal)?;
-        self.mending().catch_up(journal)
+        self.repairer().catch_up(journal)
     }
 }

@@ -1,7 +1,7 @@
 //! The calls that begin and follow operations (R9, R12, R17, R18).
 
 use super::Node;
-use super::home::record::Intent;
+use super::env::record::Intent;
 use super::owner::operations::{NO_ROOM, check};
 use super::owner::space::survey::Finds;
 use crate::journal::Waiting;
@@ -21,13 +21,13 @@ impl Node {
                 node.owner().survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
             Ok(Space {
-                used_bytes: journal.used_bytes(&node.home.config.limits),
-                quota_bytes: node.home.config.limits.journal_bytes_max,
+                used_bytes: journal.used_bytes(&node.env.config.limits),
+                quota_bytes: node.env.config.limits.journal_bytes_max,
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
                 release_s: node.first_date(journal, waiting)?,
                 frees_unasked: journal
-                    .consents(&mut node.home.rows)?
+                    .consents(&mut node.env.rows)?
                     .case(&Waiting::new(u64::MAX, true))
                     .may_get_consent(),
             })
@@ -37,20 +37,20 @@ impl Node {
     /// Queues an operation behind this device's earlier ones, but the removal of another device
     /// before them. It outlives a crash.
     pub fn propose(&mut self, operation: Operation) -> Result<OperationId> {
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             let cancels =
                 matches!(operation, Operation::CancelCompactions | Operation::CancelDeletion);
-            match node.net.phase(&node.home, journal)? {
+            match node.net.phase(&node.env, journal)? {
                 Phase::Active => node.check_roster(journal)?,
                 // Whatever needs no roster can wait in the queue.
                 Phase::CatchingUp
                     if cancels || matches!(operation, Operation::Rotate | Operation::Compact) => {}
                 Phase::SeatLost => return Err(Error::Refused(Busy::SeatLost.to_string())),
-                phase => return Err(node.net.inactive(&mut node.home, journal, phase)?),
+                phase => return Err(node.net.inactive(&mut node.env, journal, phase)?),
             }
             node.owner().end_removed_seats(journal)?;
             let removes = matches!(operation, Operation::RemoveDevice(_));
-            let queued = node.home.keeper.own().open.len();
+            let queued = node.env.vault.own().open.len();
             if !cancels && queued >= OPERATIONS_MAX + if removes { DEVICES_MAX } else { 0 } {
                 return Err(Error::Busy(Busy::Overloaded));
             }
@@ -87,15 +87,15 @@ impl Node {
                 }
                 Operation::SetHolders(holders) => Intent::Deal(node.circle(journal, &holders)?),
             };
-            node.home.check_dates(journal, intent.seats())?;
-            node.home.note_dates(journal, &intent)?;
+            node.env.check_dates(journal, intent.seats())?;
+            node.env.note_dates(journal, &intent)?;
             if queued == 0 {
                 check(journal, &intent).map_err(Error::Invalid)?;
             }
             if let Intent::RemoveDevice(phone) = intent {
-                node.home.emit(Event::Leaving(phone));
+                node.env.emit(Event::Leaving(phone));
             }
-            node.home.due.insert(journal.id);
+            node.env.due.insert(journal.id);
             let id = node.owner().queue(intent);
             node.owner().mark_if_heard(journal).map(|()| id)
         })
@@ -103,7 +103,7 @@ impl Node {
 
     /// Stops waiting for an operation that has not won. Guardians who hold it may still commit it.
     pub fn cancel(&mut self, id: OperationId) -> Result<()> {
-        let operation = self.home.keeper.own().open.iter().find(|operation| operation.id == id);
+        let operation = self.env.vault.own().open.iter().find(|operation| operation.id == id);
         let operation =
             operation.ok_or_else(|| Error::NotFound(format!("operation {} is not open", id.0)))?;
         let why = match (&operation.state, &operation.intent) {
@@ -118,14 +118,14 @@ impl Node {
         let operation = operation.clone();
         let why = match operation.intent.clone() {
             Intent::Delete | Intent::Compact => {
-                self.with(self.home.own()?, |node, journal| {
+                self.with(self.env.own()?, |node, journal| {
                     node.owner().object_to_own(journal, &operation)?;
                     node.owner().withdraw_final_consent(journal, id)
                 })?;
                 "it was cancelled".into()
             }
-            Intent::Deal(circle) => self.with(self.home.own()?, |node, journal| {
-                node.home.forget_acceptances(journal, &circle, why.into())
+            Intent::Deal(circle) => self.with(self.env.own()?, |node, journal| {
+                node.env.forget_acceptances(journal, &circle, why.into())
             })?,
             Intent::Recover { request, .. } => {
                 // Guardians may still approve it, and `recover` could no longer move the note.
@@ -134,37 +134,35 @@ impl Node {
             }
             _ => why.into(),
         };
-        self.home.set_state(id, OperationState::Refused(why));
-        self.home.due.extend(self.home.own_journal());
+        self.env.set_state(id, OperationState::Refused(why));
+        self.env.due.extend(self.env.own_journal());
         Ok(())
     }
 
     /// The names of the guardians who stay, if the next operation is a deal.
     pub(crate) fn next_stayers(&mut self) -> Result<Vec<String>> {
-        let next = self.home.keeper.own().open.first().map(|it| it.intent.clone());
+        let next = self.env.vault.own().open.first().map(|it| it.intent.clone());
         let Some(Intent::Deal(circle)) = next else { return Ok(Vec::new()) };
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             let stayers = journal.stayers(&circle);
-            Ok(stayers.map(|seat| node.home.first_card(journal.id, seat).name).collect())
+            Ok(stayers.map(|seat| node.env.first_card(journal.id, seat).name).collect())
         })
     }
 
     /// The proposals that have won, from epoch `first` on.
     pub(crate) fn winners_since(&mut self, first: u64) -> Result<Vec<Proposal>> {
-        self.with(self.home.own()?, |node, journal| {
-            (first..journal.epoch.number)
-                .map(|it| journal.winner(&mut node.home.rows, it))
-                .collect()
+        self.with(self.env.own()?, |node, journal| {
+            (first..journal.epoch.number).map(|it| journal.winner(&mut node.env.rows, it)).collect()
         })
     }
 
     pub(crate) fn own_epoch(&mut self, number: u64) -> Result<Epoch> {
-        self.with(self.home.own()?, |node, journal| journal.epoch_at(&mut node.home.rows, number))
+        self.with(self.env.own()?, |node, journal| journal.epoch_at(&mut node.env.rows, number))
     }
 
     /// The last finished operations, then the open ones.
     pub fn operations(&self) -> Vec<(OperationId, OperationState)> {
-        let own = self.home.keeper.own();
+        let own = self.env.vault.own();
         own.finished
             .iter()
             .cloned()

@@ -12,8 +12,8 @@ impl Node {
     /// Lets this phone's pending saves become orphans if its open request to recover wins, where
     /// it would have saved them again. This is for a phone that has been in other hands.
     pub fn disown_pending(&mut self) -> Result<()> {
-        let id = self.home.own()?;
-        let Some(seat) = self.home.requested_seat(id) else { return Ok(()) };
+        let id = self.env.own()?;
+        let Some(seat) = self.env.requested_seat(id) else { return Ok(()) };
         self.with(id, |node, journal| node.owner().note_awaited(journal, seat))
     }
 

@@ -9,8 +9,8 @@ use crate::crypto::{DataKey, Sealed};
 use crate::ids::{decode, encode};
 use crate::limits::PARCEL_PAGE_BYTES_FULL;
 use crate::node::Node;
-use crate::node::home::binding::moving::newer;
-use crate::node::home::binding::{Asking, Moving, Packed};
+use crate::node::env::binding::moving::newer;
+use crate::node::env::binding::{Asking, Moving, Packed};
 use crate::node::upgrade::parcel_1;
 use crate::rows::{RowKey, STORE_VERSION, Table};
 use crate::{Error, Hash, KeyRange, Result};
@@ -73,12 +73,12 @@ impl Node {
     /// On a phone that has moved out: the pages of its parcel in turn, and then `None`. Page 0
     /// starts again, however often that is needed.
     pub fn parcel_page(&mut self, index: u64) -> Result<Option<Vec<u8>>> {
-        self.home.check_not_spent()?;
-        let home = &mut self.home;
+        self.env.check_not_spent()?;
+        let env = &mut self.env;
         let sealed;
-        let (version, key, vault) = match home.keeper.moving() {
+        let (version, key, vault) = match env.vault.moving() {
             Moving::Leaving { to, packed, .. } => {
-                sealed = packed.seal(*to, &mut home.rng)?;
+                sealed = packed.seal(*to, &mut env.rng)?;
                 (VERSION, &packed.key, &sealed)
             }
             Moving::Finished { gone, .. } => (VERSION, &gone.key, &gone.vault),
@@ -86,7 +86,7 @@ impl Node {
             _ => return refuse("this phone has not moved out, so it has no parcel"),
         };
         if index == 0 {
-            let place = Place { reading: home.rng.u64(), index };
+            let place = Place { reading: env.rng.u64(), index };
             self.parcel.reading = Some((place.next(), Some(RowKey::journal(0))));
             return Ok(Some(place.page(version, &encode(vault))));
         }
@@ -94,7 +94,7 @@ impl Node {
         let (place, from) = reading.ok_or_else(out_of_turn)?;
         let Some(from) = from else { return Ok(None) };
         let (mut rows, mut bytes, mut next) = (Vec::new(), 0, None);
-        home.rows.visit(&from, &RowKey::journal(u64::MAX), &mut |key, value| {
+        env.rows.visit(&from, &RowKey::journal(u64::MAX), &mut |key, value| {
             if bytes >= PARCEL_PAGE_BYTES_FULL {
                 next = Some(RowKey::from(key));
                 return false;
@@ -110,13 +110,13 @@ impl Node {
 
     /// On the new phone: takes the pages of a parcel in turn. Page 0 starts again.
     pub fn move_in(&mut self, page: &[u8]) -> Result<Taken> {
-        self.home.check_not_spent()?;
+        self.env.check_not_spent()?;
         let (version, place, body) = Place::of(page)?;
         if place.index == 0 {
             return self.take_first(version, place, body);
         }
         let taking = self.parcel.taking.as_mut().filter(|it| it.next == place);
-        let (taking, home) = (taking.ok_or_else(out_of_turn)?, &mut self.home);
+        let (taking, env) = (taking.ok_or_else(out_of_turn)?, &mut self.env);
         let batch = taking.first.key().decrypt(&encode(&place), body).and_then(|it| decode(&it));
         let (rows, is_last): Batch = batch.ok_or_else(damaged)?;
         if rows.iter().any(|(key, _)| key.len() < KEY_BYTES_MIN) {
@@ -125,45 +125,45 @@ impl Node {
         for (key, value) in rows {
             let key = RowKey::from(&key[..]);
             taking.is_partial |= key == arriving_key();
-            home.rows.put_bytes(&key, &value)?;
+            env.rows.put_bytes(&key, &value)?;
         }
         taking.next = place.next();
         if !is_last {
             return Ok(Taken::More);
         }
         if !taking.is_partial {
-            home.rows.delete(&arriving_key())?;
+            env.rows.delete(&arriving_key())?;
         }
         match &taking.first {
             First::Locked(packed) => {
-                home.rows.put(&whole_key(), &packed.parcel)?;
-                home.rows.commit()?;
-                home.keeper.receive(taking.asking.clone(), Some(packed.clone()), &mut home.rng)?;
+                env.rows.put(&whole_key(), &packed.parcel)?;
+                env.rows.commit()?;
+                env.vault.receive(taking.asking.clone(), Some(packed.clone()), &mut env.rng)?;
                 Ok(Taken::Whole)
             }
             First::Unlocked(vault) => {
-                home.rows.commit()?;
-                vault.arrive(&mut home.keeper, &taking.asking, home.now).map(|()| Taken::Done)
+                env.rows.commit()?;
+                vault.arrive(&mut env.vault, &taking.asking, env.now).map(|()| Taken::Done)
             }
         }
     }
 
     fn take_first(&mut self, version: u8, place: Place, body: &[u8]) -> Result<Taken> {
-        let (keeper, vault) = (&self.home.keeper, decode::<Sealed>(body).ok_or_else(damaged)?);
-        if keeper.moving().destination().is_some() {
-            self.home.check_not_moving()?;
+        let (vault, sealed) = (&self.env.vault, decode::<Sealed>(body).ok_or_else(damaged)?);
+        if vault.moving().destination().is_some() {
+            self.env.check_not_moving()?;
         }
         let (asking, first) = match version {
-            VERSION => keeper.open_parcel(&vault).map(|(by, it)| (by, First::Locked(it)))?,
-            _ => parcel_1::Unlocked::open(keeper, &vault)
+            VERSION => vault.open_parcel(&sealed).map(|(by, it)| (by, First::Locked(it)))?,
+            _ => parcel_1::Unlocked::open(vault, &sealed)
                 .map(|(by, it)| (by, First::Unlocked(it)))?,
         };
         // The first phone may have erased its keys for this one's receipt, and an unlock would
         // erase the only secret that opens its parcel. A cancel here shows nothing of that phone.
         let is_promised = match &first {
-            First::Locked(packed) => keeper.is_promised_to_another(packed.phone),
+            First::Locked(packed) => vault.is_promised_to_another(packed.phone),
             // An earlier release has surely erased its keys, so it gives way only to an open move.
-            First::Unlocked(_) => matches!(keeper.moving(), Moving::Locked { .. }),
+            First::Unlocked(_) => matches!(vault.moving(), Moving::Locked { .. }),
         };
         if is_promised {
             return refuse(
@@ -171,27 +171,27 @@ impl Node {
                  for the receipt: keep this home for that phone, and move this one to a new home",
             );
         }
-        if !keeper.moving().is_frozen() {
+        if !vault.moving().is_frozen() {
             self.check_vacant()?;
             let restored = self.restored_identity()?;
-            self.home.keeper.set_restored(restored);
-            self.home.keeper.receive(asking, None, &mut self.home.rng)?;
+            self.env.vault.set_restored(restored);
+            self.env.vault.receive(asking, None, &mut self.env.rng)?;
             return Ok(Taken::Again);
         }
         self.drop_all_rows()?;
         // Each page is committed, so a backup may hold only some of them.
-        self.home.rows.put(&arriving_key(), &())?;
+        self.env.rows.put(&arriving_key(), &())?;
         self.parcel.taking = Some(Taking { next: place.next(), asking, first, is_partial: false });
         Ok(Taken::More)
     }
 
     pub(super) fn drop_all_rows(&mut self) -> Result<()> {
-        self.home.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))
+        self.env.rows.delete_range(&RowKey::journal(0), &RowKey::journal(u64::MAX))
     }
 
     /// The last parcel that this store has taken whole.
     pub(super) fn whole_parcel(&mut self) -> Result<Option<Hash>> {
-        self.home.rows.get(&whole_key())
+        self.env.rows.get(&whole_key())
     }
 
     /// Fails unless the store has all of `parcel`, and can read and open it.
@@ -199,27 +199,27 @@ impl Node {
         if self.whole_parcel()? != Some(parcel) {
             return refuse("this phone no longer has the whole parcel: give it the parcel again");
         }
-        if self.home.rows.get::<u32>(&RowKey::new(0, Table::Version))? > Some(STORE_VERSION) {
+        if self.env.rows.get::<u32>(&RowKey::new(0, Table::Version))? > Some(STORE_VERSION) {
             return Err(newer());
         }
-        self.home.rows.read_through(Vec::new(), u64::MAX).map(drop)
+        self.env.rows.read_through(Vec::new(), u64::MAX).map(drop)
     }
 
     /// On the old phone, before it moves out: adds to the parcel what the runtime keeps outside the
     /// store, such as its list of relays.
     pub fn pack(&mut self, luggage: &[u8]) -> Result<()> {
-        self.home.check_not_spent()?;
-        if self.home.keeper.moving().is_frozen() {
+        self.env.check_not_spent()?;
+        if self.env.vault.moving().is_frozen() {
             return Ok(());
         }
-        self.home.rows.put_bytes(&luggage_key(), luggage)
+        self.env.rows.put_bytes(&luggage_key(), luggage)
     }
 
     /// What the old phone [packed](Self::pack), if this phone has moved in.
     pub fn unpack(&mut self) -> Result<Option<Vec<u8>>> {
-        let Moving::Arrived { .. } = self.home.keeper.moving() else { return Ok(None) };
+        let Moving::Arrived { .. } = self.env.vault.moving() else { return Ok(None) };
         Ok(self
-            .home
+            .env
             .rows
             .first_bytes(&luggage_key(), &luggage_key().next())?
             .map(|(_, bytes)| bytes))
@@ -228,18 +228,18 @@ impl Node {
     /// A store amid a move has no keys to mend it with, so it only notes what is to be mended.
     pub(super) fn open_frozen(&mut self, repair: bool) -> Result<()> {
         if repair {
-            let lost = self.home.rows.salvage()?;
+            let lost = self.env.rows.salvage()?;
             let lost = self.with_lost_in_move(lost)?;
-            self.home.rows.put(&cut_key(), &lost)?;
-            self.home.rows.delete(&whole_key())?;
-            self.home.rows.commit()?;
+            self.env.rows.put(&cut_key(), &lost)?;
+            self.env.rows.delete(&whole_key())?;
+            self.env.rows.commit()?;
         }
         Ok(())
     }
 
     /// Whether a move has left rows out of the store.
     pub(super) fn is_incomplete(&mut self) -> Result<bool> {
-        Ok(self.home.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
+        Ok(self.env.rows.first_bytes(&arriving_key(), &arriving_key().end())?.is_some())
     }
 
     /// Adds to `lost` what a move has left out, and forgets that. `None` stands for any row.
@@ -247,11 +247,11 @@ impl Node {
         &mut self,
         lost: Option<Vec<KeyRange>>,
     ) -> Result<Option<Vec<KeyRange>>> {
-        let is_partial = self.home.rows.get::<()>(&arriving_key())?.is_some()
+        let is_partial = self.env.rows.get::<()>(&arriving_key())?.is_some()
             || lost.iter().flatten().any(|range| cut_key().starts_any_of(range));
         let cut =
-            self.home.rows.get::<Option<Vec<KeyRange>>>(&cut_key())?.unwrap_or(Some(Vec::new()));
-        self.home.rows.delete_range(&arriving_key(), &arriving_key().end())?;
+            self.env.rows.get::<Option<Vec<KeyRange>>>(&cut_key())?.unwrap_or(Some(Vec::new()));
+        self.env.rows.delete_range(&arriving_key(), &arriving_key().end())?;
         Ok(lost.zip(cut).filter(|_| !is_partial).map(|(lost, cut)| [lost, cut].concat()))
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::home::heard::Want;
-use super::{Home, Node};
+use super::env::heard::Want;
+use super::{Env, Node};
 use crate::journal::Journal;
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Seat};
@@ -19,7 +19,7 @@ impl Node {
         let id = request.journal();
         self.check_guardian(id)?;
         if !request.is_genuine()
-            || self.home.keeper.record(id)?.identity.is_some_and(|known| known != request.identity)
+            || self.env.vault.record(id)?.identity.is_some_and(|known| known != request.identity)
         {
             return Err(Error::Invalid(
                 "this request has a bad signature, or names another identity".into(),
@@ -29,17 +29,17 @@ impl Node {
             let why = "this request is void: there has been a recovery or a guardian change since its link";
             return Err(Error::Refused(why.into()));
         }
-        self.home.due.insert(id);
-        self.home.keeper.guardian_mut(id)?.take_request(request)?;
-        self.home.emit(Event::Asked(id));
+        self.env.due.insert(id);
+        self.env.vault.guardian_mut(id)?.take_request(request)?;
+        self.env.emit(Event::Asked(id));
         Ok(request.id())
     }
 
     /// What this phone is asked as a guardian, and the requests to recover its own identity.
     pub fn questions(&mut self) -> Result<Vec<Question>> {
         let mut questions = Vec::new();
-        for id in self.home.journals() {
-            let record = self.home.keeper.record(id)?;
+        for id in self.env.journals() {
+            let record = self.env.vault.record(id)?;
             if !record.has_left() && record.role != Role::Friend {
                 questions.extend(self.with(id, |node, journal| node.questions_in(journal))?);
             }
@@ -50,14 +50,14 @@ impl Node {
     /// Gives this guardian's answer. A yes is final once it is no longer held back.
     pub fn answer(&mut self, journal: JournalId, question: Hash, yes: bool) -> Result<()> {
         self.check_guardian(journal)?;
-        self.home.due.insert(journal);
+        self.env.due.insert(journal);
         self.with(journal, |node, journal| {
             if node.is_revoked_in(journal)? {
                 let why =
                     "this phone has been removed from its owner's devices, so it guards nobody";
                 return Err(Error::Refused(why.into()));
             }
-            let open = node.home.asked(journal)?;
+            let open = node.env.asked(journal)?;
             let found = open.iter().find(|(it, _)| it.question_id() == question);
             let (asked, _) = found.cloned().ok_or_else(|| unknown(question))?;
             let given = node.answer_given(journal, &asked)?;
@@ -74,21 +74,18 @@ impl Node {
                 (_, true) => Answer::Approved,
             };
             if let Motion::Recover(request) = &asked.motion {
-                node.home.due.insert(request.journal());
-                node.home
-                    .keeper
-                    .guardian_mut(request.journal())?
-                    .answer_request(request, answer)?;
+                node.env.due.insert(request.journal());
+                node.env.vault.guardian_mut(request.journal())?.answer_request(request, answer)?;
                 if answer == Answer::Waiting(UNTIMED) {
-                    node.home.want(journal.id, Want::AskAgain);
+                    node.env.want(journal.id, Want::AskAgain);
                 }
             }
             // A later request may take the place of a declined one.
             if asked.change().is_some() || !yes {
-                let mut answers = node.home.answers(journal)?;
+                let mut answers = node.env.answers(journal)?;
                 answers.forget_closed(&Vec::from_iter(open.iter().map(|(it, _)| it.question_id())));
                 answers.give(question, &journal.waits_of(&asked), yes);
-                node.home.keep_answers(journal, answers)?;
+                node.env.keep_answers(journal, answers)?;
             }
             Ok(())
         })
@@ -96,13 +93,13 @@ impl Node {
 
     /// Tells the guardians that this device objects to a question about its identity.
     pub fn object(&mut self, question: Hash) -> Result<()> {
-        self.with(self.home.own()?, |node, journal| {
-            let asked = node.home.asked(journal)?;
+        self.with(self.env.own()?, |node, journal| {
+            let asked = node.env.asked(journal)?;
             let has_cancelled = match asked.iter().find(|(it, _)| it.question_id() == question) {
                 Some((proposal, _)) => node.owner().cancel_if_destructive(journal, proposal)?,
                 // Its yeses may have come in since the person read it.
-                None if journal.names_of_waits(&mut node.home.rows)?.contains(&question) => {
-                    node.home.device(journal).is_some()
+                None if journal.names_of_waits(&mut node.env.rows)?.contains(&question) => {
+                    node.env.device(journal).is_some()
                         && node.owner().queue_cancel(journal).map(|_| true)?
                 }
                 None => return Err(unknown(question)),
@@ -119,12 +116,12 @@ impl Node {
     /// of one generation have the same waiting period.
     fn has_roster_of(&self, journal: &Journal, asked: &Proposal) -> Result<bool> {
         let is_later = |request: &Request| request.generation > journal.epoch.generation;
-        Ok(journal.root.chain >= self.home.keeper.record(journal.id)?.chain.max(1)
+        Ok(journal.root.chain >= self.env.vault.record(journal.id)?.chain.max(1)
             && !matches!(&asked.motion, Motion::Recover(request) if is_later(request)))
     }
 
     fn questions_in(&mut self, journal: &Journal) -> Result<Vec<Question>> {
-        let asked = self.home.asked(journal)?;
+        let asked = self.env.asked(journal)?;
         let requests: Vec<Hash> = asked
             .iter()
             .filter(|(p, _)| p.change().is_none())
@@ -133,7 +130,7 @@ impl Node {
         let objections = self.owner().objectors(journal)?;
         let mut names = BTreeMap::new();
         for device in &journal.epoch.devices {
-            names.insert(device.seat.key, self.home.card_of(journal, &device.seat)?.name);
+            names.insert(device.seat.key, self.env.card_of(journal, &device.seat)?.name);
         }
         let name = |key| names.get(&key).cloned();
         let mut questions = Vec::new();
@@ -143,11 +140,11 @@ impl Node {
             let ends_waits = proposal.question().is_none();
             let answer = self.answer_given(journal, &proposal)?;
             let may_be_unseen =
-                proposal.change().is_none() && self.home.is_asked_again(journal, id)?;
+                proposal.change().is_none() && self.env.is_asked_again(journal, id)?;
             let (mut joining, mut leaving) = Default::default();
             let (asker, subject) = match proposal.motion {
                 Motion::Recover(request) => {
-                    (Some(self.home.first_card(journal.id, &request.seat).name), Subject::Recovery)
+                    (Some(self.env.first_card(journal.id, &request.seat).name), Subject::Recovery)
                 }
                 Motion::Change { proposer, change: Change::Deal { circle, .. }, .. } => {
                     let subject;
@@ -199,7 +196,7 @@ impl Node {
         let mut holders = |circle: &Circle| -> Result<BTreeMap<SeatKey, Holder>> {
             let holder = |seat: &Seat| {
                 let role = circle.guardian(seat.key).map_or(Role::Friend, |_| Role::Guardian);
-                let name = self.home.card_of(journal, seat)?.name;
+                let name = self.env.card_of(journal, seat)?.name;
                 Ok((seat.key, Holder { name, phone: seat.phone(), role }))
             };
             circle.seats().map(holder).collect()
@@ -232,8 +229,8 @@ impl Node {
 
     fn answer_given(&mut self, journal: &Journal, asked: &Proposal) -> Result<Answer> {
         let question = asked.question_id();
-        let said = self.home.answers(journal)?.to(question, &journal.waits_of(asked));
-        let guardian = &self.home.keeper.record(journal.id)?.guardian;
+        let said = self.env.answers(journal)?.to(question, &journal.waits_of(asked));
+        let guardian = &self.env.vault.record(journal.id)?.guardian;
         // The phone may have approved by itself, on a consent that has been withdrawn since.
         let has_approved = guardian.vote.as_ref().is_some_and(
             |it| matches!(&it.body, Body::Vote { approved, .. } if approved.contains(&asked.id())),
@@ -242,7 +239,7 @@ impl Node {
         Ok(match (request, if has_approved { Some(true) } else { said }) {
             (Some((_, Answer::Waiting(until_s))), _) => match *until_s {
                 UNTIMED => Answer::Waiting(UNTIMED),
-                until_s => Answer::Waiting(self.home.wall_of(until_s).min(UNTIMED - 1)),
+                until_s => Answer::Waiting(self.env.wall_of(until_s).min(UNTIMED - 1)),
             },
             (Some((_, answer)), _) => *answer,
             (None, Some(true)) => Answer::Approved,
@@ -252,7 +249,7 @@ impl Node {
     }
 
     fn check_guardian(&self, id: JournalId) -> Result<()> {
-        let record = self.home.keeper.record(id)?;
+        let record = self.env.vault.record(id)?;
         let may_be = record.role == Role::Guardian
             || (record.role == Role::Friend && record.unseated.is_some());
         if !may_be || record.seats.is_empty() {
@@ -265,11 +262,11 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     /// The open proposals that need a yes, each with its approvals. A device sees them all, so
     /// that its person can read out the code of their own change, or object to a thief's.
     pub(super) fn asked(&mut self, journal: &Journal) -> Result<Vec<(Proposal, usize)>> {
-        let (poll, record) = (journal.poll(&mut self.rows)?, self.keeper.record(journal.id)?);
+        let (poll, record) = (journal.poll(&mut self.rows)?, self.vault.record(journal.id)?);
         let handed = record.guardian.requests.iter().map(|(request, _)| request);
         let handed = handed.filter(|request| request.generation >= journal.epoch.generation);
         let handed = handed.map(|request| Proposal {
@@ -278,7 +275,7 @@ impl Home {
         });
         let sees_changes =
             record.role == Role::Device || record.guardian_in(&journal.epoch.circle).is_some();
-        let own = self.keeper.own().request().map(Request::id);
+        let own = self.vault.own().request().map(Request::id);
         let mut asked: Vec<(Proposal, usize)> = Vec::new();
         for proposal in Vec::from_iter(poll.proposals.values().cloned().chain(handed)) {
             let (id, question) = (proposal.id(), proposal.question_id());

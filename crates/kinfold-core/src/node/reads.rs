@@ -1,7 +1,7 @@
 //! The calls that read the owner's data.
 
 use super::Node;
-use super::home::standing::Standing;
+use super::env::standing::Standing;
 use super::owner::values::index::check_key;
 use super::seats::holds_data;
 use crate::journal::{Ancestry, Journal};
@@ -92,25 +92,25 @@ impl Node {
     /// How safe a save is. Within one log, saves are acknowledged in order.
     pub fn save_state(&mut self, save: &Head) -> Result<SaveState> {
         self.check_not_former(save)?;
-        self.with(self.home.own()?, |node, journal| {
-            let shown = node.home.has_shown(journal, save)?;
-            let record = node.home.keeper.record(journal.id)?;
+        self.with(self.env.own()?, |node, journal| {
+            let shown = node.env.has_shown(journal, save)?;
+            let record = node.env.vault.record(journal.id)?;
             let own = record.has_written(save.log);
             // It may have called the save acknowledged, and must not take that back.
             if record.is_stale() {
-                let phase = node.net.phase(&node.home, journal)?;
-                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+                let phase = node.net.phase(&node.env, journal)?;
+                return Err(node.net.inactive(&mut node.env, journal, phase)?);
             }
             if record.is_behind() {
                 // It may be from an identity that was abandoned.
-                let made = journal.ancestry(&mut node.home.rows, save, &record.device.written)?;
+                let made = journal.ancestry(&mut node.env.rows, save, &record.device.written)?;
                 return match (own, shown) {
                     (true, Ancestry::Yes) => Ok(SaveState::Acknowledged),
                     (true, Ancestry::No) if made != Ancestry::No => Ok(SaveState::Pending),
                     _ => Err(Error::Busy(Busy::CatchingUp)),
                 };
             }
-            let Some(place) = journal.find(&mut node.home.rows, save)? else {
+            let Some(place) = journal.find(&mut node.env.rows, save)? else {
                 let unsure = record.device.unsure || !record.device.ready;
                 let parked = node.owner().state_if_parked(journal, save)?;
                 // Only its author knows that a save which it lacks is not just on its way.
@@ -120,7 +120,7 @@ impl Node {
             };
             Ok(match node.owner().state_at(journal, place)? {
                 SaveState::Acknowledged if shown != Ancestry::Yes => {
-                    node.home.bind_view(journal).map(|()| SaveState::Acknowledged)?
+                    node.env.bind_view(journal).map(|()| SaveState::Acknowledged)?
                 }
                 state => state,
             })
@@ -130,14 +130,14 @@ impl Node {
     /// Binds the view that this wake has brought, so that reading it takes no room on the disk (R14).
     pub(super) fn bind_brought_view(&mut self) -> Result<()> {
         let is_brought = std::mem::take(&mut self.state.has_new_view);
-        let Some(id) = self.home.own_journal().filter(|_| is_brought) else { return Ok(()) };
-        if self.home.standing(id) != Standing::Sound || self.home.check_not_moving().is_err() {
+        let Some(id) = self.env.own_journal().filter(|_| is_brought) else { return Ok(()) };
+        if self.env.standing(id) != Standing::Sound || self.env.check_not_moving().is_err() {
             return Ok(());
         }
         self.with(id, |node, journal| {
-            let record = node.home.keeper.record(id)?;
-            let may_show = record.device.ready && node.home.device(journal).is_some();
-            if may_show { node.home.bind_view(journal) } else { Ok(()) }
+            let record = node.env.vault.record(id)?;
+            let may_show = record.device.ready && node.env.device(journal).is_some();
+            if may_show { node.env.bind_view(journal) } else { Ok(()) }
         })
     }
 
@@ -147,7 +147,7 @@ impl Node {
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
         self.inspecting(|node, journal| {
-            node.home.note_use(journal)?;
+            node.env.note_use(journal)?;
             read(node, journal)
         })
     }
@@ -160,9 +160,9 @@ impl Node {
         key: Option<&Key>,
         read: impl FnOnce(&mut Self, &mut Journal, Scope) -> Result<T>,
     ) -> Result<T> {
-        let (id, is_early) = (self.home.own()?, scope == Scope::Restored);
+        let (id, is_early) = (self.env.own()?, scope == Scope::Restored);
         let scope = if is_early { Scope::Latest } else { scope };
-        let is_whole = self.home.requested_seat(id).is_some()
+        let is_whole = self.env.requested_seat(id).is_some()
             && self.with(id, |node, journal| node.owner().review_whole(journal))?;
         match is_early && is_whole {
             true => self.with(id, |node, journal| read(node, journal, scope)),
@@ -180,7 +180,7 @@ impl Node {
         &mut self,
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             node.owner().check_readable(journal)?;
             read(node, journal)
         })
@@ -203,13 +203,13 @@ impl Node {
         &mut self,
         read: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
-        self.with(self.home.own()?, |node, journal| {
-            let record = node.home.keeper.record(journal.id)?;
+        self.with(self.env.own()?, |node, journal| {
+            let record = node.env.vault.record(journal.id)?;
             // A new device gets the data whole or not at all.
-            let was_device = node.home.device(journal).is_none() && holds_data(journal);
+            let was_device = node.env.device(journal).is_none() && holds_data(journal);
             if !record.is_stale() && !record.device.ready && !was_device {
-                let phase = node.net.phase(&node.home, journal)?;
-                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+                let phase = node.net.phase(&node.env, journal)?;
+                return Err(node.net.inactive(&mut node.env, journal, phase)?);
             }
             if !journal.root.local.indexed.covers(&journal.root.settled) {
                 node.owner().gather_keys(journal)?;

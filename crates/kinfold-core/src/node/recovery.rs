@@ -1,7 +1,7 @@
 //! Asking for a recovery (R12).
 
-use super::home::record::{Intent, Record};
-use super::{Home, Node};
+use super::env::record::{Intent, Record};
+use super::{Env, Node};
 use crate::journal::{Journal, Poll};
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
@@ -14,17 +14,17 @@ use crate::{
 impl Node {
     /// What a guardian gives an owner who has lost every device.
     pub fn recovery_link(&mut self, journal: JournalId) -> Result<RecoveryLink> {
-        self.home.keeper.record(journal)?;
+        self.env.vault.record(journal)?;
         self.check_not_deleted(journal)?;
         self.with(journal, |node, journal| {
             let epoch = &journal.epoch;
-            if journal.root.chain < node.home.keeper.record(journal.id)?.chain.max(1) {
+            if journal.root.chain < node.env.vault.record(journal.id)?.chain.max(1) {
                 return Err(Error::Busy(Busy::CatchingUp));
             }
-            let mut contacts = node.home.contacts(journal)?;
+            let mut contacts = node.env.contacts(journal)?;
             contacts.retain(|contact| epoch.circle.seats().any(|seat| seat.phone() == contact.key));
-            let record = node.home.keeper.record(journal.id)?;
-            let (mailboxes, home) = node.home.mailboxes_to_name(journal.id);
+            let record = node.env.vault.record(journal.id)?;
+            let (mailboxes, home) = node.env.mailboxes_to_name(journal.id);
             Ok(RecoveryLink {
                 journal: journal.id,
                 identity: epoch.identity,
@@ -42,31 +42,27 @@ impl Node {
 
     /// Asks to become the identity's only device. Each guardian must be handed the request.
     pub fn recover(&mut self, link: &RecoveryLink) -> Result<(OperationId, Request)> {
-        if let Some(seat) = self.home.requested_seat(link.journal) {
+        if let Some(seat) = self.env.requested_seat(link.journal) {
             // The phone may have been in other hands since it last asked.
             self.with(link.journal, |node, journal| {
                 node.owner().note_awaited_again(journal, seat)
             })?;
         }
         Self::check_mailboxes(&link.mailboxes)?;
-        if self.home.keeper.own().request_for(link.journal).is_some() {
-            self.net.learn_mailboxes(
-                &mut self.home,
-                link.journal,
-                (&link.mailboxes, &link.home),
-            )?;
+        if self.env.vault.own().request_for(link.journal).is_some() {
+            self.net.learn_mailboxes(&mut self.env, link.journal, (&link.mailboxes, &link.home))?;
         }
-        let open = self.home.keeper.own().open.first().map(|operation| operation.id);
-        if let Some((id, request)) = open.zip(self.home.keeper.own().request_for(link.journal))
+        let open = self.env.vault.own().open.first().map(|operation| operation.id);
+        if let Some((id, request)) = open.zip(self.env.vault.own().request_for(link.journal))
             && request.generation >= link.generation
         {
             return Ok((id, request.clone()));
         }
-        if self.home.own_journal() == Some(link.journal)
-            && self.with(link.journal, |node, journal| Ok(node.home.device(journal).is_some()))?
+        if self.env.own_journal() == Some(link.journal)
+            && self.with(link.journal, |node, journal| Ok(node.env.device(journal).is_some()))?
         {
             // Its base may name facts for which no guardian that is left has room (R16).
-            let why = match self.home.keeper.record(link.journal)?.device.ready {
+            let why = match self.env.vault.record(link.journal)?.device.ready {
                 true => "this phone is already a device of that identity",
                 false => {
                     "this phone is already a device of that identity, and is fetching its data. If \
@@ -75,8 +71,8 @@ impl Node {
             };
             return Err(Error::Refused(why.into()));
         }
-        if self.home.keeper.record(link.journal).is_ok() {
-            let phone = PeerKey(self.home.keeper.phone().public());
+        if self.env.vault.record(link.journal).is_ok() {
+            let phone = PeerKey(self.env.vault.phone().public());
             self.with(link.journal, |_, journal| {
                 match journal.epoch.generation >= link.generation {
                     true => check_not_holder(&journal.epoch, phone).map_err(Error::Refused),
@@ -86,10 +82,9 @@ impl Node {
         }
         // A device that lost only its data folder gets everything back without a recovery.
         let refetches = |r: &Record| r.is_behind() && r.device.ready && !r.seats.is_empty();
-        if self.home.keeper.record(link.journal).is_ok_and(refetches)
-            && !self.with(link.journal, |node, journal| {
-                node.net.only_awaits_seat(&node.home, journal)
-            })?
+        if self.env.vault.record(link.journal).is_ok_and(refetches)
+            && !self
+                .with(link.journal, |node, journal| node.net.only_awaits_seat(&node.env, journal))?
         {
             return Err(Error::Busy(Busy::CatchingUp));
         }
@@ -101,29 +96,29 @@ impl Node {
             &link.contacts,
             &link.card_key,
         )?;
-        self.net.learn_mailboxes(&mut self.home, link.journal, (&link.mailboxes, &link.home))?;
-        self.home.refuse_all("a newer request replaced it");
+        self.net.learn_mailboxes(&mut self.env, link.journal, (&link.mailboxes, &link.home))?;
+        self.env.refuse_all("a newer request replaced it");
         let seat = self.new_seat(link.journal)?;
-        let request = Request::new(link, seat.clone(), self.home.keeper.secret(seat.key)?);
-        self.home.keeper.record_mut(link.journal)?.ask_to_recover();
+        let request = Request::new(link, seat.clone(), self.env.vault.secret(seat.key)?);
+        self.env.vault.record_mut(link.journal)?.ask_to_recover();
         let intent = Intent::Recover {
             request: request.clone(),
             threshold: link.threshold,
             expected_bytes: link.bytes,
         };
         let id = self.owner().queue(intent);
-        self.home.keeper.own_mut().recovery = Some(id);
+        self.env.vault.own_mut().recovery = Some(id);
         self.await_seat(link.journal, Role::Device, seat.key)?;
         Ok((id, request))
     }
 
     /// This phone's newest recovery, open or finished.
     pub fn recovery(&self) -> Option<OperationId> {
-        self.home.keeper.own().recovery
+        self.env.vault.own().recovery
     }
 }
 
-impl Home {
+impl Env {
     /// How far each guardian has come with `request`. Until the commit, its proposal in `poll` is `id`.
     pub(super) fn guardians_progress(
         &mut self,
@@ -173,7 +168,7 @@ impl Home {
 
     /// The seat that this phone's open request asks for in journal `id`.
     pub(in crate::node) fn requested_seat(&self, id: JournalId) -> Option<SeatKey> {
-        self.keeper.own().request_for(id).map(|request| request.seat.key)
+        self.vault.own().request_for(id).map(|request| request.seat.key)
     }
 }
 

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeMap;
 
-use super::home::timers::Timer;
+use super::env::timers::Timer;
 use super::net::errands::Load;
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::crypto::Signature;
 use crate::ids::encode;
 use crate::journal::Journal;
@@ -24,7 +24,7 @@ impl Node {
     /// check. It only takes revocations there, which are no secret.
     pub fn hear_of_relays(&mut self, peer: PeerKey, mut relays: Vec<Contact>) {
         relays.retain(Contact::is_dialable);
-        self.net.hear_of_relays(&mut self.home, peer, relays);
+        self.net.hear_of_relays(&mut self.env, peer, relays);
     }
 
     /// On a device: the revocations that removed phones have left. It delivers them in each wake, but
@@ -51,18 +51,18 @@ impl Node {
 
     /// On any member of its journal: takes a revocation that came by hand, and passes it on.
     pub fn take_revocation(&mut self, revocation: &Revocation) -> Result<()> {
-        self.home.keeper.record(revocation.journal)?;
+        self.env.vault.record(revocation.journal)?;
         self.with(revocation.journal, |node, journal| {
             node.check_roster(journal)?;
             for seat in &revocation.seats {
-                journal.offer_statement(&mut node.home.rows, &statement_of(*seat))?;
+                journal.offer_statement(&mut node.env.rows, &statement_of(*seat))?;
             }
             if !revocation.seats.iter().any(|(seat, _)| journal.is_revoked(*seat)) {
                 return Err(Error::Refused(
                     "no seat in the roster has signed that revocation".into(),
                 ));
             }
-            node.home.due.insert(journal.id);
+            node.env.due.insert(journal.id);
             node.keep_revocations(journal)
         })
     }
@@ -70,8 +70,8 @@ impl Node {
     /// On a device: delivers the revocations of removed phones, in each wake. Nobody confirms them:
     /// a mailbox may be wiped, or a ward may seat the phone at any later time.
     pub(super) fn deliver_revocations(&mut self, journal: &Journal) -> Result<()> {
-        let device = &self.home.keeper.record(journal.id)?.device;
-        if !device.ready || self.home.device(journal).is_none() {
+        let device = &self.env.vault.record(journal.id)?.device;
+        if !device.ready || self.env.device(journal).is_none() {
             return Ok(());
         }
         let before = device.revoking;
@@ -79,32 +79,32 @@ impl Node {
         let looked = revoking.epoch.unwrap_or(0);
         if looked < journal.epoch.removal {
             revoking.epoch = Some(journal.epoch.removal);
-            if self.home.has_removed_since(journal, looked)? {
+            if self.env.has_removed_since(journal, looked)? {
                 revoking = revoking.begun();
             }
         }
-        let round = (journal.epoch.removal, self.home.steady_s() / ROUND_S);
+        let round = (journal.epoch.removal, self.env.steady_s() / ROUND_S);
         if revoking.has_begun()
             && self.net.errands.round != Some(round)
             && self.heard(journal.id).has_drained
             && self.owner().has_opened(journal, &journal.root.settled)?
             && self.send_revocations(journal, round)?
         {
-            self.home.arm(Timer::Due(journal.id), ROUND_S * 1000);
+            self.env.arm(Timer::Due(journal.id), ROUND_S * 1000);
         }
-        self.net.retry_errands(&mut self.home, journal.id);
+        self.net.retry_errands(&mut self.env, journal.id);
         if revoking != before {
-            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking);
+            self.env.vault.device_mut(journal.id)?.advance_revoking(revoking);
         }
         Ok(())
     }
 
     /// On a successor's device: begins to deliver those that it has inherited, as after a removal (R20).
     pub(super) fn inherit_revocations(&mut self, journal: &Journal) -> Result<()> {
-        let revoking = self.home.keeper.record(journal.id)?.device.revoking;
+        let revoking = self.env.vault.record(journal.id)?.device.revoking;
         if !revoking.has_begun() && self.owner().has_inherited_notes(journal)? {
-            self.home.keeper.device_mut(journal.id)?.advance_revoking(revoking.begun());
-            self.home.due.insert(journal.id);
+            self.env.vault.device_mut(journal.id)?.advance_revoking(revoking.begun());
+            self.env.due.insert(journal.id);
         }
         Ok(())
     }
@@ -112,7 +112,7 @@ impl Node {
     /// Sends those of the notes whose turn it is, so that no number of a thief's notes keeps another
     /// out. Returns whether there are any notes.
     fn send_revocations(&mut self, journal: &Journal, round: (u64, u64)) -> Result<bool> {
-        let first = self.home.keeper.record(journal.id)?.device.next_note;
+        let first = self.env.vault.record(journal.id)?.device.next_note;
         let ((saves, count), mut load) =
             (self.owner().removed_notes(journal, first)?, Load::default());
         let mut next = first;
@@ -123,34 +123,34 @@ impl Node {
             next += 1;
             if let Some(note) = self.owner().note(journal, save)? {
                 let revocations = note.revocations.into_iter().map(statement_of).collect();
-                self.net.add_errand(&self.home, &mut load, (revocations, note.invitation));
+                self.net.add_errand(&self.env, &mut load, (revocations, note.invitation));
             }
         }
         let next = if next < count { next } else { 0 };
         if next != first {
-            self.home.keeper.device_mut(journal.id)?.send_notes_up_to(next);
+            self.env.vault.device_mut(journal.id)?.send_notes_up_to(next);
         }
-        self.net.begin_errands(&mut self.home, round, load);
+        self.net.begin_errands(&mut self.env, round, load);
         Ok(count > 0)
     }
 
     /// On a holder: gives up its seats if it has heard of its own removal, in case that left no
     /// revocations behind. Once its seat is revoked, it leaves as if it had resigned.
     pub(super) fn heed_removal(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.home.own_journal() == Some(journal.id) {
+        if self.env.own_journal() == Some(journal.id) {
             self.revoke_if_removed(journal)?;
         }
         self.keep_revocations(journal)?;
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if record.role == Role::Device {
             return Ok(());
         }
-        let own = self.home.own_journal().map(|own| self.home.keeper.record(own)).transpose()?;
+        let own = self.env.own_journal().map(|own| self.env.vault.record(own)).transpose()?;
         if own.is_some_and(|own| own.has_left() && !own.is_deleted()) {
             self.revoke_own_seats(journal.id)?;
             self.keep_revocations(journal)?;
         }
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let stays = journal.root.chain < record.chain.max(1)
             || record.unseated.is_some()
             || record.has_resigned();
@@ -163,7 +163,7 @@ impl Node {
     /// A removed device does not retire while it has accepted a seat that it may still get. It gives up
     /// its seats as a holder all the same, but not one that it may have accepted for the time after.
     fn revoke_if_removed(&mut self, own: &Journal) -> Result<()> {
-        let record = self.home.keeper.record(own.id)?;
+        let record = self.env.vault.record(own.id)?;
         if record.unseated.is_none()
             || record.seat_in(&own.epoch).is_some()
             || own.root.chain < record.chain
@@ -172,10 +172,10 @@ impl Node {
         }
         let mut is_removed = false;
         for seat in &record.seats {
-            is_removed |= own.was_seated(&mut self.home.rows, *seat)?;
+            is_removed |= own.was_seated(&mut self.env.rows, *seat)?;
         }
-        for id in self.home.journals().into_iter().filter(|_| is_removed) {
-            let record = self.home.keeper.record(id)?;
+        for id in self.env.journals().into_iter().filter(|_| is_removed) {
+            let record = self.env.vault.record(id)?;
             if record.role != Role::Device && (record.invited.is_none() || record.is_noted()) {
                 self.revoke_own_seats(id)?;
             }
@@ -184,13 +184,13 @@ impl Node {
     }
 
     fn revoke_own_seats(&mut self, id: JournalId) -> Result<()> {
-        let record = self.home.keeper.record(id)?;
+        let record = self.env.vault.record(id)?;
         if record.noted.is_some() {
             let seats = record.seats.clone();
             let signed = seats.into_iter().map(|seat| self.owner().revocation(id, seat));
             let signed = signed.collect::<Result<Vec<_>>>()?;
-            self.home.keeper.record_mut(id)?.revoke_own_seats(signed);
-            self.home.due.insert(id);
+            self.env.vault.record_mut(id)?.revoke_own_seats(signed);
+            self.env.due.insert(id);
         }
         Ok(())
     }
@@ -198,18 +198,18 @@ impl Node {
     /// Keeps the journal's revocations in the vault, and puts them back in a store that has lost them.
     /// A stolen phone's yes would otherwise count again, until they are next delivered.
     fn keep_revocations(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if record.has_left() || journal.root.chain == 0 {
             return Ok(());
         }
         let mut kept = Vec::new();
         for revocation in &record.revoked {
             if !journal.is_revoked(revocation.author) {
-                journal.keep_statement(&mut self.home.rows, revocation)?;
+                journal.keep_statement(&mut self.env.rows, revocation)?;
             }
             // A commit that is still to come may seat it.
             if journal.is_revoked(revocation.author)
-                || !journal.was_seated(&mut self.home.rows, revocation.author)?
+                || !journal.was_seated(&mut self.env.rows, revocation.author)?
             {
                 kept.push(revocation.clone());
             }
@@ -221,23 +221,23 @@ impl Node {
         if journal.root.chain >= record.chain {
             kept.extract_if(.., |it| is_spare(it)).take(excess).for_each(drop);
         }
-        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Revoked)? {
+        for said in journal.statements(&mut self.env.rows, Section::STANDING, Kind::Revoked)? {
             kept.extend(kept.iter().all(|it| it.author != said.author).then_some(said));
         }
         if kept != record.revoked {
-            self.home.keeper.record_mut(journal.id)?.keep_revocations(kept);
+            self.env.vault.record_mut(journal.id)?.keep_revocations(kept);
         }
         Ok(())
     }
 
     /// Whether this phone's seat in the roster is revoked.
     pub(super) fn is_revoked_in(&self, journal: &Journal) -> Result<bool> {
-        let seat = self.home.keeper.record(journal.id)?.seat_in(&journal.epoch);
+        let seat = self.env.vault.record(journal.id)?.seat_in(&journal.epoch);
         Ok(seat.is_some_and(|(_, seat)| journal.is_revoked(seat)))
     }
 }
 
-impl Home {
+impl Env {
     /// Whether a commit since `epoch` took a phone out, and did not only replace its key.
     pub(super) fn has_removed_since(&mut self, journal: &Journal, epoch: u64) -> Result<bool> {
         for number in (epoch..journal.epoch.removal).rev() {

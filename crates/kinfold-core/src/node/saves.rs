@@ -56,9 +56,9 @@ impl Node {
             let lost = if is_expected { Lost::Keep } else { Lost::Dismiss };
             Part { key: edit.key(), value: edit.value(), lost }
         }));
-        let saves = self.with_unsealed(self.home.own()?, |node, journal| {
+        let saves = self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_shows_replaced(journal)?;
-            node.home.note_use(journal)?;
+            node.env.note_use(journal)?;
             node.owner().write_batch(journal, &parts)
         })?;
         Ok(BTreeMap::from_iter(order.into_iter().zip(saves)).into_values().collect())
@@ -81,7 +81,7 @@ impl Node {
     /// Fails unless a write of `key` that came next would replace exactly the saves in `replaces`.
     pub(super) fn check_unchanged(&mut self, key: &Key, replaces: &[Head]) -> Result<()> {
         // The key may have a large value of this phone's own, which is still to come back.
-        if self.home.keeper.record(self.home.own()?)?.device.awaits_large {
+        if self.env.vault.record(self.env.own()?)?.device.awaits_large {
             return Err(Error::Busy(Busy::CatchingUp));
         }
         let latest: BTreeSet<_> = self.get(key, Scope::Latest)?.iter().map(|v| v.save).collect();
@@ -100,7 +100,7 @@ impl Node {
     /// Starts to save a value of any length up to the limit.
     pub fn begin_put(&mut self, key: &Key) -> Result<Upload> {
         check_own_key(key)?;
-        let (journal, key, buffer) = (self.home.own_journal(), key.clone(), Vec::new());
+        let (journal, key, buffer) = (self.env.own_journal(), key.clone(), Vec::new());
         Ok(Upload { journal, key, replaces: None, bytes: 0, buffer, spool: None, failed: None })
     }
 
@@ -136,7 +136,7 @@ impl Node {
             upload.buffer.extend_from_slice(bytes);
             return self.mutate(&upload.key, Lane::Main, Value::Whole(&upload.buffer), lost);
         }
-        self.with_unsealed(self.home.own()?, |node, journal| {
+        self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_can_dismiss(journal, &upload.key, lost)
         })?;
         let mut spans = Vec::new();
@@ -144,12 +144,12 @@ impl Node {
             for index in 0..*chunks {
                 let row = spool_key(**id).number(index);
                 let (_, cipher) =
-                    self.home.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
+                    self.env.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
                 let chunk = key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)?;
-                self.home.rows.delete_range(&row, &row.clone().next())?;
+                self.env.rows.delete_range(&row, &row.clone().next())?;
                 self.add_chunk(&upload.key, &mut spans, &chunk)?;
             }
-            self.home.rows.has_dropped = true;
+            self.env.rows.has_dropped = true;
         }
         cut_into_chunks(&mut upload.buffer, bytes, |chunk| {
             self.add_chunk(&upload.key, &mut spans, chunk)
@@ -162,14 +162,14 @@ impl Node {
     fn grow(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
         upload.failed.clone().map_or(Ok(()), Err)?;
         let is_here = |spool: &Spool| self.state.spools.open.iter().any(|(id, _)| *id == *spool.id);
-        if upload.journal.is_some_and(|id| Some(id) != self.home.own_journal())
+        if upload.journal.is_some_and(|id| Some(id) != self.env.own_journal())
             || !upload.spool.as_ref().is_none_or(is_here)
         {
             return Err(Error::Refused("this save was interrupted: start it again".into()));
         }
         upload.bytes += bytes.len() as u64;
         if upload.bytes > CHUNK_BYTES as u64 {
-            self.with_unsealed(self.home.own()?, |node, journal| {
+            self.with_unsealed(self.env.own()?, |node, journal| {
                 node.owner().writer(journal)?;
                 node.owner().check_shows_replaced(journal)
             })?;
@@ -179,7 +179,7 @@ impl Node {
     }
 
     fn add_chunk(&mut self, key: &Key, spans: &mut Vec<Span>, chunk: &[u8]) -> Result<()> {
-        self.with_unsealed(self.home.own()?, |node, journal| {
+        self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().write_chunk(journal, key, spans, chunk)
         })
     }
@@ -197,7 +197,7 @@ impl Node {
     /// Refuses a length that is past the limit or the quota, as saving such a value would.
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
-        self.with_unsealed(self.home.own()?, |node, journal| {
+        self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_value_fits(journal, bytes)?;
             node.owner().check_fits_beside_awaited(journal, bytes)
         })
@@ -211,7 +211,7 @@ impl Node {
 
     /// Signs and stores the facts that wait for it.
     pub(super) fn seal_own(&mut self) -> Result<()> {
-        match self.home.own_journal().filter(|_| self.state.unsigned.is_some()) {
+        match self.env.own_journal().filter(|_| self.state.unsigned.is_some()) {
             Some(id) => self.with_unsealed(id, |node, journal| node.owner().seal(journal)),
             None => Ok(()),
         }
@@ -224,9 +224,9 @@ impl Node {
         value: Value<'_>,
         lost: Lost,
     ) -> Result<Head> {
-        self.with_unsealed(self.home.own()?, |node, journal| {
+        self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_shows_replaced(journal)?;
-            node.home.note_use(journal)?;
+            node.env.note_use(journal)?;
             let is_moving = lane == Lane::Main && node.owner().is_moving_in_bulk(journal, key)?;
             let lane = if is_moving { Lane::Bulk } else { lane };
             node.owner().write_mutation(journal, key, lane, value, lost)

@@ -2,17 +2,17 @@
 
 use crate::consent::{Answers, Bar, Barred};
 use crate::journal::{Journal, Poll, Waiting};
-use crate::node::{Home, Node};
+use crate::node::{Env, Node};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::statement::{Body, Kind, Section};
 use crate::{DeviceNote, Hash, Result, SeatKey, Subject};
 
-impl Home {
+impl Env {
     /// Whether this phone has counted out each wait that `change` would end.
     pub(super) fn are_waits_over(&self, journal: &Journal, change: &Change) -> bool {
-        journal.root.compactions.timed_by == Some(Hash(self.keeper.phone().public()).short())
+        journal.root.compactions.timed_by == Some(Hash(self.vault.phone().public()).short())
             && journal.ended_by(change).all(|it| it.left_s(self.steady_s()) == 0)
     }
 
@@ -29,7 +29,7 @@ impl Home {
             return Ok(false);
         }
         let waits = journal.waits_of(proposal);
-        let is_barred = match self.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle) {
+        let is_barred = match self.vault.record(journal.id)?.guardian_in(&journal.epoch.circle) {
             Some(_) => self.answers(journal)?.bars(&waits),
             None => journal.barred_waits(&mut self.rows)?.iter().any(|it| waits.contains(it)),
         };
@@ -38,7 +38,7 @@ impl Home {
 
     /// This guardian's answers, brought in line with the journal's waits.
     pub(super) fn answers(&mut self, journal: &Journal) -> Result<Answers> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.vault.record(journal.id)?;
         let mut answers = record.guardian.answers.clone();
         // A data folder that lacks commits may lack waits too.
         let me = record.guardian_in(&journal.epoch.circle);
@@ -115,9 +115,9 @@ impl Home {
 
     /// Writes `answers` to the vault if they have changed.
     pub(super) fn keep_answers(&mut self, journal: &Journal, answers: Answers) -> Result<()> {
-        if answers != self.keeper.record(journal.id)?.guardian.answers {
-            self.keeper.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
-            self.keeper.guardian_mut(journal.id)?.keep_answers(answers);
+        if answers != self.vault.record(journal.id)?.guardian.answers {
+            self.vault.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
+            self.vault.guardian_mut(journal.id)?.keep_answers(answers);
         }
         Ok(())
     }
@@ -181,7 +181,7 @@ impl Node {
         }
         let (waits, mut facts) = (Vec::from_iter(journal.ended_by(change).map(|it| it.epoch)), 0);
         for epoch in &waits {
-            let named = journal.compaction(&mut self.home.rows, *epoch)?.fact_count();
+            let named = journal.compaction(&mut self.env.rows, *epoch)?.fact_count();
             facts = named.saturating_add(facts);
         }
         Ok(Subject::Release { waits, facts })
@@ -194,7 +194,7 @@ impl Node {
         proposal: &Proposal,
     ) -> Result<Vec<DeviceNote>> {
         let Some(change) = proposal.change() else { return Ok(Vec::new()) };
-        let rows = &mut self.home.rows;
+        let rows = &mut self.env.rows;
         let first = journal.ended_by(change).fold(journal.epoch.generation, |a, b| b.epoch.min(a));
         let (consents, mut objectors) = (journal.consents(rows)?, Vec::new());
         for (author, to) in journal.objections(rows)? {
@@ -207,11 +207,11 @@ impl Node {
             let index = journal.epoch.devices.iter().position(|it| it == last);
             notes.push(DeviceNote {
                 name: match index {
-                    Some(_) => self.home.card_of(journal, &last.seat)?.name,
-                    None => self.home.first_card(journal.id, &last.seat).name,
+                    Some(_) => self.env.card_of(journal, &last.seat)?.name,
+                    None => self.env.first_card(journal.id, &last.seat).name,
                 },
                 phone: last.seat.phone(),
-                is_new: !journal.is_established(&mut self.home.rows, last)?,
+                is_new: !journal.is_established(&mut self.env.rows, last)?,
                 is_removed: index.is_none(),
                 is_silent: index.is_some_and(|at| cases.iter().any(|it| !it.devices[at].consents)),
                 objects: seats.iter().any(|it| objectors.contains(&it.seat.key)),

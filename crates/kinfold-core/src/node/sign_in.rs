@@ -9,13 +9,12 @@ impl Node {
     /// and `nonce`, to which `iss` is added. Only an active device signs, and it stores nothing.
     pub fn sign(&mut self, claims: &str) -> Result<String> {
         let claims = Claims::parse(claims)?;
-        self.with(self.home.own()?, |node, journal| {
-            match (node.net.phase(&node.home, journal)?, node.home.device(journal)) {
+        self.with(self.env.own()?, |node, journal| {
+            match (node.net.phase(&node.env, journal)?, node.env.device(journal)) {
                 (Phase::Active, Some(device)) => {
-                    Ok(claims
-                        .sign(journal.epoch.identity, node.home.keeper.secret(device.seat.key)?))
+                    Ok(claims.sign(journal.epoch.identity, node.env.vault.secret(device.seat.key)?))
                 }
-                (phase, _) => Err(node.net.inactive(&mut node.home, journal, phase)?),
+                (phase, _) => Err(node.net.inactive(&mut node.env, journal, phase)?),
             }
         })
     }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::Node;
-use super::home::binding::Moving;
+use super::env::binding::Moving;
 use crate::rows::{RowKey, Table};
 use crate::{Error, IdentityId, JournalId, Result};
 
@@ -35,7 +35,7 @@ pub enum Situation {
 impl Node {
     /// What this phone is. Ask it before offering to create an identity.
     pub fn situation(&mut self) -> Result<Situation> {
-        match self.home.keeper.moving() {
+        match self.env.vault.moving() {
             Moving::Leaving { .. } => return Ok(Situation::MovingOut),
             Moving::Left(_) | Moving::Finished { .. } => return Ok(Situation::MovedOut),
             Moving::Locked { packed, .. } => {
@@ -46,7 +46,7 @@ impl Node {
             _ => {}
         }
         let identity = self.restored_identity()?;
-        Ok(if identity.is_none() && !self.home.keeper.records().is_empty() {
+        Ok(if identity.is_none() && !self.env.vault.records().is_empty() {
             Situation::InUse
         } else if identity.is_none() && self.keyless_journals()?.is_empty() {
             Situation::New
@@ -70,13 +70,13 @@ impl Node {
 
     /// Gives up the identity that a backup brought, and says whether there was one.
     pub(super) fn abandon_restored(&mut self) -> Result<bool> {
-        let mut found = self.home.keeper.restored().is_some();
-        self.home.keeper.set_restored(None);
+        let mut found = self.env.vault.restored().is_some();
+        self.env.vault.set_restored(None);
         for (id, _) in self.restored_journals()? {
             found = true;
             self.with(id, |node, journal| {
                 (journal.root.local.newest_key, journal.dirty) = (None, true);
-                journal.save(&mut node.home.rows)
+                journal.save(&mut node.env.rows)
             })?;
         }
         Ok(found)
@@ -91,17 +91,17 @@ impl Node {
 
     fn restored_candidates(&mut self) -> Result<Vec<IdentityId>> {
         let found = Vec::from_iter(self.restored_journals()?.into_iter().map(|(_, it)| it));
-        Ok(if found.is_empty() { Vec::from_iter(self.home.keeper.restored()) } else { found })
+        Ok(if found.is_empty() { Vec::from_iter(self.env.vault.restored()) } else { found })
     }
 
     /// On a phone with no identity: those whose keys the data folder had, and the vault does not.
     fn restored_journals(&mut self) -> Result<Vec<(JournalId, IdentityId)>> {
         let mut found = Vec::new();
-        if self.home.own_journal().is_some() {
+        if self.env.own_journal().is_some() {
             return Ok(found);
         }
         // A phone keeps the keys of an identity that it has abandoned. Earlier releases have no such row.
-        let own = self.home.rows.get::<Option<JournalId>>(&super::home::binding::own_key())?;
+        let own = self.env.rows.get::<Option<JournalId>>(&super::env::binding::own_key())?;
         for id in self.keyless_journals()? {
             if own.is_some_and(|own| own != Some(id)) {
                 continue;
@@ -122,9 +122,9 @@ impl Node {
     pub(super) fn keyless_journals(&mut self) -> Result<Vec<JournalId>> {
         let (mut found, roots) = (Vec::new(), RowKey::new(0, Table::Root));
         let mut from = roots.clone();
-        while let Some((key, ())) = self.home.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
+        while let Some((key, ())) = self.env.rows.scan(&from, &roots.clone().end(), 1)?.pop() {
             let id = key.after(&roots).try_into().map(JournalId).ok();
-            found.extend(id.filter(|id| !self.home.keeper.records().contains_key(id)));
+            found.extend(id.filter(|id| !self.env.vault.records().contains_key(id)));
             from = key.end();
         }
         Ok(found)

@@ -1,9 +1,9 @@
 //! What a phone reports about its journals.
 
-use super::home::record::{Intent, Recall};
+use super::env::record::{Intent, Recall};
 use super::net::Net;
 use super::owner::values::lacked::Lacked;
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::chain::Beginning;
 use crate::journal::{Journal, Place};
 use crate::proposal::Motion;
@@ -16,14 +16,14 @@ use crate::{
 impl Node {
     /// The journals that this phone holds or has held.
     pub fn journals(&self) -> Vec<JournalId> {
-        self.home.journals()
+        self.env.journals()
     }
 
     /// What is pending, and which guardian holds what.
     pub fn status(&mut self, journal: JournalId) -> Result<Status> {
         self.with_held(journal, |node, journal| {
             let (phase, is_shown) =
-                (node.net.phase(&node.home, journal)?, node.mending().bind_roster(journal)?);
+                (node.net.phase(&node.env, journal)?, node.repairer().bind_roster(journal)?);
             let members = if is_shown && phase != Phase::Deleted {
                 node.members(journal)?
             } else {
@@ -32,10 +32,10 @@ impl Node {
             let (carried, orphaned_saves) =
                 (node.owner().carried_facts(journal)?, node.owner().count_orphans(journal)?);
             let shows_values = match phase {
-                Phase::Active | Phase::Halted => node.home.device(journal).is_some(),
+                Phase::Active | Phase::Halted => node.env.device(journal).is_some(),
                 Phase::Removed => {
-                    node.home.own_journal() == Some(journal.id)
-                        && node.home.keeper.record(journal.id)?.device.ready
+                    node.env.own_journal() == Some(journal.id)
+                        && node.env.vault.record(journal.id)?.device.ready
                 }
                 _ => false,
             };
@@ -43,7 +43,7 @@ impl Node {
             let unreadable_facts = node.owner().count_unreadable(journal)?;
             let unsettled = node.owner().count_pending(journal)?;
             let Lacked { pending, missing, lost_tips } = node.owner().count_lacked(journal)?;
-            let (record, epoch) = (node.home.keeper.record(journal.id)?, &journal.epoch);
+            let (record, epoch) = (node.env.vault.record(journal.id)?, &journal.epoch);
             // Until it has asked its peers, one of them may have these.
             let lost_facts = if record.device.unsure || record.is_behind() { 0 } else { missing };
             Ok(Status {
@@ -67,15 +67,14 @@ impl Node {
                 parked_saves_wait: pending > 0,
                 orphaned_saves,
                 unreadable_facts,
-                bytes: journal.used_bytes(&node.home.config.limits),
+                bytes: journal.used_bytes(&node.env.config.limits),
                 members,
-                space_low: node.home.device(journal).is_some()
-                    && node.owner().is_space_low(journal),
+                space_low: node.env.device(journal).is_some() && node.owner().is_space_low(journal),
                 release_code: node
                     .owner()
                     .question_to_read_out(journal)?
                     .map(|id| crate::text::short_code(&id)),
-                cancel_may_be_late: node.home.is_cancel_late(journal.id),
+                cancel_may_be_late: node.env.is_cancel_late(journal.id),
                 deleting_s: node.first_date(
                     journal,
                     journal
@@ -91,19 +90,19 @@ impl Node {
     pub fn view(&mut self, journal: JournalId) -> Result<View> {
         self.with_held(journal, |node, journal| {
             let (phase, device) =
-                (node.net.phase(&node.home, journal)?, node.home.device(journal).is_some());
+                (node.net.phase(&node.env, journal)?, node.env.device(journal).is_some());
             if !matches!(phase, Phase::Draft | Phase::Active | Phase::Halted)
-                || node.home.keeper.record(journal.id)?.is_behind()
+                || node.env.vault.record(journal.id)?.is_behind()
             {
-                return Err(node.net.inactive(&mut node.home, journal, phase)?);
+                return Err(node.net.inactive(&mut node.env, journal, phase)?);
             }
-            if !device && node.home.keeper.record(journal.id)?.device.needs_base {
+            if !device && node.env.vault.record(journal.id)?.device.needs_base {
                 // A stale vault does not know what it showed, so it waits for all that peers have.
-                let whole = journal.take_over(&mut node.home.rows, journal.epoch.number)?.is_some();
+                let whole = journal.take_over(&mut node.env.rows, journal.epoch.number)?.is_some();
                 if !whole || !node.heard(journal.id).has_drained {
                     return Err(Error::Busy(Busy::CatchingUp));
                 }
-                node.home.keeper.device_mut(journal.id)?.do_without_base();
+                node.env.vault.device_mut(journal.id)?.do_without_base();
             }
             if device {
                 node.owner().check_readable(journal)?;
@@ -112,7 +111,7 @@ impl Node {
                     return Err(Error::Busy(Busy::Keys));
                 }
             } else {
-                node.home.bind_view(journal)?
+                node.env.bind_view(journal)?
             }
             let mut settled = std::collections::BTreeMap::new();
             for Place { branch, seq } in journal.root.settled.places() {
@@ -121,16 +120,16 @@ impl Node {
                 *settled.entry(format!("{seat}/{stream}/{lane:?}")).or_default() +=
                     seq - branch.start;
             }
-            let (holds, state) = (journal.holds(), journal.state(&mut node.home.rows)?);
+            let (holds, state) = (journal.holds(), journal.state(&mut node.env.rows)?);
             Ok(View { epoch: journal.epoch.number, holds, state, device, settled })
         })
     }
 
     /// How far this phone's recovery has come.
     pub fn recovery_progress(&mut self) -> Result<RecoveryProgress> {
-        self.with(self.home.own()?, |node, journal| {
+        self.with(self.env.own()?, |node, journal| {
             node.owner().review_whole(journal)?;
-            node.home.progress(journal, node.net.metered)
+            node.env.progress(journal, node.net.metered)
         })
     }
 
@@ -141,9 +140,9 @@ impl Node {
         number: u32,
     ) -> Result<Option<(u64, Motion)>> {
         self.with(journal, |node, journal| {
-            let tenure = journal.tenure(&mut node.home.rows, number)?;
+            let tenure = journal.tenure(&mut node.env.rows, number)?;
             let Some(left) = tenure.and_then(|tenure| tenure.left) else { return Ok(None) };
-            Ok(Some((left, journal.winner(&mut node.home.rows, left - 1)?.motion)))
+            Ok(Some((left, journal.winner(&mut node.env.rows, left - 1)?.motion)))
         })
     }
 
@@ -157,13 +156,13 @@ impl Node {
 
     pub(crate) fn closings(&mut self, journal: JournalId, epoch: u64) -> Result<Vec<Statement>> {
         self.with(journal, |node, journal| {
-            journal.statements(&mut node.home.rows, Section::of(epoch), Kind::Closing)
+            journal.statements(&mut node.env.rows, Section::of(epoch), Kind::Closing)
         })
     }
 
     /// The hash of every fact held. It takes memory in proportion, and is meant for audits.
     pub fn fact_ids(&mut self, journal: JournalId) -> Result<Vec<FactId>> {
-        self.with(journal, |node, journal| journal.fact_ids(&mut node.home.rows))
+        self.with(journal, |node, journal| journal.fact_ids(&mut node.env.rows))
     }
 
     /// The genesis and every commit, for checking offline.
@@ -173,27 +172,27 @@ impl Node {
             if journal.root.chain == 0 {
                 return Err(Error::NotFound("this phone holds no genesis of that identity".into()));
             }
-            let Beginning::Genesis(genesis) = journal.beginning(&mut node.home.rows, 0)? else {
+            let Beginning::Genesis(genesis) = journal.beginning(&mut node.env.rows, 0)? else {
                 return Err(missing());
             };
             let commits = (1..journal.root.chain).map(|number| {
-                match journal.beginning(&mut node.home.rows, number)? {
+                match journal.beginning(&mut node.env.rows, number)? {
                     Beginning::Commit(commit) => Ok(commit),
                     Beginning::Genesis(_) => Err(missing()),
                 }
             });
             let commits = commits.collect::<Result<_>>()?;
-            Ok(Chain::new(genesis, commits, &journal.epoch, node.home.card_key(journal.id)))
+            Ok(Chain::new(genesis, commits, &journal.epoch, node.env.card_key(journal.id)))
         })
     }
 
     /// Fails unless this phone may show its epoch and roster, and makes the vault remember them.
     pub(super) fn check_roster(&mut self, journal: &Journal) -> Result<()> {
-        match self.mending().bind_roster(journal)? {
+        match self.repairer().bind_roster(journal)? {
             true => Ok(()),
             false => {
-                let phase = self.net.phase(&self.home, journal)?;
-                Err(self.net.inactive(&mut self.home, journal, phase)?)
+                let phase = self.net.phase(&self.env, journal)?;
+                Err(self.net.inactive(&mut self.env, journal, phase)?)
             }
         }
     }
@@ -203,46 +202,41 @@ impl Node {
         id: JournalId,
         work: impl FnOnce(&mut Self, &mut Journal) -> Result<T>,
     ) -> Result<T> {
-        self.home.keeper.record(id)?;
+        self.env.vault.record(id)?;
         // What is about to be shown must survive a crash.
-        if self.home.rows.dirty == Dirty::Hearsay {
-            self.home.rows.dirty = Dirty::Yes;
+        if self.env.rows.dirty == Dirty::Hearsay {
+            self.env.rows.dirty = Dirty::Yes;
         }
         self.with(id, work)
     }
 }
 
-impl Home {
+impl Env {
     pub fn journals(&self) -> Vec<JournalId> {
-        self.keeper.records().keys().copied().collect()
+        self.vault.records().keys().copied().collect()
     }
 }
 
 impl Net {
-    pub(super) fn inactive(
-        &self,
-        home: &mut Home,
-        journal: &Journal,
-        phase: Phase,
-    ) -> Result<Error> {
-        home.inactive(journal, phase, self.metered)
+    pub(super) fn inactive(&self, env: &mut Env, journal: &Journal, phase: Phase) -> Result<Error> {
+        env.inactive(journal, phase, self.metered)
     }
 
-    pub(super) fn phase(&self, home: &Home, journal: &Journal) -> Result<Phase> {
-        home.phase(journal, self.is_turned_away(home, journal.id))
+    pub(super) fn phase(&self, env: &Env, journal: &Journal) -> Result<Phase> {
+        env.phase(journal, self.is_turned_away(env, journal.id))
     }
 
-    pub(super) fn only_awaits_seat(&self, home: &Home, journal: &Journal) -> Result<bool> {
-        home.only_awaits_seat(journal, self.is_turned_away(home, journal.id))
+    pub(super) fn only_awaits_seat(&self, env: &Env, journal: &Journal) -> Result<bool> {
+        env.only_awaits_seat(journal, self.is_turned_away(env, journal.id))
     }
 }
 
-impl Home {
+impl Env {
     pub(super) fn phase(&self, journal: &Journal, is_turned_away: bool) -> Result<Phase> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.vault.record(journal.id)?;
         let seat = record.seat_in(&journal.epoch);
         // An invitation that it accepted earlier may seat it while its request is still open.
-        let recovering = self.keeper.own().request().is_some_and(|request| {
+        let recovering = self.vault.own().request().is_some_and(|request| {
             let added = record.device.ready && seat.is_some_and(|(_, key)| key != request.seat.key);
             request.journal() == journal.id && !added
         });
@@ -280,7 +274,7 @@ impl Home {
     /// Whether this phone has an unused acceptance and no seat. Nobody then gives it what its data
     /// folder has lost, so it is not catching up.
     pub(super) fn only_awaits_seat(&self, journal: &Journal, is_turned_away: bool) -> Result<bool> {
-        let record = self.keeper.record(journal.id)?;
+        let record = self.vault.record(journal.id)?;
         let has_lost_no_seat =
             journal.root.chain >= record.chain || record.seats.len() == 1 || is_turned_away;
         Ok(record.unseated.is_some()
@@ -298,7 +292,7 @@ impl Home {
         Ok(match phase {
             Phase::Recovering => Error::Busy(Busy::Recovering(self.progress(journal, is_metered)?)),
             Phase::SeatLost => Error::Busy(Busy::SeatLost),
-            Phase::Removed if self.keeper.record(journal.id)?.is_stale() => {
+            Phase::Removed if self.vault.record(journal.id)?.is_stale() => {
                 Error::Refused(Busy::SeatLost.to_string())
             }
             Phase::Removed => Error::Refused("this phone has no seat in that identity".into()),
@@ -316,7 +310,7 @@ impl Home {
     }
 
     fn progress(&mut self, journal: &Journal, is_metered: bool) -> Result<RecoveryProgress> {
-        let intent = self.keeper.own().open.first().map(|operation| &operation.intent);
+        let intent = self.vault.own().open.first().map(|operation| &operation.intent);
         let Some(Intent::Recover { request, threshold, expected_bytes }) = intent else {
             return Err(Error::NotFound("this phone is not recovering".into()));
         };

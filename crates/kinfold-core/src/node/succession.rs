@@ -3,13 +3,13 @@
 //! The phone takes a new identity for its own, and copies the values there. As a device of the former
 //! one it signs only its objections, and ends nothing, so live guardians still recover its owner.
 
+use super::env::record::Former;
 use super::former::Reuse;
-use super::home::record::Former;
 use super::owner::OwnerState;
-use super::owner::copying::{CLAIMS, Copied};
+use super::owner::successor::{CLAIMS, Copied};
 use super::owner::values::body::Value;
 use super::owner::values::write::Lost;
-use super::{Home, Node};
+use super::{Env, Node};
 use crate::chain::Beginning;
 use crate::ids::{decode, encode};
 use crate::journal::Journal;
@@ -40,14 +40,14 @@ impl Node {
     ///
     /// Unless `partial`, it is refused if this phone knows of a fact that it lacks, or has an open cancel.
     pub fn succeed(&mut self, partial: bool) -> Result<Succeeded> {
-        let own = self.home.own()?;
-        if self.home.former().is_some() {
+        let own = self.env.own()?;
+        if self.env.former().is_some() {
             let demand = if partial { Demand::Nothing } else { Demand::Everything };
             return self.copy_former(demand).map(|copied| Succeeded { journal: own, copied });
         }
         self.with(own, |node, journal| {
             node.check_may_succeed(journal)?;
-            if !partial && node.home.open_cancel().is_some() {
+            if !partial && node.env.open_cancel().is_some() {
                 let why = "this phone's cancel is not committed, and a successor's device cannot \
                            commit it: sync until it is done, or use `partial` to leave it open";
                 return Err(Error::Refused(why.into()));
@@ -71,7 +71,7 @@ impl Node {
     pub fn abandon_former(&mut self, partial: bool) -> Result<()> {
         let none = || Error::NotFound("this phone keeps no former identity".into());
         let former = self.judge_former(Reuse::Never)?.ok_or_else(none)?;
-        let phase = self.with(self.home.own()?, |node, own| node.net.phase(&node.home, own))?;
+        let phase = self.with(self.env.own()?, |node, own| node.net.phase(&node.env, own))?;
         let objects = self.with(former.journal, |node, it| node.owner().opposes_destruction(it))?;
         let why = if phase == Phase::Deleted && !partial {
             "the copies have been deleted with the successor: `partial` erases the former identity's \
@@ -87,11 +87,10 @@ impl Node {
             "this phone's cancel in the former identity is not committed, and may not have left it: \
              sync, and then use `partial` to give it up"
         } else {
-            self.home.keeper.own_mut().former = None;
-            self.home.keeper.record_mut(former.journal)?.retire();
-            self.home.due.extend(self.home.own_journal());
-            return self
-                .with(former.journal, |node, it| node.net.review_access(&mut node.home, it));
+            self.env.vault.own_mut().former = None;
+            self.env.vault.record_mut(former.journal)?.retire();
+            self.env.due.extend(self.env.own_journal());
+            return self.with(former.journal, |node, it| node.net.review_access(&mut node.env, it));
         };
         Err(Error::Refused(why.into()))
     }
@@ -99,14 +98,14 @@ impl Node {
     /// What this phone knows of the identity that `invitation` claims to succeed, if it claims any.
     pub fn succession_of(&mut self, invitation: &Invitation) -> Result<Option<Succession>> {
         let Some(claim) = invitation.claims.first() else { return Ok(None) };
-        let (former, mut records) = (claim.former, self.home.keeper.records().iter());
+        let (former, mut records) = (claim.former, self.env.vault.records().iter());
         let held = records.find(|(_, it)| it.identity == Some(former.identity) && it.chain > 0);
         let Some(id) = held.map(|(id, _)| *id) else {
             return Ok(Some(Succession { former, is_held: false, has_acted_since: false }));
         };
         self.with(id, |node, journal| {
             let now = last_state(journal);
-            let shown = node.home.keeper.record(id)?.chain - 1;
+            let shown = node.env.vault.record(id)?.chain - 1;
             let has_acted_since = now.epoch.max(shown) > former.epoch
                 || now.settled_facts > former.settled_facts
                 || (now.epoch == former.epoch && !invitation.is_by_device_of(journal));
@@ -122,7 +121,7 @@ impl Node {
         accept: impl FnOnce(&mut Self) -> Result<T>,
     ) -> Result<T> {
         let claim = invitation.claims.first().filter(|_| invitation.role == Role::Device);
-        let own = self.home.own_journal().filter(|_| self.home.former().is_none());
+        let own = self.env.own_journal().filter(|_| self.env.former().is_none());
         let Some((claim, own)) = claim.zip(own) else { return accept(self) };
         // This phone's values will go to the successor, so only a device that may read them counts.
         let is_successor = self.with(own, |node, journal| {
@@ -131,7 +130,7 @@ impl Node {
         if is_successor {
             return self.in_place_of_own(accept);
         }
-        let record = self.home.keeper.record(own)?;
+        let record = self.env.vault.record(own)?;
         let (is_claimed, is_behind) =
             (record.identity == Some(claim.former.identity), record.is_behind());
         accept(self).map_err(|error| match error {
@@ -189,28 +188,28 @@ impl Node {
     /// Claims by this phone's seat in the former identity, and by those that it has asked for since.
     /// Guardians may still commit such a `replace-key`.
     fn claims(&mut self, id: JournalId) -> Result<Vec<Claim>> {
-        let Some(&Former { journal, claimed, .. }) = self.home.former() else {
+        let Some(&Former { journal, claimed, .. }) = self.env.former() else {
             return Ok(Vec::new());
         };
-        let device = self.with(journal, |node, journal| Ok(node.home.device(journal)))?;
+        let device = self.with(journal, |node, journal| Ok(node.env.device(journal)))?;
         let Some(present) = device.map(|it| it.seat.key) else { return Ok(Vec::new()) };
-        let keeper = &self.home.keeper;
-        let later = keeper.record(journal)?.seats.iter().rev().take_while(|it| **it != present);
+        let vault = &self.env.vault;
+        let later = vault.record(journal)?.seats.iter().rev().take_while(|it| **it != present);
         let seats = [&present].into_iter().chain(later).take(CLAIMS_MAX);
-        seats.map(|seat| Ok(Claim::new(claimed, id, keeper.secret(*seat)?))).collect()
+        seats.map(|seat| Ok(Claim::new(claimed, id, vault.secret(*seat)?))).collect()
     }
 
     /// What a successor's device does after its duties in the `tended` journal.
     pub(super) fn tend_succession(&mut self, tended: JournalId) -> Result<()> {
-        let Some(own) = self.home.own_journal() else { return Ok(()) };
-        let former = self.home.former().map(|former| former.journal);
+        let Some(own) = self.env.own_journal() else { return Ok(()) };
+        let former = self.env.former().map(|former| former.journal);
         if former == Some(tended) {
             self.object_in_former(tended)?;
             self.revoke_for_former(tended, own)?;
         } else if tended != own {
             return Ok(());
         }
-        if self.home.keeper.record(own)?.is_deleted() {
+        if self.env.vault.record(own)?.is_deleted() {
             return self.erase_abandoned(own);
         }
         if former.is_none() && self.succeeds(own)?.is_none() {
@@ -230,11 +229,11 @@ impl Node {
     /// The identity that the genesis of one of this phone's `own` journals claims to succeed.
     fn succeeds(&mut self, own: JournalId) -> Result<Option<IdentityId>> {
         if self.state.succeeds.is_none_or(|(of, _)| of != own)
-            && self.home.standing(own).takes_part()
+            && self.env.standing(own).takes_part()
         {
             self.state.succeeds = self.with(own, |node, journal| match journal.root.chain {
                 0 => Ok(None),
-                _ => Ok(Some((own, claimed_by(journal, &mut node.home.rows)?))),
+                _ => Ok(Some((own, claimed_by(journal, &mut node.env.rows)?))),
             })?;
         }
         Ok(self.state.succeeds.filter(|(of, _)| *of == own).and_then(|(_, former)| former))
@@ -242,7 +241,7 @@ impl Node {
 
     /// Holds what has been copied or set aside against the lists and the `former` journal.
     fn review_copies(&mut self, former: Option<JournalId>, own: JournalId) -> Result<()> {
-        if former.into_iter().chain([own]).any(|it| self.home.standing(it).is_repairing()) {
+        if former.into_iter().chain([own]).any(|it| self.env.standing(it).is_repairing()) {
             return Ok(());
         }
         let review = |node: &mut Self, mut former: Option<&mut Journal>| {
@@ -265,9 +264,9 @@ impl Node {
 
     /// Delivers the revocations of the `former` identity's removed devices, until the successor can.
     fn revoke_for_former(&mut self, former: JournalId, own: JournalId) -> Result<()> {
-        let record = self.home.keeper.record(own)?;
+        let record = self.env.vault.record(own)?;
         if (record.device.ready && record.founding.is_none())
-            || !self.home.standing(former).has_caught_up()
+            || !self.env.standing(former).has_caught_up()
         {
             return Ok(());
         }
@@ -284,36 +283,36 @@ impl Node {
     /// values. An abandoned draft has no genesis to tell by, and nothing can read it, so it goes too.
     fn erase_abandoned(&mut self, deleted: JournalId) -> Result<()> {
         let mut abandoned = Vec::new();
-        for id in self.home.journals() {
-            let record = self.home.keeper.record(id)?;
+        for id in self.env.journals() {
+            let record = self.env.vault.record(id)?;
             let (identity, has_data) =
                 (record.identity, !record.has_let_go() && !record.is_deleted());
-            if record.has_left() && has_data && !self.home.is_former(id) {
+            if record.has_left() && has_data && !self.env.is_former(id) {
                 abandoned.push((id, [identity, self.succeeds(id)?]));
             }
         }
         if abandoned.is_empty() {
             return Ok(());
         }
-        let mut kin = vec![self.home.keeper.record(deleted)?.identity, self.succeeds(deleted)?];
+        let mut kin = vec![self.env.vault.record(deleted)?.identity, self.succeeds(deleted)?];
         while let Some(index) = abandoned.iter().position(|(_, links)| {
             links[0].is_none() || links.iter().any(|it| it.is_some() && kin.contains(it))
         }) {
             let (id, links) = abandoned.swap_remove(index);
             kin.extend(links);
-            self.home.keeper.record_mut(id)?.let_go();
-            self.home.due.insert(id);
+            self.env.vault.record_mut(id)?.let_go();
+            self.env.due.insert(id);
         }
         Ok(())
     }
 
     /// It may have been set aside before it had said its no.
     fn object_in_former(&mut self, id: JournalId) -> Result<()> {
-        if self.home.standing(id).is_repairing() {
+        if self.env.standing(id).is_repairing() {
             return Ok(());
         }
         self.with(id, |node, former| {
-            match (node.net.phase(&node.home, former)?, node.may_sign(former)) {
+            match (node.net.phase(&node.env, former)?, node.may_sign(former)) {
                 (Phase::Active, Some(proof)) => {
                     node.owner().review_consenting(former)?;
                     node.owner().publish_objections(former, proof)
@@ -326,14 +325,14 @@ impl Node {
     /// A device that has joined a successor adds what only it holds, as soon as it can. It does so
     /// unasked only once, since a thief may go on saving in the former journal.
     fn copy_if_owed(&mut self) -> Result<()> {
-        if !self.home.former().is_some_and(|former| former.owes_copy) {
+        if !self.env.former().is_some_and(|former| former.owes_copy) {
             return Ok(());
         }
         match self.copy_former(Demand::Mark) {
             Err(error @ Error::Disk(_)) => Err(error),
             // Its own saves go on counting as pending, and `succeed` tries again.
             Err(Error::Full { .. } | Error::NotFound(_)) => {
-                self.home.settle_copy();
+                self.env.settle_copy();
                 Ok(())
             }
             _ => Ok(()),
@@ -342,8 +341,8 @@ impl Node {
 
     /// Fails for a save of the former identity, which the successor would take for a lost one.
     pub(super) fn check_not_former(&mut self, save: &Head) -> Result<()> {
-        let Some(&Former { journal, .. }) = self.home.former() else { return Ok(()) };
-        match self.with(journal, |node, journal| journal.find(&mut node.home.rows, save))? {
+        let Some(&Former { journal, .. }) = self.env.former() else { return Ok(()) };
+        match self.with(journal, |node, journal| journal.find(&mut node.env.rows, save))? {
             Some(_) => Err(Error::Refused(
                 "that save is of the former identity: its copy is a save of its own".into(),
             )),
@@ -353,29 +352,29 @@ impl Node {
 
     /// Takes the former identity for its own again, once the phone has left the successor.
     pub(super) fn return_to_former(&mut self) -> Result<()> {
-        let Some(former) = self.home.keeper.own_mut().former.take() else { return Ok(()) };
-        let own = self.home.keeper.own_mut();
+        let Some(former) = self.env.vault.own_mut().former.take() else { return Ok(()) };
+        let own = self.env.vault.own_mut();
         (own.journal, own.open) = (Some(former.journal), former.open);
-        let record = self.home.keeper.record(former.journal)?;
+        let record = self.env.vault.record(former.journal)?;
         if record.has_left() || record.is_stale() {
-            self.home.refuse_all("this phone no longer has its seat in that identity");
+            self.env.refuse_all("this phone no longer has its seat in that identity");
         }
-        self.home.due.insert(former.journal);
+        self.env.due.insert(former.journal);
         self.forget_own_journal();
         self.owner().renew_notes()
     }
 
     /// Sets this phone's identity aside for the one that `join` takes up, or goes back if that fails.
     fn in_place_of_own<T>(&mut self, join: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let journal = self.home.own()?;
+        let journal = self.env.own()?;
         let claimed = self.with(journal, |_, journal| Ok(last_state(journal)))?;
-        let own = self.home.keeper.own_mut();
+        let own = self.env.vault.own_mut();
         let open = std::mem::take(&mut own.open);
         (own.journal, own.former) =
             (None, Some(Former { journal, claimed, open, owes_copy: true }));
         self.forget_own_journal();
         let joined = join(self);
-        match (&joined, self.home.own_journal()) {
+        match (&joined, self.env.own_journal()) {
             (Ok(_) | Err(Error::Disk(_)), _) => {}
             (Err(_), None) => self.return_to_former()?,
             (Err(_), Some(id)) => self.drop_successor(id)?,
@@ -386,18 +385,18 @@ impl Node {
     /// As a phone opens: takes back a `succeed` that was cut short, so that no read misses a value.
     pub(super) fn drop_unfinished_successor(&mut self) -> Result<()> {
         let own =
-            self.home.own_journal().filter(|_| self.home.former().is_some_and(|it| it.owes_copy));
+            self.env.own_journal().filter(|_| self.env.former().is_some_and(|it| it.owes_copy));
         match own {
-            Some(id) if self.home.keeper.record(id)?.founding.is_some() => self.drop_successor(id),
+            Some(id) if self.env.vault.record(id)?.founding.is_some() => self.drop_successor(id),
             _ => Ok(()),
         }
     }
 
     fn drop_successor(&mut self, id: JournalId) -> Result<()> {
         self.leave_own("the successor could not be made")?;
-        self.home.keeper.record_mut(id)?.drop_copies();
+        self.env.vault.record_mut(id)?.drop_copies();
         self.with(id, |node, journal| {
-            match node.home.standing(id).is_repairing() || journal.root.number == 0 {
+            match node.env.standing(id).is_repairing() || journal.root.number == 0 {
                 true => Ok(()),
                 false => node.guardian(id).keep_only_commits(journal),
             }
@@ -407,28 +406,28 @@ impl Node {
     fn forget_own_journal(&mut self) {
         self.state =
             OwnerState { spools: std::mem::take(&mut self.state.spools), ..OwnerState::new() };
-        self.home.emit(Event::Changed(None));
+        self.env.emit(Event::Changed(None));
     }
 
     fn check_may_succeed(&mut self, journal: &Journal) -> Result<()> {
-        match self.net.phase(&self.home, journal)? {
+        match self.net.phase(&self.env, journal)? {
             Phase::Active | Phase::Halted | Phase::CatchingUp
-                if self.home.device(journal).is_some() && journal.root.chain > 0 =>
+                if self.env.device(journal).is_some() && journal.root.chain > 0 =>
             {
                 Ok(())
             }
-            phase => Err(self.net.inactive(&mut self.home, journal, phase)?),
+            phase => Err(self.net.inactive(&mut self.env, journal, phase)?),
         }
     }
 
     fn copy_former(&mut self, demand: Demand) -> Result<u64> {
-        let Some(&Former { journal: id, .. }) = self.home.former() else { return Ok(0) };
+        let Some(&Former { journal: id, .. }) = self.env.former() else { return Ok(0) };
         let mut pass = self.with(id, |node, former| {
             node.inspecting(|node, own| {
                 node.owner().writer(own)?;
                 node.owner().check_shows_replaced(own)?;
                 let copied = node.owner().copied_from(own, id, Scope::Latest)?;
-                let is_founder = node.owner().author(own, 0)?.0 == node.home.card()?.contact.key;
+                let is_founder = node.owner().author(own, 0)?.0 == node.env.card()?.contact.key;
                 if copied.is_none() && !is_founder && demand != Demand::Nothing {
                     let why = "the first device's copies have not all arrived: sync, run `succeed` \
                                on that device if it has lost them, or use `partial` if it is gone";
@@ -438,33 +437,33 @@ impl Node {
                 node.owner().begin_pass(former, own, copied)
             })
         })?;
-        let own = self.home.own()?;
+        let own = self.env.own()?;
         self.keep_claims(own)?;
         while !self.with(id, |node, former| {
             node.with(own, |node, own| node.owner().copy_some(former, own, &mut pass))
         })? {
             self.commit()?;
         }
-        self.home.settle_copy();
+        self.env.settle_copy();
         Ok(pass.count)
     }
 
     /// Opens what it can of the journal that is to be copied, and fails if that may not be all.
     fn review_former(&mut self, journal: &mut Journal, may_lack: bool) -> Result<()> {
-        if self.home.standing(journal.id).is_repairing() {
+        if self.env.standing(journal.id).is_repairing() {
             return Err(Error::Busy(Busy::CatchingUp));
         }
-        if self.home.own_journal() == Some(journal.id) {
+        if self.env.own_journal() == Some(journal.id) {
             // Its batch would be out of date once the index has moved on without it.
             self.owner().index(journal)?;
         }
         self.owner().open_former(journal)?;
-        self.mending().catch_up(journal)?;
+        self.repairer().catch_up(journal)?;
         if may_lack {
             return Ok(());
         }
         let is_open = |(tip, _)| journal.root.local.indexed.has(tip);
-        let why = if !self.home.keeper.record(journal.id)?.has_its_data() {
+        let why = if !self.env.vault.record(journal.id)?.has_its_data() {
             "this phone has yet to catch up"
         } else if self.knows_of_gap(journal, &Copied::default())? {
             "this phone lacks saves that it knows of"
@@ -477,9 +476,9 @@ impl Node {
     }
 }
 
-impl Home {
+impl Env {
     pub(super) fn former(&self) -> Option<&Former> {
-        self.keeper.own().former.as_ref()
+        self.vault.own().former.as_ref()
     }
 
     pub(super) fn is_former(&self, id: JournalId) -> bool {
@@ -487,7 +486,7 @@ impl Home {
     }
 
     fn settle_copy(&mut self) {
-        self.keeper.own_mut().former.iter_mut().for_each(|former| former.owes_copy = false);
+        self.vault.own_mut().former.iter_mut().for_each(|former| former.owes_copy = false);
     }
 }
 

@@ -1,9 +1,9 @@
 //! Why an owner should not count on a seat: what its phone reports, and what it leaves unanswered.
 
 use super::Node;
-use super::home::record::Intent;
-use super::home::standing::MaySign;
-use super::home::timers::Timer;
+use super::env::record::Intent;
+use super::env::standing::MaySign;
+use super::env::timers::Timer;
 use crate::journal::Journal;
 use crate::statement::{Body, Stance};
 use crate::{Member, PeerKey, Result, Role, SeatKey, Trouble};
@@ -16,8 +16,8 @@ impl Node {
     /// The roster, with what is wrong with each seat as far as this phone knows.
     pub(super) fn members(&mut self, journal: &Journal) -> Result<Vec<Member>> {
         self.check_roster(journal)?;
-        self.home.read_proofs(journal)?;
-        let (stances, mut members) = (journal.stances(&mut self.home.rows)?, Vec::new());
+        self.env.read_proofs(journal)?;
+        let (stances, mut members) = (journal.stances(&mut self.env.rows)?, Vec::new());
         let leaving = self.leaving(journal)?;
         for (role, seat) in journal.epoch.seats() {
             let stance = stances.iter().find(|(by, _)| *by == seat.key).map(|(_, stance)| stance);
@@ -26,7 +26,7 @@ impl Node {
             members.push(Member {
                 phone: seat.phone(),
                 kid: seat.key,
-                name: self.home.card_of(journal, seat)?.name,
+                name: self.env.card_of(journal, seat)?.name,
                 role,
                 receipted_facts: guardian.map(|index| journal.count(&journal.root.covers[index])),
                 needs_seat: matches!(
@@ -40,7 +40,7 @@ impl Node {
                 ),
                 trouble,
                 leaving: role == Role::Device && leaving.contains(&seat.phone()),
-                proved_s: self.home.proved(journal, seat.key)?.map(|at| self.home.dated_s(at)),
+                proved_s: self.env.proved(journal, seat.key)?.map(|at| self.env.dated_s(at)),
             });
         }
         Ok(members)
@@ -48,9 +48,9 @@ impl Node {
 
     /// The phones whose removal this phone has queued, or any device has proposed.
     fn leaving(&mut self, journal: &Journal) -> Result<Vec<PeerKey>> {
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let proposed = poll.proposals.values().filter_map(|it| it.removed_phone(&journal.epoch));
-        let own = self.home.keeper.own();
+        let own = self.env.vault.own();
         let open = own.open.iter().filter(|_| own.journal == Some(journal.id));
         let queued = open.filter_map(|operation| match operation.intent {
             Intent::RemoveDevice(phone) => Some(phone),
@@ -62,14 +62,14 @@ impl Node {
     /// Says that this guardian has fetched all that a peer has and is still behind, or that it no
     /// longer is. It cannot know whether the rest exists anywhere, so it names what it needs.
     pub(super) fn report_behind(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         if record.is_behind() && !self.heard(journal.id).has_drained {
             return Ok(());
         }
         let needs = record.is_behind().then(|| [&record.guardian.held[..], &record.shown].concat());
-        if journal.needs_of(&mut self.home.rows, seat)? != needs {
-            self.home.say(journal, seat, 0, Body::Behind(needs))?;
+        if journal.needs_of(&mut self.env.rows, seat)? != needs {
+            self.env.say(journal, seat, 0, Body::Behind(needs))?;
         }
         Ok(())
     }
@@ -77,17 +77,17 @@ impl Node {
     /// Says that this phone has its seat, if a copy of its vault has said otherwise. The copy then reports
     /// again, so each answer of a wake waits twice as long as the last.
     pub(super) fn answer_report(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
-        if let Some((_, seat)) = self.home.keeper.record(journal.id)?.seat_in(&journal.epoch)
-            && let Some(answer) = journal.answer_to_report(&mut self.home.rows, seat)?
+        if let Some((_, seat)) = self.env.vault.record(journal.id)?.seat_in(&journal.epoch)
+            && let Some(answer) = journal.answer_to_report(&mut self.env.rows, seat)?
         {
-            let now_ms = self.home.now.monotonic_ms;
+            let now_ms = self.env.now.monotonic_ms;
             let (first_ms, due_ms) =
-                self.home.upkeep.answered.entry(journal.id).or_insert((now_ms, now_ms));
+                self.env.upkeep.answered.entry(journal.id).or_insert((now_ms, now_ms));
             if now_ms < *due_ms {
-                self.home.timers.arm(Timer::Due(journal.id), *due_ms);
+                self.env.timers.arm(Timer::Due(journal.id), *due_ms);
             } else {
                 *due_ms = now_ms + (now_ms - *first_ms).clamp(ANSWER_GAP_MS_MIN, ANSWER_GAP_MS_MAX);
-                self.home.say(journal, seat, 0, answer)?;
+                self.env.say(journal, seat, 0, answer)?;
             }
         }
         Ok(())
@@ -100,7 +100,7 @@ impl Node {
         role: Role,
         stance: Option<&Stance>,
     ) -> Result<Option<Trouble>> {
-        if journal.is_liar(&mut self.home.rows, seat)? {
+        if journal.is_liar(&mut self.env.rows, seat)? {
             return Ok(Some(Trouble::Lied));
         }
         if journal.is_revoked(seat) {
@@ -110,21 +110,21 @@ impl Node {
             return Ok(Some(Trouble::SeatLost));
         }
         // A phone that has left gets only some statements, and each alone can mislead.
-        if self.home.keeper.record(journal.id)?.has_left() {
+        if self.env.vault.record(journal.id)?.has_left() {
             return Ok(None);
         }
         if stance.is_some_and(|stance| stance.bad_share) {
             return Ok(Some(Trouble::BadShare));
         }
-        if let Some(needs) = journal.needs_of(&mut self.home.rows, seat)? {
+        if let Some(needs) = journal.needs_of(&mut self.env.rows, seat)? {
             // What this phone holds, it will pass on.
-            let held = journal.find_all(&mut self.home.rows, &needs)?.is_some();
+            let held = journal.find_all(&mut self.env.rows, &needs)?.is_some();
             return Ok(Some(if held { Trouble::CatchingUp } else { Trouble::DataLost }));
         }
         let until_s = stance.and_then(|stance| stance.resigned_until_s);
-        let left = until_s.is_some_and(|until_s| until_s <= self.home.now.wall_s);
+        let left = until_s.is_some_and(|until_s| until_s <= self.env.now.wall_s);
         let silent = role == Role::Guardian && !left && self.is_silent(journal, seat)?;
-        let is_full = self.home.is_full(journal, seat)?;
+        let is_full = self.env.is_full(journal, seat)?;
         let trouble = silent.then_some(Trouble::Silent).or(until_s.map(|_| Trouble::Resigned));
         Ok(trouble.or(is_full.then_some(Trouble::Full)))
     }

@@ -12,20 +12,18 @@ mod contents_3;
 mod contents_4;
 mod dates;
 mod folders;
-pub(crate) mod hidden_rows;
+mod hidden_rows;
 mod lists;
-mod mailboxes_2;
+mod notes;
 mod old_discards;
 pub(super) mod parcel_1;
 mod rows_2;
 mod rows_3;
 mod signed;
 mod stray_keys;
-mod summary_2;
-pub(crate) mod tokens;
 
 use super::Node;
-use super::home::binding::{Alignment, OldRepair};
+use super::env::binding::{Alignment, OldRepair};
 use crate::rows::{RowKey, Rows, STORE_VERSION, Table};
 use crate::{Error, JournalId, Result};
 
@@ -33,16 +31,16 @@ impl Node {
     /// Gives the store today's version. Says whether it was 0.5.0's.
     pub(super) fn raise_version(&mut self, repair: bool) -> Result<bool> {
         let key = RowKey::new(0, Table::Version);
-        let version = self.home.rows.get::<u32>(&key)?;
+        let version = self.env.rows.get::<u32>(&key)?;
         let raise = |rows: &mut Rows| {
             hidden_rows::move_in_phone(rows, repair)?;
             rows.put(&key, &STORE_VERSION)
         };
         match version {
             Some(STORE_VERSION) => {}
-            None | Some(2) => raise(&mut self.home.rows)?,
+            None | Some(2) => raise(&mut self.env.rows)?,
             // The next commit will do, so a full disk still serves reads.
-            Some(3) => self.home.rows.with_next_commit(raise)?,
+            Some(3) => self.env.rows.with_next_commit(raise)?,
             Some(1) => {
                 let advice = "the store is from Kinfold 0.1.0: open it once with 0.5.0";
                 return Err(Error::Invalid(advice.into()));
@@ -56,11 +54,11 @@ impl Node {
 
     /// For a store of 0.5.0.
     pub(super) fn convert_old_store(&mut self, repair: bool) -> Result<()> {
-        if repair || self.home.keeper.old_repair() == OldRepair::Begun {
+        if repair || self.env.vault.old_repair() == OldRepair::Begun {
             // Today's code cannot read its summaries.
-            self.mending().begin_repairs(None)
+            self.repairer().begin_repairs(None)
         } else {
-            rows_2::migrate(&mut self.home)
+            rows_2::migrate(&mut self.env)
         }
     }
 
@@ -72,7 +70,7 @@ impl Node {
     ) -> Result<Alignment> {
         if alignment == Alignment::VaultStale
             && is_migrated
-            && rows_2::is_another_phones_store(&mut self.home)?
+            && rows_2::is_another_phones_store(&mut self.env)?
         {
             alignment = Alignment::StoreBehind;
         }
@@ -81,10 +79,10 @@ impl Node {
         }
         if is_migrated
             && alignment != Alignment::InStep
-            && self.home.keeper.old_repair() == OldRepair::Ended
+            && self.env.vault.old_repair() == OldRepair::Ended
         {
             // A copy from the middle of 0.5.0's repair lacks rows, and nothing in it says so.
-            self.mending().begin_repairs(None)?;
+            self.repairer().begin_repairs(None)?;
         }
         Ok(alignment)
     }
@@ -92,25 +90,25 @@ impl Node {
     /// Says whether the journal's rows must be distrusted, even if the store is in step with the vault.
     pub(super) fn upgrade_journal(&mut self, id: JournalId) -> Result<bool> {
         let mut is_doubtful = false;
-        if self.home.keeper.has_old_binding() {
+        if self.env.vault.has_old_binding() {
             // 0.6.0 looked at an old folder only once it had repaired it, and kept any genesis.
-            is_doubtful = self.home.standing(id).is_repairing()
-                || self.with(id, |node, it| rows_3::has_other_genesis(&node.home, it))?;
-            if !self.home.standing(id).is_repairing() {
-                self.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.home, it))?;
+            is_doubtful = self.env.standing(id).is_repairing()
+                || self.with(id, |node, it| rows_3::has_other_genesis(&node.env, it))?;
+            if !self.env.standing(id).is_repairing() {
+                self.with(id, |node, it| rows_3::mend_if_cut_short(&mut node.env, it))?;
             }
-            if !self.home.standing(id).is_repairing() {
-                self.with(id, |node, it| rows_3::hold_open_deals(&mut node.home, it))?;
+            if !self.env.standing(id).is_repairing() {
+                self.with(id, |node, it| rows_3::hold_open_deals(&mut node.env, it))?;
             }
         }
-        if self.home.keeper.is_upgrading() && !self.home.standing(id).is_repairing() {
-            self.with(id, |node, journal| rows_3::upgrade_waits(&mut node.home, journal))?;
+        if self.env.vault.is_upgrading() && !self.env.standing(id).is_repairing() {
+            self.with(id, |node, journal| rows_3::upgrade_waits(&mut node.env, journal))?;
         }
-        if self.home.keeper.is_from_0_9() && !self.home.standing(id).is_repairing() {
+        if self.env.vault.is_from_0_9() && !self.env.standing(id).is_repairing() {
             self.with(id, |node, journal| {
                 // What 0.9.0 noted of a recovery's wait is never read, and no size includes it.
-                let row = node.home.unattested_row(journal);
-                let rows = &mut node.home.rows;
+                let row = node.env.unattested_row(journal);
+                let rows = &mut node.env.rows;
                 if rows.first_bytes(&row, &row.clone().next())?.is_none() {
                     return Ok(());
                 }
@@ -122,7 +120,7 @@ impl Node {
 
     /// The index of 0.5.0 showed the names of keys, so its bytes do not wait for a wake.
     pub(super) fn erase_old_index(&mut self) -> Result<()> {
-        while self.home.totals.is_untidy {
+        while self.env.totals.is_untidy {
             self.tidy()?;
         }
         Ok(())

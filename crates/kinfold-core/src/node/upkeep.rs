@@ -5,11 +5,11 @@ mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::home::heard::Want;
-use super::home::record::Moment;
-use super::home::timers::Timer;
-use super::mending::repair::STEP_WORK;
-use super::{DAY_S, HEARSAY_COMMIT_MS, Home, Node};
+use super::env::heard::Want;
+use super::env::record::Moment;
+use super::env::timers::Timer;
+use super::repair::damaged::STEP_WORK;
+use super::{DAY_S, Env, HEARSAY_COMMIT_MS, Node};
 use crate::journal::Journal;
 use crate::{FactId, JournalId, Result, SeatKey};
 
@@ -54,68 +54,68 @@ impl Node {
     /// Reads about `bytes` of the store, from where the last scrub stopped, and says whether it
     /// reached the end. Damage is an error, after which a repair refetches what was hit.
     pub fn scrub(&mut self, bytes: u64) -> Result<bool> {
-        let from = std::mem::take(&mut self.home.totals.scrub_from);
-        self.home.upkeep.has_retried &= !from.is_empty();
-        let rest = self.home.rows.read_through(from, bytes)?;
+        let from = std::mem::take(&mut self.env.totals.scrub_from);
+        self.env.upkeep.has_retried &= !from.is_empty();
+        let rest = self.env.rows.read_through(from, bytes)?;
         let owed_s =
-            self.home.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
-        self.home.totals.scrubbed_s = self.home.now.wall_s.saturating_sub(owed_s);
-        self.home.totals.scrub_from = rest.unwrap_or_default();
-        Ok(self.home.totals.scrub_from.is_empty())
+            self.env.unscrubbed_s().saturating_sub(scale(SCRUB_PASS_S, bytes, self.pass_bytes()));
+        self.env.totals.scrubbed_s = self.env.now.wall_s.saturating_sub(owed_s);
+        self.env.totals.scrub_from = rest.unwrap_or_default();
+        Ok(self.env.totals.scrub_from.is_empty())
     }
 
     /// Notes that an earlier opening failed with [`DiskError::Full`](crate::DiskError::Full), which it
     /// could not write down. A guardian then tells each owner whose saves it lacks.
     pub fn note_full_disk(&mut self) {
-        self.home.upkeep.may_not_fit.extend(self.home.journals());
+        self.env.upkeep.may_not_fit.extend(self.env.journals());
     }
 
     /// Says what the disk has free. Call it after opening and before each frame. The phone then turns large
     /// values away before they fill the disk, which would fail all its calls.
     pub fn set_free_bytes(&mut self, free_bytes: Option<u64>) {
-        self.home.upkeep.free_bytes = free_bytes;
-        self.net.use_new_room(&mut self.home);
+        self.env.upkeep.free_bytes = free_bytes;
+        self.net.use_new_room(&mut self.env);
     }
 
     /// Whether it has turned any away. It should then be told every few seconds, also without a frame.
     pub fn awaits_room(&self) -> bool {
-        !self.home.upkeep.await_room.is_empty()
+        !self.env.upkeep.await_room.is_empty()
     }
 
     pub(super) fn set_upkeep(&mut self, online: bool) {
-        let until_ms = online.then(|| self.home.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
-        (self.home.upkeep.until_ms, self.home.upkeep.is_scrubbing) = (until_ms, false);
-        self.home.upkeep.has_retried &= !online;
-        self.home.upkeep.answered.clear();
+        let until_ms = online.then(|| self.env.now.monotonic_ms.saturating_add(WAKE_UPKEEP_MS));
+        (self.env.upkeep.until_ms, self.env.upkeep.is_scrubbing) = (until_ms, false);
+        self.env.upkeep.has_retried &= !online;
+        self.env.upkeep.answered.clear();
     }
 
     pub(super) fn do_upkeep(&mut self) -> Result<()> {
-        if !self.home.totals.repairs.is_empty() {
+        if !self.env.totals.repairs.is_empty() {
             return self.repair(STEP_WORK);
         }
-        if !std::mem::replace(&mut self.home.upkeep.has_retried, true) {
+        if !std::mem::replace(&mut self.env.upkeep.has_retried, true) {
             self.retry_set_aside()?;
         }
-        if !self.home.has_upkeep() || !self.home.totals.repairs.is_empty() {
+        if !self.env.has_upkeep() || !self.env.totals.repairs.is_empty() {
             return Ok(());
         }
-        if !self.home.upkeep.unfinished.is_empty() {
-            self.home.due.append(&mut self.home.upkeep.unfinished);
-        } else if self.home.totals.is_untidy {
+        if !self.env.upkeep.unfinished.is_empty() {
+            self.env.due.append(&mut self.env.upkeep.unfinished);
+        } else if self.env.totals.is_untidy {
             self.tidy()?;
         } else {
-            self.home.upkeep.has_retried &= self.home.upkeep.is_scrubbing;
-            self.home.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
+            self.env.upkeep.has_retried &= self.env.upkeep.is_scrubbing;
+            self.env.upkeep.is_scrubbing = self.scrub_owed(SCRUB_STEP_BYTES)?;
         }
-        self.home.arm(Timer::Commit, HEARSAY_COMMIT_MS);
+        self.env.arm(Timer::Commit, HEARSAY_COMMIT_MS);
         Ok(())
     }
 
     /// Drops some of the bodies that have been released, unless this flush has had its step.
     pub(super) fn drop_released(&mut self, journal: &mut Journal) -> Result<()> {
         let mut bytes = COMPACT_STEP_BYTES;
-        if !self.home.upkeep.unfinished.contains(&journal.id) {
-            let stripped = journal.drop_some(&mut self.home.rows, &mut bytes)?;
+        if !self.env.upkeep.unfinished.contains(&journal.id) {
+            let stripped = journal.drop_some(&mut self.env.rows, &mut bytes)?;
             if !stripped.is_empty() {
                 self.refetch(journal, &stripped)?;
             }
@@ -124,23 +124,23 @@ impl Node {
             self.owner().drop_parked_runs(journal)?;
             self.state.reader = Default::default();
         }
-        self.home.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
+        self.env.upkeep.unfinished.extend((bytes == 0).then_some(journal.id));
         Ok(())
     }
 
     /// Makes the journal again without `facts`, which a peer had stripped of their bodies. What
     /// descends from them is parked until they are back.
     fn refetch(&mut self, journal: &mut Journal, facts: &[FactId]) -> Result<()> {
-        journal.demand_bodies(&mut self.home.rows, facts)?;
-        self.home.renumber(journal)
+        journal.demand_bodies(&mut self.env.rows, facts)?;
+        self.env.renumber(journal)
     }
 
     pub(super) fn tidy(&mut self) -> Result<()> {
         // The store commits as it tidies, and must not do so without the vault's binding.
         self.commit()?;
-        self.home.totals.is_untidy = !self.home.rows.tidy()?;
-        if !self.home.totals.is_untidy {
-            self.home.keeper.empty_log(&mut self.home.rows)?;
+        self.env.totals.is_untidy = !self.env.rows.tidy()?;
+        if !self.env.totals.is_untidy {
+            self.env.vault.empty_log(&mut self.env.rows)?;
         }
         Ok(())
     }
@@ -148,21 +148,21 @@ impl Node {
     /// Reads what the time since the last scrub calls for, up to `bytes_max`. Says if more is owed.
     fn scrub_owed(&mut self, bytes_max: u64) -> Result<bool> {
         let owed_bytes =
-            scale(self.pass_bytes(), self.home.unscrubbed_s(), SCRUB_PASS_S).saturating_add(1);
+            scale(self.pass_bytes(), self.env.unscrubbed_s(), SCRUB_PASS_S).saturating_add(1);
         self.scrub(owed_bytes.min(bytes_max))?;
         Ok(owed_bytes > bytes_max)
     }
 
     fn pass_bytes(&self) -> u64 {
-        self.home.totals.bytes.saturating_add(self.home.totals.bytes.clamp(1, INDEX_BYTES_MAX))
+        self.env.totals.bytes.saturating_add(self.env.totals.bytes.clamp(1, INDEX_BYTES_MAX))
     }
 }
 
-impl Home {
+impl Env {
     /// Whether the next flush has a step to do. Only a repair goes on while the phone is offline.
     pub(super) fn has_upkeep(&self) -> bool {
         let scrubs = self.upkeep.is_scrubbing || self.unscrubbed_s() >= DAY_S;
-        let is_kept = self.upkeep.until_ms.is_some() && !self.keeper.moving().is_frozen();
+        let is_kept = self.upkeep.until_ms.is_some() && !self.vault.moving().is_frozen();
         let goes_on = self.totals.is_untidy || !self.upkeep.unfinished.is_empty();
         !self.totals.repairs.is_empty() || (is_kept && (goes_on || scrubs))
     }
@@ -184,11 +184,11 @@ impl Home {
     }
 }
 
-impl Home {
+impl Env {
     /// Makes a journal again while the phone is at work on it.
     pub(super) fn renumber(&mut self, journal: &mut Journal) -> Result<()> {
-        if self.keeper.record(journal.id).is_ok() {
-            self.keeper.record_mut(journal.id)?.fall_behind();
+        if self.vault.record(journal.id).is_ok() {
+            self.vault.record_mut(journal.id)?.fall_behind();
         }
         // Their transfers go by places, which the repair numbers anew.
         self.want(journal.id, Want::CloseLinks);

@@ -17,8 +17,8 @@ use std::sync::{Arc, Mutex};
 use std::task::Waker;
 
 use super::lock;
-use crate::PeerKey;
 use crate::sync::{BUSY_MS, Gate, TURN_MS};
+use crate::{DialRank, PeerKey};
 
 /// The longest wait in line. It ends before the phone's own patience with one mailbox does.
 const WAIT_MS: u64 = 2_000;
@@ -38,25 +38,6 @@ const PLACE_REFUSED_MAX: usize = 64;
 const PLACE_SENT_OFF_PER_S: u64 = 12;
 /// No phone is let in once the relay is this far ahead of that pace. The last ranks go first.
 const AHEAD_US_MAX: u64 = 40_000_000;
-
-/// What a phone tells a relay before the handshake. A relay with a crowd takes the lowest.
-///
-/// It is the same for all relays in one wake, and says nothing about who the phone is.
-#[derive(
-    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
-)]
-pub struct DialRank(pub u8);
-
-impl DialRank {
-    /// Behind all saves, and ahead of all other wakes.
-    const OVERDUE: Self = Self(64);
-
-    /// `luck` is random. A phone that waits for a save or an operation of its own ranks before all others.
-    pub fn new(is_waiting: bool, luck: u8) -> Self {
-        // The gap keeps saves clear of a bound that swings.
-        Self(if is_waiting { luck / 4 } else { 128 + luck / 2 })
-    }
-}
 
 pub(super) struct Line {
     gate: Arc<Gate>,

@@ -28,6 +28,7 @@ mod notes;
 mod objects;
 mod offers;
 mod passes;
+mod push;
 mod quorum_waits;
 mod refill;
 mod seats;
@@ -37,8 +38,8 @@ mod sweep;
 mod tests;
 mod twins;
 mod uncommitted;
+mod upgrade;
 mod visit;
-mod waking;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
@@ -58,23 +59,22 @@ pub use self::forwarding::{
 };
 pub use self::import::{Imported, Stopped};
 use self::inbox::Inbox;
-pub use self::line::DialRank;
 use self::mailbox::Mailbox;
 pub use self::node::{RelayNode, TwinOutput};
 pub use self::objects::{Bucket, Delivery, Keep, Miss, ObjectName, Warrant};
 pub use self::passes::PassTerms;
+pub use self::push::{
+    MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
+    PushWays, Waking,
+};
 pub use self::twins::{
     Arrival, CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane,
     TwinLink,
 };
 pub use self::visit::{Blocking, Visit};
-pub use self::waking::{
-    MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
-    PushWays, Turns, Waking,
-};
 use crate::limits::Limits;
 use crate::sync::{Gate, Quota};
-use crate::{Counters, DiskError, JournalId, PeerKey, Result, Time};
+use crate::{Counters, DialRank, DiskError, JournalId, PeerKey, Result, Time};
 
 /// How often a relay is tended. Writes that no phone waits for are synced only then.
 pub const TEND_MS: u64 = 1_000;

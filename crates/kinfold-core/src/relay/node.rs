@@ -8,14 +8,16 @@ use super::commits::Round;
 use super::forwarding::{Exchange, LegEvent};
 use super::mailbox::Replica;
 use super::{
-    Blocking, CELL_WAIT_MS, Cell, Cells, DialRank, Dialler, Forwarder, Mailboxes, Membership,
-    PushBudget, PushFate, PushWays, StoreDepot, TEND_MS, TrunkOutput, Turns, TwinLane, TwinLink,
-    Visit, Waking, lock,
+    Blocking, CELL_WAIT_MS, Cell, Cells, Dialler, Forwarder, Mailboxes, Membership, PushBudget,
+    PushFate, PushWays, StoreDepot, TEND_MS, TrunkOutput, TwinLane, TwinLink, Visit, Waking, lock,
 };
 use crate::layout::{Layout, Post, Site};
 use crate::limits::Limits;
 use crate::timers::Timers;
-use crate::{Counters, FactId, Hash, JournalId, LinkId, Output, PeerKey, Result, Store, Time};
+use crate::{
+    Counters, DialRank, FactId, Hash, JournalId, LinkId, Output, PeerKey, Result, Store, Time,
+    Turns,
+};
 
 /// A link has its place from its frame until the next flush.
 const PLACES: usize = 4;

@@ -6,11 +6,13 @@ mod slow_readers;
 use std::sync::atomic::{AtomicU8, AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Barrier, OnceLock};
 
-use super::{Bin, Blocking, Depot, DialRank, Mailboxes, RelayNode, StoreDepot, Visit, lock};
+use super::{Bin, Blocking, Depot, Mailboxes, RelayNode, StoreDepot, Visit, lock};
 use crate::limits::Limits;
 use crate::memory::MemoryDisk;
 use crate::puppets::{Band, Call};
-use crate::{DiskError, JournalId, KeyRange, LinkId, Output, PeerKey, Result, Row, Store, Time};
+use crate::{
+    DialRank, DiskError, JournalId, KeyRange, LinkId, Output, PeerKey, Result, Row, Store, Time,
+};
 
 const NOW_S: u64 = 1_800_000_000;
 const SYNC_FAILS: u8 = 1;

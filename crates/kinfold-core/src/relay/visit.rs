@@ -13,12 +13,12 @@ use super::ahead::Unread;
 use super::cache::Shared;
 use super::checkout::Tick;
 use super::held::Held;
-use super::line::{DialRank, Ticket};
-use super::waking::Presence;
+use super::line::Ticket;
+use super::push::Presence;
 use super::{CELL_WAIT_MS, Inbox, Mailboxes, TEND_MS, lock};
 use crate::sync::{BUSY_MS, Batch, Session};
 use crate::wire::Message;
-use crate::{Counters, JournalId, Lane, PeerKey, Result, Time};
+use crate::{Counters, DialRank, JournalId, Lane, PeerKey, Result, Time};
 
 /// A frame that only asks about more journals than this is in no hurry.
 const HURRIED_JOURNALS_MAX: usize = 2;

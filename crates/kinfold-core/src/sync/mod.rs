@@ -10,9 +10,9 @@ mod compare;
 mod gate;
 mod intake;
 mod key_shares;
+mod news;
 mod order;
 mod positions;
-mod push;
 mod quota;
 mod seatings;
 mod session;
@@ -28,9 +28,9 @@ pub(crate) use self::chunks::{
 pub(crate) use self::compare::{answer, describe};
 pub(crate) use self::gate::{Gate, TURN_MS};
 pub(crate) use self::intake::{Intake, PhoneTerms, Taken, is_source};
+pub(crate) use self::news::Push;
 pub(crate) use self::order::{Arrivals, Awaited};
 pub(crate) use self::positions::Positions;
-pub(crate) use self::push::Push;
 pub(crate) use self::quota::Quota;
 pub(crate) use self::seatings::{
     PAGE_JOURNALS, SEATINGS_MAX, disowning, named_phones, newcomer_phones, proposed_phones,

@@ -1,22 +1,22 @@
-//! Which parts of a phone may name which, as in docs/architecture.md.
+//! Which parts of the core may name which, as in docs/architecture.md.
 
 use std::path::Path;
 use std::{fs, io};
 
 /// Each folder of `node/`, with the types and modules that it must not import.
 const FORBIDDEN: [(&str, &[&str]); 6] = [
-    ("mending", &["Node", "upgrade"]),
+    ("repair", &["Node", "upgrade"]),
     ("upgrade", &["Node", "Net", "Guardian", "net", "guardian"]),
     (
-        "home",
+        "env",
         &[
-            "Node", "Net", "Guardian", "Owner", "Mending", "net", "guardian", "owner", "mending",
+            "Node", "Net", "Guardian", "Owner", "Repairer", "net", "guardian", "owner", "repair",
             "upgrade",
         ],
     ),
-    ("net", &["Node", "Guardian", "Owner", "Mending", "guardian", "owner", "mending", "upgrade"]),
-    ("guardian", &["Node", "Net", "Owner", "Mending", "net", "owner", "mending", "upgrade"]),
-    ("owner", &["Node", "Net", "Guardian", "Mending", "net", "guardian", "mending", "upgrade"]),
+    ("net", &["Node", "Guardian", "Owner", "Repairer", "guardian", "owner", "repair", "upgrade"]),
+    ("guardian", &["Node", "Net", "Owner", "Repairer", "net", "owner", "repair", "upgrade"]),
+    ("owner", &["Node", "Net", "Guardian", "Repairer", "net", "guardian", "repair", "upgrade"]),
 ];
 
 /// Each folder, with the roles whose part of the record it must neither read nor change.
@@ -62,6 +62,61 @@ fn only_node_connects_the_parts_of_a_phone() {
     }
 }
 
+/// The names that follow `crate::` in `source`, as the first of a path or of a list's entry.
+fn from_the_root(source: &str) -> Vec<&str> {
+    let mut names = Vec::new();
+    for (at, prefix) in source.match_indices("crate::") {
+        let (mut depth, mut is_first) = (0, true);
+        for piece in source[at + prefix.len()..].split_inclusive(|it| !is_in_name(it)) {
+            let name = piece.trim_end_matches(|it| !is_in_name(it));
+            if !name.is_empty() && std::mem::take(&mut is_first) {
+                names.push(name);
+            }
+            depth += i32::from(piece.ends_with('{')) - i32::from(piece.ends_with('}'));
+            is_first |= depth == 1 && piece.ends_with(',');
+            if depth <= 0 {
+                break;
+            }
+        }
+    }
+    names
+}
+
+fn is_in_name(it: char) -> bool {
+    it.is_alphanumeric() || it == '_'
+}
+
+#[test]
+fn phones_and_relays_import_nothing_of_each_other() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("src");
+    let root = fs::read_to_string(source.join("lib.rs")).unwrap();
+    for (folder, other) in [("node", "relay"), ("relay", "node")] {
+        // The other's module, and all that the crate exports from it.
+        let exports = root.split(';').filter(|it| it.contains(&format!("use {other}::")));
+        let names = exports.flat_map(|it| it.split(|it| !is_in_name(it)));
+        let forbidden = Vec::from_iter(names.filter(|it| !it.is_empty()));
+        let check = |path: &Path, text: &str| {
+            // These drive both, as the tests do.
+            let drives_both = path
+                .strip_prefix(&source)
+                .unwrap()
+                .iter()
+                .any(|part| ["fuzzing", "tests", "tests.rs"].iter().any(|it| part == *it));
+            for name in from_the_root(text).into_iter().filter(|_| !drives_both) {
+                assert!(!forbidden.contains(&name), "{} imports {name}", path.display());
+            }
+        };
+        assert!(visit(&source.join(folder), &check).unwrap() > 0);
+    }
+}
+
+#[test]
+fn a_name_from_the_root_is_seen_in_a_list_and_in_an_expression() {
+    let source =
+        "use crate::{\n    Head, relay::{line, Visit}, Node};\nlet it = crate::node::Env::new();";
+    assert_eq!(from_the_root(source), ["Head", "relay", "Node", "node"]);
+}
+
 #[test]
 fn no_part_of_a_phone_reaches_into_the_record_of_another_role() {
     for (folder, roles) in FOREIGN_RECORDS {
@@ -76,8 +131,8 @@ fn no_part_of_a_phone_reaches_into_the_record_of_another_role() {
 }
 
 #[test]
-fn mending_signs_only_through_a_role() {
-    check_folder("mending", |path, source| {
+fn a_repair_signs_only_through_a_role() {
+    check_folder("repair", |path, source| {
         assert!(
             !source.contains(".say(") && !source.contains(".sign("),
             "{} signs",
@@ -90,9 +145,9 @@ fn mending_signs_only_through_a_role() {
 const KNOWN_STRAYS: [(&str, &str); 9] = [
     ("clock.rs", "it starts every clock"),
     ("node/guardian/key_shares.rs", "it gives today's lost handovers too"),
-    ("node/home/journal_home.rs", "a token that names no home needs it too"),
-    ("node/home/record/mod.rs", "it opens the record's private fields to the conversions"),
-    ("node/home/record/mod.rs", "and to their tests"),
+    ("node/env/journal_home.rs", "a token that names no home needs it too"),
+    ("node/env/record/mod.rs", "it opens the record's private fields to the conversions"),
+    ("node/env/record/mod.rs", "and to their tests"),
     ("node/invitations.rs", "an error's text"),
     ("node/moving.rs", "an error's text"),
     ("store/depot/snapshot.rs", "it only writes today's file"),
@@ -127,7 +182,7 @@ fn what_is_about_an_earlier_release_is_in_an_upgrade_folder() {
         let inner = inner.rsplit("/src/").next().unwrap_or_default();
         let is_test =
             ["tests", "fuzzing", "model.rs", "snapshots"].iter().any(|it| inner.contains(it));
-        if !is_test && !["node/upgrade", "store/upgrade"].iter().any(|it| inner.starts_with(it)) {
+        if !is_test && !inner.split(['/', '.']).any(|it| it == "upgrade") {
             let known = KNOWN_STRAYS.iter().filter(|(file, _)| *file == inner).count();
             assert_eq!(strays(source).len(), known, "{inner} has {:?}", strays(source));
         }

@@ -13,7 +13,7 @@ use kinfold_core::{Contact, JournalId, Mailboxes, PassTerms, PeerKey};
 use serde::{Deserialize, Serialize};
 
 use super::RelayOptions;
-use super::keeper::Service;
+use super::supervisor::Service;
 use crate::files::{self, cannot};
 use crate::service::{Followed, List, Postgres};
 use crate::{Error, Result, lock_beside};

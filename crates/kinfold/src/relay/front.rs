@@ -12,7 +12,7 @@ use kinfold_core::{Call, Forwarder, Front};
 use tokio::time::sleep_until;
 
 use super::guest::{self, Bell, Watched};
-use super::keeper::{Opening, Service};
+use super::supervisor::{Opening, Service};
 use crate::net::{Reader, Received};
 
 pub async fn converse(

@@ -15,7 +15,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::front;
-use super::keeper::{Opening, Service, Stop};
+use super::supervisor::{Opening, Service, Stop};
 use crate::Result;
 use crate::net::{Connection, Reader, Received};
 
@@ -266,7 +266,7 @@ fn commit(service: Watched, opening: &Opening, cell: Cell) {
 }
 
 impl Watched {
-    /// An error ends the connection, and has the keeper open the disk again.
+    /// An error ends the connection, and has the supervisor open the disk again.
     pub fn report<T>(&self, worked: Result<T>) -> io::Result<T> {
         worked.map_err(|error| {
             self.0.stop.send(Stop::Disk(error.clone())).ok();

@@ -9,7 +9,7 @@ use kinfold_core::{Cells, Mailboxes, Time};
 use tokio_util::sync::DropGuard;
 
 use super::RelayOptions;
-use super::keeper::{Service, Stop};
+use super::supervisor::{Service, Stop};
 use crate::bucket::{Employer, OpenBucket, Stamp, User};
 use crate::service::{Postgres, samples};
 use crate::store::FileDepot;
@@ -18,7 +18,7 @@ use crate::{Error, Result};
 struct Loan {
     service: Arc<Service>,
     mailboxes: Arc<Mailboxes>,
-    /// Its end tells the keeper that the workers no longer use the disk.
+    /// Its end tells the supervisor that the workers no longer use the disk.
     _user: Sender<()>,
 }
 

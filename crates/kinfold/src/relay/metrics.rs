@@ -22,7 +22,7 @@ use tokio::time::timeout;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 pub use self::figures::QuorumWaits;
-use super::keeper::Service;
+use super::supervisor::Service;
 use crate::files::cannot;
 use crate::net::{Incoming, Port, read_proxy_header};
 use crate::{Error, Result};

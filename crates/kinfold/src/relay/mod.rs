@@ -7,12 +7,12 @@ mod front;
 mod guest;
 mod hauls;
 mod import;
-mod keeper;
 mod leaving;
 mod metrics;
 mod options;
+mod push;
 mod stores;
-mod urgent;
+mod supervisor;
 mod waits;
 
 use std::net::SocketAddr;
@@ -29,9 +29,9 @@ pub use self::admission::Admission;
 use self::between::Between;
 use self::descriptors::Sockets;
 pub use self::import::{Import, ImportCounts};
-use self::keeper::{Keeper, Service, Stop};
 pub use self::options::RelayOptions;
-pub use self::urgent::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};
+pub use self::push::{ApnsOptions, FcmOptions, UrgentMail, WebPushOptions};
+use self::supervisor::{Service, Stop, Supervisor};
 use self::waits::Waits;
 use crate::bucket::OpenBucket;
 use crate::driver::Clock;
@@ -53,7 +53,7 @@ struct Running {
     service: Arc<Service>,
     address: SocketAddr,
     metrics: Mutex<Option<metrics::Server>>,
-    /// How the keeper ended, once it has let go of its files and its listener.
+    /// How the supervisor ended, once it has let go of its files and its listener.
     ended: watch::Receiver<Option<Result<()>>>,
 }
 
@@ -109,7 +109,7 @@ impl Relay {
                 meter: Arc::new(Meter::new()),
                 proxy: Arc::default(),
             },
-            pusher: urgent::Pusher::start(&options, credentials.key, directory, clock.clone())?,
+            pusher: push::Pusher::start(&options, credentials.key, directory, clock.clone())?,
             started_s: clock.now().wall_s,
             clock,
             between,
@@ -134,17 +134,17 @@ impl Relay {
         let serve = |address| metrics::Server::start(address, &service);
         let metrics = service.options.metrics.map(serve).transpose()?.into();
         tokio::spawn(metrics::note_turns(Arc::downgrade(&service)));
-        tokio::spawn(urgent::plan(Arc::downgrade(&service)));
+        tokio::spawn(push::plan(Arc::downgrade(&service)));
         if let Some((path, operator)) = list {
             tokio::spawn(follow_list(Arc::downgrade(&service), path, operator));
         }
         let ((started, start), (end, ended)) = (oneshot::channel(), watch::channel(None));
         let address = listener.address();
         let relay = Self(Arc::new(Running { service: service.clone(), address, metrics, ended }));
-        let keeper = Keeper { service, listener, stops, started: Some(started) };
+        let supervisor = Supervisor { service, listener, stops, started: Some(started) };
         std::thread::Builder::new()
             .name("kinfold-relay".into())
-            .spawn(move || end.send_replace(Some(keeper.run())))
+            .spawn(move || end.send_replace(Some(supervisor.run())))
             .map_err(cannot("start a thread"))?;
         if start.await.is_err() {
             return relay.stopped().await.and(Err(Error::Closed));

@@ -27,15 +27,15 @@ struct Stolen {
 impl Forger {
     /// Copies the keys that `node` holds now.
     pub fn steal(&mut self, node: &Node) {
-        let records = node.home.keeper.records().values();
+        let records = node.env.vault.records().values();
         for key in records.flat_map(|record| record.seats.iter().chain(&record.founding)) {
-            if let Ok(seat) = node.home.keeper.secret(*key) {
+            if let Ok(seat) = node.env.vault.secret(*key) {
                 let stolen =
-                    || Stolen { seat: seat.clone(), phone: node.home.keeper.phone().clone() };
+                    || Stolen { seat: seat.clone(), phone: node.env.vault.phone().clone() };
                 self.seats.entry(*key).or_insert_with(stolen);
             }
         }
-        let cached = node.home.keeper.records().keys().filter_map(|id| node.cache.get(*id));
+        let cached = node.env.vault.records().keys().filter_map(|id| node.cache.get(*id));
         let devices = cached.flat_map(|journal| &journal.epoch.devices);
         self.devices.extend(devices.map(|device| (device.number, device.seat.key)));
     }

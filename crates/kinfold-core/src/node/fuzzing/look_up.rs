@@ -38,7 +38,7 @@ static COMMITS: LazyLock<Vec<Vec<u8>>> = LazyLock::new(|| {
     let frames = scene.open(&scene.disk.to_disk(), false).and_then(|mut node| {
         node.with(id, |node, journal| {
             let frame = |number| {
-                let beginning = journal.beginning(&mut node.home.rows, number)?;
+                let beginning = journal.beginning(&mut node.env.rows, number)?;
                 Ok(frame_of(id, [Message::Commit(number, Box::new(beginning))]))
             };
             (0..journal.root.chain).map(frame).collect()

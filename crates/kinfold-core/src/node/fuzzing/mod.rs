@@ -103,17 +103,17 @@ mod tests {
 
     #[test]
     fn a_role_that_asks_again_sees_at_once_what_the_network_then_shows() {
-        use crate::node::home::heard::Want;
+        use crate::node::env::heard::Want;
         let (id, mut voided) = (story().journal, 0);
         for scene in story().scenes.iter().filter(|scene| scene.has_vault()) {
             let mut node = scene.open(&scene.disk.to_disk(), false).unwrap();
             targets::talk(scene, &mut node, &scene.frames.join(targets::FRAME_END)).unwrap();
             let mut foreseen = node.heard(id);
             if foreseen.has_fetched {
-                foreseen.want(&mut node.home, Want::AskAgain);
+                foreseen.want(&mut node.env, Want::AskAgain);
                 assert_eq!(node.heard(id), foreseen);
                 node.with(id, |_, _| Ok(())).unwrap();
-                assert!(node.home.wants.is_empty() && !foreseen.has_fetched);
+                assert!(node.env.wants.is_empty() && !foreseen.has_fetched);
                 assert_eq!(node.heard(id), foreseen);
                 voided += 1;
             }
@@ -191,7 +191,7 @@ mod tests {
 
     #[test]
     fn the_largest_count_of_bytes_overflows_no_scrub() {
-        let totals = crate::node::home::Totals { bytes: u64::MAX, ..Default::default() };
+        let totals = crate::node::env::Totals { bytes: u64::MAX, ..Default::default() };
         let row = [&[1, 0], &crate::ids::encode(&totals)[..]].concat();
         targets::for_each_scene(25, |_| vec![row.clone()]).iter().for_each(|it| (ROWS.run)(it));
     }

@@ -11,7 +11,7 @@ use super::targets::{FRAME_END, allow_refusal, for_each_scene, pick_scene, resta
 use crate::crypto::{DataKey, Rng};
 use crate::ids::encode;
 use crate::memory::MemoryDisk;
-use crate::node::home::binding::Packed;
+use crate::node::env::binding::Packed;
 use crate::node::parcel::{Place, VERSION};
 use crate::{MoveKey, MoveRequest, Node, Result, Situation, Taken, VaultContents};
 

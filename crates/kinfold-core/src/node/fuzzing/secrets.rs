@@ -10,7 +10,7 @@ use crate::chain::Beginning;
 use crate::crypto::{DataKey, Rng, Sealed};
 use crate::ids::decode;
 use crate::journal::Journal;
-use crate::node::home::shares::{key_shares_context, share_context};
+use crate::node::env::shares::{key_shares_context, share_context};
 use crate::proposal::{Change, Motion};
 use crate::roster::Deal;
 use crate::rows::Table;
@@ -52,7 +52,7 @@ fn play(scene: &Scene, place: u8, plain: &[u8]) -> Result<(Node, Option<Vec<u8>>
     let mut node = scene.open(&scene.disk.to_disk(), false)?;
     let mut frames = scene.frames.clone();
     let replaced = match place {
-        _ if !node.home.keeper.records().contains_key(&story().journal) => None,
+        _ if !node.env.vault.records().contains_key(&story().journal) => None,
         SHARE => change_deal(&mut node, plain, replace_share)?,
         WRAPPED => change_deal(&mut node, plain, replace_wrapped)?,
         _ => replace_key_shares(&node, &mut frames, place - KEY_SHARES, plain),
@@ -72,7 +72,7 @@ fn change_deal(node: &mut Node, plain: &[u8], replace: Replace) -> Result<Option
             return Ok(None);
         }
         let dealt = journal.epoch.dealt;
-        let mut beginning = journal.beginning(&mut node.home.rows, dealt)?;
+        let mut beginning = journal.beginning(&mut node.env.rows, dealt)?;
         let deal = match &mut beginning {
             Beginning::Genesis(genesis) => &mut genesis.deal,
             Beginning::Commit(commit) => match &mut commit.proposal.motion {
@@ -81,7 +81,7 @@ fn change_deal(node: &mut Node, plain: &[u8], replace: Replace) -> Result<Option
             },
         };
         let replaced = replace(node, journal, deal, plain);
-        node.home.rows.put(&journal.key(Table::Beginning).number(dealt), &beginning)?;
+        node.env.rows.put(&journal.key(Table::Beginning).number(dealt), &beginning)?;
         node.owner().gather_keys(journal)?;
         Ok(replaced)
     })
@@ -94,7 +94,7 @@ fn replace_share(
     plain: &[u8],
 ) -> Option<Vec<u8>> {
     let (index, seat) =
-        node.home.keeper.record(journal.id).ok()?.guardian_in(&journal.epoch.circle)?;
+        node.env.vault.record(journal.id).ok()?.guardian_in(&journal.epoch.circle)?;
     journal.root.local.checked = None;
     let context = share_context(journal.id, deal.group.public_key());
     reseal(&mut deal.shares[index], seat, &context, plain)
@@ -108,11 +108,11 @@ fn replace_wrapped(
     plain: &[u8],
 ) -> Option<Vec<u8>> {
     let row = journal.key(Table::WrapKey).number(journal.epoch.dealt);
-    let stored: Vec<u8> = node.home.rows.get(&row).ok()??;
-    let key: DataKey = decode(&node.home.keeper.local_key().decrypt(&journal.id.0, &stored)?)?;
+    let stored: Vec<u8> = node.env.rows.get(&row).ok()??;
+    let key: DataKey = decode(&node.env.vault.local_key().decrypt(&journal.id.0, &stored)?)?;
     let old = std::mem::replace(&mut deal.wrapped, key.encrypt(&journal.id.0, plain));
     for number in 0..=journal.epoch.dealt {
-        node.home.rows.delete(&journal.key(Table::DataKey).number(number)).ok()?;
+        node.env.rows.delete(&journal.key(Table::DataKey).number(number)).ok()?;
     }
     node.state.reader = Default::default();
     journal.root.local.keys = 0;
@@ -126,7 +126,7 @@ fn replace_key_shares(
     skipped: u8,
     plain: &[u8],
 ) -> Option<Vec<u8>> {
-    let seats = &node.home.keeper.record(story().journal).ok()?.seats;
+    let seats = &node.env.vault.record(story().journal).ok()?.seats;
     let (mut numbers, mut replaced) = (-i32::from(skipped).., None);
     for frame in frames {
         *frame = rewrite(frame, 0, |id, message| {

@@ -9,7 +9,7 @@ use crate::crypto::DataKey;
 use crate::eligibility::Aside;
 use crate::ids::encode;
 use crate::limits::CHUNK_BYTES;
-use crate::node::home::stretches::{Sitting, Stretch, Which};
+use crate::node::env::stretches::{Sitting, Stretch, Which};
 use crate::samples::{self, HEAD};
 use crate::statement::{Body, Envelope, Letter, Topic};
 use crate::{Hash, MoveKey, Pass, text};

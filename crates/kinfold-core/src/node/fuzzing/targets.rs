@@ -256,7 +256,7 @@ fn replay<E: Endpoint>(
 fn write_body(scene: &Scene, body: &[u8]) -> Result<()> {
     let mut node = scene.open(&scene.disk.to_disk(), false)?;
     for (chunk, plain) in [(true, &b"one"[..]), (true, b"two"), (false, body)] {
-        node.with(node.home.own()?, |node, journal| {
+        node.with(node.env.own()?, |node, journal| {
             node.owner().write_fact(journal, Lane::Bulk, chunk, plain, Vec::new(), 0)
         })?;
     }

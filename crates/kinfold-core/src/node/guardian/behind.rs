@@ -7,16 +7,16 @@ use std::collections::BTreeSet;
 
 use crate::journal::Journal;
 
-use crate::node::{Guardian, Home};
+use crate::node::{Env, Guardian};
 use crate::statement::{Kind, Section, Statement};
 use crate::{Answer, Head, Result, SeatKey};
 
-impl Home {
+impl Env {
     /// Whether an agreement may wait for this guardian, which can do nothing until it is no longer
     /// behind: for its yes, its vote, its closing or its key shares. A save may too. Only what is stored
     /// decides, so that each wake asks a relay that streams the journal for the same.
     pub(in crate::node) fn is_awaited_while_behind(&mut self, journal: &Journal) -> Result<bool> {
-        let (record, epoch) = (self.keeper.record(journal.id)?, &journal.epoch);
+        let (record, epoch) = (self.vault.record(journal.id)?, &journal.epoch);
         if !record.is_behind() || record.guardian_in(&epoch.circle).is_none() {
             return Ok(false);
         }
@@ -50,15 +50,15 @@ impl Home {
 impl Guardian<'_> {
     /// Whether it holds each commit that it has acted on, and each fact that it has vouched for.
     pub(in crate::node) fn holds_all_vouched(&mut self, journal: &Journal) -> Result<bool> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         Ok(journal.root.chain >= record.chain
-            && journal.find_all(&mut self.home.rows, &record.guardian.held)?.is_some())
+            && journal.find_all(&mut self.env.rows, &record.guardian.held)?.is_some())
     }
 
     /// Notes that a holder has got the seat that it waited for.
     pub(in crate::node) fn begin_seat(&mut self, journal: &Journal, fresh: SeatKey) -> Result<()> {
         let is_whole = self.holds_all_vouched(journal)?;
-        self.home.keeper.record_mut(journal.id)?.begin_holders_seat(fresh, is_whole);
+        self.env.vault.record_mut(journal.id)?.begin_holders_seat(fresh, is_whole);
         Ok(())
     }
 }

@@ -4,7 +4,7 @@ use crate::chain::{Beginning, COMMIT_NAMESPACE};
 use crate::journal::Journal;
 use crate::limits::LATE_CLOSINGS_MAX;
 use crate::node::Guardian;
-use crate::node::home::heard::Want;
+use crate::node::env::heard::Want;
 use crate::proposal::ProposalId;
 use crate::roster::Epoch;
 use crate::rows::missing;
@@ -15,21 +15,20 @@ impl Guardian<'_> {
     /// Signs the closings that this guardian owes for epochs whose commits it already holds.
     pub(super) fn close_past_epochs(&mut self, journal: &mut Journal) -> Result<()> {
         let (mut owes, pulls) = (false, self.heard.expects(journal, Lane::Main));
-        for number in
-            self.home.keeper.record(journal.id)?.guardian.next_closing..journal.epoch.number
+        for number in self.env.vault.record(journal.id)?.guardian.next_closing..journal.epoch.number
         {
             // Trying every epoch after each run would make a long catch-up quadratic. They are all
             // tried when the pull ends, and the last one always is, so a flood cannot put it off.
             if owes && pulls && number + 1 < journal.epoch.number {
                 continue;
             }
-            let epoch = journal.epoch_at(&mut self.home.rows, number)?;
-            if self.home.keeper.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
-                let won = journal.winner(&mut self.home.rows, number)?.id();
+            let epoch = journal.epoch_at(&mut self.env.rows, number)?;
+            if self.env.vault.record(journal.id)?.guardian_in(&epoch.circle).is_some() {
+                let won = journal.winner(&mut self.env.rows, number)?.id();
                 self.close_epoch(journal, &epoch, won)?;
-                owes = self.home.keeper.record(journal.id)?.guardian.next_closing <= number;
+                owes = self.env.vault.record(journal.id)?.guardian.next_closing <= number;
             } else if !owes {
-                self.home.keeper.guardian_mut(journal.id)?.pass_over_epoch(number);
+                self.env.vault.guardian_mut(journal.id)?.pass_over_epoch(number);
             }
         }
         Ok(())
@@ -37,14 +36,14 @@ impl Guardian<'_> {
 
     /// The next epoch, if this guardian has closed the current one.
     pub(super) fn decided(&mut self, journal: &Journal) -> Result<Option<Epoch>> {
-        let closing = self.home.keeper.record(journal.id)?.guardian.closing.as_ref();
+        let closing = self.env.vault.record(journal.id)?.guardian.closing.as_ref();
         let closing = closing.filter(|statement| statement.epoch == journal.epoch.number);
         let Some(closing) = closing.and_then(Statement::closing) else { return Ok(None) };
         self.epoch_after(journal, closing.proposal)
     }
 
     fn epoch_after(&mut self, journal: &Journal, proposal: ProposalId) -> Result<Option<Epoch>> {
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         Ok(poll.proposal(proposal).and_then(|proposal| journal.epoch.follow(proposal).ok()))
     }
 
@@ -55,7 +54,7 @@ impl Guardian<'_> {
         journal: &Journal,
         epoch: &Epoch,
     ) -> Result<Option<Vec<Statement>>> {
-        let (rows, next) = (&mut self.home.rows, epoch.number + 1);
+        let (rows, next) = (&mut self.env.rows, epoch.number + 1);
         if journal.epoch.removal < next || journal.epoch_at(rows, next)?.removal < next {
             return Ok(Some(Vec::new()));
         }
@@ -63,7 +62,7 @@ impl Guardian<'_> {
             return Err(missing());
         };
         let waits = !journal.lacking_of_commit(rows, next)?.is_empty()
-            && (self.heard.put_off_vote(self.home) || self.put_off_closing());
+            && (self.heard.put_off_vote(self.env) || self.put_off_closing());
         Ok((!waits).then_some(commit.closings))
     }
 
@@ -74,32 +73,31 @@ impl Guardian<'_> {
         epoch: &Epoch,
         proposal: ProposalId,
     ) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let Some(me) = record.guardian_in(&epoch.circle) else { return Ok(()) };
         let (mut vouched, earlier) = (record.guardian.held.clone(), &record.guardian.earlier);
         vouched.extend(earlier.held.iter().filter(|_| earlier.seats.contains(&me.1)));
-        let Some(taken_over) =
-            self.heard.closings_to_take_over(self.home, journal, epoch.number)?
+        let Some(taken_over) = self.heard.closings_to_take_over(self.env, journal, epoch.number)?
         else {
             // Once the commit exists, this closing is awaited only if the others fall short.
             let is_awaited =
                 epoch.number == journal.epoch.number || self.lacks_closings(journal)?;
             if is_awaited {
-                self.heard.want(self.home, Want::FetchClosed);
+                self.heard.want(self.env, Want::FetchClosed);
             }
             return Ok(());
         };
-        if journal.has_unproven_gap(&mut self.home.rows)? {
-            self.heard.want(self.home, Want::FetchClosed);
+        if journal.has_unproven_gap(&mut self.env.rows)? {
+            self.heard.want(self.env, Want::FetchClosed);
             return Ok(());
         }
         if epoch.number == journal.epoch.number {
             // Peers bring back the receipts that a snapshot of its whole disk has forgotten.
-            vouched.extend(journal.heads(&mut self.home.rows, &journal.root.covers[me.0])?);
+            vouched.extend(journal.heads(&mut self.env.rows, &journal.root.covers[me.0])?);
         }
         let Some(ended_by) = self.closings_of_removal(journal, epoch)? else { return Ok(()) };
         let Some(heads) = journal.heads_to_close(
-            &mut self.home.rows,
+            &mut self.env.rows,
             epoch,
             [&taken_over, &ended_by],
             &vouched,
@@ -107,25 +105,25 @@ impl Guardian<'_> {
         else {
             return Ok(());
         };
-        let deal = self.home.deal_at(journal, epoch.dealt)?;
-        let Some(share) = self.home.open_share(journal.id, &deal, me) else { return Ok(()) };
+        let deal = self.env.deal_at(journal, epoch.dealt)?;
+        let Some(share) = self.env.open_share(journal.id, &deal, me) else { return Ok(()) };
         self.hand_over(journal, epoch, proposal, (me.1, &share))?;
         if epoch.number == journal.epoch.number
             && let Some(next) = self.epoch_after(journal, proposal)?
-            && let Some(trails) = journal.trails(&mut self.home.rows, &next, &heads)?
+            && let Some(trails) = journal.trails(&mut self.env.rows, &next, &heads)?
         {
-            self.home.say(journal, me.1, 0, trails)?;
+            self.env.say(journal, me.1, 0, trails)?;
         }
         let share = share.sign(COMMIT_NAMESPACE, &epoch.commit_message(proposal));
         let closing = Closing { proposal, share, heads: heads.clone() };
         let handover = Slot::new(epoch.number, Kind::Handover, me.1, 0);
-        let body = match journal.item(&mut self.home.rows, handover)? {
+        let body = match journal.item(&mut self.env.rows, handover)? {
             Some(_) => Body::ClosingWithHandover(closing),
             None => Body::Closing(closing),
         };
-        let statement = self.home.say(journal, me.1, epoch.number, body)?;
+        let statement = self.env.say(journal, me.1, epoch.number, body)?;
         let late_closings = self.closings_still_needed(journal)?;
-        let guardian = self.home.keeper.guardian_mut(journal.id)?;
+        let guardian = self.env.vault.guardian_mut(journal.id)?;
         guardian.close_epoch(statement, heads, late_closings, journal.epoch.number);
         Ok(())
     }
@@ -133,9 +131,9 @@ impl Guardian<'_> {
     /// The closings in the vault without which a take-over may fall short, because the commit's
     /// own name facts that are not here.
     fn closings_still_needed(&mut self, journal: &Journal) -> Result<Vec<Statement>> {
-        let (guardian, mut needed) = (&self.home.keeper.record(journal.id)?.guardian, Vec::new());
+        let (guardian, mut needed) = (&self.env.vault.record(journal.id)?.guardian, Vec::new());
         for closing in guardian.late_closings.iter().chain(&guardian.closing) {
-            if !journal.lacking_of_commit(&mut self.home.rows, closing.epoch + 1)?.is_empty() {
+            if !journal.lacking_of_commit(&mut self.env.rows, closing.epoch + 1)?.is_empty() {
                 needed.push(closing.clone());
             }
         }
@@ -147,15 +145,15 @@ impl Guardian<'_> {
     /// that nobody can take the current epoch over without another.
     fn lacks_closings(&mut self, journal: &Journal) -> Result<bool> {
         let Some(closed) = journal.epoch.number.checked_sub(1) else { return Ok(false) };
-        let (home, offered) = (&mut *self.home, &self.heard.lacking);
+        let (env, offered) = (&mut *self.env, &self.heard.lacking);
         let is_offered = |head: &Head| {
             offered.iter().any(|(tip, ..)| tip.log == head.log && tip.seq >= head.seq)
         };
         let mut whole = 0;
-        for said in journal.statements(&mut home.rows, Section::of(closed), Kind::Closing)? {
+        for said in journal.statements(&mut env.rows, Section::of(closed), Kind::Closing)? {
             let heads = said.closing().map_or(&[][..], |closing| &closing.heads);
-            whole += usize::from(journal.not_held(&mut home.rows, heads)?.iter().all(is_offered));
+            whole += usize::from(journal.not_held(&mut env.rows, heads)?.iter().all(is_offered));
         }
-        Ok(whole < journal.epoch_at(&mut home.rows, closed)?.quorum())
+        Ok(whole < journal.epoch_at(&mut env.rows, closed)?.quorum())
     }
 }

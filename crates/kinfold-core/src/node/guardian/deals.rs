@@ -5,7 +5,7 @@ use crate::eligibility::{Aside, Readiness};
 use crate::journal::{Journal, Poll};
 use crate::limits::DEAL_PATIENCE_S;
 use crate::node::Guardian;
-use crate::node::home::standing::MaySign;
+use crate::node::env::standing::MaySign;
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Letter, Section, Slot};
 use crate::{Result, SeatKey};
@@ -25,7 +25,7 @@ impl Guardian<'_> {
         let mut has_silence = false;
         for seat in journal.stayers(circle).filter(|it| !poll.ready.contains(&(id, it.key))) {
             has_silence |= !self.opened_by(journal, seat.key)?.contains(&id)
-                && !self.home.has_disowned(journal, seat.key)?;
+                && !self.env.has_disowned(journal, seat.key)?;
         }
         let mut newcomers =
             circle.guardians.iter().filter(|it| journal.epoch.seat(it.key).is_none());
@@ -49,7 +49,7 @@ impl Guardian<'_> {
         let mut opened = self.opened_by(journal, seat)?;
         opened.retain(|it| poll.proposal(*it).is_some());
         opened.push(id);
-        self.home.say(journal, seat, 0, Aside::Opens(opened).body()).map(drop)
+        self.env.say(journal, seat, 0, Aside::Opens(opened).body()).map(drop)
     }
 
     pub(super) fn opened_by(
@@ -57,7 +57,7 @@ impl Guardian<'_> {
         journal: &Journal,
         seat: SeatKey,
     ) -> Result<Vec<ProposalId>> {
-        Ok(match journal.letter(&mut self.home.rows, seat, None)? {
+        Ok(match journal.letter(&mut self.env.rows, seat, None)? {
             Some(Aside::Opens(opened)) => opened,
             _ => Vec::new(),
         })
@@ -69,26 +69,24 @@ impl Guardian<'_> {
         journal: &mut Journal,
         _: MaySign,
     ) -> Result<()> {
-        let me = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let me = self.env.vault.record(journal.id)?.guardian_in(&journal.epoch.circle);
         let Some((_, seat)) = me else { return Ok(()) };
-        for said in journal.statements(&mut self.home.rows, Section::STANDING, Kind::Challenge)? {
+        for said in journal.statements(&mut self.env.rows, Section::STANDING, Kind::Challenge)? {
             let (Body::Challenge { nonce, .. }, Some(device)) =
                 (said.body, journal.epoch.device(said.author))
             else {
                 continue;
             };
-            let proof =
-                journal.statement(&mut self.home.rows, Slot::of_proof(seat, said.author))?;
+            let proof = journal.statement(&mut self.env.rows, Slot::of_proof(seat, said.author))?;
             if matches!(proof.map(|it| it.body), Some(Body::Proof { nonce: met, .. }) if met == nonce)
             {
                 continue;
             }
-            let seal = self.home.give_seal_key(journal, device.number, nonce)?;
+            let seal = self.env.give_seal_key(journal, device.number, nonce)?;
             let aside = Aside::SealKey { nonce, seal };
-            if journal.letter(&mut self.home.rows, seat, Some(said.author))?.as_ref()
-                != Some(&aside)
+            if journal.letter(&mut self.env.rows, seat, Some(said.author))?.as_ref() != Some(&aside)
             {
-                self.home.say(journal, seat, 0, aside.body_for(said.author))?;
+                self.env.say(journal, seat, 0, aside.body_for(said.author))?;
             }
         }
         Ok(())
@@ -97,15 +95,15 @@ impl Guardian<'_> {
     /// It must have fetched since, as a word may have come in the week's last hour.
     fn wait_a_week(&mut self, journal: &Journal, id: ProposalId) -> Result<bool> {
         let (epoch, name) = (journal.epoch.number, id.hash.short());
-        let held = &self.home.keeper.record(journal.id)?.guardian.held_deals;
+        let held = &self.env.vault.record(journal.id)?.guardian.held_deals;
         let until_s = match held.iter().find(|it| (it.epoch, it.proposal) == (epoch, name)) {
             Some(held) => held.until_s,
             None => {
-                let until_s = self.home.end_of_wait(DEAL_PATIENCE_S);
-                self.home.keeper.guardian_mut(journal.id)?.hold_deal(epoch, name, until_s);
+                let until_s = self.env.end_of_wait(DEAL_PATIENCE_S);
+                self.env.vault.guardian_mut(journal.id)?.hold_deal(epoch, name, until_s);
                 until_s
             }
         };
-        Ok(self.heard.wait_until(self.home, until_s) && !self.heard.put_off_vote(self.home))
+        Ok(self.heard.wait_until(self.env, until_s) && !self.heard.put_off_vote(self.env))
     }
 }

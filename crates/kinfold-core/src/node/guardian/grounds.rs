@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Guardian;
-use crate::node::home::record::Grounds;
+use crate::node::env::record::Grounds;
 use crate::proposal::{Change, Compaction, Motion, ProposalId};
 use crate::rows::unreadable;
 use crate::statement::{Body, Kind, Section, Statement};
@@ -18,7 +18,7 @@ impl Guardian<'_> {
     /// statements that make them eligible. It holds all that it has vouched for.
     pub(in crate::node) fn keep_grounds(&mut self, journal: &Journal) -> Result<()> {
         self.drop_spent_grounds(journal)?;
-        let (record, epoch) = (self.home.keeper.record(journal.id)?, journal.epoch.number);
+        let (record, epoch) = (self.env.vault.record(journal.id)?, journal.epoch.number);
         let mut proposals = BTreeSet::new();
         let said = record.guardian.vote.iter().chain(&record.guardian.closing);
         for statement in said.filter(|statement| statement.epoch == epoch) {
@@ -27,11 +27,11 @@ impl Guardian<'_> {
                 _ => proposals.extend(statement.closing().map(|closing| closing.proposal)),
             }
         }
-        let kept = self.home.keeper.grounds(journal.id).filter(|kept| kept.epoch == epoch);
+        let kept = self.env.vault.grounds(journal.id).filter(|kept| kept.epoch == epoch);
         if proposals.iter().all(|id| kept.is_some_and(|kept| kept.proposals.contains(id))) {
             return Ok(());
         }
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let eligible = poll.eligible(journal);
         // 0.5.0 kept no grounds, so they may have yet to come back from a peer.
         proposals.retain(|id| eligible.contains(id));
@@ -52,9 +52,9 @@ impl Guardian<'_> {
             _ => false,
         };
         let mut statements =
-            journal.statements(&mut self.home.rows, Section::STANDING, Kind::Stance)?;
+            journal.statements(&mut self.env.rows, Section::STANDING, Kind::Stance)?;
         for kind in [Kind::Vote, Kind::Proposal, Kind::Ready] {
-            statements.extend(journal.statements(&mut self.home.rows, Section::of(epoch), kind)?);
+            statements.extend(journal.statements(&mut self.env.rows, Section::of(epoch), kind)?);
         }
         statements.retain(is_ground);
         let mut spans = Vec::new();
@@ -62,8 +62,8 @@ impl Guardian<'_> {
             spans.push(compaction.packed_spans());
             compaction.logs.iter_mut().for_each(|(_, named)| named.clear());
         }
-        self.home
-            .keeper
+        self.env
+            .vault
             .set_grounds(journal.id, Some(Grounds { epoch, proposals, statements, spans }));
         Ok(())
     }
@@ -71,27 +71,26 @@ impl Guardian<'_> {
     /// Drops the grounds of a past epoch once so many others have closed it that any quorum has one
     /// of them. Until then the commit may be lost with this data folder, and have to be made again.
     fn drop_spent_grounds(&mut self, journal: &Journal) -> Result<()> {
-        let epoch = self.home.keeper.grounds(journal.id).map(|grounds| grounds.epoch);
+        let epoch = self.env.vault.grounds(journal.id).map(|grounds| grounds.epoch);
         let Some(epoch) = epoch.filter(|epoch| *epoch < journal.epoch.number) else {
             return Ok(());
         };
-        let circle = journal.epoch_at(&mut self.home.rows, epoch)?.circle;
-        let closings =
-            journal.statements(&mut self.home.rows, Section::of(epoch), Kind::Closing)?;
-        let seats = &self.home.keeper.record(journal.id)?.seats;
+        let circle = journal.epoch_at(&mut self.env.rows, epoch)?.circle;
+        let closings = journal.statements(&mut self.env.rows, Section::of(epoch), Kind::Closing)?;
+        let seats = &self.env.vault.record(journal.id)?.seats;
         let others = closings.iter().filter(|closing| !seats.contains(&closing.author)).count();
         if epoch + 1 < journal.epoch.number || others + circle.quorum() > circle.guardians.len() {
-            self.home.keeper.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
-            self.home.keeper.set_grounds(journal.id, None);
+            self.env.vault.record_mut(journal.id)?.rely_on_commits(journal.root.chain);
+            self.env.vault.set_grounds(journal.id, None);
         }
         Ok(())
     }
 
     /// Puts this guardian's vote and closings back in a store that lost them, with their grounds.
     pub(in crate::node) fn restore_vote(&mut self, journal: &mut Journal) -> Result<()> {
-        let guardian = &self.home.keeper.record(journal.id)?.guardian;
+        let guardian = &self.env.vault.record(journal.id)?.guardian;
         let mut grounds = Vec::new();
-        if let Some(Grounds { statements, spans, .. }) = self.home.keeper.grounds(journal.id) {
+        if let Some(Grounds { statements, spans, .. }) = self.env.vault.grounds(journal.id) {
             grounds.clone_from(statements);
             for (compaction, packed) in grounds.iter_mut().filter_map(compaction_in).zip(spans) {
                 compaction.unpack_spans(packed).ok_or_else(unreadable)?;
@@ -99,7 +98,7 @@ impl Guardian<'_> {
         }
         let closings = guardian.late_closings.iter().chain(&guardian.closing);
         for statement in grounds.iter().chain(&guardian.vote).chain(closings) {
-            journal.keep_statement(&mut self.home.rows, statement)?;
+            journal.keep_statement(&mut self.env.rows, statement)?;
         }
         Ok(())
     }

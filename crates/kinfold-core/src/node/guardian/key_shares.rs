@@ -4,7 +4,7 @@ use crate::crypto::threshold::Share;
 use crate::journal::Journal;
 use crate::limits::KEY_SHARES_PAGE_MAX;
 use crate::node::Guardian;
-use crate::node::home::shares::{Label, encode_peppered, handover_context, key_shares_context};
+use crate::node::env::shares::{Label, encode_peppered, handover_context, key_shares_context};
 use crate::proposal::{Change, Proposal, ProposalId};
 use crate::roster::Epoch;
 use crate::rows::Table;
@@ -18,10 +18,10 @@ impl Guardian<'_> {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        journal.watch_for_lists(&mut self.home.rows)?;
-        let withholds = journal.awaits_upgrade(&mut self.home.rows, &journal.epoch)?;
+        journal.watch_for_lists(&mut self.env.rows)?;
+        let withholds = journal.awaits_upgrade(&mut self.env.rows, &journal.epoch)?;
         for number in journal.root.local.shared..journal.root.chain - u64::from(withholds) {
-            let epoch = journal.epoch_at(&mut self.home.rows, number)?;
+            let epoch = journal.epoch_at(&mut self.env.rows, number)?;
             self.share_epoch(journal, &epoch)?;
             journal.root.local.shared = number + 1;
             journal.dirty = true;
@@ -37,7 +37,7 @@ impl Guardian<'_> {
             // A new deal is in the store only once it is committed.
             Some(next)
                 if next.dealt < next.number
-                    && !journal.awaits_upgrade(&mut self.home.rows, next)? =>
+                    && !journal.awaits_upgrade(&mut self.env.rows, next)? =>
             {
                 self.share_epoch(journal, next)
             }
@@ -55,27 +55,27 @@ impl Guardian<'_> {
         (seat, share): (SeatKey, &Share),
     ) -> Result<()> {
         if journal
-            .item(&mut self.home.rows, Slot::new(epoch.number, Kind::Handover, seat, 0))?
+            .item(&mut self.env.rows, Slot::new(epoch.number, Kind::Handover, seat, 0))?
             .is_some()
         {
             return Ok(());
         }
         let proposal = match epoch.number < journal.epoch.number {
-            true => Some(journal.winner(&mut self.home.rows, epoch.number)?),
-            false => journal.poll(&mut self.home.rows)?.proposals.remove(&won),
+            true => Some(journal.winner(&mut self.env.rows, epoch.number)?),
+            false => journal.poll(&mut self.env.rows)?.proposals.remove(&won),
         };
         let Some(Change::Deal { deal, .. }) = proposal.as_ref().and_then(Proposal::change) else {
             return Ok(());
         };
         let label = Label::Wrap(epoch.number + 1);
-        let to = (label.namespace(), &self.home.key_message(journal, label)?[..]);
-        let plain = encode_peppered(share, self.home.pepper(journal, epoch, seat)?.as_ref());
+        let to = (label.namespace(), &self.env.key_message(journal, label)?[..]);
+        let plain = encode_peppered(share, self.env.pepper(journal, epoch, seat)?.as_ref());
         let context = handover_context(journal.id, seat);
-        if let Some(locked) = deal.group.lock(&mut self.home.rng, to, &context, &plain) {
-            self.home.vouch_for_handovers(journal)?;
+        if let Some(locked) = deal.group.lock(&mut self.env.rng, to, &context, &plain) {
+            self.env.vouch_for_handovers(journal)?;
             let has_earlier =
-                self.home.keeper.record(journal.id)?.guardian.handed.contains(&epoch.dealt);
-            self.home.say(journal, seat, epoch.number, Body::Handover { locked, has_earlier })?;
+                self.env.vault.record(journal.id)?.guardian.handed.contains(&epoch.dealt);
+            self.env.say(journal, seat, epoch.number, Body::Handover { locked, has_earlier })?;
         }
         Ok(())
     }
@@ -88,29 +88,29 @@ impl Guardian<'_> {
             return Ok(());
         }
         // The last deal that it has looked at.
-        let seen = self.home.rows.get::<u64>(&row)?.unwrap_or(0);
+        let seen = self.env.rows.get::<u64>(&row)?.unwrap_or(0);
         while dealt > seen || (dealt == journal.epoch.dealt && !journal.root.leavers_free) {
-            let old = journal.epoch_at(&mut self.home.rows, dealt - 1)?;
-            if let Some(me) = self.home.keeper.record(journal.id)?.guardian_in(&old.circle)
+            let old = journal.epoch_at(&mut self.env.rows, dealt - 1)?;
+            if let Some(me) = self.env.vault.record(journal.id)?.guardian_in(&old.circle)
                 && let slot = Slot::new(old.number, Kind::Handover, me.1, 0)
-                && journal.item(&mut self.home.rows, slot)?.is_none()
-                && let deal = self.home.deal_at(journal, old.dealt)?
-                && let Some(share) = self.home.open_share(journal.id, &deal, me)
+                && journal.item(&mut self.env.rows, slot)?.is_none()
+                && let deal = self.env.deal_at(journal, old.dealt)?
+                && let Some(share) = self.env.open_share(journal.id, &deal, me)
             {
-                let won = journal.winner(&mut self.home.rows, old.number)?.id();
+                let won = journal.winner(&mut self.env.rows, old.number)?.id();
                 self.hand_over(journal, &old, won, (me.1, &share))?;
             }
             dealt = old.dealt;
         }
         if seen < journal.epoch.dealt {
-            self.home.rows.put(&row, &journal.epoch.dealt)
+            self.env.rows.put(&row, &journal.epoch.dealt)
         } else {
             Ok(())
         }
     }
 
     fn share_epoch(&mut self, journal: &mut Journal, epoch: &Epoch) -> Result<()> {
-        let Some((index, seat)) = self.home.keeper.record(journal.id)?.guardian_in(&epoch.circle)
+        let Some((index, seat)) = self.env.vault.record(journal.id)?.guardian_in(&epoch.circle)
         else {
             return Ok(());
         };
@@ -123,41 +123,38 @@ impl Guardian<'_> {
         }
         for (page, labels) in (0..).zip(labels.chunks(KEY_SHARES_PAGE_MAX)) {
             let slot = Slot::new(epoch.number, Kind::KeyShares, seat, page);
-            let given = journal.statement(&mut self.home.rows, slot)?;
+            let given = journal.statement(&mut self.env.rows, slot)?;
             if given.as_ref().is_some_and(|given| !is_for_a_rival(given, epoch)) {
                 continue;
             }
-            let deal = self.home.deal_at(journal, epoch.dealt)?;
-            let Some(share) = self.home.open_share(journal.id, &deal, (index, seat)) else { break };
+            let deal = self.env.deal_at(journal, epoch.dealt)?;
+            let Some(share) = self.env.open_share(journal.id, &deal, (index, seat)) else { break };
             let mut partials = Vec::new();
             for &label in labels {
                 let own = label == Label::Data(epoch.number);
                 let message =
-                    if own { epoch.state.0 } else { self.home.key_message(journal, label)? };
+                    if own { epoch.state.0 } else { self.env.key_message(journal, label)? };
                 partials.push((label, share.sign(label.namespace(), &message)));
             }
-            let pepper = self.home.pepper(journal, epoch, seat)?;
+            let pepper = self.env.pepper(journal, epoch, seat)?;
             let context = key_shares_context(journal.id, seat, epoch.number);
             let sealed = epoch.devices.iter().filter_map(|device| {
                 let count =
                     if needs_all(device.joined) { partials.len() } else { usize::from(page == 0) };
                 let plain =
                     (count > 0).then(|| encode_peppered(&partials[..count], pepper.as_ref()))?;
-                Some((
-                    device.seat.key,
-                    device.seat.seal.seal(&mut self.home.rng, &context, &plain)?,
-                ))
+                Some((device.seat.key, device.seat.seal.seal(&mut self.env.rng, &context, &plain)?))
             });
             let body = Body::KeyShares { page, sealed: sealed.collect() };
             if given.is_none() {
-                self.home.say(journal, seat, epoch.number, body)?;
+                self.env.say(journal, seat, epoch.number, body)?;
                 continue;
             }
             // Key shares have no version, so it takes one to replace them.
-            let version = self.home.keeper.note_statement(journal.id, journal.root.chain)?;
+            let version = self.env.vault.note_statement(journal.id, journal.root.chain)?;
             let again = Statement::new(seat, epoch.number, version, body);
-            let again = again.sign(journal.id, self.home.keeper.secret(seat)?);
-            journal.keep_statement(&mut self.home.rows, &again)?;
+            let again = again.sign(journal.id, self.env.vault.secret(seat)?);
+            journal.keep_statement(&mut self.env.rows, &again)?;
         }
         Ok(())
     }

@@ -15,20 +15,20 @@ mod waits;
 
 use crate::Result;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::calm::Dutiful;
-use crate::node::home::heard::Heard;
-use crate::node::home::standing::MaySign;
+use crate::node::Env;
+use crate::node::env::calm::Dutiful;
+use crate::node::env::heard::Heard;
+use crate::node::env::standing::MaySign;
 
 /// A phone as a guardian or friend, for the length of one call.
 pub(super) struct Guardian<'a> {
-    pub home: &'a mut Home,
+    pub env: &'a mut Env,
     pub heard: Heard,
 }
 
 impl Dutiful for Guardian<'_> {
-    fn home(&mut self) -> &mut Home {
-        self.home
+    fn env(&mut self) -> &mut Env {
+        self.env
     }
 
     fn was_calm(&self, journal: &Journal) -> bool {
@@ -39,7 +39,7 @@ impl Dutiful for Guardian<'_> {
 impl Guardian<'_> {
     /// A guardian's duties. It holds all that it has vouched for.
     pub(super) fn guard(&mut self, journal: &mut Journal, proof: MaySign) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if journal.root.chain == 0 || !record.is_holder() {
             return Ok(());
         }
@@ -57,7 +57,7 @@ impl Guardian<'_> {
             return Ok(());
         }
         self.give_receipts(journal, decided.as_ref())?;
-        if !self.home.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
+        if !self.env.prove(journal, self.heard.has_drained)? && self.heard.has_drained {
             self.give_bare_seal_keys(journal, proof)?;
         }
         Ok(())
@@ -78,7 +78,7 @@ impl Guardian<'_> {
             if vouches {
                 self.vote(journal)?;
             }
-            journal.try_commit(&mut self.home.rows)?;
+            journal.try_commit(&mut self.env.rows)?;
             if journal.epoch.has_ended() || journal.root.chain == chain {
                 return Ok(());
             }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::{Guardian, Home};
+use crate::node::{Env, Guardian};
 use crate::rows::{RowKey, Table};
 use crate::sync::first_pending;
 use crate::{LogId, Result};
@@ -26,7 +26,7 @@ struct Pending {
 
 impl Pending {
     /// Begins the wait for each of `positions` that is new, and returns when the others' waits end.
-    fn note(&mut self, home: &mut Home, journal: &Journal, positions: &[(LogId, u64)]) -> Vec<u64> {
+    fn note(&mut self, env: &mut Env, journal: &Journal, positions: &[(LogId, u64)]) -> Vec<u64> {
         self.logs.retain(|log, _| journal.epoch.has_device(log.seat));
         let mut ends = Vec::new();
         for &(log, seq) in positions {
@@ -35,7 +35,7 @@ impl Pending {
                 Some(&(known, _)) if known > seq => {}
                 Some(&(known, due_s)) if known == seq => ends.push(due_s),
                 None if self.logs.len() >= HEADS_MAX => {}
-                _ => _ = self.logs.insert(log, (seq, home.end_of_wait(PATIENCE_S))),
+                _ => _ = self.logs.insert(log, (seq, env.end_of_wait(PATIENCE_S))),
             }
         }
         ends
@@ -49,7 +49,7 @@ impl Guardian<'_> {
         journal: &Journal,
         positions: &[(LogId, u64)],
     ) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if positions.is_empty()
             || !record.is_behind()
             || record.guardian_in(&journal.epoch.circle).is_none()
@@ -57,15 +57,15 @@ impl Guardian<'_> {
             return Ok(());
         }
         let row = row(journal);
-        let mut pending = self.home.rows.get::<Pending>(&row)?.unwrap_or_default();
+        let mut pending = self.env.rows.get::<Pending>(&row)?.unwrap_or_default();
         let before = (pending.logs.clone(), pending.is_overdue);
-        for due_s in pending.note(self.home, journal, positions) {
-            pending.is_overdue |= self.heard.wait_until(self.home, due_s);
+        for due_s in pending.note(self.env, journal, positions) {
+            pending.is_overdue |= self.heard.wait_until(self.env, due_s);
         }
         if (&pending.logs, pending.is_overdue) != (&before.0, before.1) {
-            self.home.keeper.keep_clock();
-            self.home.due.insert(journal.id);
-            self.home.rows.put(&row, &pending)?;
+            self.env.vault.keep_clock();
+            self.env.due.insert(journal.id);
+            self.env.rows.put(&row, &pending)?;
         }
         Ok(())
     }
@@ -73,15 +73,15 @@ impl Guardian<'_> {
     /// Call it when the phone has caught up.
     pub(in crate::node) fn forget_pending(&mut self, journal: &Journal) -> Result<()> {
         let row = row(journal);
-        if self.home.rows.get::<Pending>(&row)?.is_some() {
-            self.home.rows.delete(&row)
+        if self.env.rows.get::<Pending>(&row)?.is_some() {
+            self.env.rows.delete(&row)
         } else {
             Ok(())
         }
     }
 }
 
-impl Home {
+impl Env {
     /// Times the small saves that this phone holds as pending, and says whether any is overdue.
     pub(in crate::node) fn time_pending_saves(&mut self, journal: &Journal) -> Result<bool> {
         let mut pending = self.rows.get::<Pending>(&row(journal))?.unwrap_or_default();
@@ -92,7 +92,7 @@ impl Home {
         }
         let is_overdue = ends.iter().any(|due_s| *due_s <= self.steady_s());
         if !is_overdue && (pending.logs != before || !ends.is_empty()) {
-            self.keeper.keep_clock();
+            self.vault.keep_clock();
         }
         Ok(is_overdue)
     }

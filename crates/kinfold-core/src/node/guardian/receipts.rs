@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::journal::Journal;
 use crate::node::Guardian;
-use crate::node::home::heard::{Step, Want};
+use crate::node::env::heard::{Step, Want};
 use crate::roster::Epoch;
 use crate::statement::{Body, Kind, Logs, Slot};
 use crate::sync::BEAT_MS;
@@ -18,8 +18,8 @@ impl Guardian<'_> {
     /// every replica. All journals wait for the same beat, so that they share those syncs.
     fn put_off_receipt(&mut self, journal: &Journal, lane: Lane) -> bool {
         let step = if lane == Lane::Main { Step::MainReceipt } else { Step::BulkReceipt };
-        let beat_ms = (self.home.now.monotonic_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
-        self.heard.put_off(self.home, step, self.heard.expects(journal, lane), beat_ms)
+        let beat_ms = (self.env.now.monotonic_ms + 1).next_multiple_of(RECEIPT_BEAT_MS);
+        self.heard.put_off(self.env, step, self.heard.expects(journal, lane), beat_ms)
     }
 
     /// Signs a receipt for the main lane, and one for each device's bulk lane, where it holds more than it has said.
@@ -31,7 +31,7 @@ impl Guardian<'_> {
         journal: &mut Journal,
         decided: Option<&Epoch>,
     ) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let Some((index, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         let number = journal.epoch.number + u64::from(decided.is_some());
         if number < record.guardian.next_closing
@@ -42,7 +42,7 @@ impl Guardian<'_> {
         let vouched = (&journal.root.covers[index], &record.guardian.held[..]);
         let places = match decided {
             Some(_) => journal.live_branches().map(|(tip, _)| tip).collect(),
-            None => journal.places_to_vouch_for(&mut self.home.rows, &journal.epoch, vouched)?,
+            None => journal.places_to_vouch_for(&mut self.env.rows, &journal.epoch, vouched)?,
         };
         let places = places.into_iter().map(|it| (it, journal.root.branches[it.branch].tip.log));
         let places = Vec::from_iter(places);
@@ -59,20 +59,20 @@ impl Guardian<'_> {
             if tips().all(|tip| journal.root.covers[index].has(tip)) {
                 continue;
             }
-            if journal.has_unproven_gap(&mut self.home.rows)? {
+            if journal.has_unproven_gap(&mut self.env.rows)? {
                 // What the last closings name includes the heads of each release.
-                self.heard.want(self.home, Want::FetchClosed);
+                self.heard.want(self.env, Want::FetchClosed);
                 return Ok(());
             }
-            let heads = tips().map(|tip| journal.head_at(&mut self.home.rows, tip));
+            let heads = tips().map(|tip| journal.head_at(&mut self.env.rows, tip));
             let heads = heads.collect::<Result<Vec<_>>>()?;
             let body = Body::Receipt { logs, heads: heads.clone() };
             let slot = || Slot::new(number, Kind::Receipt, seat, logs.detail());
             if decided.is_none()
-                || journal.statement(&mut self.home.rows, slot())?.is_none_or(|s| s.body != body)
+                || journal.statement(&mut self.env.rows, slot())?.is_none_or(|s| s.body != body)
             {
-                self.home.say(journal, seat, number, body)?;
-                self.home.keeper.note_held(journal.id, &heads)?;
+                self.env.say(journal, seat, number, body)?;
+                self.env.vault.note_held(journal.id, &heads)?;
             }
         }
         Ok(())

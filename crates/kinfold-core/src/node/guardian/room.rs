@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Guardian;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::standing::MaySign;
+use crate::node::Env;
+use crate::node::env::standing::MaySign;
 use crate::statement::{Letter, Topic};
 use crate::{Result, Role, SeatKey};
 
@@ -18,7 +18,7 @@ impl Letter for IsFull {
     const AUTHORS: &[Role] = &[Role::Guardian];
 }
 
-impl Home {
+impl Env {
     /// Whether the guardian in `seat` last said that it is full.
     pub(in crate::node) fn is_full(&mut self, journal: &Journal, seat: SeatKey) -> Result<bool> {
         Ok(journal.letter(&mut self.rows, seat, None)? == Some(IsFull(true)))
@@ -28,8 +28,8 @@ impl Home {
 impl Guardian<'_> {
     /// Says that it is full, or takes that back once it holds what its peers offer.
     pub(in crate::node) fn report_room(&mut self, journal: &mut Journal, _: MaySign) -> Result<()> {
-        let seat = self.home.keeper.record(journal.id)?.guardian_in(&journal.epoch.circle);
-        let doubted = &mut self.home.upkeep.may_not_fit;
+        let seat = self.env.vault.record(journal.id)?.guardian_in(&journal.epoch.circle);
+        let doubted = &mut self.env.upkeep.may_not_fit;
         if self.heard.offers_fit == Some(true) {
             doubted.remove(&journal.id);
         }
@@ -38,9 +38,9 @@ impl Guardian<'_> {
         if let Some((_, seat)) = seat
             && let Some(is_full) =
                 self.heard.offers_fit.map(|fit| !fit).or(may_fail.then_some(true))
-            && self.home.is_full(journal, seat)? != is_full
+            && self.env.is_full(journal, seat)? != is_full
         {
-            self.home.say(journal, seat, 0, IsFull(is_full).body())?;
+            self.env.say(journal, seat, 0, IsFull(is_full).body())?;
         }
         Ok(())
     }

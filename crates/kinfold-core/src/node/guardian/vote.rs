@@ -4,8 +4,8 @@ use crate::agreement::{Known, Vote};
 use crate::journal::{Journal, Poll};
 use crate::limits::APPROVALS_MAX;
 use crate::node::Guardian;
-use crate::node::home::heard::Step;
-use crate::node::home::standing::MaySign;
+use crate::node::env::heard::Step;
+use crate::node::env::standing::MaySign;
 use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, ProposalId};
 use crate::statement::{Body, Kind, Statement};
 use crate::sync::disowning;
@@ -18,22 +18,22 @@ const CLOSING_PATIENCE_MS: u64 = 1_000;
 impl Guardian<'_> {
     /// Returns whether a closing waits a moment more, to cover the facts that are being fetched.
     pub(super) fn put_off_closing(&mut self) -> bool {
-        let until_ms = self.home.now.monotonic_ms + CLOSING_PATIENCE_MS;
-        self.heard.put_off(self.home, Step::Closing, self.heard.is_fetching, until_ms)
+        let until_ms = self.env.now.monotonic_ms + CLOSING_PATIENCE_MS;
+        self.heard.put_off(self.env, Step::Closing, self.heard.is_fetching, until_ms)
     }
 
     pub(super) fn vote(&mut self, journal: &mut Journal) -> Result<()> {
-        let (record, number) = (self.home.keeper.record(journal.id)?, journal.epoch.number);
+        let (record, number) = (self.env.vault.record(journal.id)?, journal.epoch.number);
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         if record.guardian.next_closing > number {
             return Ok(());
         }
-        let mut poll = journal.poll(&mut self.home.rows)?;
-        if poll.proposals.is_empty() || self.heard.put_off_vote(self.home) {
+        let mut poll = journal.poll(&mut self.env.rows)?;
+        if poll.proposals.is_empty() || self.heard.put_off_vote(self.env) {
             return Ok(());
         }
         // Its own vote comes from the vault, never from the store.
-        let before = match &self.home.keeper.record(journal.id)?.guardian.vote {
+        let before = match &self.env.vault.record(journal.id)?.guardian.vote {
             Some(Statement { epoch, body: Body::Vote { approved, vote }, .. })
                 if *epoch == number =>
             {
@@ -55,8 +55,8 @@ impl Guardian<'_> {
             approved: poll.approvers.iter().filter(|(_, by)| *by == seat).map(|(id, _)| *id).max(),
         });
         if (&approved, vote) != (&before.0, before.1) {
-            let statement = self.home.say(journal, seat, number, Body::Vote { approved, vote })?;
-            self.home.keeper.guardian_mut(journal.id)?.cast_vote(statement);
+            let statement = self.env.say(journal, seat, number, Body::Vote { approved, vote })?;
+            self.env.vault.guardian_mut(journal.id)?.cast_vote(statement);
         }
         match decision {
             // What arrives after its closing counts only once the commit exists, wakes from now.
@@ -77,12 +77,12 @@ impl Guardian<'_> {
         if !journal.has_recent(Kind::Proposal) {
             return Ok(());
         }
-        let (poll, epoch) = (journal.poll(&mut self.home.rows)?, journal.epoch.number);
+        let (poll, epoch) = (journal.poll(&mut self.env.rows)?, journal.epoch.number);
         for (id, proposal) in &poll.proposals {
             let Some(Change::Deal { circle, deal, heads }) = proposal.change() else { continue };
-            let record = self.home.keeper.record(journal.id)?;
+            let record = self.env.vault.record(journal.id)?;
             let Some((index, seat)) = record.guardian_in(circle) else {
-                let phone = PeerKey(self.home.keeper.phone().public());
+                let phone = PeerKey(self.env.vault.phone().public());
                 let own = circle.guardians.iter().find(|it| it.phone() == phone);
                 if let Some(keyless) = own.filter(|it| journal.epoch.seat(it.key).is_none()) {
                     self.say_unready(journal, keyless.key, *id)?;
@@ -98,20 +98,20 @@ impl Guardian<'_> {
                 continue;
             }
             // After a week the change can win without this guardian's word.
-            self.home.keep_seal_key(journal, deal, index);
-            let Some(share) = self.home.open_share(journal.id, deal, (index, seat)) else {
+            self.env.keep_seal_key(journal, deal, index);
+            let Some(share) = self.env.open_share(journal.id, deal, (index, seat)) else {
                 if journal.epoch.circle.guardian(seat).is_some() && !journal.is_revoked(seat) {
                     self.say_unready(journal, seat, *id)?;
                 }
                 continue;
             };
             let has_copied = (is_fresh || self.holds_all_vouched(journal)?)
-                && journal.find_all(&mut self.home.rows, heads)?.is_some();
+                && journal.find_all(&mut self.env.rows, heads)?.is_some();
             let owes_word = journal.stayers(circle).any(|it| it.key == seat)
                 && !self.opened_by(journal, seat)?.contains(id);
             if (has_copied || owes_word) && deal.group.check_share(index, &share) {
                 match has_copied {
-                    true => drop(self.home.say(journal, seat, epoch, Body::Ready(*id))?),
+                    true => drop(self.env.say(journal, seat, epoch, Body::Ready(*id))?),
                     false => self.say_opens(journal, &poll, (seat, *id))?,
                 }
             }
@@ -122,8 +122,8 @@ impl Guardian<'_> {
     fn say_unready(&mut self, journal: &mut Journal, seat: SeatKey, id: ProposalId) -> Result<()> {
         let change = Some((journal.epoch.number, id));
         let statement = disowning(&Seating { journal: journal.id, seat, change });
-        let statement = statement.sign(journal.id, self.home.keeper.phone());
-        journal.keep_statement(&mut self.home.rows, &statement).map(drop)
+        let statement = statement.sign(journal.id, self.env.vault.phone());
+        journal.keep_statement(&mut self.env.rows, &statement).map(drop)
     }
 
     /// Adds the devices' proposals that this guardian may now approve (R6, R12).
@@ -141,7 +141,7 @@ impl Guardian<'_> {
         for (id, proposal) in &poll.proposals {
             open.extend((!self.is_barred(journal, poll, proposal)?).then_some((id, proposal)));
         }
-        let (answers, leader) = (self.home.answers(journal)?, self.leader(journal, poll, &open));
+        let (answers, leader) = (self.env.answers(journal)?, self.leader(journal, poll, &open));
         for (id, proposal) in open.into_iter().rev() {
             let Some(change) = proposal.change() else { continue };
             let waits = journal.waits_of(proposal);
@@ -149,7 +149,7 @@ impl Guardian<'_> {
                 Some(yes) => yes,
                 None if proposal.question().is_some()
                     || answers.bars(&waits)
-                    || journal.lacks_consent(&mut self.home.rows, change)? =>
+                    || journal.lacks_consent(&mut self.env.rows, change)? =>
                 {
                     false
                 }
@@ -185,7 +185,7 @@ impl Guardian<'_> {
         }
         let unheeded = if nonce & HEEDS_BARS == HEEDS_BARS { 0 } else { journal.epoch.number };
         for number in (0..unheeded).rev() {
-            if journal.winner(&mut self.home.rows, number)?.bars(phone) {
+            if journal.winner(&mut self.env.rows, number)?.bars(phone) {
                 return Ok(true);
             }
         }
@@ -212,8 +212,8 @@ impl Guardian<'_> {
     }
 
     fn has_room_to_approve(&self, journal: &Journal, poll: &Poll, proposal: &Proposal) -> bool {
-        let quota = self.home.quota().for_proposal(proposal, poll);
-        proposal.change().is_some_and(|change| self.home.has_room_for(journal, change))
-            || quota.may_approve_unasked(journal, &self.home.rows)
+        let quota = self.env.quota().for_proposal(proposal, poll);
+        proposal.change().is_some_and(|change| self.env.has_room_for(journal, change))
+            || quota.may_approve_unasked(journal, &self.env.rows)
     }
 }

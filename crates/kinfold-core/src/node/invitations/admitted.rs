@@ -5,8 +5,8 @@ use serde::{Deserialize, Serialize};
 use crate::ids::decode;
 use crate::journal::Journal;
 use crate::limits::{HOLDERS_MAX, INVITATION_DAYS, REVOKING_DAYS};
-use crate::node::home::record::{Intent, Moment};
-use crate::node::{DAY_S, Home};
+use crate::node::env::record::{Intent, Moment};
+use crate::node::{DAY_S, Env};
 use crate::roster::Seat;
 use crate::rows::{RowKey, Table, missing};
 use crate::token::{Accepted, Inviter, Offer, Terms};
@@ -22,7 +22,7 @@ pub(in crate::node) struct Admitted {
     pub terms: Option<(Terms, Moment)>,
 }
 
-impl Home {
+impl Env {
     /// What this phone offers now, as an inviter or a successor.
     pub(super) fn offer(&self) -> Offer {
         let quota_bytes = self.config.limits.journal_bytes_max;
@@ -126,8 +126,8 @@ impl Home {
 
     /// Keeps the dates of the seats that `intent` would give in the vault, where the operation is.
     pub(in crate::node) fn note_dates(&mut self, journal: &Journal, intent: &Intent) -> Result<()> {
-        let mut dates = self.keeper.record(journal.id)?.device.invited.clone();
-        let open = || self.keeper.own().open.iter().flat_map(|it| it.intent.seats());
+        let mut dates = self.vault.record(journal.id)?.device.invited.clone();
+        let open = || self.vault.own().open.iter().flat_map(|it| it.intent.seats());
         dates.retain(|(key, _)| open().any(|seat| seat.key == *key));
         for seat in intent.seats() {
             let admitted = self.admitted(journal, seat.phone())?;
@@ -135,7 +135,7 @@ impl Home {
                 dates.push((seat.key, self.date_of(journal, &admitted)?));
             }
         }
-        self.keeper.device_mut(journal.id)?.date_invitations(dates);
+        self.vault.device_mut(journal.id)?.date_invitations(dates);
         Ok(())
     }
 
@@ -147,7 +147,7 @@ impl Home {
     ) -> Result<()> {
         let own = self.card()?.contact.key;
         for seat in intent.seats() {
-            let mut dates = self.keeper.record(journal.id)?.device.invited.iter();
+            let mut dates = self.vault.record(journal.id)?.device.invited.iter();
             let date = match dates.find(|(key, _)| *key == seat.key) {
                 Some((_, date)) => *date,
                 None => self.dates_since(journal)?,

@@ -1,6 +1,6 @@
 //! The tokens of a phone that runs 0.9.0, whose seat does not show that it reads lists of hashes.
 
-use crate::node::home::record::Intent;
+use crate::node::env::record::Intent;
 use crate::roster::Seat;
 use crate::rows::missing;
 use crate::token::Accepted;
@@ -12,7 +12,7 @@ pub fn accept(node: &mut Node, invitation: &Invitation) -> Result<Acceptance> {
     let Accepted { journal, role, ref seat, .. } = acceptance.accepted;
     let Some(terms) = &acceptance.terms else { return Ok(acceptance) };
     let seat = as_earlier(node, journal, seat);
-    let (consent, phone) = (node.consent(journal, &seat)?, node.home.keeper.phone());
+    let (consent, phone) = (node.consent(journal, &seat)?, node.env.vault.phone());
     Ok(Acceptance {
         accepted: Accepted::new(journal, role, seat, consent, terms, phone),
         ..acceptance
@@ -21,11 +21,11 @@ pub fn accept(node: &mut Node, invitation: &Invitation) -> Result<Acceptance> {
 
 /// Turns the phone's open request into the one that that release made.
 pub fn request(node: &mut Node) -> Result<Request> {
-    let new = node.home.keeper.own().request().ok_or_else(missing)?;
+    let new = node.env.vault.own().request().ok_or_else(missing)?;
     let seat = as_earlier(node, new.journal(), &new.seat);
-    let secret = node.home.keeper.secret(seat.key)?;
+    let secret = node.env.vault.secret(seat.key)?;
     let old = Request::signed((new.journal(), new.identity), new.generation, seat, secret);
-    for operation in &mut node.home.keeper.own_mut().open {
+    for operation in &mut node.env.vault.own_mut().open {
         if let Intent::Recover { request, .. } = &mut operation.intent {
             request.clone_from(&old);
         }
@@ -34,7 +34,7 @@ pub fn request(node: &mut Node) -> Result<Request> {
 }
 
 fn as_earlier(node: &Node, journal: JournalId, seat: &Seat) -> Seat {
-    let key = node.home.card_key(journal).map(|it| it.for_seat(seat.key));
+    let key = node.env.card_key(journal).map(|it| it.for_seat(seat.key));
     let card = crate::cards::SeatCard::ending_with(seat.card.read(key.as_ref()), key.as_ref(), &[]);
     Seat { card, ..seat.clone() }
 }
@@ -42,13 +42,13 @@ fn as_earlier(node: &Node, journal: JournalId, seat: &Seat) -> Seat {
 /// Proposes the admitted `phone` as a device as that release did, without looking for bars.
 pub fn propose_addition(node: &mut Node, phone: crate::PeerKey, nonce: u64) -> Result<()> {
     use crate::proposal::{Change, Motion, Proposal};
-    node.with(node.home.own()?, |node, journal| {
+    node.with(node.env.own()?, |node, journal| {
         let accepted = node.acceptance(journal, phone, crate::Role::Device)?;
         let proposer = node.owner().writer(journal)?.seat.key;
         let change = Change::SeatDevice(accepted.seat, accepted.consent);
         let motion = Motion::Change { proposer, nonce, change };
         let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
         let body = crate::statement::Body::Proposal(proposal);
-        node.home.say(journal, proposer, journal.epoch.number, body).map(drop)
+        node.env.say(journal, proposer, journal.epoch.number, body).map(drop)
     })
 }

@@ -11,8 +11,8 @@ use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::{APPROVALS_MAX, HEADS_MAX, REQUESTS_MAX};
 use crate::node::Node;
-use crate::node::home::shares;
-use crate::node::home::shares::Label;
+use crate::node::env::shares;
+use crate::node::env::shares::Label;
 use crate::proposal::ProposalId;
 use crate::rows::Rows;
 use crate::statement::{Body, Closing, Logs, Stance, Statement};
@@ -31,11 +31,11 @@ pub(super) struct Guardian {
 
 impl Guardian {
     pub fn new(node: &mut Node, journal: &mut Journal) -> Result<Option<Self>> {
-        let record = node.home.keeper.record(journal.id)?.clone();
+        let record = node.env.vault.record(journal.id)?.clone();
         let Some(me) = record.guardian_in(&journal.epoch.circle) else { return Ok(None) };
-        let deal = node.home.deal_at(journal, journal.epoch.dealt)?;
-        let stance = journal.stances(&mut node.home.rows)?.into_iter().find(|(by, _)| *by == me.1);
-        Ok(node.home.open_share(journal.id, &deal, me).map(|share| Self {
+        let deal = node.env.deal_at(journal, journal.epoch.dealt)?;
+        let stance = journal.stances(&mut node.env.rows)?.into_iter().find(|(by, _)| *by == me.1);
+        Ok(node.env.open_share(journal.id, &deal, me).map(|share| Self {
             share,
             vote: record.guardian.vote.clone(),
             stance: stance.map(|(_, stance)| stance).unwrap_or_default(),

@@ -25,19 +25,19 @@ impl Letter for Greeting {
 /// it needs a seat, and a peer's answer in this wake (R15).
 pub fn greet(node: &mut Node, journal: JournalId, text: &str) -> Result<bool> {
     node.with(journal, |node, journal| {
-        let record = node.home.keeper.record(journal.id)?;
+        let record = node.env.vault.record(journal.id)?;
         let has_caught_up = !record.is_behind() && node.heard(journal.id).has_fetched;
         let Some((_, seat)) = record.seat_in(&journal.epoch).filter(|_| has_caught_up) else {
             return Ok(false);
         };
-        node.home.say(journal, seat, 0, Greeting(text.into()).body()).map(|_| true)
+        node.env.say(journal, seat, 0, Greeting(text.into()).body()).map(|_| true)
     })
 }
 
 /// The greetings that the phone holds.
 pub fn greetings(node: &mut Node, journal: JournalId) -> Result<Vec<String>> {
     node.with(journal, |node, journal| {
-        let letters = journal.letters::<Greeting>(&mut node.home.rows, None)?;
+        let letters = journal.letters::<Greeting>(&mut node.env.rows, None)?;
         Ok(letters.into_iter().map(|(_, Greeting(text))| text).collect())
     })
 }
@@ -57,7 +57,7 @@ pub fn send(node: &mut Node, journal: JournalId, is_hint: bool) -> usize {
 /// The kind, author and version of each standing statement that the phone holds, known or not.
 pub fn standing(node: &mut Node, journal: JournalId) -> Result<Vec<String>> {
     node.with(journal, |node, journal| {
-        let rows = &mut node.home.rows;
+        let rows = &mut node.env.rows;
         let describe = |item: Item| {
             let Statement { author, version, .. } = rows.need(&journal.slot_key(item.slot))?;
             Ok(format!("{:?} of {author:?} v{version}", item.slot.kind))

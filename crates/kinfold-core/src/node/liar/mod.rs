@@ -39,13 +39,13 @@ impl Liar {
     /// The node must never sign for that seat again.
     pub fn turn(node: &mut Node, journal: JournalId, seed: [u8; 32]) -> Result<Option<Self>> {
         node.with(journal, |node, journal| {
-            let record = node.home.keeper.record(journal.id)?.clone();
+            let record = node.env.vault.record(journal.id)?.clone();
             let seat = record.seat_in(&journal.epoch).filter(|_| !record.is_behind());
             let Some((role, seat)) = seat else {
                 return Ok(None);
             };
-            let secret = node.home.keeper.secret(seat)?.clone();
-            let phone = PeerKey(node.home.keeper.phone().public());
+            let secret = node.env.vault.secret(seat)?.clone();
+            let phone = PeerKey(node.env.vault.phone().public());
             let part = match role {
                 Role::Device => Some(Part::Thief(Thief::default())),
                 Role::Guardian => Guardian::new(node, journal)?.map(Box::new).map(Part::Guardian),
@@ -75,9 +75,9 @@ impl Liar {
                 return Ok(None);
             }
             let told = match &mut self.part {
-                Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.home.rows, journal)?,
+                Part::Thief(thief) => thief.lie(&mut self.pen, &mut node.env.rows, journal)?,
                 Part::Guardian(guardian) => {
-                    guardian.lie(&mut self.pen, &mut node.home.rows, journal)?
+                    guardian.lie(&mut self.pen, &mut node.env.rows, journal)?
                 }
             };
             Ok(Some(Lie::new(journal, told)))

@@ -6,14 +6,14 @@ use crate::{Node, Result};
 
 /// Proposes a deal to the same guardians that wraps `bytes` of zeros.
 pub fn propose_deal(node: &mut Node, bytes: usize) -> Result<()> {
-    node.with(node.home.own()?, |node, journal| {
+    node.with(node.env.own()?, |node, journal| {
         let (proposer, circle) =
             (node.owner().writer(journal)?.seat.key, journal.epoch.circle.clone());
-        let deal = node.home.deal_at(journal, journal.epoch.dealt)?;
+        let deal = node.env.deal_at(journal, journal.epoch.dealt)?;
         let deal = crate::roster::Deal { wrapped: vec![0; bytes], ..deal };
         let change = Change::Deal { circle, deal, heads: Vec::new() };
         let motion = Motion::Change { proposer, nonce: 0, change };
         let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
-        node.home.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal)).map(drop)
+        node.env.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal)).map(drop)
     })
 }

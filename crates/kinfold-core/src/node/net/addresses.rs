@@ -10,7 +10,7 @@
 use std::collections::BTreeSet;
 
 use super::Net;
-use crate::node::Home;
+use crate::node::Env;
 use crate::{Contact, PeerKey};
 
 /// How long a relay's own address may hang up before a token's is tried.
@@ -61,26 +61,21 @@ impl Tries {
 }
 
 impl Net {
-    pub(super) fn address_of(&self, home: &Home, peer: PeerKey) -> Option<String> {
-        let (state, all) = (self.peers.get(&peer)?, self.addresses_of(home, peer));
+    pub(super) fn address_of(&self, env: &Env, peer: PeerKey) -> Option<String> {
+        let (state, all) = (self.peers.get(&peer)?, self.addresses_of(env, peer));
         all.get(state.round.turn).or(all.first()).map(|address| address.to_string())
     }
 
     /// Moves on from an address that has failed. Returns whether the round has another.
-    pub(super) fn next_address(
-        &mut self,
-        home: &mut Home,
-        peer: PeerKey,
-        has_hung_up: bool,
-    ) -> bool {
+    pub(super) fn next_address(&mut self, env: &mut Env, peer: PeerKey, has_hung_up: bool) -> bool {
         let Some(mut round) = self.peers.get(&peer).map(|it| it.round) else { return false };
-        let (all, now_ms) = (self.addresses_of(home, peer), home.now.monotonic_ms);
+        let (all, now_ms) = (self.addresses_of(env, peer), env.now.monotonic_ms);
         if round.turn == 0 {
-            let hangs_up = has_hung_up && self.is_own_relay(home, peer);
+            let hangs_up = has_hung_up && self.is_own_relay(env, peer);
             round.hangs_up_ms = hangs_up.then(|| round.hangs_up_ms.unwrap_or(now_ms));
         }
         let due_ms = round.hangs_up_ms.map(|it| it + HANGING_UP_MS).filter(|it| now_ms < *it);
-        let may_dial = |turn: &usize| due_ms.is_none() || self.is_proven(home, peer, all[*turn]);
+        let may_dial = |turn: &usize| due_ms.is_none() || self.is_proven(env, peer, all[*turn]);
         let next = (round.turn + 1..all.len()).find(may_dial);
         if next.is_none() {
             round.put_off_ms = due_ms.filter(|_| !(0..all.len()).all(|turn| may_dial(&turn)));
@@ -92,15 +87,15 @@ impl Net {
         next.is_some()
     }
 
-    pub(super) fn addresses_of<'a>(&'a self, home: &'a Home, peer: PeerKey) -> Vec<&'a str> {
+    pub(super) fn addresses_of<'a>(&'a self, env: &'a Env, peer: PeerKey) -> Vec<&'a str> {
         let state = self.peers.get(&peer);
         let wanted = state.and_then(|state| state.address.as_deref());
         let asked = state.into_iter().flat_map(|state| &state.tries.asked).map(String::as_str);
-        let records = home.keeper.records().values();
+        let records = env.vault.records().values();
         let named = records.flat_map(|it| it.mailboxes.iter().chain(&it.home.mailboxes));
         let mut all = Vec::new();
         for address in
-            at(peer, self.own_relays(home)).chain(wanted).chain(at(peer, named)).chain(asked)
+            at(peer, self.own_relays(env)).chain(wanted).chain(at(peer, named)).chain(asked)
         {
             all.extend((!all.contains(&address)).then_some(address));
         }
@@ -108,9 +103,9 @@ impl Net {
     }
 
     /// Whether `address` rests on more than a token's word: it is the phone's own, or gave the last link.
-    fn is_proven(&self, home: &Home, peer: PeerKey, address: &str) -> bool {
-        let reached = home.keeper.records().values().flat_map(|record| &record.reached);
-        at(peer, self.own_relays(home).chain(reached)).any(|it| it == address)
+    fn is_proven(&self, env: &Env, peer: PeerKey, address: &str) -> bool {
+        let reached = env.vault.records().values().flat_map(|record| &record.reached);
+        at(peer, self.own_relays(env).chain(reached)).any(|it| it == address)
     }
 }
 

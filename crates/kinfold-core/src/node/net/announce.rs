@@ -3,7 +3,7 @@
 use super::Net;
 use super::link::Notice;
 use crate::journal::{Journal, News};
-use crate::node::Home;
+use crate::node::Env;
 use crate::sync::{Access, Push, UNHURRIED_MS};
 use crate::wire::Awaits;
 use crate::{Cause, JournalId, LinkId, Result};
@@ -12,7 +12,7 @@ impl Net {
     /// Passes on the journal's news, which came from `source` or else from this phone.
     pub(in crate::node) fn announce(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &mut Journal,
         source: Option<LinkId>,
     ) -> Result<Vec<Notice>> {
@@ -20,11 +20,11 @@ impl Net {
             return Ok(Vec::new());
         }
         let (id, news) = (journal.id, std::mem::take(&mut journal.news));
-        let reports = news.iter().map(|news| home.report(journal, news, source.is_some()));
+        let reports = news.iter().map(|news| env.report(journal, news, source.is_some()));
         let are_unopened = reports.collect::<Result<Vec<_>>>()?;
         match news.iter().all(News::is_routine) {
-            true => self.nudge(home, id),
-            false => _ = home.due.insert(id),
+            true => self.nudge(env, id),
+            false => _ = env.due.insert(id),
         }
         if news.iter().any(News::is_step) {
             self.review_unfilled(id);
@@ -32,17 +32,17 @@ impl Net {
         if let Some(topic) = self.topics.get_mut(&id) {
             topic.evidence.parted = None;
             if news.iter().any(News::may_change_access) {
-                self.review_access(home, journal)?;
+                self.review_access(env, journal)?;
             }
         }
         let Some(source) = source else {
             if self.channels_of(id).next().is_some() {
-                let push = Push::new(journal, &mut home.rows, news)?;
-                self.push(home, id, &push);
+                let push = Push::new(journal, &mut env.rows, news)?;
+                self.push(env, id, &push);
             }
             return Ok(Vec::new());
         };
-        self.expect_others(home, id, source, &news);
+        self.expect_others(env, id, source, &news);
         let arrivals = news.into_iter().zip(are_unopened).filter_map(|it| match it {
             (News::Facts(run, ids), true) => Some(Notice::Arrived(Box::new(run), ids)),
             _ => None,
@@ -53,12 +53,12 @@ impl Net {
     /// Works out each peer's access again. One whose access rose is told, and asked.
     pub(in crate::node) fn review_access(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
     ) -> Result<()> {
         let topic = self.topics.get_mut(&journal.id);
         for channel in topic.into_iter().flat_map(|topic| &mut topic.channels) {
-            if channel.reader.review(journal, &mut home.rows)? {
+            if channel.reader.review(journal, &mut env.rows)? {
                 channel.owes_change = true;
                 (channel.reader.access == Access::Full).then(|| channel.doubt());
             }
@@ -68,13 +68,13 @@ impl Net {
     }
 
     /// Ends each link on which the journal is open. Those to its mailboxes are dialled again.
-    pub(in crate::node) fn close_links_of(&mut self, home: &mut Home, id: JournalId) {
-        self.links_of(id).into_iter().for_each(|link| self.close_link(home, link));
+    pub(in crate::node) fn close_links_of(&mut self, env: &mut Env, id: JournalId) {
+        self.links_of(id).into_iter().for_each(|link| self.close_link(env, link));
     }
 
     /// The other peers have usually heard from the same origin, and a mailbox says so by itself
     /// within a second. So this phone waits before it compares with them.
-    fn expect_others(&mut self, home: &mut Home, id: JournalId, source: LinkId, news: &[News]) {
+    fn expect_others(&mut self, env: &mut Env, id: JournalId, source: LinkId, news: &[News]) {
         // A closing may have made a commit, which its sender does not have.
         let has_committed = news.iter().any(|news| matches!(news, News::Epoch { .. }));
         let topic = self.topics.get_mut(&id);
@@ -82,15 +82,15 @@ impl Net {
             if channel.link != source || (has_committed && !channel.is_fetching()) {
                 channel.owes_change |= !channel.is_mailbox && channel.reader.access > Access::None;
                 if channel.reader.access == Access::Full {
-                    channel.expect(home.now.monotonic_ms + 2 * UNHURRIED_MS, true);
+                    channel.expect(env.now.monotonic_ms + 2 * UNHURRIED_MS, true);
                 }
             }
         }
     }
 
     /// Sends every peer this phone's own news, or has them compare if that is too large.
-    pub(super) fn push(&mut self, home: &Home, id: JournalId, push: &Push) {
-        let access_max = self.access_max(home, id);
+    pub(super) fn push(&mut self, env: &Env, id: JournalId, push: &Push) {
+        let access_max = self.access_max(env, id);
         push.overflows.then(|| self.put_first_mailbox_ahead(id));
         for link in self.links_of(id) {
             let Some((channel, state)) = self.ends(id, link) else { continue };
@@ -99,7 +99,7 @@ impl Net {
             if is_open && !push.bytes(access).is_empty() {
                 channel.has_pushed = true;
                 state.session.writer(id).extend_from_slice(push.bytes(access));
-                state.session.await_confirmation(Awaits::Soon, home.now.monotonic_ms);
+                state.session.await_confirmation(Awaits::Soon, env.now.monotonic_ms);
             }
             if access > Access::None && (push.overflows || !is_open) {
                 channel.owes_change |= !channel.is_mailbox;

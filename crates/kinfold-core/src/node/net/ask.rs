@@ -6,8 +6,8 @@ use super::chunks::may_use_reserve;
 use super::link::Notice;
 use crate::journal::{Holding, Journal};
 use crate::limits::RUN_BYTES_FULL;
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::sync::{Access, BEAT_MS, BUSY_MS, Quota, UNHURRIED_MS, describe, next_page};
 use crate::wire::{Ask, Awaits, Chunks, Class, Detail, Digest, Done, Message};
 use crate::{Cause, Hash, Head, Lane, LinkId, Result};
@@ -26,16 +26,16 @@ const BUSY_MS_MAX: u64 = 30_000;
 
 impl Net {
     /// Asks each peer whose comparison is due, and notes when the next one is.
-    pub(in crate::node) fn ask_due(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
-        let (id, now_ms, hurry) = (journal.id, home.now.monotonic_ms, self.hurry);
-        let (digest, follows) = (journal.digest(), self.follows(home, id));
-        let is_overdue = self.count_upload_wake(home, journal)?;
-        home.timers.cancel(Timer::Ask(id));
+    pub(in crate::node) fn ask_due(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
+        let (id, now_ms, hurry) = (journal.id, env.now.monotonic_ms, self.hurry);
+        let (digest, follows) = (journal.digest(), self.follows(env, id));
+        let is_overdue = self.count_upload_wake(env, journal)?;
+        env.timers.cancel(Timer::Ask(id));
         let mut channels = Vec::from_iter(self.channels_of(id));
         channels.sort_by_key(|channel| channel.effort.has_only_pages());
         for link in Vec::from_iter(channels.into_iter().map(|channel| channel.link)) {
-            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(home, link));
-            let first_ms = self.first_ask_ms(home, journal, link);
+            let (turn_ms, path_ms) = (self.turn_free_ms(id), self.path_free_ms(env, link));
+            let first_ms = self.first_ask_ms(env, journal, link);
             let Some((channel, state)) = self.ends(id, link) else { continue };
             if std::mem::take(&mut channel.owes_change) {
                 state.session.send(id, &Message::Changed(digest));
@@ -59,27 +59,27 @@ impl Net {
                 if is_new { 0 } else { turn_ms },
             ];
             match at_ms.into_iter().max().filter(|at_ms| *at_ms > now_ms) {
-                Some(at_ms) => home.timers.arm(Timer::Ask(id), at_ms),
-                None => self.ask(home, journal, link, is_new && turn_ms > now_ms)?,
+                Some(at_ms) => env.timers.arm(Timer::Ask(id), at_ms),
+                None => self.ask(env, journal, link, is_new && turn_ms > now_ms)?,
             }
         }
         if let turn_ms = self.turn_free_ms(id)
             && turn_ms > now_ms
         {
-            home.timers.arm(Timer::Ask(id), turn_ms);
+            env.timers.arm(Timer::Ask(id), turn_ms);
         }
-        self.give_meanwhile(home, journal)
+        self.give_meanwhile(env, journal)
     }
 
     /// The peer holds `digest`, and has sent nothing else.
     pub(in crate::node) fn on_holds(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         digest: Digest,
     ) {
-        let Some(asked) = self.end_question(home, journal.id, link) else { return };
+        let Some(asked) = self.end_question(env, journal.id, link) else { return };
         let held_then = matches!(asked, State::Fetching(question) if question.holds == digest);
         let Some(channel) = self.channel(journal.id, link) else { return };
         let is_level = held_then || digest == journal.digest();
@@ -87,7 +87,7 @@ impl Net {
         if is_level {
             channel.effort = Default::default();
             self.note_lacking(journal.id, link, Vec::new());
-            self.mark_fetched(home, journal.id, link);
+            self.mark_fetched(env, journal.id, link);
         } else {
             channel.expect(0, false);
         }
@@ -96,12 +96,12 @@ impl Net {
     /// The peer has news that it did not push.
     pub(in crate::node) fn on_changed(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         digest: Digest,
     ) {
-        let now_ms = home.now.monotonic_ms;
+        let now_ms = env.now.monotonic_ms;
         let Some(channel) = self.channel(journal.id, link) else { return };
         channel.theirs = Some(digest);
         channel.effort.note_unpushed_news();
@@ -118,7 +118,7 @@ impl Net {
     /// The peer has sent its statements, and names its facts.
     pub(in crate::node) fn on_has(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         has: Holding,
@@ -126,10 +126,10 @@ impl Net {
         if self.channel(journal.id, link).and_then(Channel::question).is_none() {
             return Ok(());
         }
-        self.check_facts_had(home, journal, link, &has)?;
-        let lacking = journal.not_held(&mut home.rows, &has.heads)?;
+        self.check_facts_had(env, journal, link, &has)?;
+        let lacking = journal.not_held(&mut env.rows, &has.heads)?;
         self.note_lacking(journal.id, link, lacking);
-        self.mark_fetched(home, journal.id, link);
+        self.mark_fetched(env, journal.id, link);
         if let Some(question) = self.channel(journal.id, link).and_then(Channel::question) {
             question.has = Some(has);
         }
@@ -138,7 +138,7 @@ impl Net {
 
     pub(super) fn on_done(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         done: &Done,
@@ -153,12 +153,12 @@ impl Net {
             open.has = None;
             return Ok(());
         }
-        let Some(State::Fetching(question)) = self.end_question(home, id, link) else {
+        let Some(State::Fetching(question)) = self.end_question(env, id, link) else {
             return Ok(());
         };
-        self.check_commits_had(home, journal, link, done.chain)?;
+        self.check_commits_had(env, journal, link, done.chain)?;
         let has = question.has.as_ref().map_or(&[][..], |has| &has.heads);
-        let mut lacking = journal.not_held(&mut home.rows, has)?;
+        let mut lacking = journal.not_held(&mut env.rows, has)?;
         // This phone's own want of room is reported once, and not for each peer. An orphan that did
         // not fit counts only if it has kept other facts out.
         let is_needed = |it: &Head| !journal.has_base_for(it.log.seat) && !question.leaves_out(it);
@@ -172,7 +172,7 @@ impl Net {
         self.note_lacking(id, link, lacking);
         if let Some(channel) = self.channel(id, link).filter(|_| lacks_room) {
             channel.offer_fit = Some(false);
-            home.due.insert(id);
+            env.due.insert(id);
         }
         let is_peer_metered = !matches!(done.chunks, Chunks::All | Chunks::OnlyCommits);
         self.blame_lacking(id, link, |head| match question.chunks {
@@ -182,7 +182,7 @@ impl Net {
             _ if is_peer_metered && head.log.lane == Lane::Bulk => Cause::Metered,
             _ => Cause::Missing,
         });
-        self.mark_fetched(home, id, link);
+        self.mark_fetched(env, id, link);
         notices.push(Notice::Pending(done.pending.clone()));
         let has_given = self.given_meanwhile(id, question.salt).is_some();
         let Some(channel) = self.channel(id, link) else { return Ok(()) };
@@ -204,9 +204,8 @@ impl Net {
             channel.doubt();
             return Ok(());
         }
-        if !self.give(home, journal, link, &question, done, notices)? || question.shelves.is_some()
-        {
-            self.turn_to_shelves(home, journal, link, &question, done)?;
+        if !self.give(env, journal, link, &question, done, notices)? || question.shelves.is_some() {
+            self.turn_to_shelves(env, journal, link, &question, done)?;
         }
         // A question about shelves leaves out the recent statements, and may have taken the place of
         // one that was due for those.
@@ -218,31 +217,31 @@ impl Net {
 
     pub(in crate::node) fn on_denied(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         chain: u64,
     ) -> Result<()> {
-        self.end_question(home, journal.id, link);
+        self.end_question(env, journal.id, link);
         self.note_lacking(journal.id, link, Vec::new());
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         (channel.theirs, channel.trouble) = (None, Some(Cause::Denied));
         // A phone that does not hold the journal says the highest number.
         channel.denied_chain = if chain == u64::MAX { 0 } else { chain };
-        self.time_empty_mailboxes(home, journal.id, link)?;
-        self.give_commits(home, journal, link, chain)
+        self.time_empty_mailboxes(env, journal.id, link)?;
+        self.give_commits(env, journal, link, chain)
     }
 
     /// The peer is busy, or this phone's own gate is shut.
     pub(in crate::node) fn on_busy(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         retry_ms: u32,
     ) {
-        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
-        let asked = self.end_question(home, id, link);
+        let (id, now_ms) = (journal.id, env.now.monotonic_ms);
+        let asked = self.end_question(env, id, link);
         self.stop_giving(id, link);
         self.blame_lacking(id, link, |_| Cause::Busy);
         let Some((channel, state)) = self.ends(id, link) else { return };
@@ -254,7 +253,7 @@ impl Net {
         let wait_ms = channel.effort.note_refusal(retry_ms);
         // All journals of a link return together, in one frame.
         if state.retry_ms < now_ms + wait_ms / 2 {
-            state.retry_ms = now_ms + wait_ms + home.rng.below(wait_ms);
+            state.retry_ms = now_ms + wait_ms + env.rng.below(wait_ms);
         }
         (channel.rests_until_ms, channel.trouble) = (state.retry_ms, Some(Cause::Busy));
         channel.effort.gave = None;
@@ -276,22 +275,22 @@ impl Net {
 
     fn ask(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         is_check: bool,
     ) -> Result<()> {
-        self.give_refused(home, journal, link)?;
-        self.give_parting_word(home, journal, link)?;
+        self.give_refused(env, journal, link)?;
+        self.give_parting_word(env, journal, link)?;
         let (id, now_ms, chunks) =
-            (journal.id, home.now.monotonic_ms, self.chunks_to_ask(home, journal)?);
+            (journal.id, env.now.monotonic_ms, self.chunks_to_ask(env, journal)?);
         let channels = self.topics.get(&id).into_iter().flat_map(|topic| &topic.channels);
         let mut sources = channels.filter(|it| it.link != link && it.is_mailbox && it.is_live);
         let has_source = sources.any(|source| source.trouble.is_none());
-        let claim = home.keeper.own().request_for(id).cloned();
-        let (wants_pass, turns) = (self.wants_pass(home, id, link)?, self.turns_of(home, link));
-        let seen = self.last_stamp(home, journal, link)?;
-        let (has_no_room, is_metered) = (self.has_no_room(home, journal), self.metered);
+        let claim = env.vault.own().request_for(id).cloned();
+        let (wants_pass, turns) = (self.wants_pass(env, id, link)?, self.turns_of(env, link));
+        let seen = self.last_stamp(env, journal, link)?;
+        let (has_no_room, is_metered) = (self.has_no_room(env, journal), self.metered);
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
         let is_new = matches!(channel.state, State::New);
         channel.is_live |= !has_source;
@@ -307,7 +306,7 @@ impl Net {
                 true if is_metered || !channel.is_mailbox => Chunks::Closed,
                 _ => chunks,
             };
-            let (salt, rows) = (home.rng.bytes(), &mut home.rows);
+            let (salt, rows) = (env.rng.bytes(), &mut env.rows);
             let (described, items) = describe(journal, rows, salt, (is_exact, chunks), shelves)?;
             (detail, channel.effort.is_exact) = (Some(Detail { has_no_room, ..described }), false);
             channel.state = State::Fetching(Box::new(Question {
@@ -347,12 +346,12 @@ impl Net {
 
     /// Whether this phone's disk may have no room for the next run. While it lacks what it has vouched
     /// for, what closings name or a base, that includes the reserve (R16).
-    pub(super) fn has_no_room(&self, home: &Home, journal: &Journal) -> bool {
-        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
-        let terms = quota.fact_terms(journal, &home.rows);
-        let room_bytes = match may_use_reserve(home, journal) {
+    pub(super) fn has_no_room(&self, env: &Env, journal: &Journal) -> bool {
+        let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
+        let terms = quota.fact_terms(journal, &env.rows);
+        let room_bytes = match may_use_reserve(env, journal) {
             true => terms.disk_bytes,
-            false => quota.total_room_bytes(&home.rows),
+            false => quota.total_room_bytes(&env.rows),
         };
         // Its app may have lowered the quota since the phone took its seat.
         let run_bytes = 2 * RUN_BYTES_FULL as u64;
@@ -363,7 +362,7 @@ impl Net {
     /// bringing nothing gains no time by them, and goes behind the others that wait for the turn.
     pub(in crate::node) fn end_question(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         id: crate::JournalId,
         link: LinkId,
     ) -> Option<State> {
@@ -379,10 +378,10 @@ impl Net {
         if gives_way {
             self.topics.get_mut(&id)?.channels.sort_by_key(|channel| channel.link == link);
         } else {
-            state.useful_ms = home.now.monotonic_ms;
+            state.useful_ms = env.now.monotonic_ms;
         }
         if had_turn {
-            self.nudge(home, id);
+            self.nudge(env, id);
         }
         Some(asked)
     }
@@ -390,7 +389,7 @@ impl Net {
     /// Goes through the older epochs' statements, newest first, until the sums agree.
     pub(in crate::node) fn turn_to_shelves(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         asked: &Question,
@@ -407,7 +406,7 @@ impl Net {
             return Ok(());
         }
         if effort.shelves.is_none() {
-            effort.shelves = next_page(journal, &mut home.rows, asked.shelves, &done.pages)?;
+            effort.shelves = next_page(journal, &mut env.rows, asked.shelves, &done.pages)?;
         }
         if effort.shelves.is_some() {
             channel.expect(0, false);

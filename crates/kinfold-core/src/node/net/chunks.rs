@@ -4,7 +4,7 @@
 use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::Home;
+use crate::node::Env;
 use crate::sync::{Sender, lacks_a_copy};
 use crate::wire::Chunks;
 use crate::{Cause, Lane, LinkId, Phase, Result, Role};
@@ -16,22 +16,22 @@ const OWN_BYTES_MIN: u64 = 3 << 19;
 
 impl Net {
     /// Asks again for the facts that were turned away, once the disk has room for several.
-    pub(in crate::node) fn use_new_room(&mut self, home: &mut Home) {
-        let free_bytes = home.upkeep.free_bytes.unwrap_or(u64::MAX);
+    pub(in crate::node) fn use_new_room(&mut self, env: &mut Env) {
+        let free_bytes = env.upkeep.free_bytes.unwrap_or(u64::MAX);
         let fitting =
-            home.upkeep.await_room.extract_if(.., |(_, floor)| free_bytes >= floor / 8 * 9);
+            env.upkeep.await_room.extract_if(.., |(_, floor)| free_bytes >= floor / 8 * 9);
         fitting.for_each(|(id, _)| self.doubt_all(id));
     }
 
     /// A first copy of a journal would need nearly all of them, so it gets none. Nor does a guardian
     /// that has lost its copy, until an agreement waits for it.
-    pub(super) fn chunks_to_ask(&mut self, home: &mut Home, journal: &Journal) -> Result<Chunks> {
+    pub(super) fn chunks_to_ask(&mut self, env: &mut Env, journal: &Journal) -> Result<Chunks> {
         Ok(match self.metered {
-            _ if !self.has_part(home, journal.id) => Chunks::OnlyCommits,
+            _ if !self.has_part(env, journal.id) => Chunks::OnlyCommits,
             false => Chunks::All,
-            true => match self.is_counted_on(home, journal)? {
+            true => match self.is_counted_on(env, journal)? {
                 true => Chunks::Ancestors,
-                false if home.is_awaited_while_behind(journal)? => Chunks::All,
+                false if env.is_awaited_while_behind(journal)? => Chunks::All,
                 false => Chunks::None,
             },
         })
@@ -40,36 +40,36 @@ impl Net {
     /// How this phone stands to the chunks that the peer on `link` lacks.
     pub(super) fn as_sender(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<Sender> {
-        if self.metered && self.has_other_way(home, journal, link)? {
+        if self.metered && self.has_other_way(env, journal, link)? {
             Ok(Sender::Spared)
         } else {
-            let is_wanted = self.metered && lacks_a_copy(journal, &mut home.rows)?;
-            self.as_only_sender(home, journal, is_wanted)
+            let is_wanted = self.metered && lacks_a_copy(journal, &mut env.rows)?;
+            self.as_only_sender(env, journal, is_wanted)
         }
     }
 
     /// The same if no other mailbox may have them. It times pending saves only while any chunk `is_wanted`.
     pub(super) fn as_only_sender(
         &self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         is_wanted: bool,
     ) -> Result<Sender> {
         if !self.metered {
             return Ok(Sender::Unmetered);
         }
-        let is_overdue = is_wanted && home.time_pending_saves(journal)?;
+        let is_overdue = is_wanted && env.time_pending_saves(journal)?;
         Ok(if is_overdue { Sender::Overdue } else { Sender::Metered })
     }
 
     /// Asks for what the last epoch's closings name, if either side's metered link has kept it back.
     /// Each peer is asked once in an epoch, and again when it has more.
-    pub(super) fn fetch_closed(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
-        if self.is_counted_on(home, journal)? {
+    pub(super) fn fetch_closed(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
+        if self.is_counted_on(env, journal)? {
             self.ask_for_chunks(journal, true);
         }
         Ok(())
@@ -78,10 +78,10 @@ impl Net {
     /// The same for what a guardian has vouched for and lost, once an agreement waits for it.
     pub(in crate::node) fn fetch_vouched(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
     ) -> Result<()> {
-        if self.metered && home.is_awaited_while_behind(journal)? {
+        if self.metered && env.is_awaited_while_behind(journal)? {
             self.ask_for_chunks(journal, false);
         }
         Ok(())
@@ -112,7 +112,7 @@ impl Net {
     /// after this wake too.
     pub(in crate::node) fn note_waiting_values(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &mut Journal,
     ) -> Result<()> {
         let topic = self.topics.get(&journal.id);
@@ -120,7 +120,7 @@ impl Net {
         let new = lacks.filter(|(.., why)| *why == Cause::Metered).map(|(head, ..)| head);
         let is_drained = !self.metered && self.has_drained(journal.id);
         let known = new.chain(journal.root.local.waiting.iter().copied()).filter(|_| !is_drained);
-        let mut heads = journal.not_held(&mut home.rows, &Vec::from_iter(known))?;
+        let mut heads = journal.not_held(&mut env.rows, &Vec::from_iter(known))?;
         heads.sort_unstable_by_key(|head| (head.log, std::cmp::Reverse(head.seq)));
         heads.dedup_by_key(|head| head.log);
         heads.truncate(HEADS_MAX);
@@ -132,31 +132,31 @@ impl Net {
 
     /// Whether this phone is a device, a guardian or a leaver that has had its first copy of the
     /// journal.
-    fn is_counted_on(&self, home: &Home, journal: &Journal) -> Result<bool> {
-        let Ok(record) = home.keeper.record(journal.id) else { return Ok(false) };
+    fn is_counted_on(&self, env: &Env, journal: &Journal) -> Result<bool> {
+        let Ok(record) = env.vault.record(journal.id) else { return Ok(false) };
         let mut leavers = journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free);
-        Ok((record.role != Role::Friend && self.phase(home, journal)? == Phase::Active)
-            || home.is_late_to_check(journal)
+        Ok((record.role != Role::Friend && self.phase(env, journal)? == Phase::Active)
+            || env.is_late_to_check(journal)
             || record.lacks_only_own_saves()
             || (!record.is_behind() && leavers.any(|seat| record.seats.contains(&seat.key))))
     }
 }
 
 /// Whether the phone lacks what it has vouched for, what closings name, or a base (R16).
-pub(super) fn may_use_reserve(home: &Home, journal: &Journal) -> bool {
+pub(super) fn may_use_reserve(env: &Env, journal: &Journal) -> bool {
     journal.root.waiting > 0
         || journal.based() < journal.epoch.removal
-        || home.keeper.record(journal.id).is_ok_and(|record| record.is_behind())
+        || env.vault.record(journal.id).is_ok_and(|record| record.is_behind())
 }
 
 /// What facts of `lane` must leave free on the disk, if it has less. Chunks leave room for everybody's small
 /// facts, and those for the phone's own calls.
-pub(super) fn unmet_floor_bytes(home: &Home, journal: &Journal, lane: Lane) -> Option<u64> {
-    let floor_bytes = match (lane, may_use_reserve(home, journal)) {
+pub(super) fn unmet_floor_bytes(env: &Env, journal: &Journal, lane: Lane) -> Option<u64> {
+    let floor_bytes = match (lane, may_use_reserve(env, journal)) {
         (Lane::Bulk, false) => FREE_BYTES_MIN,
         (Lane::Bulk, true) => FREE_BYTES_MIN / 16,
-        (Lane::Main, false) if home.own_journal() != Some(journal.id) => OWN_BYTES_MIN,
+        (Lane::Main, false) if env.own_journal() != Some(journal.id) => OWN_BYTES_MIN,
         (Lane::Main, _) => 0,
     };
-    (home.upkeep.free_bytes? < floor_bytes).then_some(floor_bytes)
+    (env.upkeep.free_bytes? < floor_bytes).then_some(floor_bytes)
 }

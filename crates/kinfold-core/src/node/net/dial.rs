@@ -5,8 +5,8 @@ use super::addresses::{Round, Tries};
 use super::channel::Channel;
 use super::evidence::PeerEvidence;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::proposal::{Change, Motion};
 use crate::sync::BUSY_MS;
 use crate::wire::Awaits;
@@ -40,24 +40,24 @@ impl Peer {
 }
 
 impl Net {
-    pub(in crate::node) fn dial_next(&mut self, home: &mut Home, peer: PeerKey, has_hung_up: bool) {
-        if !self.next_address(home, peer, has_hung_up) {
-            return self.count_failure(home, peer);
+    pub(in crate::node) fn dial_next(&mut self, env: &mut Env, peer: PeerKey, has_hung_up: bool) {
+        if !self.next_address(env, peer, has_hung_up) {
+            return self.count_failure(env, peer);
         }
         let state = self.peers.entry(peer).or_default();
         (state.dialling, state.evidence.fault) = (false, None);
-        self.dial(home, peer);
+        self.dial(env, peer);
     }
 
-    pub(in crate::node) fn count_failure(&mut self, home: &mut Home, peer: PeerKey) {
+    pub(in crate::node) fn count_failure(&mut self, env: &mut Env, peer: PeerKey) {
         let Some(state) = self.peers.get_mut(&peer) else { return };
         state.dialling = false;
         state.failures += 1;
         state.evidence.failures += 1;
         let failures = state.failures;
-        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(home.now.monotonic_ms));
+        let left_ms = state.round.put_off_ms.map(|it| it.saturating_sub(env.now.monotonic_ms));
         let is_former = |id: &JournalId| self.former_relays(*id).any(|it| it.key == peer);
-        let relay = self.is_mailbox(home, peer) || self.topics.keys().any(is_former);
+        let relay = self.is_mailbox(env, peer) || self.topics.keys().any(is_former);
         let most_ms = match (relay, REDIAL_SOON) {
             (true, (first, soon_ms)) if failures <= first => soon_ms,
             (true, _) => REDIAL_RELAY_MS_MAX,
@@ -68,18 +68,18 @@ impl Net {
             self.stirred.extend(self.topics.keys());
             self.stop_sparing(peer);
         }
-        let wait_ms = wait_ms / 2 + home.rng.below(wait_ms / 2);
-        home.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
+        let wait_ms = wait_ms / 2 + env.rng.below(wait_ms / 2);
+        env.arm(Timer::Dial(peer), wait_ms.min(left_ms.unwrap_or(wait_ms)));
     }
 
     /// Works out which peers the journal needs, dials those without a link, and opens it on the rest.
-    pub(in crate::node) fn plan(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub(in crate::node) fn plan(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
         let id = journal.id;
-        if !self.online || !self.follows(home, id) {
+        if !self.online || !self.follows(env, id) {
             self.topics.get_mut(&id).into_iter().for_each(|topic| topic.wanted.clear());
             return Ok(());
         }
-        if home.own_journal() == Some(id) {
+        if env.own_journal() == Some(id) {
             self.has_pending =
                 journal.live_branches().any(|(tip, _)| !journal.root.settled.has(tip));
         }
@@ -89,18 +89,18 @@ impl Net {
             || topic.mailboxes.iter().any(|key| !self.peers.contains_key(key))
         {
             topic.mailboxes.clear();
-            if !home.is_draft(id) {
-                home.keep_home(id);
+            if !env.is_draft(id) {
+                env.keep_home(id);
             }
-            home.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
+            env.mailboxes_of(id).into_iter().for_each(|relay| self.add_mailbox(id, relay));
         }
-        self.confirm_home(home, id)?;
-        if self.needs_no_plan(home, id) {
+        self.confirm_home(env, id)?;
+        if self.needs_no_plan(env, id) {
             return Ok(());
         }
         while let tried = &self.topics[&id].mailboxes
             && tried.iter().all(|mailbox| self.has_failed(*mailbox))
-            && let Some(spare) = self.next_spare(home, id, tried)
+            && let Some(spare) = self.next_spare(env, id, tried)
         {
             self.add_mailbox(id, spare);
         }
@@ -110,7 +110,7 @@ impl Net {
         // A phone that its mailbox goes on denying can learn its fate only from the others.
         let is_denied = |it: &Channel| {
             let is_final = match it.trouble {
-                Some(Cause::Denied) => !self.is_only_invited(home, id),
+                Some(Cause::Denied) => !self.is_only_invited(env, id),
                 trouble => matches!(trouble, Some(Cause::NoPass | Cause::Banned)),
             };
             is_final && !it.is_at_work() && it.due.is_none()
@@ -127,30 +127,30 @@ impl Net {
         let is_stranded = wanted.iter().all(failed);
         let lacks_pass = topic.channels.iter().any(|it| it.trouble == Some(Cause::NoPass));
         let sources =
-            if is_stranded && lacks_pass { self.pass_sources(home, id) } else { Vec::new() };
+            if is_stranded && lacks_pass { self.pass_sources(env, id) } else { Vec::new() };
         for Contact { key, address } in sources {
             if !wanted.contains(&key) {
                 self.peers.entry(key).or_default().address = address;
                 wanted.push(key);
             }
         }
-        let direct = match home.config.direct {
+        let direct = match env.config.direct {
             Direct::Fallback => is_stranded,
             Direct::Always => true,
             Direct::Never => false,
         };
         // Any relay can hand over a newer list, in which the journal has other mailboxes.
         if is_stranded
-            && !home.config.spare_relays.is_empty()
-            && let Some(relay) = self.next_listed(home, id, &wanted)
+            && !env.config.spare_relays.is_empty()
+            && let Some(relay) = self.next_listed(env, id, &wanted)
         {
-            self.dial_once(home, relay);
+            self.dial_once(env, relay);
         }
         if direct {
-            for Contact { key, address } in self.phones(home, journal)? {
+            for Contact { key, address } in self.phones(env, journal)? {
                 if !wanted.contains(&key)
                     && address.is_some()
-                    && key.0 != home.keeper.phone().public()
+                    && key.0 != env.vault.phone().public()
                 {
                     self.peers.entry(key).or_default().address = address;
                     wanted.push(key);
@@ -160,19 +160,19 @@ impl Net {
         for key in &wanted {
             match self.peers.get(key).and_then(|peer| peer.links.last().copied()) {
                 Some(link) => {
-                    self.note_reached(home, id, *key)?;
-                    self.open_channel(home, journal, link)?
+                    self.note_reached(env, id, *key)?;
+                    self.open_channel(env, journal, link)?
                 }
-                None if home.timers.is_armed(Timer::Dial(*key)) => {}
-                None => self.dial(home, *key),
+                None if env.timers.is_armed(Timer::Dial(*key)) => {}
+                None => self.dial(env, *key),
             }
         }
         self.topics.entry(id).or_default().wanted = wanted;
-        self.renew_hope(home, journal)
+        self.renew_hope(env, journal)
     }
 
     /// Whether the journal wants only listed mailboxes, and has asked each on its only link with no trouble.
-    fn needs_no_plan(&self, home: &Home, id: JournalId) -> bool {
+    fn needs_no_plan(&self, env: &Env, id: JournalId) -> bool {
         let topic = &self.topics[&id];
         let is_served = |key: &PeerKey| {
             let Some([link]) = self.peers.get(key).map(|peer| &peer.links[..]) else {
@@ -181,28 +181,28 @@ impl Net {
             let channel = topic.channels.iter().find(|it| it.link == *link);
             channel.is_some_and(|it| !it.is_unasked() && !it.is_unfit && it.trouble.is_none())
         };
-        home.config.direct != Direct::Always
+        env.config.direct != Direct::Always
             && (!topic.wanted.is_empty() && topic.wanted == topic.mailboxes)
             && topic.mailboxes.iter().all(is_served)
-            && home.keeper.record(id).is_ok_and(|record| record.mailboxes.is_empty())
+            && env.vault.record(id).is_ok_and(|record| record.mailboxes.is_empty())
     }
 
     /// Compares the journal again with every peer, because this phone's own part in it changed.
-    pub(in crate::node) fn reopen_all(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
-        self.review_access(home, journal)?;
+    pub(in crate::node) fn reopen_all(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
+        self.review_access(env, journal)?;
         self.doubt_all(journal.id);
-        home.due.insert(journal.id);
+        env.due.insert(journal.id);
         Ok(())
     }
 
-    pub(in crate::node) fn redial(&mut self, home: &mut Home, peer: PeerKey) {
+    pub(in crate::node) fn redial(&mut self, env: &mut Env, peer: PeerKey) {
         let is_sought = self.peers.get(&peer).is_some_and(|it| it.tries.is_sought());
         if is_sought || !self.wanting(peer).is_empty() {
-            self.dial(home, peer);
+            self.dial(env, peer);
         }
     }
 
-    pub(in crate::node) fn connected(&mut self, home: &mut Home, link: LinkId, peer: PeerKey) {
+    pub(in crate::node) fn connected(&mut self, env: &mut Env, link: LinkId, peer: PeerKey) {
         let wanting = self.wanting(peer);
         let state = self.peers.entry(peer).or_default();
         state.links.push(link);
@@ -213,20 +213,20 @@ impl Net {
             && wanting.is_empty()
             && let Some(state) = self.links.get_mut(&link)
         {
-            state.session.await_confirmation(Awaits::Now, home.now.monotonic_ms);
+            state.session.await_confirmation(Awaits::Now, env.now.monotonic_ms);
         }
-        self.seek(home, link, JournalId::default());
+        self.seek(env, link, JournalId::default());
         self.stirred.extend(wanting);
     }
 
     /// Makes sure that the peer on `link` is asked about the journal in this wake.
-    fn open_channel(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<()> {
-        if !self.join(home, journal, link)? {
-            home.arm(Timer::Due(journal.id), BUSY_MS.into());
+    fn open_channel(&mut self, env: &mut Env, journal: &Journal, link: LinkId) -> Result<()> {
+        if !self.join(env, journal, link)? {
+            env.arm(Timer::Due(journal.id), BUSY_MS.into());
         } else if let Some(channel) = self.channel(journal.id, link).filter(|it| it.is_unasked()) {
             channel.expect(0, false);
-            if channel.is_mailbox && home.own_journal() == Some(journal.id) {
-                self.give_pending(home, journal, link)?;
+            if channel.is_mailbox && env.own_journal() == Some(journal.id) {
+                self.give_pending(env, journal, link)?;
             }
         }
         Ok(())
@@ -235,7 +235,7 @@ impl Net {
     /// `worked` says whether the peer sent anything on the link.
     pub(super) fn disconnected(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         peer: PeerKey,
         worked: bool,
@@ -248,55 +248,55 @@ impl Net {
             self.peers.remove(&peer);
         } else if state.links.is_empty() {
             state.round = Round::default();
-            self.count_failure(home, peer);
+            self.count_failure(env, peer);
         }
         self.stirred.extend(wanting);
     }
 
     /// Ends a link, which alone stops what its peer has queued, and dials again at once. The peer
     /// has not failed.
-    pub(in crate::node) fn reconnect(&mut self, home: &mut Home, link: LinkId) {
+    pub(in crate::node) fn reconnect(&mut self, env: &mut Env, link: LinkId) {
         let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
         let round = self.peers.get(&peer).map(|state| state.round).unwrap_or_default();
-        self.close_link(home, link);
+        self.close_link(env, link);
         if let Some(state) = self.peers.get_mut(&peer) {
             (state.failures, state.evidence.failures, state.round) = (0, 0, round);
-            home.arm(Timer::Dial(peer), 0);
+            env.arm(Timer::Dial(peer), 0);
         }
     }
 
     /// Ends a link whose peer said `busy`, and dials again no sooner than it asked.
-    pub(in crate::node) fn back_off(&mut self, home: &mut Home, link: LinkId, retry_ms: u64) {
+    pub(in crate::node) fn back_off(&mut self, env: &mut Env, link: LinkId, retry_ms: u64) {
         let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
-        self.close_link(home, link);
-        self.leave_alone(home, peer, retry_ms);
+        self.close_link(env, link);
+        self.leave_alone(env, peer, retry_ms);
     }
 
     /// Ends a link whose relay is cut off from its service. The runtime dials another address next. All
     /// may say the same, so this counts as one more failed dial.
-    pub(in crate::node) fn go_elsewhere(&mut self, home: &mut Home, link: LinkId) {
+    pub(in crate::node) fn go_elsewhere(&mut self, env: &mut Env, link: LinkId) {
         let Some(peer) = self.links.get(&link).map(|link| link.session.peer) else { return };
         let failures = self.peers.get(&peer).map_or(0, |state| state.failures);
-        self.close_link(home, link);
+        self.close_link(env, link);
         if let Some(state) = self.peers.get_mut(&peer).filter(|it| it.links.is_empty()) {
             (state.failures, state.evidence.fault) = (failures, Some(Cause::Busy));
-            home.timers.cancel(Timer::Dial(peer));
-            self.count_failure(home, peer);
+            env.timers.cancel(Timer::Dial(peer));
+            self.count_failure(env, peer);
         }
     }
 
-    pub(in crate::node) fn leave_alone(&mut self, home: &mut Home, peer: PeerKey, retry_ms: u64) {
+    pub(in crate::node) fn leave_alone(&mut self, env: &mut Env, peer: PeerKey, retry_ms: u64) {
         if let Some(state) = self.peers.get_mut(&peer) {
             (state.evidence.fault, state.tries.is_found) = (Some(Cause::Busy), true);
-            home.timers.cancel(Timer::Dial(peer));
+            env.timers.cancel(Timer::Dial(peer));
             let wait_ms = retry_ms.clamp(REDIAL_MS, REDIAL_PHONE_MS_MAX);
-            let wait_ms = wait_ms + home.rng.below(2 * wait_ms);
-            home.arm(Timer::Dial(peer), wait_ms);
+            let wait_ms = wait_ms + env.rng.below(2 * wait_ms);
+            env.arm(Timer::Dial(peer), wait_ms);
         }
     }
 
     /// Gives each peer without a link a new chance at once, unless it asked to be left alone.
-    pub(in crate::node) fn dial_afresh(&mut self, home: &mut Home) {
+    pub(in crate::node) fn dial_afresh(&mut self, env: &mut Env) {
         let mut unlinked = Vec::new();
         for (key, peer) in &mut self.peers {
             if peer.links.is_empty() && peer.evidence.fault == Some(Cause::Busy) {
@@ -307,17 +307,17 @@ impl Net {
                 unlinked.extend(peer.links.is_empty().then_some(*key));
             }
         }
-        unlinked.into_iter().for_each(|peer| home.arm(Timer::Dial(peer), 0));
+        unlinked.into_iter().for_each(|peer| env.arm(Timer::Dial(peer), 0));
     }
 
     /// Dials a relay that no journal may want, unless it must be left alone for now. The wake goes
     /// on until the relay is found or has failed at `address`.
-    pub(super) fn dial_once(&mut self, home: &mut Home, Contact { key, address }: Contact) {
+    pub(super) fn dial_once(&mut self, env: &mut Env, Contact { key, address }: Contact) {
         let state = self.peers.entry(key).or_default();
         state.tries.asked.extend(address.clone());
         state.address = address;
-        if !home.timers.is_armed(Timer::Dial(key)) {
-            self.dial(home, key);
+        if !env.timers.is_armed(Timer::Dial(key)) {
+            self.dial(env, key);
         }
     }
 
@@ -336,14 +336,14 @@ impl Net {
         self.peers.entry(key).or_default().address = address;
     }
 
-    fn dial(&mut self, home: &mut Home, key: PeerKey) {
+    fn dial(&mut self, env: &mut Env, key: PeerKey) {
         if let Some(peer) = self.peers.get_mut(&key)
             && peer.links.is_empty()
             && !std::mem::replace(&mut peer.dialling, true)
         {
-            let address = self.address_of(home, key);
+            let address = self.address_of(env, key);
             self.peers.entry(key).or_default().tries.dialled = address.clone();
-            home.outputs.push(Output::Dial(Contact { key, address }));
+            env.outputs.push(Output::Dial(Contact { key, address }));
         }
     }
 
@@ -353,9 +353,9 @@ impl Net {
     }
 
     /// Every phone that holds the journal, or is about to.
-    fn phones(&mut self, home: &mut Home, journal: &Journal) -> Result<Vec<Contact>> {
-        let poll = journal.poll(&mut home.rows)?;
-        let record = home.keeper.record(journal.id)?;
+    fn phones(&mut self, env: &mut Env, journal: &Journal) -> Result<Vec<Contact>> {
+        let poll = journal.poll(&mut env.rows)?;
+        let record = env.vault.record(journal.id)?;
         let mut seats: Vec<_> = record.requested_seats().collect();
         seats.extend(journal.epoch.leavers.iter().filter(|_| !journal.root.leavers_free));
         for proposal in poll.proposals.values() {
@@ -367,8 +367,8 @@ impl Net {
                 Motion::Change { .. } => {}
             }
         }
-        let known = seats.into_iter().map(|seat| home.first_card(journal.id, seat).contact);
+        let known = seats.into_iter().map(|seat| env.first_card(journal.id, seat).contact);
         let known: Vec<_> = known.chain(record.contacts.iter().cloned()).collect();
-        Ok([home.contacts(journal)?, known].concat())
+        Ok([env.contacts(journal)?, known].concat())
     }
 }

@@ -2,8 +2,8 @@
 
 use super::Net;
 use super::link::Link;
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::sync::TURN_MS;
 use crate::wire::{Awaits, Urgency};
 use crate::{Lane, PeerKey};
@@ -13,15 +13,15 @@ const PROBE_MS: u64 = 5_000;
 
 impl Net {
     /// Has each mailbox keep back its chunks while another is bringing something more urgent.
-    pub(in crate::node) fn review_bars(&mut self, home: &mut Home) {
-        let now_ms = home.now.monotonic_ms;
+    pub(in crate::node) fn review_bars(&mut self, env: &mut Env) {
+        let now_ms = env.now.monotonic_ms;
         let senders = self.links.iter().filter(|(_, it)| it.session.next_chunks().is_some());
         let bars = Vec::from_iter(senders.map(|(link, _)| {
             let others = self.links.iter().filter(|(other, it)| {
                 *other != link
                     && it.asked > 0
                     && now_ms < it.useful_ms + TURN_MS
-                    && self.is_mailbox(home, it.session.peer)
+                    && self.is_mailbox(env, it.session.peer)
             });
             (*link, others.filter_map(|(_, it)| self.next_on(it)).min())
         }));
@@ -34,7 +34,7 @@ impl Net {
             {
                 // It is not to blame for the wait, so it keeps its turns.
                 *useful_ms = now_ms;
-                home.timers.arm(Timer::Ask(*id), now_ms + TURN_MS / 3);
+                env.timers.arm(Timer::Ask(*id), now_ms + TURN_MS / 3);
                 if session.is_confirmed() && session.heard_ms + PROBE_MS <= now_ms {
                     session.await_confirmation(Awaits::Now, now_ms);
                 }

@@ -8,9 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Net;
 use crate::limits::{DEVICES_MAX, ERRAND_CONTACTS_FULL, ERRAND_STATEMENTS_FULL, HOLDERS_MAX};
-use crate::node::Home;
-use crate::node::home::mailboxes::MAILBOXES_MAX;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::mailboxes::MAILBOXES_MAX;
+use crate::node::env::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::Session;
 use crate::wire::{Awaits, Message};
@@ -71,26 +71,26 @@ impl Net {
     /// Adds the errand of taking `statements` to the journal that `invitation` leads to.
     pub(in crate::node) fn add_errand(
         &self,
-        home: &Home,
+        env: &Env,
         load: &mut Load,
         (statements, invitation): (Vec<Statement>, Invitation),
     ) {
         let Invitation { journal, contacts: mut fallback, mailboxes: mut noted, .. } = invitation;
         noted.truncate(MAILBOXES_MAX);
         // A phone that came with other relays may know of the present ones only through its own journal.
-        let record = home.own_journal().and_then(|id| home.keeper.records().get(&id));
+        let record = env.own_journal().and_then(|id| env.vault.records().get(&id));
         let named = record.into_iter().flat_map(|it| {
-            let unlisted = it.home.mailboxes.iter().filter(|it| !self.is_own_relay(home, it.key));
+            let unlisted = it.home.mailboxes.iter().filter(|it| !self.is_own_relay(env, it.key));
             it.mailboxes.iter().chain(unlisted)
         });
-        let (config, own) = (&home.config, home.keeper.phone().public());
+        let (config, own) = (&env.config, env.vault.phone().public());
         let listed = mailboxes(&journal.0, &config.relays, config.mailboxes);
         let mut peers = BTreeSet::new();
         let heard =
             self.errands.lists.values().flat_map(|it| mailboxes(&journal.0, it, config.mailboxes));
         for relay in listed.into_iter().chain(heard).chain(named).chain(&noted) {
             let at = |address: &str| Contact { key: relay.key, address: Some(address.into()) };
-            peers.extend(self.addresses_of(home, relay.key).into_iter().map(at));
+            peers.extend(self.addresses_of(env, relay.key).into_iter().map(at));
             peers.insert(relay.clone());
         }
         fallback.retain(|phone| config.direct != Direct::Never && phone.key.0 != own);
@@ -107,26 +107,21 @@ impl Net {
     /// phone's own journal.
     pub(in crate::node) fn hear_of_relays(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         peer: PeerKey,
         relays: Vec<Contact>,
     ) {
-        let Some(topic) = home.own_journal().and_then(|id| self.topics.get(&id)) else { return };
+        let Some(topic) = env.own_journal().and_then(|id| self.topics.get(&id)) else { return };
         let Errands { lists, round, .. } = &mut self.errands;
         lists.retain(|key, _| topic.mailboxes.contains(key));
         if topic.mailboxes.contains(&peer) && lists.get(&peer) != Some(&relays) {
             lists.insert(peer, relays);
-            home.due.extend(round.take().and(home.own_journal()));
+            env.due.extend(round.take().and(env.own_journal()));
         }
     }
 
     /// Replaces the errands.
-    pub(in crate::node) fn begin_errands(
-        &mut self,
-        home: &mut Home,
-        round: (u64, u64),
-        load: Load,
-    ) {
+    pub(in crate::node) fn begin_errands(&mut self, env: &mut Env, round: (u64, u64), load: Load) {
         let mut parcels = Parcels::new();
         load.errands.iter().for_each(|errand| errand.pack(errand.peers.iter(), &mut parcels));
         let Errands { running, lists, .. } = std::mem::take(&mut self.errands);
@@ -137,16 +132,11 @@ impl Net {
             lists,
             ..Errands::default()
         };
-        self.send_parcels(home, parcels);
+        self.send_parcels(env, parcels);
     }
 
     /// Turns to the phones of the journals for which `peer` was at none of its addresses.
-    pub(in crate::node) fn end_errand(
-        &mut self,
-        home: &mut Home,
-        peer: &Contact,
-        is_reached: bool,
-    ) {
+    pub(in crate::node) fn end_errand(&mut self, env: &mut Env, peer: &Contact, is_reached: bool) {
         let Errands { begun, running, reached, failed, retry_ms, retries, .. } = &mut self.errands;
         let Some(index) = running.iter().position(|it| it == peer) else { return };
         running.swap_remove(index);
@@ -155,24 +145,24 @@ impl Net {
         if reached.contains(&peer.key) || running.iter().any(|it| it.key == peer.key) {
             return;
         }
-        if let (None, Some(own)) = (&retry_ms, home.own_journal()) {
-            *retry_ms = Some(home.now.monotonic_ms + (RETRY_MS << (*retries).min(16)));
-            home.due.insert(own);
+        if let (None, Some(own)) = (&retry_ms, env.own_journal()) {
+            *retry_ms = Some(env.now.monotonic_ms + (RETRY_MS << (*retries).min(16)));
+            env.due.insert(own);
         }
         let mut parcels = Parcels::new();
         for errand in begun.iter_mut().filter(|it| it.peers.iter().any(|it| it.key == peer.key)) {
             errand.pack(errand.fallback.iter(), &mut parcels);
             errand.peers.append(&mut errand.fallback);
         }
-        self.send_parcels(home, parcels);
+        self.send_parcels(env, parcels);
     }
 
     /// Tries again the peers that were at none of their addresses, now or when journal `own` is next due.
-    pub(in crate::node) fn retry_errands(&mut self, home: &mut Home, own: JournalId) {
+    pub(in crate::node) fn retry_errands(&mut self, env: &mut Env, own: JournalId) {
         let Errands { begun, running, reached, failed, retry_ms, retries, .. } = &mut self.errands;
         let Some(at_ms) = *retry_ms else { return };
-        if at_ms > home.now.monotonic_ms {
-            return home.arm(Timer::Due(own), at_ms - home.now.monotonic_ms);
+        if at_ms > env.now.monotonic_ms {
+            return env.arm(Timer::Due(own), at_ms - env.now.monotonic_ms);
         }
         (*retry_ms, *retries) = (None, *retries + 1);
         let is_open = |peer: &&Contact| {
@@ -180,15 +170,14 @@ impl Net {
         };
         let mut parcels = Parcels::new();
         begun.iter().for_each(|it| it.pack(it.peers.iter().filter(is_open), &mut parcels));
-        self.send_parcels(home, parcels);
+        self.send_parcels(env, parcels);
     }
 
-    fn send_parcels(&mut self, home: &mut Home, parcels: Parcels) {
-        let now_ms = home.now.monotonic_ms;
+    fn send_parcels(&mut self, env: &mut Env, parcels: Parcels) {
+        let now_ms = env.now.monotonic_ms;
         for (peer, statements) in parcels {
             // A relay takes a second link for a sign that the first has died.
-            let is_there =
-                self.address_of(home, peer.key).is_none_or(|it| Some(it) == peer.address);
+            let is_there = self.address_of(env, peer.key).is_none_or(|it| Some(it) == peer.address);
             let mut links = self.links.values_mut().map(|link| &mut link.session);
             let link = links.find(|session| is_there && session.peer == peer.key);
             let write = |session: &mut Session| {
@@ -201,11 +190,11 @@ impl Net {
                 write(session);
                 self.errands.reached.insert(peer.key);
             } else {
-                let mut session = Session::new(peer.key, &self.gate, &home.config.limits, now_ms);
+                let mut session = Session::new(peer.key, &self.gate, &env.config.limits, now_ms);
                 write(&mut session);
                 self.errands.running.push(peer.clone());
-                let frames = session.take_frames(now_ms, &mut home.counters);
-                home.outputs.push(Output::Errand(peer, frames));
+                let frames = session.take_frames(now_ms, &mut env.counters);
+                env.outputs.push(Output::Errand(peer, frames));
             }
         }
     }

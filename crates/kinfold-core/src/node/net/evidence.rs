@@ -7,7 +7,7 @@ use super::outcome::{Findings, Judgement, PeerState, judge};
 use super::{Net, Topic};
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::Home;
+use crate::node::Env;
 use crate::sync::Access;
 use crate::wire::Message;
 use crate::{Cause, Contact, Head, JournalId, Lane, LinkId, LogId, PeerKey, Result};
@@ -62,16 +62,16 @@ pub(in crate::node) struct PeerEvidence {
 }
 
 impl Net {
-    pub(in crate::node) fn judge_wake(&self, home: &Home) -> Judgement {
-        let followed = home
-            .keeper
+    pub(in crate::node) fn judge_wake(&self, env: &Env) -> Judgement {
+        let followed = env
+            .vault
             .records()
             .keys()
-            .filter(|id| self.has_part(home, **id) || self.checks_draft(home, **id));
+            .filter(|id| self.has_part(env, **id) || self.checks_draft(env, **id));
         // A former journal may have no peer left, so it counts only while a no has to go out.
-        let followed = followed.filter(|id| !home.is_former(**id) || home.says_no_in(**id));
-        let contact = |key| Contact { key, address: self.address_of(home, key) };
-        judge(followed.map(|id| (*id, self.findings(home, *id))), self.is_idle(home), contact)
+        let followed = followed.filter(|id| !env.is_former(**id) || env.says_no_in(**id));
+        let contact = |key| Contact { key, address: self.address_of(env, key) };
+        judge(followed.map(|id| (*id, self.findings(env, *id))), self.is_idle(env), contact)
     }
 
     /// Notes that of the heads that the peer on `link` holds, this phone lacks these.
@@ -108,17 +108,17 @@ impl Net {
     /// Keeps the withdrawn heads that still matter. Nobody need name a log that a base has retired.
     pub(in crate::node) fn review_withdrawn(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
     ) -> Result<()> {
         if let Some(topic) = self.topics.get_mut(&journal.id) {
             let TopicEvidence { lacking, forgotten, withdrawn, .. } = &mut topic.evidence;
             // No peer will give it these any more.
-            if is_revoked(home, journal) && home.keeper.record(journal.id)?.unseated.is_none() {
+            if is_revoked(env, journal) && env.vault.record(journal.id)?.unseated.is_none() {
                 (*lacking, *forgotten, *withdrawn) = Default::default();
             }
             let heads = Vec::from_iter(withdrawn.values().copied());
-            let heads = journal.not_held(&mut home.rows, &heads)?;
+            let heads = journal.not_held(&mut env.rows, &heads)?;
             withdrawn
                 .retain(|_, head| heads.contains(head) && !journal.has_base_for(head.log.seat));
         }
@@ -128,14 +128,14 @@ impl Net {
     /// Notes whether `message` shows that its sender may hold more than this phone, or says what.
     pub(in crate::node) fn note_word(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         message: &Message,
     ) {
-        let is_behind = home.keeper.record(journal.id).is_ok_and(|record| record.is_behind());
+        let is_behind = env.vault.record(journal.id).is_ok_and(|record| record.is_behind());
         let awaits_seat = is_behind
-            && (is_revoked(home, journal) || self.only_awaits_seat(home, journal) == Ok(true));
+            && (is_revoked(env, journal) || self.only_awaits_seat(env, journal) == Ok(true));
         if let Some(topic) = self.topics.get_mut(&journal.id) {
             topic.evidence.awaits_seat = awaits_seat;
         }
@@ -169,12 +169,12 @@ impl Net {
 
     pub(in crate::node) fn on_forgotten(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         heads: &[Head],
     ) -> Result<()> {
-        let heads = journal.still_needed(&mut home.rows, heads)?;
+        let heads = journal.still_needed(&mut env.rows, heads)?;
         let mailbox = self.channel(journal.id, link).filter(|it| it.is_mailbox);
         if let Some(peer) = mailbox.map(|it| it.reader.peer).filter(|_| !heads.is_empty()) {
             self.topics.entry(journal.id).or_default().evidence.forgotten.insert(peer, heads);
@@ -182,20 +182,20 @@ impl Net {
         Ok(())
     }
 
-    pub(super) fn drop_held_lacking(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub(super) fn drop_held_lacking(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
         if let Some(topic) = self.topics.get_mut(&journal.id) {
             let heads = Vec::from_iter(topic.evidence.lacking.iter().map(|(head, ..)| *head));
-            let heads = journal.not_held(&mut home.rows, &heads)?;
+            let heads = journal.not_held(&mut env.rows, &heads)?;
             topic.evidence.lacking.retain(|(head, ..)| heads.contains(head));
             for heads in topic.evidence.forgotten.values_mut() {
-                *heads = journal.still_needed(&mut home.rows, heads)?;
+                *heads = journal.still_needed(&mut env.rows, heads)?;
             }
         }
         Ok(())
     }
 
     /// Keeps what a link that is about to be forgotten has shown.
-    pub(super) fn note_parting(&mut self, home: &mut Home, link: LinkId) {
+    pub(super) fn note_parting(&mut self, env: &mut Env, link: LinkId) {
         let Some(state) = self.links.get(&link) else { return };
         let (peer, journals) = (state.session.peer, state.journals.clone());
         let has_answered = state.frame_ms.is_some() && state.frame_ms >= self.wake_began_ms;
@@ -203,11 +203,11 @@ impl Net {
         for id in journals {
             let Some(topic) = self.topics.get(&id) else { continue };
             let Some(channel) = topic.channels.iter().find(|c| c.link == link) else { continue };
-            let state = self.state(home, id, topic, channel);
-            let has_a_say = self.has_a_say(home, id, channel);
+            let state = self.state(env, id, topic, channel);
+            let has_a_say = self.has_a_say(env, id, channel);
             let was_coming = channel.is_fetching() || channel.trouble == Some(Cause::Busy);
             if was_coming && self.blame_lacking(id, link, |_| Cause::Unreachable) {
-                self.await_lost(home, id);
+                self.await_lost(env, id);
             }
             was_cut |= state == Some(PeerState::Working);
             if let Some(state) = state.filter(|it| it.is_enough() && has_a_say) {
@@ -219,8 +219,8 @@ impl Net {
         }
     }
 
-    fn findings(&self, home: &Home, id: JournalId) -> Findings {
-        if home.standing(id).is_repairing() {
+    fn findings(&self, env: &Env, id: JournalId) -> Findings {
+        if env.standing(id).is_repairing() {
             return Findings { lacks: vec![(None, Cause::OutOfTime)], ..Findings::default() };
         }
         let Some(topic) = self.topics.get(&id) else { return Findings::default() };
@@ -228,13 +228,13 @@ impl Net {
         let mut peers = Vec::from_iter(*parted);
         let lacks = topic.evidence.lacks(self.metered);
         let mut lacks = Vec::from_iter(lacks.map(|(_, peer, why)| (Some(peer), why)));
-        let has_waited = self.has_waited_for_all(home, id);
+        let has_waited = self.has_waited_for_all(env, id);
         let lag = |state, may_have_more: bool| match state {
             PeerState::Working if has_waited && !may_have_more => PeerState::Lagging,
             state => state,
         };
         for channel in &topic.channels {
-            let state = self.state(home, id, topic, channel);
+            let state = self.state(env, id, topic, channel);
             peers.extend(state.map(|it| (channel.reader.peer, lag(it, channel.may_have_more))));
         }
         for peer in &topic.wanted {
@@ -242,36 +242,36 @@ impl Net {
             let mut readers = topic.channels.iter().map(|channel| &channel.reader);
             let has_no_say = readers.any(|it| it.peer == *peer && it.access == Access::Commits);
             if !has_no_say && peers.iter().all(|(met, _)| met != peer) {
-                peers.push((*peer, lag(self.state_unmet(home, *peer), false)));
+                peers.push((*peer, lag(self.state_unmet(env, *peer), false)));
             }
         }
         peers.retain(|(peer, state)| match state {
             _ if topic.mailboxes.is_empty() || topic.mailboxes.contains(peer) => true,
             PeerState::Working | PeerState::Lagging => true,
             // Other members do not look for the journal on any other relay.
-            _ if self.is_relay_of(home, id, *peer) => false,
+            _ if self.is_relay_of(env, id, *peer) => false,
             // Of the many phones that it tried instead of its mailboxes, most are simply asleep.
             state => *state != PeerState::Failed(Cause::Unreachable),
         });
-        if !home.is_draft(id) {
-            self.keep_home_peers(home, (id, topic), &mut peers);
+        if !env.is_draft(id) {
+            self.keep_home_peers(env, (id, topic), &mut peers);
         }
-        if home.own_journal() == Some(id) || home.is_former(id) {
+        if env.own_journal() == Some(id) || env.is_former(id) {
             // A guardian may look for a cancel or an objection in any one mailbox of the home.
-            if home.says_no_in(id)
-                && !home.home_of(id).all(|mailbox| peers.contains(&(mailbox, PeerState::Level)))
+            if env.says_no_in(id)
+                && !env.home_of(id).all(|mailbox| peers.contains(&(mailbox, PeerState::Level)))
             {
                 peers.retain(|(_, state)| *state != PeerState::Level);
             }
-            lacks.extend(home.is_cancel_late(id).then_some((None, Cause::LateCancel)));
+            lacks.extend(env.is_cancel_late(id).then_some((None, Cause::LateCancel)));
         }
         let no_room = if *is_disk_full { Cause::DiskFull } else { Cause::Full };
         lacks.extend(is_full.then_some((None, no_room)));
-        let has_work = home.due.contains(&id) || self.stirred.contains(&id);
+        let has_work = env.due.contains(&id) || self.stirred.contains(&id);
         lacks.extend(has_work.then_some((None, Cause::OutOfTime)));
-        let is_behind = home.keeper.record(id).is_ok_and(|record| record.is_behind())
+        let is_behind = env.vault.record(id).is_ok_and(|record| record.is_behind())
             && !topic.evidence.awaits_seat
-            && !self.is_turned_away(home, id);
+            && !self.is_turned_away(env, id);
         if is_behind && lacks.is_empty() && peers.iter().any(|(_, it)| it.is_enough()) {
             lacks.push((None, Cause::Missing));
         }
@@ -281,7 +281,7 @@ impl Net {
     /// `None` for a peer that may not write the journal, and so says nothing about it.
     fn state(
         &self,
-        home: &Home,
+        env: &Env,
         id: JournalId,
         topic: &Topic,
         channel: &Channel,
@@ -292,29 +292,27 @@ impl Net {
             return None;
         }
         if link.frame_ms.is_none() {
-            return Some(self.state_unmet(home, peer));
+            return Some(self.state_unmet(env, peer));
         }
-        let level = self.state_of_equal(home, id, topic, channel);
-        let is_invited = self.is_only_invited(home, id);
+        let level = self.state_of_equal(env, id, topic, channel);
+        let is_invited = self.is_only_invited(env, id);
         Some(match channel.trouble {
             _ if channel.is_at_work() => PeerState::Working,
             Some(Cause::Busy) => PeerState::Failed(Cause::Busy),
             _ if channel.due.is_some() || !link.session.is_idle() => PeerState::Working,
             _ if matches!(channel.state, State::New) => return None,
-            Some(Cause::Denied) if home.is_draft(id) && channel.denied_chain == 0 => {
-                if home.has_saved_in(id) {
+            Some(Cause::Denied) if env.is_draft(id) && channel.denied_chain == 0 => {
+                if env.has_saved_in(id) {
                     PeerState::Failed(Cause::Draft)
                 } else {
                     PeerState::Level
                 }
             }
-            Some(Cause::Denied) if home.is_copied_draft(id) && channel.denied_chain == 0 => {
+            Some(Cause::Denied) if env.is_copied_draft(id) && channel.denied_chain == 0 => {
                 PeerState::Waived(Cause::Denied)
             }
-            Some(Cause::Denied) if is_invited && self.denies_with_reason(home, id, channel) => {
-                level
-            }
-            Some(Cause::Denied) if is_invited && self.is_invited_to_nothing(home, id, topic) => {
+            Some(Cause::Denied) if is_invited && self.denies_with_reason(env, id, channel) => level,
+            Some(Cause::Denied) if is_invited && self.is_invited_to_nothing(env, id, topic) => {
                 if level.is_enough() {
                     PeerState::Waived(Cause::Denied)
                 } else {
@@ -328,7 +326,7 @@ impl Net {
     }
 
     /// The state of a peer that has said nothing on any link that is up.
-    fn state_unmet(&self, home: &Home, key: PeerKey) -> PeerState {
+    fn state_unmet(&self, env: &Env, key: PeerKey) -> PeerState {
         let Some(peer) = self.peers.get(&key) else {
             return PeerState::Failed(Cause::Unreachable);
         };
@@ -338,7 +336,7 @@ impl Net {
             cause if peer.round.put_off_ms.is_some() => PeerState::Redialling(cause),
             // A relay is always up, so one that has answered will be back. Any gets a second dial.
             cause @ (Cause::Unreachable | Cause::Busy)
-                if self.is_mailbox(home, key) && (has_answered || failures < 2) =>
+                if self.is_mailbox(env, key) && (has_answered || failures < 2) =>
             {
                 PeerState::Redialling(cause)
             }
@@ -347,27 +345,27 @@ impl Net {
     }
 
     /// Whether this phone is only invited, and no peer has answered but to say that it has no seat.
-    pub(in crate::node) fn is_turned_away(&self, home: &Home, id: JournalId) -> bool {
-        let has_other_seat = home.keeper.record(id).is_ok_and(|record| record.seats.len() > 1);
+    pub(in crate::node) fn is_turned_away(&self, env: &Env, id: JournalId) -> bool {
+        let has_other_seat = env.vault.record(id).is_ok_and(|record| record.seats.len() > 1);
         let denies = |it: &Channel| match has_other_seat {
-            true => self.denies_with_reason(home, id, it),
+            true => self.denies_with_reason(env, id, it),
             false => it.trouble == Some(Cause::Denied),
         };
-        self.is_only_invited(home, id)
+        self.is_only_invited(env, id)
             && self.channels_of(id).any(denies)
             && self.channels_of(id).all(|it| it.trouble.is_some())
     }
 
     /// Until the owner uses its acceptance, there is nothing for an invited phone to fetch.
-    pub(super) fn is_only_invited(&self, home: &Home, id: JournalId) -> bool {
-        home.keeper.own().request_for(id).is_none()
-            && home.keeper.record(id).is_ok_and(|record| record.unseated.is_some())
+    pub(super) fn is_only_invited(&self, env: &Env, id: JournalId) -> bool {
+        env.vault.own().request_for(id).is_none()
+            && env.vault.record(id).is_ok_and(|record| record.unseated.is_some())
     }
 }
 
 /// Whether this phone's seat in the newest roster that it has seen is revoked.
-fn is_revoked(home: &Home, journal: &Journal) -> bool {
-    home.keeper.record(journal.id).is_ok_and(|record| {
+fn is_revoked(env: &Env, journal: &Journal) -> bool {
+    env.vault.record(journal.id).is_ok_and(|record| {
         journal.root.chain >= record.chain
             && record.seat_in(&journal.epoch).is_some_and(|(_, seat)| journal.is_revoked(seat))
     })

@@ -4,7 +4,7 @@ use super::Net;
 use super::channel::{Channel, Question, State};
 use super::link::Notice;
 use crate::journal::{Cut, Journal, Place};
-use crate::node::Home;
+use crate::node::Env;
 use crate::statement::{Body, Kind, Slot};
 use crate::sync::{
     Access, Awaited, BEAT_MS, Transfer, UNHURRIED_MS, UNREACHED_MS, chunks_to_send, is_recovering,
@@ -21,25 +21,25 @@ impl Net {
     /// upload costs no round trip of its own.
     pub(super) fn give_pending(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
-        let mut theirs = self.facts_had(home, journal, link)?;
+        let mut theirs = self.facts_had(env, journal, link)?;
         for (tip, branch) in journal.branches() {
             let vouched = journal.root.covers.iter().chain([&journal.root.settled]);
             let seq = vouched.map(|cut| cut.get(tip.branch)).max().unwrap_or(0);
-            let is_own = self.has_written(home, journal.id, branch.tip.log);
+            let is_own = self.has_written(env, journal.id, branch.tip.log);
             theirs.raise(if is_own { Place { seq, ..tip } } else { tip });
         }
         if theirs.covers(&journal.whole_cut()) {
             return Ok(());
         }
-        let pending = Transfer::of_saves(journal, &mut home.rows, theirs, Cut::default())?;
+        let pending = Transfer::of_saves(journal, &mut env.rows, theirs, Cut::default())?;
         if let Some(mut pending) = pending.filter(|it| it.is_small(journal))
             && let Some(state) = self.links.get_mut(&link).filter(|it| !it.session.is_crowded())
         {
-            pending.write_page(journal, &mut home.rows, state.session.writer(journal.id))?;
+            pending.write_page(journal, &mut env.rows, state.session.writer(journal.id))?;
         }
         Ok(())
     }
@@ -48,16 +48,16 @@ impl Net {
     /// wait for the answer, which a crowded relay refuses to a device that also has a photo.
     pub(super) fn give_refused(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
         if let Some(Channel { effort, is_mailbox: true, .. }) = self.channel(journal.id, link)
             && (effort.refused_for_ms == UNREACHED_MS
                 && (1..=RESENDS_MAX).contains(&effort.refusals))
-            && home.own_journal() == Some(journal.id)
+            && env.own_journal() == Some(journal.id)
         {
-            self.give_pending(home, journal, link)?;
+            self.give_pending(env, journal, link)?;
         }
         Ok(())
     }
@@ -66,14 +66,14 @@ impl Net {
     /// it, once the leaver may read only the commits.
     pub(super) fn give_parting_word(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
         if let Some((Channel { state: State::New, reader, .. }, state)) =
             self.ends(journal.id, link)
             && reader.access == Access::Full
-            && let Some(word) = home.parting_word(journal)?
+            && let Some(word) = env.parting_word(journal)?
         {
             state.session.send(journal.id, &Message::Statement(word));
         }
@@ -84,15 +84,15 @@ impl Net {
     /// Returns whether there is any such thing that is worth sending.
     pub(super) fn give(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         asked: &Question,
         done: &Done,
         notices: &mut Vec<Notice>,
     ) -> Result<bool> {
-        let (id, now_ms) = (journal.id, home.now.monotonic_ms);
-        let own = PeerKey(home.keeper.phone().public());
+        let (id, now_ms) = (journal.id, env.now.monotonic_ms);
+        let own = PeerKey(env.vault.phone().public());
         let Some(channel) = self.channel(id, link) else { return Ok(false) };
         if done.shelved.is_none() || channel.reader.access < Access::Full {
             // The commits are all that a phone with no seat, or a revoked one, can expect.
@@ -100,9 +100,9 @@ impl Net {
             if seats.any(|(_, seat)| seat.phone() == own && !journal.is_revoked(seat.key)) {
                 channel.trouble = Some(Cause::Denied);
             }
-            return self.give_commits(home, journal, link, done.chain).map(|()| false);
+            return self.give_commits(env, journal, link, done.chain).map(|()| false);
         }
-        let slots = asked.slots_at(home, journal, &done.lacks)?;
+        let slots = asked.slots_at(env, journal, &done.lacks)?;
         let both = (journal.digest(), done.holds);
         let Some(Channel { effort, .. }) = self.channel(id, link) else { return Ok(false) };
         if effort.gave == Some(both)
@@ -117,12 +117,12 @@ impl Net {
             (None, None, Vec::new(), false);
         let (mut shown, mut follows_chunks) = (None, false);
         if let Some(has) = &asked.has {
-            let mut held = journal.held_by(&mut home.rows, has, suspects_fork)?;
+            let mut held = journal.held_by(&mut env.rows, has, suspects_fork)?;
             shown = Some(held.clone());
-            self.warn_if_outdated(home, journal, link, &held)?;
-            held.join(&self.unshared_orphans(home, journal, &held)?);
-            let sender = self.as_sender(home, journal, link)?;
-            chunks = chunks_to_send(journal, &mut home.rows, &held, done.chunks, sender)?;
+            self.warn_if_outdated(env, journal, link, &held)?;
+            held.join(&self.unshared_orphans(env, journal, &held)?);
+            let sender = self.as_sender(env, journal, link)?;
+            chunks = chunks_to_send(journal, &mut env.rows, &held, done.chunks, sender)?;
             follows_chunks = chunks.as_ref().is_some_and(|chunks| {
                 let lane = |it: Place| journal.root.branches[it.branch].tip.log.lane;
                 unwanted(journal, &held, chunks).places().any(|it| lane(it) == Lane::Main)
@@ -142,12 +142,12 @@ impl Net {
             theirs = Some(held).filter(|_| !lacking.is_empty());
         }
         let (has_facts, is_own) =
-            (theirs.is_some(), lacking.iter().any(|log| self.has_written(home, id, *log)));
+            (theirs.is_some(), lacking.iter().any(|log| self.has_written(env, id, *log)));
         let facts = Hash::of("kinfold 1 giving", &(done.chain, &asked.has, journal.tips()));
         // During a recovery the author is most likely lost, and the wait may outlast every wake.
         let stands_in = has_facts
-            && (self.awaits_any_holder(home, id, link)
-                || home.own_journal() != Some(id) && is_recovering(journal, &mut home.rows)?);
+            && (self.awaits_any_holder(env, id, link)
+                || env.own_journal() != Some(id) && is_recovering(journal, &mut env.rows)?);
         let is_awaited = stands_in || (is_own && !self.is_given_elsewhere(id, link));
 
         let Some((channel, state)) = self.ends(id, link) else { return Ok(false) };
@@ -163,7 +163,7 @@ impl Net {
                 notices.push(Notice::NoRoom(shown.clone()));
                 is_short = done.chain < journal.root.chain
                     || lacking.iter().any(|log| !journal.has_base_for(log.seat))
-                    || !self.wait_for_orphans(home, journal, &shown, &slots)?;
+                    || !self.wait_for_orphans(env, journal, &shown, &slots)?;
             }
             if let Some(channel) = self.channel(id, link) {
                 channel.trouble =
@@ -180,36 +180,36 @@ impl Net {
             .with_key_shares(journal, state.session.peer, asked.shelves)
             .awaiting(awaited);
         // The peer may have room only for the first saves.
-        transfer.joins = !home.quota().is_overfilled(journal);
+        transfer.joins = !env.quota().is_overfilled(journal);
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
         let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
         let has_waited = channel.effort.waited.replace(facts) == Some(facts);
         if !is_prompt && (!has_waited || state.session.is_sending(id)) {
             let wait_ms = if channel.is_mailbox { UNHURRIED_MS } else { BEAT_MS };
-            channel.rests_until_ms = now_ms + wait_ms + home.rng.below(wait_ms / 2);
+            channel.rests_until_ms = now_ms + wait_ms + env.rng.below(wait_ms / 2);
             channel.effort.shelves = asked.shelves;
             channel.expect(0, false);
             return Ok(true);
         }
         channel.effort.gave = Some(both);
-        self.start_giving(home, journal, link, transfer).map(|()| true)
+        self.start_giving(env, journal, link, transfer).map(|()| true)
     }
 
     /// Whether each of `slots` is a receipt for an orphan that a peer holding `theirs` lacks. A peer
     /// that has no room for those lacks nothing that could be acknowledged.
     pub(in crate::node) fn wait_for_orphans(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         theirs: &Cut,
         slots: &[Slot],
     ) -> Result<bool> {
         for slot in slots {
-            let body = journal.statement(&mut home.rows, *slot)?.map(|it| it.body);
+            let body = journal.statement(&mut env.rows, *slot)?.map(|it| it.body);
             let Some(Body::Receipt { mut heads, .. }) = body else { return Ok(false) };
             heads.retain(|head| journal.has_base_for(head.log.seat));
-            if theirs.covers(&journal.find_held(&mut home.rows, &heads)?.ancestors) {
+            if theirs.covers(&journal.find_held(&mut env.rows, &heads)?.ancestors) {
                 return Ok(false);
             }
         }
@@ -221,26 +221,25 @@ impl Net {
     /// those that a guardian has vouched for, or that any other fact descends from.
     pub(in crate::node) fn unshared_orphans(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         theirs: &Cut,
     ) -> Result<Cut> {
-        let is_full =
-            journal.used_bytes(&home.config.limits) > home.config.limits.journal_bytes_max;
+        let is_full = journal.used_bytes(&env.config.limits) > env.config.limits.journal_bytes_max;
         let (mut orphans, mut others): (Vec<_>, Vec<_>) =
             journal.named_branches().partition(|(_, branch)| {
                 let log = branch.tip.log;
                 journal.has_base_for(log.seat) && (is_full || log.lane == Lane::Bulk)
             });
         let (mut unshared, mut needed) = (Cut::default(), journal.root.settled.clone());
-        if orphans.is_empty() || home.own_journal() != Some(journal.id) {
+        if orphans.is_empty() || env.own_journal() != Some(journal.id) {
             return Ok(unshared);
         }
         journal.root.covers.iter().for_each(|cover| _ = needed.join(cover));
         // A branch is given whole or not at all, so one that is needed brings its own ancestors along.
         while !others.is_empty() {
             for (tip, _) in others {
-                needed.join(&journal.closure(&mut home.rows, tip)?.ancestors);
+                needed.join(&journal.closure(&mut env.rows, tip)?.ancestors);
             }
             others = orphans
                 .extract_if(.., |(tip, _)| needed.get(tip.branch) > theirs.get(tip.branch))
@@ -253,7 +252,7 @@ impl Net {
     /// Gives the commits from `chain` on, which may be what lets the peer know this phone.
     pub(in crate::node) fn give_commits(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         chain: u64,
@@ -265,9 +264,9 @@ impl Net {
             && channel.effort.gave.replace(both) != Some(both)
         {
             if chain == 0 {
-                self.warn_unfounded(home, journal.id, link)?;
+                self.warn_unfounded(env, journal.id, link)?;
             }
-            self.start_giving(home, journal, link, Transfer::new(chain, Vec::new(), None, None))?;
+            self.start_giving(env, journal, link, Transfer::new(chain, Vec::new(), None, None))?;
         }
         Ok(())
     }
@@ -296,14 +295,14 @@ impl Net {
 
     pub(in crate::node) fn start_giving(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         transfer: Transfer,
     ) -> Result<()> {
         let Some((channel, _)) = self.ends(journal.id, link) else { return Ok(()) };
         channel.state = State::Giving;
-        if self.start_gift(home, journal, link, transfer)? {
+        if self.start_gift(env, journal, link, transfer)? {
             self.stop_giving(journal.id, link);
         }
         Ok(())
@@ -312,27 +311,22 @@ impl Net {
     /// Returns whether the first page was all.
     pub(super) fn start_gift(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         transfer: Transfer,
     ) -> Result<bool> {
         let Some(state) = self.links.get_mut(&link) else { return Ok(true) };
-        state.given_ms = home.now.monotonic_ms;
+        state.given_ms = env.now.monotonic_ms;
         let write =
-            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut home.rows, out);
+            |it: &mut Transfer, out: &mut Vec<u8>| it.write_page(journal, &mut env.rows, out);
         let is_done = state.session.start_transfer(journal.id, transfer, write)?;
         state.session.await_confirmation(Awaits::Soon, state.given_ms);
         Ok(is_done)
     }
 
-    pub(in crate::node) fn has_written(
-        &self,
-        home: &Home,
-        id: JournalId,
-        log: crate::LogId,
-    ) -> bool {
-        home.keeper.record(id).is_ok_and(|it| it.has_written(log))
+    pub(in crate::node) fn has_written(&self, env: &Env, id: JournalId, log: crate::LogId) -> bool {
+        env.vault.record(id).is_ok_and(|it| it.has_written(log))
     }
 }
 
@@ -347,14 +341,14 @@ impl Question {
     /// The slots of the statements at these places of its tags, unless others have replaced those since.
     pub(super) fn slots_at(
         &self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         places: &[u16],
     ) -> Result<Vec<Slot>> {
         let mut slots = Vec::new();
         for item in places.iter().filter_map(|index| self.items.get(usize::from(*index))) {
             slots.extend(
-                (journal.item(&mut home.rows, item.slot)? == Some(*item)).then_some(item.slot),
+                (journal.item(&mut env.rows, item.slot)? == Some(*item)).then_some(item.slot),
             );
         }
         Ok(slots)

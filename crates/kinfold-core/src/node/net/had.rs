@@ -9,7 +9,7 @@ use super::Net;
 use super::channel::Channel;
 use crate::journal::{Cut, Holding, Journal, Place};
 use crate::limits::HAD_HEADS_MAX;
-use crate::node::Home;
+use crate::node::Env;
 use crate::rows::RowKey;
 use crate::wire::{Gap, Had, Message};
 use crate::{Head, JournalId, Lane, LinkId, PeerKey, Result};
@@ -21,7 +21,7 @@ impl Net {
     /// Notes what each mailbox that is level has shown by its digest, or else has confirmed of this phone's saves.
     pub(in crate::node) fn note_level_mailboxes(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
     ) -> Result<()> {
         let digest = journal.digest();
@@ -37,22 +37,22 @@ impl Net {
             let mut heads = Vec::from_iter(pending.map(|(_, branch)| branch.tip));
             let mut chain = journal.root.chain;
             if !is_equal {
-                let before = self.had(home, journal, link)?;
+                let before = self.had(env, journal, link)?;
                 let is_own = |it: &Head| {
-                    it.log.lane == Lane::Main && self.has_written(home, journal.id, it.log)
+                    it.log.lane == Lane::Main && self.has_written(env, journal.id, it.log)
                 };
                 heads.retain(is_own);
                 heads.extend(before.heads.into_iter().filter(|it| !is_own(it)));
                 chain = before.chain;
             }
-            self.note_had(home, journal, link, (chain, heads))?;
+            self.note_had(env, journal, link, (chain, heads))?;
         }
         Ok(())
     }
 
     /// Has that done for the phone's own journal, if `link` has just confirmed all its saves.
-    pub(in crate::node) fn note_confirmed(&mut self, home: &Home, link: LinkId) {
-        if let Some(id) = home.own_journal()
+    pub(in crate::node) fn note_confirmed(&mut self, env: &Env, link: LinkId) {
+        if let Some(id) = env.own_journal()
             && let Some((channel, state)) = self.ends(id, link)
             && (channel.is_mailbox && channel.has_pushed && state.session.is_idle())
         {
@@ -63,48 +63,48 @@ impl Net {
     /// Call it when a mailbox names its facts, before it is given any.
     pub(super) fn check_facts_had(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         has: &Holding,
     ) -> Result<()> {
-        let had = self.had(home, journal, link)?;
-        let owed = pending_of(home, journal, &had.heads)?;
+        let had = self.had(env, journal, link)?;
+        let owed = pending_of(env, journal, &had.heads)?;
         let held = match owed.is_empty() {
             true => Cut::default(),
-            false => journal.held_by(&mut home.rows, has, false)?,
+            false => journal.held_by(&mut env.rows, has, false)?,
         };
         if owed.iter().all(|(place, _)| held.has(*place)) {
-            let shown = pending_of(home, journal, &has.heads)?.into_iter().map(|(_, head)| head);
+            let shown = pending_of(env, journal, &has.heads)?.into_iter().map(|(_, head)| head);
             let mut heads = Vec::from_iter(shown);
             let is_unnamed = |it: &Head| heads.iter().all(|shown| shown.log != it.log);
             heads.extend(Vec::from_iter(owed.into_iter().map(|(_, head)| head).filter(is_unnamed)));
-            return self.note_had(home, journal, link, (had.chain, heads));
+            return self.note_had(env, journal, link, (had.chain, heads));
         }
-        self.tell_of_loss(home, journal, link, had)
+        self.tell_of_loss(env, journal, link, had)
     }
 
     /// The same for its commits.
     pub(super) fn check_commits_had(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         chain: u64,
     ) -> Result<()> {
-        let had = self.had(home, journal, link)?;
-        if chain < had.chain { self.tell_of_loss(home, journal, link, had) } else { Ok(()) }
+        let had = self.had(env, journal, link)?;
+        if chain < had.chain { self.tell_of_loss(env, journal, link, had) } else { Ok(()) }
     }
 
     /// The pending facts that the mailbox has had. To send those again unasked would hide their loss.
     pub(super) fn facts_had(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<Cut> {
-        let (had, mut cut) = (self.had(home, journal, link)?, Cut::default());
-        pending_of(home, journal, &had.heads)?
+        let (had, mut cut) = (self.had(env, journal, link)?, Cut::default());
+        pending_of(env, journal, &had.heads)?
             .into_iter()
             .for_each(|(place, _)| _ = cut.raise(place));
         Ok(cut)
@@ -118,35 +118,35 @@ impl Net {
     /// The phone remembers what the mailbox had until that knows of its loss, since this message may be lost too.
     fn tell_of_loss(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         had: Had,
     ) -> Result<()> {
         // A relay that is only unsure says that it is lost too, and may stop without a refill.
-        self.send_confirmed(home, link, Some(journal.id), &Message::Had(had));
+        self.send_confirmed(env, link, Some(journal.id), &Message::Had(had));
         if self.channel(journal.id, link).is_some_and(|it| it.gap >= Some(Gap::Lost)) {
-            return self.note_had(home, journal, link, Default::default());
+            return self.note_had(env, journal, link, Default::default());
         }
         Ok(())
     }
 
-    fn had(&mut self, home: &mut Home, journal: &Journal, link: LinkId) -> Result<Had> {
+    fn had(&mut self, env: &mut Env, journal: &Journal, link: LinkId) -> Result<Had> {
         let Some(relay) = self.stamper(journal, link) else { return Ok(Had::default()) };
         match self.had.get(&(journal.id, relay)) {
             Some(had) => Ok(had.clone()),
-            None => Ok(home.rows.get(&row(journal, relay))?.unwrap_or_default()),
+            None => Ok(env.rows.get(&row(journal, relay))?.unwrap_or_default()),
         }
     }
 
     fn note_had(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         (chain, mut heads): (u64, Vec<Head>),
     ) -> Result<()> {
-        let (relay, seen) = (self.stamper(journal, link), self.last_stamp(home, journal, link)?);
+        let (relay, seen) = (self.stamper(journal, link), self.last_stamp(env, journal, link)?);
         let Some((relay, seen)) = relay.zip(seen) else { return Ok(()) };
         heads.sort_unstable();
         heads.truncate(HAD_HEADS_MAX);
@@ -156,7 +156,7 @@ impl Net {
         } else {
             Had { seen, chain, heads }
         };
-        let before = self.had(home, journal, link)?;
+        let before = self.had(env, journal, link)?;
         if had.seen.generation != before.seen.generation
             || (had.chain, &had.heads) != (before.chain, &before.heads)
         {
@@ -173,10 +173,10 @@ fn is_pending(journal: &Journal, place: Place) -> bool {
 }
 
 /// Those of `heads` that this phone holds as pending facts.
-fn pending_of(home: &mut Home, journal: &Journal, heads: &[Head]) -> Result<Vec<(Place, Head)>> {
+fn pending_of(env: &mut Env, journal: &Journal, heads: &[Head]) -> Result<Vec<(Place, Head)>> {
     let mut pending = Vec::new();
     for head in heads {
-        let place = journal.find(&mut home.rows, head)?.filter(|it| is_pending(journal, *it));
+        let place = journal.find(&mut env.rows, head)?.filter(|it| is_pending(journal, *it));
         pending.extend(place.map(|place| (place, *head)));
     }
     Ok(pending)

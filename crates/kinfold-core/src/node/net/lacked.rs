@@ -5,15 +5,15 @@
 use super::Net;
 use crate::journal::Journal;
 use crate::limits::HEADS_MAX;
-use crate::node::Home;
+use crate::node::Env;
 use crate::rows::Table;
 use crate::{Head, Result};
 
 impl Net {
     /// Stores the heads that peers have named, with the commit that follows anyway.
-    pub(in crate::node) fn save_lacked(&self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub(in crate::node) fn save_lacked(&self, env: &mut Env, journal: &Journal) -> Result<()> {
         let id = journal.id;
-        if journal.root.chain == 0 || !(home.own_journal() == Some(id) || home.is_former(id)) {
+        if journal.root.chain == 0 || !(env.own_journal() == Some(id) || env.is_former(id)) {
             return Ok(());
         }
         let lacks = self.topics.get(&id).into_iter().flat_map(|it| it.evidence.lacks(self.metered));
@@ -21,22 +21,22 @@ impl Net {
         if heads.is_empty() {
             return Ok(());
         }
-        let stored = home.lacked(journal)?;
+        let stored = env.lacked(journal)?;
         heads.sort_unstable();
         heads.dedup();
         heads.retain(|head| !stored.contains(head));
-        let mut heads = journal.still_needed(&mut home.rows, &heads)?;
+        let mut heads = journal.still_needed(&mut env.rows, &heads)?;
         if !heads.is_empty() {
             // A full list is never an empty one, so the gap stays known.
             heads.extend(stored);
             heads.truncate(HEADS_MAX);
-            home.rows.write_hearsay(|rows| rows.put(&journal.key(Table::Lacked), &heads))?;
+            env.rows.write_hearsay(|rows| rows.put(&journal.key(Table::Lacked), &heads))?;
         }
         Ok(())
     }
 }
 
-impl Home {
+impl Env {
     /// The heads that peers have named in any wake, and that have not come since.
     pub(in crate::node) fn lacked(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let heads: Vec<Head> = self.rows.get(&journal.key(Table::Lacked))?.unwrap_or_default();

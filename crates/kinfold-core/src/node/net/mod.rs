@@ -41,7 +41,7 @@ use std::sync::Arc;
 use self::channel::Channel;
 use self::dial::Peer;
 use self::link::Link;
-use super::Home;
+use super::Env;
 use crate::journal::Journal;
 use crate::limits::LINK_CHANNELS_MAX;
 use crate::sync::{Access, Gate, Reader};
@@ -144,10 +144,10 @@ impl Net {
         self.metered
     }
 
-    pub fn is_idle(&self, home: &Home) -> bool {
+    pub fn is_idle(&self, env: &Env) -> bool {
         let mut channels = self.topics.values().flat_map(|topic| &topic.channels);
-        home.due.is_empty()
-            && !home.awaits_upkeep()
+        env.due.is_empty()
+            && !env.awaits_upkeep()
             && self.stirred.is_empty()
             && self.put_off.is_empty()
             && self.errands.is_idle()
@@ -157,57 +157,52 @@ impl Net {
     }
 
     /// Whether the wake is over or about to end, after which the platform may kill the process.
-    pub(super) fn is_wake_over(&self, home: &Home) -> bool {
-        !self.online || (self.hurry && self.is_idle(home))
+    pub(super) fn is_wake_over(&self, env: &Env) -> bool {
+        !self.online || (self.hurry && self.is_idle(env))
     }
 
     /// Whether this phone syncs the journal when it wakes.
-    pub(super) fn follows(&self, home: &Home, id: JournalId) -> bool {
-        self.has_part(home, id)
-            || self.checks_draft(home, id)
-            || home.keeper.record(id).is_ok_and(|record| home.tells_of_end(record))
+    pub(super) fn follows(&self, env: &Env, id: JournalId) -> bool {
+        self.has_part(env, id)
+            || self.checks_draft(env, id)
+            || env.vault.record(id).is_ok_and(|record| env.tells_of_end(record))
     }
 
     /// Whether it has, or awaits, a seat in a journal that is founded.
-    fn has_part(&self, home: &Home, id: JournalId) -> bool {
-        home.keeper.record(id).is_ok_and(|record| !record.has_left() && record.founding.is_none())
+    fn has_part(&self, env: &Env, id: JournalId) -> bool {
+        env.vault.record(id).is_ok_and(|record| !record.has_left() && record.founding.is_none())
     }
 
     /// Whether it must ask its mailboxes if this draft is one. Its disk may be from before the founding.
-    fn checks_draft(&self, home: &Home, id: JournalId) -> bool {
-        !home.config.relays.is_empty() && home.is_draft(id)
+    fn checks_draft(&self, env: &Env, id: JournalId) -> bool {
+        !env.config.relays.is_empty() && env.is_draft(id)
     }
 
     /// A phone that has left a journal serves only its commits.
-    fn access_max(&self, home: &Home, id: JournalId) -> Access {
-        if self.has_part(home, id) { Access::Full } else { Access::Commits }
+    fn access_max(&self, env: &Env, id: JournalId) -> Access {
+        if self.has_part(env, id) { Access::Full } else { Access::Commits }
     }
 
     /// Makes sure that the journal has a channel on `link`, unless a bound forbids it.
-    pub(super) fn join(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-        link: LinkId,
-    ) -> Result<bool> {
+    pub(super) fn join(&mut self, env: &mut Env, journal: &Journal, link: LinkId) -> Result<bool> {
         if self.channel(journal.id, link).is_some() {
             return Ok(true);
         }
-        if self.channels >= home.config.limits.channels_max {
-            self.make_room(home);
+        if self.channels >= env.config.limits.channels_max {
+            self.make_room(env);
         }
         let Some(state) = self.links.get_mut(&link) else { return Ok(false) };
         if state.journals.len() >= LINK_CHANNELS_MAX
-            || self.channels >= home.config.limits.channels_max
+            || self.channels >= env.config.limits.channels_max
         {
             return Ok(false);
         }
         state.journals.push(journal.id);
         let peer = state.session.peer;
-        let is_mailbox = self.is_relay_of(home, journal.id, peer);
+        let is_mailbox = self.is_relay_of(env, journal.id, peer);
         let reader = match is_mailbox {
             true => Reader::of_relay(peer),
-            false => Reader::new(journal, &mut home.rows, peer)?,
+            false => Reader::new(journal, &mut env.rows, peer)?,
         };
         self.channels += 1;
         let channels = &mut self.topics.entry(journal.id).or_default().channels;
@@ -222,7 +217,7 @@ impl Net {
     /// Sends a message that a wake must see confirmed before it ends.
     pub(super) fn send_confirmed(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         id: Option<JournalId>,
         message: &Message,
@@ -232,6 +227,6 @@ impl Net {
             Some(id) => session.send(id, message),
             None => session.send_general(message),
         }
-        session.await_confirmation(crate::wire::Awaits::Now, home.now.monotonic_ms);
+        session.await_confirmation(crate::wire::Awaits::Now, env.now.monotonic_ms);
     }
 }

@@ -8,8 +8,8 @@
 
 use super::channel::{Channel, State};
 use super::{Net, Topic};
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::wire::Message;
 use crate::{JournalId, LinkId};
 
@@ -40,13 +40,13 @@ impl Channel {
 }
 
 impl Net {
-    pub(in crate::node) fn review_pace(&mut self, home: &mut Home, id: JournalId) {
+    pub(in crate::node) fn review_pace(&mut self, env: &mut Env, id: JournalId) {
         if let Some(link) =
-            self.outrun_link(id).or_else(|| self.repeating_link(id, home.now.monotonic_ms))
+            self.outrun_link(id).or_else(|| self.repeating_link(id, env.now.monotonic_ms))
         {
-            return self.reconnect(home, link);
+            return self.reconnect(env, link);
         }
-        let now_ms = home.now.monotonic_ms;
+        let now_ms = env.now.monotonic_ms;
         let mailboxes = || self.channels_of(id).filter(|it| it.is_mailbox);
         let holder = mailboxes().find(|it| it.has_turn() && it.turn_ends_ms() == u64::MAX);
         let waiting = mailboxes().filter(|it| {
@@ -73,24 +73,24 @@ impl Net {
                 .bytes_per_s
                 .is_some_and(|pace| pace < SLOW_BYTES_PER_S && Some(2 * pace) < probed)
         {
-            return self.give_way(home, id, link);
+            return self.give_way(env, id, link);
         }
         if let Some(Contest::Measured { since_ms, moved_bytes: before }) = channel.contest
             && !is_shared
         {
             if now_ms < since_ms + MEASURE_MS {
-                return home.timers.arm(Timer::Ask(id), since_ms + MEASURE_MS);
+                return env.timers.arm(Timer::Ask(id), since_ms + MEASURE_MS);
             }
             let pace = (moved_bytes - before) * 1_000 / (now_ms - since_ms);
             state.bytes_per_s = Some(pace);
             let is_slow = pace < SLOW_BYTES_PER_S && 2 * pace < best;
             if is_slow && (pace == 0 || !gives) {
-                return self.give_way(home, id, link);
+                return self.give_way(env, id, link);
             }
             filler_bytes = is_slow.then_some(pace * PROBE_MS / 1_000);
         }
         channel.contest = Some(Contest::Measured { since_ms: now_ms, moved_bytes });
-        home.timers.arm(Timer::Ask(id), now_ms + MEASURE_MS);
+        env.timers.arm(Timer::Ask(id), now_ms + MEASURE_MS);
         let Some(filler_bytes) = filler_bytes else { return };
         for (_, other) in self.links.iter_mut().filter(|(link, _)| waiting.contains(link)) {
             other.session.probe(filler_bytes, now_ms.saturating_sub(PROBE_EVERY_MS), now_ms);
@@ -140,8 +140,8 @@ impl Net {
         })
     }
 
-    fn give_way(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
-        let at_ms = home.now.monotonic_ms + STOPPING_MS;
+    fn give_way(&mut self, env: &mut Env, id: JournalId, link: LinkId) {
+        let at_ms = env.now.monotonic_ms + STOPPING_MS;
         let Some((channel, state)) = self.ends(id, link) else { return };
         (channel.contest, channel.effort.gave) = (Some(Contest::Lost { at_ms }), None);
         // An answer that ends before it has named its heads would look complete.

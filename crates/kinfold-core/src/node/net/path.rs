@@ -7,7 +7,7 @@
 use super::Net;
 use super::link::Link;
 use crate::limits::FRAME_BYTES_FULL;
-use crate::node::Home;
+use crate::node::Env;
 use crate::sync::UNHURRIED_MS;
 use crate::{LinkId, Output, PeerKey};
 
@@ -27,14 +27,14 @@ pub(in crate::node) struct Alone {
 
 impl Net {
     /// The same for an upload, which crawls if a mailbox confirms only the start of a full frame.
-    pub(in crate::node) fn note_leaving(&mut self, home: &mut Home, link: LinkId) {
+    pub(in crate::node) fn note_leaving(&mut self, env: &mut Env, link: LinkId) {
         let Some(Link { session, .. }) = self.links.get(&link) else { return };
         if let Some(bytes @ 1..FRAME_BYTES_FULL) = session.leaving_bytes()
-            && self.is_mailbox(home, session.peer)
-            && self.note_crawl(home, link, bytes)
+            && self.is_mailbox(env, session.peer)
+            && self.note_crawl(env, link, bytes)
         {
-            home.outputs.push(Output::Cut(link));
-            self.reconnect(home, link);
+            env.outputs.push(Output::Cut(link));
+            self.reconnect(env, link);
         }
     }
 
@@ -42,7 +42,7 @@ impl Net {
     /// have crossed.
     pub(in crate::node) fn note_crawl(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         bytes: usize,
     ) -> bool {
@@ -50,7 +50,7 @@ impl Net {
         // The wake has not been in vain, and this link may be the faster one.
         let has_carried = session.moved_bytes() >= (bytes + FRAME_BYTES_FULL) as u64;
         let peer = session.peer;
-        let (is_taken, until_ms) = (self.is_path_taken(home), home.now.monotonic_ms + ALONE_MS);
+        let (is_taken, until_ms) = (self.is_path_taken(env), env.now.monotonic_ms + ALONE_MS);
         let alone = self.alone.get_or_insert(Alone { link, until_ms, waiting: Vec::new() });
         let gives_way =
             is_taken && !has_carried && alone.link != link && !alone.waiting.contains(&peer);
@@ -59,17 +59,17 @@ impl Net {
     }
 
     /// When to look again whether the peer on `link` may be asked, or 0 if it may be now.
-    pub(super) fn path_free_ms(&self, home: &Home, link: LinkId) -> u64 {
+    pub(super) fn path_free_ms(&self, env: &Env, link: LinkId) -> u64 {
         let both = self.alone.as_ref().zip(self.links.get(&link));
         let waits = both.is_some_and(|(alone, state)| alone.waiting.contains(&state.session.peer));
-        if waits && self.is_path_taken(home) { home.now.monotonic_ms + UNHURRIED_MS } else { 0 }
+        if waits && self.is_path_taken(env) { env.now.monotonic_ms + UNHURRIED_MS } else { 0 }
     }
 
-    fn is_path_taken(&self, home: &Home) -> bool {
-        let alone = self.alone.as_ref().filter(|it| home.now.monotonic_ms < it.until_ms);
+    fn is_path_taken(&self, env: &Env) -> bool {
+        let alone = self.alone.as_ref().filter(|it| env.now.monotonic_ms < it.until_ms);
         let state = alone.and_then(|it| self.links.get(&it.link));
         state.is_some_and(|Link { session, asked, .. }| match session.leaving_bytes() {
-            Some(_) => home.now.monotonic_ms < session.heard_ms + STALLED_MS,
+            Some(_) => env.now.monotonic_ms < session.heard_ms + STALLED_MS,
             None => *asked > 0,
         })
     }

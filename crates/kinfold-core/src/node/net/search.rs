@@ -7,8 +7,8 @@
 //! A newcomer that has resigned and left does the same for the open changes of that journal.
 
 use super::Net;
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::statement::Statement;
 use crate::sync::{PAGE_JOURNALS, SEATINGS_MAX, disowning};
 use crate::wire::{Message, Seating};
@@ -18,13 +18,13 @@ use crate::{JournalId, LinkId};
 const SEARCH_AGAIN_MS: u64 = 1_000;
 const SEARCH_AGAIN_MS_MAX: u64 = 600_000;
 
-impl Home {
+impl Env {
     pub(in crate::node) fn is_searching(&self) -> bool {
-        self.keeper.is_searching() || self.refused_journals().next().is_some()
+        self.vault.is_searching() || self.refused_journals().next().is_some()
     }
 
     fn refused_journals(&self) -> impl Iterator<Item = JournalId> {
-        let records = self.keeper.records().iter();
+        let records = self.vault.records().iter();
         records.filter(|(_, it)| it.refuses_changes(self.steady_s())).map(|(id, _)| *id)
     }
 }
@@ -32,50 +32,49 @@ impl Home {
 impl Net {
     /// Asks every peer, and dials each relay that has no link. The first answer may come too early:
     /// a relay may have been wiped, or an owner may have yet to use an acceptance.
-    pub(in crate::node) fn search(&mut self, home: &mut Home) {
-        if !home.is_searching() || !self.online {
+    pub(in crate::node) fn search(&mut self, env: &mut Env) {
+        if !env.is_searching() || !self.online {
             return;
         }
         for link in self.links.keys().copied().collect::<Vec<_>>() {
-            self.seek(home, link, JournalId::default());
+            self.seek(env, link, JournalId::default());
         }
-        let mut relays =
-            Vec::from_iter(home.refused_journals().flat_map(|it| home.mailboxes_of(it)));
+        let mut relays = Vec::from_iter(env.refused_journals().flat_map(|it| env.mailboxes_of(it)));
         if !relays.is_empty() {
-            home.keeper.keep_clock();
+            env.vault.keep_clock();
         }
-        if home.keeper.is_searching() {
-            relays.extend_from_slice(&home.config.relays);
+        if env.vault.is_searching() {
+            relays.extend_from_slice(&env.config.relays);
         }
-        relays.into_iter().for_each(|relay| self.dial_once(home, relay));
+        relays.into_iter().for_each(|relay| self.dial_once(env, relay));
         let wait_ms = self.search_wait_ms.clamp(SEARCH_AGAIN_MS, SEARCH_AGAIN_MS_MAX);
         self.search_wait_ms = wait_ms + wait_ms / 2;
-        home.arm(Timer::Search, wait_ms);
+        env.arm(Timer::Search, wait_ms);
     }
 
     /// Asks a peer for this phone's seats in the journals from `from` on.
-    pub(super) fn seek(&mut self, home: &mut Home, link: LinkId, from: JournalId) {
-        if home.is_searching() && self.has_room_on(link) {
-            self.send_confirmed(home, link, None, &Message::Seek(from));
+    pub(super) fn seek(&mut self, env: &mut Env, link: LinkId, from: JournalId) {
+        if env.is_searching() && self.has_room_on(link) {
+            self.send_confirmed(env, link, None, &Message::Seek(from));
         }
     }
 
     pub(in crate::node) fn on_found(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         seatings: &[Seating],
         next: Option<JournalId>,
     ) {
-        if !home.is_searching() || !self.has_room_on(link) {
+        if !env.is_searching() || !self.has_room_on(link) {
             return;
         }
         for seating in seatings.iter().take(PAGE_JOURNALS * SEATINGS_MAX) {
-            self.disown(home, link, seating, 0);
+            self.disown(env, link, seating, 0);
         }
         match next {
-            Some(next) => self.seek(home, link, next),
-            None if home.keeper.is_searching() => home.keeper.count_search(home.steady_s()),
+            Some(next) => self.seek(env, link, next),
+            None if env.vault.is_searching() => env.vault.count_search(env.steady_s()),
             None => {}
         }
     }
@@ -83,18 +82,18 @@ impl Net {
     /// It is always true that a key outside the vault will never sign, so the peer needs no trust.
     pub(in crate::node) fn disown(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         seating: &Seating,
         version: u64,
     ) {
-        let record = home.keeper.records().get(&seating.journal);
-        let is_sought = home.keeper.is_searching()
-            || seating.change.is_some() && home.refused_journals().any(|it| it == seating.journal);
+        let record = env.vault.records().get(&seating.journal);
+        let is_sought = env.vault.is_searching()
+            || seating.change.is_some() && env.refused_journals().any(|it| it == seating.journal);
         if is_sought && record.is_none_or(|it| !it.seats.contains(&seating.seat)) {
             let statement = Statement { version, ..disowning(seating) };
-            let statement = statement.sign(seating.journal, home.keeper.phone());
-            self.send_confirmed(home, link, Some(seating.journal), &Message::Disown(statement));
+            let statement = statement.sign(seating.journal, env.vault.phone());
+            self.send_confirmed(env, link, Some(seating.journal), &Message::Disown(statement));
         }
     }
 

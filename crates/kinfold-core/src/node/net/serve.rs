@@ -4,8 +4,8 @@ use super::Net;
 use super::channel::{Brought, Channel};
 use super::chunks::unmet_floor_bytes;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::rows::Dirty;
 use crate::statement::Statement;
 use crate::sync::{Access, BEAT_MS, Intake, PhoneTerms, Quota, Transfer, answer, on_beat};
@@ -16,24 +16,24 @@ impl Net {
     /// A phone that is asked also learns from that whether it should ask in turn.
     pub(in crate::node) fn on_ask(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         ask: &Ask,
     ) -> Result<()> {
         let (id, chunks, access_max) =
-            (journal.id, self.chunks_to_ask(home, journal)?, self.access_max(home, journal.id));
-        let takes_backlog = !self.gate.is_behind(home.now.monotonic_ms);
+            (journal.id, self.chunks_to_ask(env, journal)?, self.access_max(env, journal.id));
+        let takes_backlog = !self.gate.is_behind(env.now.monotonic_ms);
         let Some((channel, state)) = self.ends(id, link) else { return Ok(()) };
-        channel.reader.claim(journal, &mut home.rows, ask.claim.as_ref())?;
+        channel.reader.claim(journal, &mut env.rows, ask.claim.as_ref())?;
         let access = channel.reader.access.min(access_max);
         channel.owes_change = false;
         if !channel.is_asking() {
             state.session.parked.retain(|(of, _)| *of != id);
         }
-        let (session, counters) = (&mut state.session, &mut home.counters);
+        let (session, counters) = (&mut state.session, &mut env.counters);
         answer(
-            (journal, &mut home.rows),
+            (journal, &mut env.rows),
             (ask, access),
             (chunks, takes_backlog),
             session,
@@ -43,11 +43,11 @@ impl Net {
             channel.expect(0, false);
         }
         if access == Access::Full && ask.wants_pass {
-            self.give_pass(home, id, link)?;
+            self.give_pass(env, id, link)?;
         }
         if access == Access::Full && ask.holds == journal.digest() {
             self.note_lacking(id, link, Vec::new());
-            self.mark_fetched(home, id, link);
+            self.mark_fetched(env, id, link);
         }
         Ok(())
     }
@@ -71,30 +71,30 @@ impl Net {
 
     pub(in crate::node) fn take_goods(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &mut Journal,
         link: LinkId,
         goods: impl Iterator<Item = Message>,
     ) -> Result<()> {
-        let (id, now_ms, dirty) = (journal.id, home.now.monotonic_ms, home.rows.dirty);
+        let (id, now_ms, dirty) = (journal.id, env.now.monotonic_ms, env.rows.dirty);
         let Some(peer) = self.links.get(&link).map(|it| it.session.peer) else { return Ok(()) };
-        let (record, access_max) = (home.keeper.record(id)?, self.access_max(home, id));
+        let (record, access_max) = (env.vault.record(id)?, self.access_max(env, id));
         // A thief can write an invitation to a holder, and name a relay of its own there.
-        let is_from_relay = self.is_own_relay(home, peer)
-            || (home.own_journal() == Some(id) && self.is_relay_of(home, id, peer));
-        let quota = Quota::of_phone(&home.config.limits, home.totals.bytes);
-        let is_phone = !self.is_relay_of(home, id, peer);
-        let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(home, journal, lane));
+        let is_from_relay = self.is_own_relay(env, peer)
+            || (env.own_journal() == Some(id) && self.is_relay_of(env, id, peer));
+        let quota = Quota::of_phone(&env.config.limits, env.totals.bytes);
+        let is_phone = !self.is_relay_of(env, id, peer);
+        let floors = [Lane::Main, Lane::Bulk].map(|lane| unmet_floor_bytes(env, journal, lane));
         let access = self.channel(id, link).map_or(Access::None, |it| it.reader.access);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let intake = Intake {
             journal,
-            rows: &mut home.rows,
+            rows: &mut env.rows,
             quota,
             peer,
             access: access.min(access_max),
             parked: &mut state.session.parked,
-            allocate: &mut || home.totals.allocate(),
+            allocate: &mut || env.totals.allocate(),
             phone: Some(PhoneTerms {
                 identity: record.identity,
                 access_max,
@@ -108,13 +108,13 @@ impl Net {
         let is_chunk = |it: &Message| it.run().is_some_and(|run| run.log.lane == Lane::Bulk);
         let taken = intake.take(goods.inspect(|it| has_chunks |= is_chunk(it)))?;
         let is_parked = state.session.parked.iter().any(|(of, _)| *of == id);
-        home.counters.refused += taken.refused;
+        env.counters.refused += taken.refused;
         if taken.has_stored {
             state.useful_ms = now_ms;
         }
         if taken.is_short_of_room {
-            home.counters.full_sent += 1;
-            home.upkeep.await_room.extend(floors.into_iter().flatten().map(|floor| (id, floor)));
+            env.counters.full_sent += 1;
+            env.upkeep.await_room.extend(floors.into_iter().flatten().map(|floor| (id, floor)));
             let lane = if has_chunks { Lane::Bulk } else { Lane::Main };
             let is_disk_full = floors[lane as usize].is_some();
             if is_disk_full && is_phone {
@@ -152,30 +152,30 @@ impl Net {
             }
         }
         if taken.proves_stale {
-            home.lose_seats(id)?;
+            env.lose_seats(id)?;
         }
         if taken.has_stored_facts {
-            self.drop_held_lacking(home, journal)?;
+            self.drop_held_lacking(env, journal)?;
         }
         let is_answer = self.channel(id, link).is_some_and(|it| it.is_fetching());
-        self.delay_sync(home, journal, dirty, is_answer && taken.has_stored);
+        self.delay_sync(env, journal, dirty, is_answer && taken.has_stored);
         Ok(())
     }
 
     pub(in crate::node) fn send_page(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<()> {
         let (id, now_ms, access_max) =
-            (journal.id, home.now.monotonic_ms, self.access_max(home, journal.id));
+            (journal.id, env.now.monotonic_ms, self.access_max(env, journal.id));
         let access = |channel: &mut Channel| channel.reader.access.min(access_max);
         let access = self.channel(id, link).map_or(Access::None, access);
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let write = |transfer: &mut Transfer, out: &mut Vec<u8>| {
             transfer.limit_to(access);
-            transfer.write_page(journal, &mut home.rows, out)
+            transfer.write_page(journal, &mut env.rows, out)
         };
         let ended = state.session.continue_transfer(now_ms, write)?;
         state.given_ms = now_ms;
@@ -188,12 +188,12 @@ impl Net {
     /// What peers send binds nobody until a receipt or a view names it, and that syncs it. So it
     /// waits. What was fetched waits only until the next beat, or wakes that end in a kill would all
     /// fetch the same.
-    fn delay_sync(&mut self, home: &mut Home, journal: &Journal, before: Dirty, was_fetched: bool) {
-        if before < Dirty::Yes && home.rows.dirty > before && !journal.root.halted {
-            home.rows.dirty = Dirty::Hearsay;
+    fn delay_sync(&mut self, env: &mut Env, journal: &Journal, before: Dirty, was_fetched: bool) {
+        if before < Dirty::Yes && env.rows.dirty > before && !journal.root.halted {
+            env.rows.dirty = Dirty::Hearsay;
         }
         if was_fetched {
-            home.timers.arm(Timer::Commit, on_beat(home.now.monotonic_ms + BEAT_MS));
+            env.timers.arm(Timer::Commit, on_beat(env.now.monotonic_ms + BEAT_MS));
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use super::Net;
 use crate::journal::Journal;
-use crate::node::Home;
+use crate::node::Env;
 use crate::rows::{RowKey, Table};
 use crate::{Cause, JournalId, LinkId, PeerKey, Result};
 
@@ -13,7 +13,7 @@ impl Net {
     /// Whether a mailbox besides that on `link` may carry them. One that is being dialled may, at first.
     pub(super) fn has_other_way(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<bool> {
@@ -28,17 +28,16 @@ impl Net {
         let is_dialling = mailboxes
             .any(|key| channels().all(|it| it.reader.peer != *key) && !self.has_failed(*key));
         let is_unfilled = channels().any(|it| it.effort.lacks_settled);
-        Ok(is_dialling
-            && (!is_unfilled || self.count_hopeful_wake(home, journal)? <= HOPEFUL_WAKES))
+        Ok(is_dialling && (!is_unfilled || self.count_hopeful_wake(env, journal)? <= HOPEFUL_WAKES))
     }
 
     /// Starts that count again once two mailboxes are in reach.
-    pub(super) fn renew_hope(&self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub(super) fn renew_hope(&self, env: &mut Env, journal: &Journal) -> Result<()> {
         if self.metered
             && self.channels_of(journal.id).filter(|it| it.is_mailbox).count() > 1
-            && home.rows.get::<u64>(&row(journal))?.is_some()
+            && env.rows.get::<u64>(&row(journal))?.is_some()
         {
-            home.rows.delete(&row(journal))?;
+            env.rows.delete(&row(journal))?;
         }
         Ok(())
     }
@@ -58,17 +57,17 @@ impl Net {
         }
     }
 
-    fn count_hopeful_wake(&mut self, home: &mut Home, journal: &Journal) -> Result<u64> {
-        let mut wakes = home.rows.get(&row(journal))?.unwrap_or(0);
+    fn count_hopeful_wake(&mut self, env: &mut Env, journal: &Journal) -> Result<u64> {
+        let mut wakes = env.rows.get(&row(journal))?.unwrap_or(0);
         let wake_ms = self.wake_began_ms.unwrap_or(0);
         let counted_ms = self.topics.entry(journal.id).or_default().hoped_ms.replace(wake_ms);
         if counted_ms != Some(wake_ms) && wakes <= HOPEFUL_WAKES {
             wakes += 1;
             // On a full disk a commit may fail, and end the wake.
-            if self.has_no_room(home, journal) {
-                home.rows.with_next_commit(|rows| rows.put(&row(journal), &wakes))?;
+            if self.has_no_room(env, journal) {
+                env.rows.with_next_commit(|rows| rows.put(&row(journal), &wakes))?;
             } else {
-                home.rows.put(&row(journal), &wakes)?;
+                env.rows.put(&row(journal), &wakes)?;
             }
         }
         Ok(wakes)

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use super::Net;
 use crate::journal::Journal;
-use crate::node::Home;
+use crate::node::Env;
 use crate::rows::{Dirty, RowKey, Table};
 use crate::wire::{Had, Stamp};
 use crate::{JournalId, LinkId, PeerKey, Result};
@@ -18,14 +18,14 @@ pub(in crate::node) type Unsaved = BTreeMap<(JournalId, PeerKey), Stamp>;
 impl Net {
     pub(super) fn last_stamp(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
     ) -> Result<Option<Stamp>> {
         let Some(relay) = self.stamper(journal, link) else { return Ok(None) };
         match self.stamps.get(&(journal.id, relay)) {
             Some(stamp) => Ok(Some(*stamp)),
-            None => home.rows.get(&row(journal, relay)),
+            None => env.rows.get(&row(journal, relay)),
         }
     }
 
@@ -37,25 +37,21 @@ impl Net {
     }
 
     /// Adds the journal's to the next commit, if there will be one anyway.
-    pub(in crate::node) fn save_stamps(
-        &mut self,
-        home: &mut Home,
-        journal: &Journal,
-    ) -> Result<()> {
-        let (id, dirty) = (journal.id, home.rows.dirty);
-        if dirty > Dirty::No && journal.root.chain > 0 && self.has_part(home, id) {
+    pub(in crate::node) fn save_stamps(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
+        let (id, dirty) = (journal.id, env.rows.dirty);
+        if dirty > Dirty::No && journal.root.chain > 0 && self.has_part(env, id) {
             let of_journal = (id, PeerKey([0; 32]))..=(id, PeerKey([u8::MAX; 32]));
             for ((_, relay), stamp) in self.stamps.extract_if(of_journal.clone(), |_, _| true) {
-                home.rows.put(&row(journal, relay), &stamp)?;
+                env.rows.put(&row(journal, relay), &stamp)?;
             }
             for ((_, relay), had) in self.had.extract_if(of_journal, |_, _| true) {
                 let row = super::had::row(journal, relay);
                 match had == Had::default() {
-                    true => home.rows.delete(&row)?,
-                    false => home.rows.put(&row, &had)?,
+                    true => env.rows.delete(&row)?,
+                    false => env.rows.put(&row, &had)?,
                 }
             }
-            home.rows.dirty = dirty;
+            env.rows.dirty = dirty;
         }
         Ok(())
     }

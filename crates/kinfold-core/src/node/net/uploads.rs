@@ -3,8 +3,8 @@
 use super::channel::{Channel, State};
 use super::{Net, Topic};
 use crate::journal::{Cut, Journal, Place};
-use crate::node::Home;
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::timers::Timer;
 use crate::rows::{Dirty, Table};
 use crate::statement::Kind;
 use crate::sync::{TURN_MS, Transfer, UNHURRIED_MS};
@@ -34,8 +34,8 @@ pub(in crate::node) struct Meanwhile {
 impl Net {
     /// Counts this wake, and returns whether it is one in which no mailbox waits for another's turn.
     /// Only an acknowledgement restarts the count, so nothing that a mailbox says or does puts that off.
-    pub(super) fn count_upload_wake(&mut self, home: &mut Home, journal: &Journal) -> Result<bool> {
-        let Some(tip) = self.pending(home, journal, Lane::Bulk).next() else { return Ok(false) };
+    pub(super) fn count_upload_wake(&mut self, env: &mut Env, journal: &Journal) -> Result<bool> {
+        let Some(tip) = self.pending(env, journal, Lane::Bulk).next() else { return Ok(false) };
         let oldest = Place { seq: journal.root.settled.get(tip.branch) + 1, ..tip };
         let wake_ms = self.wake_began_ms.unwrap_or(0);
         let Some(Topic { overdue, .. }) = self.topics.get_mut(&journal.id) else {
@@ -44,24 +44,24 @@ impl Net {
         if overdue.counted_ms.replace(wake_ms) == Some(wake_ms) {
             return Ok(overdue.chunk == Some(oldest));
         }
-        let (row, dirty) = (journal.key(Table::PendingWakes), home.rows.dirty);
-        let before = home.rows.get::<(Place, u64)>(&row)?.filter(|(chunk, _)| *chunk == oldest);
+        let (row, dirty) = (journal.key(Table::PendingWakes), env.rows.dirty);
+        let before = env.rows.get::<(Place, u64)>(&row)?.filter(|(chunk, _)| *chunk == oldest);
         let wakes = before.map_or(0, |(_, wakes)| wakes % OVERDUE_WAKES) + 1;
-        home.rows.put(&row, &(oldest, wakes))?;
+        env.rows.put(&row, &(oldest, wakes))?;
         if wakes == OVERDUE_WAKES {
             overdue.chunk = Some(oldest);
         }
         let is_overdue = overdue.chunk == Some(oldest);
         // On a full disk the commit may fail, so the upload goes ahead of it.
-        if dirty < Dirty::Yes && self.has_no_room(home, journal) {
-            home.rows.dirty = Dirty::Hearsay;
+        if dirty < Dirty::Yes && self.has_no_room(env, journal) {
+            env.rows.dirty = Dirty::Hearsay;
         }
         Ok(is_overdue)
     }
 
     /// When `link` may first be asked, or 0 if it may be now. A device with large values pending lets the
     /// journal's first mailbox go ahead, so that each wake goes on where the last has stopped.
-    pub(super) fn first_ask_ms(&self, home: &Home, journal: &Journal, link: LinkId) -> u64 {
+    pub(super) fn first_ask_ms(&self, env: &Env, journal: &Journal, link: LinkId) -> u64 {
         let (Some(topic), Some(state)) = (self.topics.get(&journal.id), self.links.get(&link))
         else {
             return 0;
@@ -70,9 +70,9 @@ impl Net {
         let is_asked = |it: &Channel| it.reader.peer == first && !matches!(it.state, State::New);
         let until_ms = state.up_ms + UNHURRIED_MS;
         let waits = state.session.peer != first
-            && home.now.monotonic_ms < until_ms
+            && env.now.monotonic_ms < until_ms
             && !topic.channels.iter().any(is_asked)
-            && self.pending(home, journal, Lane::Bulk).next().is_some()
+            && self.pending(env, journal, Lane::Bulk).next().is_some()
             && !self.has_failed(first);
         if waits { until_ms } else { 0 }
     }
@@ -86,7 +86,7 @@ impl Net {
 
     /// Gives this device's saves to the mailbox that it is fetching a backlog from. The path has room
     /// for both, and the end of the answer may be many wakes away.
-    pub(super) fn give_meanwhile(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub(super) fn give_meanwhile(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
         let id = journal.id;
         let fetch = self.channels_of(id).find_map(|it| match &it.state {
             State::Fetching(question)
@@ -98,16 +98,16 @@ impl Net {
         });
         let Some((link, salt, asked, has)) = fetch else { return Ok(()) };
         // Notes that were saved after the question have been pushed.
-        let notes = self.pending(home, journal, Lane::Main);
+        let notes = self.pending(env, journal, Lane::Main);
         let notes = notes.map(|tip| Place { seq: asked.get(tip.branch).min(tip.seq), ..tip });
-        let mut tips = Vec::from_iter(notes.chain(self.pending(home, journal, Lane::Bulk)));
+        let mut tips = Vec::from_iter(notes.chain(self.pending(env, journal, Lane::Bulk)));
         let mut gifts = self.links.values().filter_map(|it| it.session.gift_class(id));
         if tips.is_empty() || gifts.any(|class| class < Class::Further) {
             return Ok(());
         }
         let theirs = match self.given_meanwhile(id, salt) {
             Some(facts) => facts.clone(),
-            None => journal.held_by(&mut home.rows, has, false)?,
+            None => journal.held_by(&mut env.rows, has, false)?,
         };
         tips.retain(|tip| !theirs.has(*tip));
         // One that is out of date must be told so first.
@@ -123,20 +123,20 @@ impl Net {
         }
         let mut facts = theirs.clone();
         for tip in tips {
-            facts.join(&journal.closure(&mut home.rows, tip)?.ancestors);
+            facts.join(&journal.closure(&mut env.rows, tip)?.ancestors);
         }
-        let Some(transfer) = Transfer::of_saves(journal, &mut home.rows, theirs, facts.clone())?
+        let Some(transfer) = Transfer::of_saves(journal, &mut env.rows, theirs, facts.clone())?
         else {
             return Ok(());
         };
         self.topics.entry(id).or_default().meanwhile = Some(Meanwhile { salt, facts });
-        self.start_gift(home, journal, link, transfer).map(drop)
+        self.start_gift(env, journal, link, transfer).map(drop)
     }
 
     /// Gives a mailbox the commits and statements that it lacks, ahead of the end of its answer.
     pub(super) fn on_lacks(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         salt: [u8; 4],
@@ -154,18 +154,18 @@ impl Net {
             channel.question().filter(|it| it.salt == salt && it.chunks != Chunks::OnlyCommits);
         let Some(question) = question else { return Ok(()) };
         let mut slots = Vec::new();
-        for slot in question.slots_at(home, journal, lacks)? {
+        for slot in question.slots_at(env, journal, lacks)? {
             // Another's receipt is most likely one that the mailbox has replaced.
             let receipt =
-                (slot.kind == Kind::Receipt).then(|| journal.statement(&mut home.rows, slot));
-            let seats = &home.keeper.record(journal.id)?.seats;
+                (slot.kind == Kind::Receipt).then(|| journal.statement(&mut env.rows, slot));
+            let seats = &env.vault.record(journal.id)?.seats;
             let is_due = receipt.transpose()?.flatten().is_none_or(|it| seats.contains(&it.author));
             slots.extend(is_due.then_some(slot));
         }
         if slots.is_empty() && chain >= journal.root.chain {
             return Ok(());
         }
-        self.start_gift(home, journal, link, Transfer::new(chain, slots, None, None)).map(drop)
+        self.start_gift(env, journal, link, Transfer::new(chain, slots, None, None)).map(drop)
     }
 
     /// What the mailbox will hold, if it was given anything while it answered the question with `salt`.
@@ -184,10 +184,10 @@ impl Net {
 
     /// Whether `link` has only further copies for a mailbox, while the phone is fetching or is giving what
     /// somebody waits for. Those would share the path, and receipts would queue behind the copies.
-    pub(in crate::node) fn yields_path(&self, home: &mut Home, link: LinkId) -> bool {
+    pub(in crate::node) fn yields_path(&self, env: &mut Env, link: LinkId) -> bool {
         let state = self.links.get(&link).filter(|it| {
             it.session.backlog_class() == Some(Class::Further)
-                && self.is_mailbox(home, it.session.peer)
+                && self.is_mailbox(env, it.session.peer)
         });
         let Some(id) = state.and_then(|it| it.journals.first()) else { return false };
         let moved_ms = self.links.values().flat_map(|it| {
@@ -196,17 +196,17 @@ impl Net {
             [gives.then_some(it.given_ms), fetches.then_some(self.fetched_ms)]
         });
         let until_ms = moved_ms.flatten().max().map(|at_ms| at_ms + TURN_MS);
-        let until_ms = until_ms.filter(|at_ms| home.now.monotonic_ms < *at_ms);
-        until_ms.inspect(|at_ms| home.timers.arm(Timer::Ask(*id), *at_ms)).is_some()
+        let until_ms = until_ms.filter(|at_ms| env.now.monotonic_ms < *at_ms);
+        until_ms.inspect(|at_ms| env.timers.arm(Timer::Ask(*id), *at_ms)).is_some()
     }
 
     /// The tips of this device's logs in `lane` that are not settled. On a metered link it names none.
-    fn pending(&self, home: &Home, journal: &Journal, lane: Lane) -> impl Iterator<Item = Place> {
+    fn pending(&self, env: &Env, journal: &Journal, lane: Lane) -> impl Iterator<Item = Place> {
         let pending = journal.live_branches().filter(move |(tip, branch)| {
             branch.tip.log.lane == lane
                 && !self.metered
                 && !journal.root.settled.has(*tip)
-                && self.has_written(home, journal.id, branch.tip.log)
+                && self.has_written(env, journal.id, branch.tip.log)
         });
         pending.map(|(tip, _)| tip)
     }

@@ -2,7 +2,7 @@
 
 use super::Net;
 use super::channel::State;
-use crate::node::Home;
+use crate::node::Env;
 use crate::wire::Side;
 use crate::{Cause, JournalId, LinkId};
 
@@ -11,7 +11,7 @@ impl Net {
     /// phone turns to its other peers, as it does when a mailbox is full.
     pub(in crate::node) fn on_needs_upgrade(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         id: JournalId,
         link: LinkId,
         older: Side,
@@ -20,7 +20,7 @@ impl Net {
             Side::Sender => Cause::AnotherVersion,
             Side::Receiver => Cause::NeedsUpgrade,
         };
-        self.end_question(home, id, link);
+        self.end_question(env, id, link);
         self.blame_lacking(id, link, |_| cause);
         if let Some(channel) = self.channel(id, link) {
             (channel.state, channel.due, channel.theirs) = (State::Idle, None, None);

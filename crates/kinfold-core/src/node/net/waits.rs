@@ -3,9 +3,9 @@
 use super::channel::{Channel, State};
 use super::{Net, Topic};
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::heard::{Heard, Step, Want};
-use crate::node::home::timers::Timer;
+use crate::node::Env;
+use crate::node::env::heard::{Heard, Step, Want};
+use crate::node::env::timers::Timer;
 use crate::sync::Push;
 use crate::{Cause, JournalId, LinkId, LogId, PeerKey, Result, Role};
 
@@ -58,8 +58,8 @@ impl Waits {
 
 impl Topic {
     /// The logs of which a peer that has gone had more, for as long as that peer is awaited.
-    fn awaited_logs(&self, home: &Home) -> impl Iterator<Item = LogId> {
-        let is_awaited = home.now.monotonic_ms < self.waits.lost_until_ms;
+    fn awaited_logs(&self, env: &Env) -> impl Iterator<Item = LogId> {
+        let is_awaited = env.now.monotonic_ms < self.waits.lost_until_ms;
         let lost = self.evidence.lacking.iter().filter(|(.., cause)| *cause == Cause::Unreachable);
         lost.filter(move |_| is_awaited).map(|(head, ..)| head.log)
     }
@@ -72,11 +72,11 @@ impl Topic {
 
 impl Net {
     /// What peers have shown of journal `id`, less what the wants in the outbox have voided.
-    pub fn heard(&self, home: &Home, id: JournalId) -> Heard {
+    pub fn heard(&self, env: &Env, id: JournalId) -> Heard {
         let Some(topic @ Topic { waits, channels, .. }) = self.topics.get(&id) else {
             return Heard { journal: id, is_metered: self.metered, ..Heard::default() };
         };
-        let has_shared_mailbox = || home.home_of(id).any(|it| waits.answered.contains(&it));
+        let has_shared_mailbox = || env.home_of(id).any(|it| waits.answered.contains(&it));
         let denials = channels.iter().filter(|it| it.trouble == Some(Cause::Denied));
         let questions = channels.iter().filter_map(|channel| match &channel.state {
             State::Fetching(question) => Some(question),
@@ -93,12 +93,12 @@ impl Net {
             has_fetched: waits.has_fetched,
             has_drained: waits.has_drained,
             level_peers: level.filter(|_| waits.has_fetched).map(|it| it.reader.peer).collect(),
-            has_shared_peer: home.keeper.record(id).is_ok_and(|record| record.role != Role::Device)
+            has_shared_peer: env.vault.record(id).is_ok_and(|record| record.role != Role::Device)
                 && (waits.has_met_phone || has_shared_mailbox()),
-            vote_ms: waits.vote_ms(home.now.monotonic_ms).filter(|_| !self.has_heard_all(topic)),
+            vote_ms: waits.vote_ms(env.now.monotonic_ms).filter(|_| !self.has_heard_all(topic)),
             put_off_ms: waits.put_off_ms,
             denied_chain: denials.map(|it| it.denied_chain).max().filter(|_| self.is_denied(id)),
-            is_turned_away: self.is_turned_away(home, id),
+            is_turned_away: self.is_turned_away(env, id),
             offers_fit: self.offers_fit(id),
             is_calm: waits.is_calm,
             is_metered: self.metered,
@@ -106,17 +106,17 @@ impl Net {
             coming: coming.collect(),
             lacking: topic.evidence.lacking.iter().map(|(head, _, why)| (*head, *why)).collect(),
         };
-        home.wants.get(&id).into_iter().flatten().for_each(|want| heard.foresee(home, *want));
+        env.wants.get(&id).into_iter().flatten().for_each(|want| heard.foresee(env, *want));
         heard
     }
 
     /// Has the duties done that facts, receipts and answers can give work.
-    pub(super) fn nudge(&mut self, home: &mut Home, id: JournalId) {
+    pub(super) fn nudge(&mut self, env: &mut Env, id: JournalId) {
         if self.is_calm(id) {
             self.nudged.insert(id);
             self.stirred.insert(id);
         } else {
-            home.due.insert(id);
+            env.due.insert(id);
         }
     }
 
@@ -129,15 +129,15 @@ impl Net {
     }
 
     /// Does what the roles have asked for in this journal.
-    pub fn meet_wants(&mut self, home: &mut Home, journal: &Journal) -> Result<()> {
+    pub fn meet_wants(&mut self, env: &mut Env, journal: &Journal) -> Result<()> {
         let id = journal.id;
-        for want in home.wants.remove(&id).unwrap_or_default() {
+        for want in env.wants.remove(&id).unwrap_or_default() {
             let Some(Topic { waits, channels, evidence, .. }) = self.topics.get_mut(&id) else {
                 continue;
             };
             match want {
                 Want::AskAgain => {
-                    let (since_s, lost_until_ms) = (Some(home.steady_s()), waits.lost_until_ms);
+                    let (since_s, lost_until_ms) = (Some(env.steady_s()), waits.lost_until_ms);
                     *waits = Waits { since_s, lost_until_ms, ..Waits::default() };
                     channels.iter_mut().for_each(Channel::ask_afresh);
                     self.stirred.insert(id);
@@ -145,13 +145,13 @@ impl Net {
                 Want::SharedPeer => waits.needs_all = true,
                 Want::AllMailboxes => waits.has_put_off_vote = true,
                 Want::PutOff(step, until_ms) => waits.put_off_ms[step as usize] = until_ms,
-                Want::FetchClosed => self.fetch_closed(home, journal)?,
+                Want::FetchClosed => self.fetch_closed(env, journal)?,
                 Want::Compare => {
                     evidence.parted = None;
-                    self.push(home, id, &Push::too_large());
+                    self.push(env, id, &Push::too_large());
                 }
-                Want::ReviewAccess => self.review_access(home, journal)?,
-                Want::CloseLinks => self.close_links_of(home, id),
+                Want::ReviewAccess => self.review_access(env, journal)?,
+                Want::CloseLinks => self.close_links_of(env, id),
             }
         }
         Ok(())
@@ -176,21 +176,21 @@ impl Net {
     }
 
     /// Whether facts of `log` that this phone lacks may still come from a peer that has just gone.
-    pub fn awaits_lost(&self, home: &Home, id: JournalId, log: LogId) -> bool {
-        self.topics.get(&id).is_some_and(|topic| topic.awaited_logs(home).any(|it| it == log))
+    pub fn awaits_lost(&self, env: &Env, id: JournalId, log: LogId) -> bool {
+        self.topics.get(&id).is_some_and(|topic| topic.awaited_logs(env).any(|it| it == log))
     }
 
     /// Whether the slower peers have had their chance in this wake, and no vote waits for them.
-    pub(super) fn has_waited_for_all(&self, home: &Home, id: JournalId) -> bool {
+    pub(super) fn has_waited_for_all(&self, env: &Env, id: JournalId) -> bool {
         let Some(Topic { waits, .. }) = self.topics.get(&id) else { return false };
-        let now_ms = home.now.monotonic_ms;
+        let now_ms = env.now.monotonic_ms;
         waits.has_fetched
             && waits.fetched_ms.max(self.wake_began_ms.unwrap_or(0)) + LAG_MS <= now_ms
             && !(waits.has_put_off_vote && waits.vote_ms(now_ms).is_some())
     }
 
     /// Notes when each mailbox has answered or failed. One with the digest of another has too.
-    fn review_mailboxes(&mut self, home: &mut Home, id: JournalId) {
+    fn review_mailboxes(&mut self, env: &mut Env, id: JournalId) {
         let Some(topic) = self.topics.get_mut(&id) else { return };
         // One that was only asked for its digest is level once this phone has fetched the same elsewhere.
         let mut is_news = false;
@@ -203,7 +203,7 @@ impl Net {
             is_news = true;
         }
         if is_news {
-            self.nudge(home, id);
+            self.nudge(env, id);
         }
     }
 
@@ -222,47 +222,47 @@ impl Net {
         })
     }
 
-    pub(super) fn mark_fetched(&mut self, home: &mut Home, id: JournalId, link: LinkId) {
-        let (now_s, channel) = (home.steady_s(), self.channel(id, link));
+    pub(super) fn mark_fetched(&mut self, env: &mut Env, id: JournalId, link: LinkId) {
+        let (now_s, channel) = (env.steady_s(), self.channel(id, link));
         if channel.as_ref().is_some_and(|it| it.is_outdated) {
             return;
         }
         let peer = channel.map(|it| (it.reader.peer, it.is_mailbox));
-        let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(home, id, peer));
+        let is_phone = peer.is_some_and(|(peer, _)| !self.is_relay_of(env, id, peer));
         let peer = peer.and_then(|(peer, is_mailbox)| is_mailbox.then_some(peer));
         let Some(waits) = self.topics.get_mut(&id).map(|topic| &mut topic.waits) else {
             return;
         };
         if is_phone && !std::mem::replace(&mut waits.has_met_phone, true) && waits.needs_all {
-            home.due.insert(id);
+            env.due.insert(id);
         }
         if peer.is_some_and(|peer| waits.note_answer(peer)) {
-            home.due.insert(id);
+            env.due.insert(id);
         }
         if !std::mem::replace(&mut waits.has_fetched, true) {
-            waits.fetched_ms = home.now.monotonic_ms;
-            home.due.insert(id);
+            waits.fetched_ms = env.now.monotonic_ms;
+            env.due.insert(id);
             waits.since_s.get_or_insert(now_s);
         }
-        self.review_mailboxes(home, id);
+        self.review_mailboxes(env, id);
     }
 
     /// Waits a while for what a peer that has gone was known to have, as a new wake would not.
-    pub(super) fn await_lost(&mut self, home: &mut Home, id: JournalId) {
-        let until_ms = home.now.monotonic_ms + LOST_MS;
+    pub(super) fn await_lost(&mut self, env: &mut Env, id: JournalId) {
+        let until_ms = env.now.monotonic_ms + LOST_MS;
         self.topics.get_mut(&id).into_iter().for_each(|it| it.waits.lost_until_ms = until_ms);
     }
 
-    pub(in crate::node) fn review_drained(&mut self, home: &mut Home, id: JournalId) {
-        self.review_mailboxes(home, id);
-        let (now_s, is_denied) = (home.steady_s(), self.is_denied(id));
+    pub(in crate::node) fn review_drained(&mut self, env: &mut Env, id: JournalId) {
+        self.review_mailboxes(env, id);
+        let (now_s, is_denied) = (env.steady_s(), self.is_denied(id));
         let Some(topic) = self.topics.get_mut(&id) else { return };
         topic.waits.since_s.get_or_insert(now_s);
         if !std::mem::replace(&mut topic.waits.was_denied, is_denied) && is_denied {
-            home.due.insert(id);
+            env.due.insert(id);
         }
         let mut causes = topic.evidence.lacking.iter().map(|(.., cause)| *cause);
-        let awaits_lost = topic.awaited_logs(home).next().is_some();
+        let awaits_lost = topic.awaited_logs(env).next().is_some();
         let may_bring = |it: &Channel| it.is_asking() || it.due.is_some_and(|due| !due.is_lazy);
         let has_drained = topic.waits.has_fetched
             && !awaits_lost
@@ -271,10 +271,10 @@ impl Net {
                 it.is_fetching() || (!topic.waits.has_drained && it.is_mailbox && may_bring(it))
             });
         if awaits_lost {
-            home.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
+            env.timers.arm(Timer::Ask(id), topic.waits.lost_until_ms);
         }
         if !std::mem::replace(&mut topic.waits.has_drained, has_drained) && has_drained {
-            self.nudge(home, id);
+            self.nudge(env, id);
         }
     }
 }

@@ -2,8 +2,8 @@
 
 use super::Net;
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::standing::MaySign;
+use crate::node::Env;
+use crate::node::env::standing::MaySign;
 use crate::wire::Message;
 use crate::word::{Word, WordWanted};
 use crate::{JournalId, LinkId, Result};
@@ -21,20 +21,20 @@ impl Net {
 
     pub(in crate::node) fn give_words(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         _: MaySign,
     ) -> Result<()> {
         let (id, epoch) = (journal.id, &journal.epoch);
-        let record = home.keeper.record(id)?;
+        let record = env.vault.record(id)?;
         let seat =
             record.guardian_in(&epoch.circle).filter(|_| record.is_up_to_date_guardian(epoch));
         let Some((_, seat)) = seat else { return Ok(()) };
         for link in self.links_of(id) {
             let wanted = self.channel(id, link).and_then(|it| it.word_wanted.take());
-            if let Some(dated) = wanted.and_then(|it| it.answer(home.now.wall_s)) {
-                let word = Word::signed(id, epoch.number, dated, home.keeper.secret(seat)?);
-                self.send_confirmed(home, link, Some(id), &Message::Word(word));
+            if let Some(dated) = wanted.and_then(|it| it.answer(env.now.wall_s)) {
+                let word = Word::signed(id, epoch.number, dated, env.vault.secret(seat)?);
+                self.send_confirmed(env, link, Some(id), &Message::Word(word));
             }
         }
         Ok(())

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use super::Owner;
 use crate::journal::Journal;
 use crate::limits::PROOF_DEALS_MAX;
-use crate::node::home::record::Moment;
+use crate::node::env::record::Moment;
 use crate::rows::Table;
 use crate::statement::{Body, Extent, Holds, Kind, Slot};
 use crate::{Result, SeatKey};
@@ -30,20 +30,20 @@ pub(in crate::node) struct Marks {
 impl Owner<'_> {
     /// Moves the marks on as far as the proofs and the facts held allow.
     pub(super) fn review_completeness(&mut self, journal: &Journal) -> Result<()> {
-        let device = self.home.device(journal).filter(|_| journal.root.chain > 0);
+        let device = self.env.device(journal).filter(|_| journal.root.chain > 0);
         let Some(seat) = device.map(|device| device.seat.key) else {
             self.reader(journal).complete = None;
             return Ok(());
         };
         let row = journal.key(Table::Complete);
         let before = match self.reader(journal).complete {
-            None => self.home.rows.get::<Marks>(&row)?,
+            None => self.env.rows.get::<Marks>(&row)?,
             known => known,
         };
         let before = before.filter(|it| it.seat == seat);
         let before = before.unwrap_or(Marks { seat, small: None, whole: None });
         self.reader(journal).complete = Some(before);
-        let challenged = self.home.keeper.record(journal.id)?.device.challenged;
+        let challenged = self.env.vault.record(journal.id)?.device.challenged;
         if before.whole == Some(challenged) {
             return Ok(());
         }
@@ -70,7 +70,7 @@ impl Owner<'_> {
             *mark = mark.take().into_iter().chain(proven).max_by_key(|at| at.steady_s);
         }
         if marks != before {
-            self.home.rows.put(&row, &marks)?;
+            self.env.rows.put(&row, &marks)?;
             self.reader(journal).complete = Some(marks);
         }
         Ok(())
@@ -84,7 +84,7 @@ impl Owner<'_> {
 
     /// Whether it holds each handover that a quorum's proofs name.
     pub(super) fn holds_named_handovers(&mut self, journal: &Journal) -> Result<bool> {
-        let held = journal.handovers(&mut self.home.rows)?;
+        let held = journal.handovers(&mut self.env.rows)?;
         let is_held = |named: &Holds| {
             named.handovers.len() == held.len().min(PROOF_DEALS_MAX)
                 && held.iter().zip(&named.handovers).all(|((_, held), named)| held.includes(*named))
@@ -100,7 +100,7 @@ impl Owner<'_> {
         proofs: &[(Moment, Holds)],
         extent: Extent,
     ) -> Result<Option<Moment>> {
-        let (rows, mut times) = (&mut self.home.rows, Vec::new());
+        let (rows, mut times) = (&mut self.env.rows, Vec::new());
         for (at, named) in proofs {
             times.extend(journal.holds_as_much(rows, named, extent)?.then_some(*at));
         }
@@ -115,15 +115,15 @@ impl Owner<'_> {
 
     /// What each guardian that still counts has named to this device, with the time of the challenge.
     fn proofs(&mut self, journal: &Journal) -> Result<Vec<(Moment, Holds)>> {
-        let Some(device) = self.home.device(journal) else { return Ok(Vec::new()) };
+        let Some(device) = self.env.device(journal) else { return Ok(Vec::new()) };
         let mut proofs = Vec::new();
         for guardian in journal.epoch.circle.guardians.iter().map(|seat| seat.key) {
             let slot = Slot::of_proof(guardian, device.seat.key);
             if !journal.is_revoked(guardian)
-                && let Some(proof) = journal.statement(&mut self.home.rows, slot)?
+                && let Some(proof) = journal.statement(&mut self.env.rows, slot)?
                 && let Body::Proof { nonce, holds, .. } = proof.body
-                && let Some(at) = self.home.time_of(journal, nonce)
-                && !journal.is_liar(&mut self.home.rows, guardian)?
+                && let Some(at) = self.env.time_of(journal, nonce)
+                && !journal.is_liar(&mut self.env.rows, guardian)?
             {
                 proofs.push((at, holds));
             }

@@ -1,10 +1,10 @@
 //! What a phone does as a device of its own identity.
 
 mod completeness;
-pub(super) mod copying;
 pub(in crate::node) mod keys;
 pub(super) mod operations;
 pub(super) mod space;
+pub(super) mod successor;
 pub(super) mod values;
 mod whole;
 
@@ -15,18 +15,18 @@ pub(super) use self::values::reader::Reader;
 pub(super) use self::values::upload::Spools;
 pub use self::values::upload::Upload;
 pub(super) use self::values::write::Unsigned;
-use super::Home;
+use super::Env;
 use crate::journal::{Ancestry, Journal};
-use crate::node::home::calm::Dutiful;
-use crate::node::home::heard::Heard;
-use crate::node::home::heard::Want;
-use crate::node::home::standing::MaySign;
+use crate::node::env::calm::Dutiful;
+use crate::node::env::heard::Heard;
+use crate::node::env::heard::Want;
+use crate::node::env::standing::MaySign;
 use crate::roster::Device;
 use crate::{Error, JournalId, Result};
 
 /// A phone as a device, for the length of one call.
 pub(super) struct Owner<'a> {
-    pub home: &'a mut Home,
+    pub env: &'a mut Env,
     pub heard: Heard,
     pub state: &'a mut OwnerState,
 }
@@ -63,9 +63,9 @@ impl OwnerState {
     }
 }
 
-impl Home {
+impl Env {
     pub fn own_journal(&self) -> Option<JournalId> {
-        self.keeper.own().journal
+        self.vault.own().journal
     }
 
     pub(super) fn own(&self) -> Result<JournalId> {
@@ -75,14 +75,14 @@ impl Home {
 
     /// This phone's seat among the current devices.
     pub(super) fn device(&self, journal: &Journal) -> Option<Device> {
-        let (_, seat) = self.keeper.record(journal.id).ok()?.seat_in(&journal.epoch)?;
+        let (_, seat) = self.vault.record(journal.id).ok()?.seat_in(&journal.epoch)?;
         journal.epoch.device(seat).cloned()
     }
 }
 
 impl Dutiful for Owner<'_> {
-    fn home(&mut self) -> &mut Home {
-        self.home
+    fn env(&mut self) -> &mut Env {
+        self.env
     }
 
     fn was_calm(&self, journal: &Journal) -> bool {
@@ -99,21 +99,21 @@ impl Owner<'_> {
     ) -> Result<()> {
         self.end_removed_seats(journal)?;
         self.review_completeness(journal)?;
-        if let Some(device) = self.home.device(journal) {
+        if let Some(device) = self.env.device(journal) {
             if let Some(proof) = may_sign {
                 self.sign_base(journal, &device)?;
                 let awaits_handovers = self.reader(journal).awaits_handovers;
-                let record = &self.home.keeper.record(journal.id)?.device;
+                let record = &self.env.vault.record(journal.id)?.device;
                 if !record.ready && (record.needs_base || awaits_handovers) {
                     // The guardians who acknowledge its base give their proofs in the same wake.
-                    self.home.challenge_when_due(journal, proof)?;
+                    self.env.challenge_when_due(journal, proof)?;
                 }
             }
             self.note_request(journal, &device)?;
             self.review_whole(journal)?;
             self.become_ready(journal, &device)?;
             self.review_saves(journal, &device)?;
-            if self.home.keeper.record(journal.id)?.device.ready {
+            if self.env.vault.record(journal.id)?.device.ready {
                 self.tell_if_readable(journal)?;
                 self.warn_of_space(journal);
                 if let Some(proof) = may_sign {
@@ -123,7 +123,7 @@ impl Owner<'_> {
                     self.dismiss_old_discards(journal, &device)?;
                     self.save_orphans(journal, &device)?;
                     self.remember_orphans(journal)?;
-                    self.home.challenge_when_due(journal, proof)?;
+                    self.env.challenge_when_due(journal, proof)?;
                     self.reclaim_space(journal, &device)?;
                 }
             }
@@ -141,7 +141,7 @@ impl Owner<'_> {
 
     /// Signs a base if a removal has none yet, or if this device needs one of its own (R11).
     fn sign_base(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let record = &self.home.keeper.record(journal.id)?.device;
+        let record = &self.env.vault.record(journal.id)?.device;
         let mut own = journal.branches().filter(|(_, branch)| branch.tip.log.seat == device.number);
         let lacks_own =
             record.needs_base && !own.any(|(_, branch)| branch.lineage.based >= device.joined);
@@ -149,18 +149,18 @@ impl Owner<'_> {
         // A backup can bring such facts back after its first base.
         let (adopted, mut below) = (self.adopted(journal)?, journal.root.settled.clone());
         for (tip, _) in journal.live_branches().filter(|_| !adopted.is_empty()) {
-            below.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
+            below.join(&journal.closure(&mut self.env.rows, tip)?.ancestors);
         }
-        let adopts = !below.covers(&journal.find_held(&mut self.home.rows, &adopted)?.ancestors);
+        let adopts = !below.covers(&journal.find_held(&mut self.env.rows, &adopted)?.ancestors);
         let epoch = journal.epoch.removal.max(device.joined);
         if epoch == 0 || !(lacks_own || adopts || journal.based() < journal.epoch.removal) {
             return Ok(());
         }
-        let Some(closings) = self.heard.closings_to_take_over(self.home, journal, epoch)? else {
-            self.heard.want(self.home, Want::FetchClosed);
+        let Some(closings) = self.heard.closings_to_take_over(self.env, journal, epoch)? else {
+            self.heard.want(self.env, Want::FetchClosed);
             return Ok(());
         };
-        let (base, mut parents) = journal.plan_base(&mut self.home.rows, epoch, closings)?;
+        let (base, mut parents) = journal.plan_base(&mut self.env.rows, epoch, closings)?;
         parents.extend(self.seen(journal)?);
         match self.write_base(journal, device, base, parents) {
             // It has no log left. Another device signs the base, or this one with a new key.
@@ -172,7 +172,7 @@ impl Owner<'_> {
     /// A new device shows the data only once it has the keys and all that was acknowledged before.
     /// None of that is under the key of a later epoch, so it waits for no such fact.
     fn become_ready(&mut self, journal: &mut Journal, device: &Device) -> Result<()> {
-        let record = &self.home.keeper.record(journal.id)?.device;
+        let record = &self.env.vault.record(journal.id)?.device;
         let (root, needs_base) = (&journal.root, record.needs_base);
         if record.ready
             || root.local.keys < device.joined + 2
@@ -182,20 +182,20 @@ impl Owner<'_> {
             return Ok(());
         }
         let mut ready =
-            !needs_base && journal.take_over(&mut self.home.rows, device.joined)?.is_some();
+            !needs_base && journal.take_over(&mut self.env.rows, device.joined)?.is_some();
         for place in root.settled.places() {
             let own = root.branches[place.branch].tip.log.seat == device.number;
             ready |=
-                own && journal.closure(&mut self.home.rows, place)?.based >= device.joined.max(1);
+                own && journal.closure(&mut self.env.rows, place)?.based >= device.joined.max(1);
         }
         let ready = ready || self.base_awaits_only_room(journal, device)?;
         if ready && !self.has_base_in_doubt(journal)? {
-            self.home.keeper.device_mut(journal.id)?.become_ready();
-            self.home.expect_no_answers(journal)?;
-            self.home.bind_view(journal)?;
-            self.home.emit(crate::Event::Changed(None));
+            self.env.vault.device_mut(journal.id)?.become_ready();
+            self.env.expect_no_answers(journal)?;
+            self.env.bind_view(journal)?;
+            self.env.emit(crate::Event::Changed(None));
             // It cannot save until its recovery is done, at the end of these duties.
-            self.home.due.insert(journal.id);
+            self.env.due.insert(journal.id);
         }
         Ok(())
     }
@@ -203,7 +203,7 @@ impl Owner<'_> {
     /// Binds the view when one of this device's saves is newly acknowledged, in the same sync as
     /// the receipts, and forgets the logs of its earlier seats once they are settled.
     fn review_saves(&mut self, journal: &Journal, device: &Device) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let shown = |log, seq| record.shown.iter().any(|head| head.log == log && head.seq >= seq);
         let acknowledged = journal.root.settled.places().any(|place| {
             let log = journal.root.branches[place.branch].tip.log;
@@ -212,15 +212,15 @@ impl Owner<'_> {
         let mut written = Vec::new();
         for head in &record.device.written {
             let is_done = head.log.seat != device.number
-                && journal.ancestry(&mut self.home.rows, head, &record.shown)? == Ancestry::Yes;
+                && journal.ancestry(&mut self.env.rows, head, &record.shown)? == Ancestry::Yes;
             written.extend((!is_done).then_some(*head));
         }
         if written != record.device.written {
-            self.home.keeper.device_mut(journal.id)?.review_logs(written);
-            self.home.emit(crate::Event::Settled(journal.id));
+            self.env.vault.device_mut(journal.id)?.review_logs(written);
+            self.env.emit(crate::Event::Settled(journal.id));
         }
         if acknowledged {
-            self.home.bind_view(journal)?;
+            self.env.bind_view(journal)?;
         }
         Ok(())
     }

@@ -17,8 +17,8 @@ impl Owner<'_> {
     /// Whether this phone has an open recovery that is whole. It tells the app the first time.
     pub(in crate::node) fn review_whole(&mut self, journal: &mut Journal) -> Result<bool> {
         let seat = self.whole_seat(journal)?;
-        if std::mem::replace(&mut self.home.whole_seat, seat) != seat && seat.is_some() {
-            self.home.emit(Event::RecoveryWhole);
+        if std::mem::replace(&mut self.env.whole_seat, seat) != seat && seat.is_some() {
+            self.env.emit(Event::RecoveryWhole);
         }
         Ok(seat.is_some())
     }
@@ -30,8 +30,7 @@ impl Owner<'_> {
         device: &Device,
     ) -> Result<bool> {
         // Past the quota, holders take no facts from a device. Its base may then have to be replaced (R16).
-        if self.home.whole_seat != Some(device.seat.key) || self.home.quota().is_overfilled(journal)
-        {
+        if self.env.whole_seat != Some(device.seat.key) || self.env.quota().is_overfilled(journal) {
             return Ok(false);
         }
         let (mut holders, mut full) = (0, 0);
@@ -39,14 +38,14 @@ impl Owner<'_> {
             let proof = Slot::of_proof(guardian.key, device.seat.key);
             if cover.places().any(|it| journal.seat_at(it) == device.number) {
                 holders += 1;
-            } else if self.home.is_full(journal, guardian.key)? {
+            } else if self.env.is_full(journal, guardian.key)? {
                 // One that has not answered this device may have made room since, or be lost.
-                full += usize::from(journal.item(&mut self.home.rows, proof)?.is_some());
+                full += usize::from(journal.item(&mut self.env.rows, proof)?.is_some());
             }
         }
         let mut awaits = full > 0 && holders + full >= journal.epoch.quorum();
         for (tip, _) in journal.branches().filter(|(tip, _)| !journal.root.settled.has(*tip)) {
-            let (rows, seat) = (&mut self.home.rows, journal.seat_at(tip));
+            let (rows, seat) = (&mut self.env.rows, journal.seat_at(tip));
             awaits = awaits && journal.has_room_for_branch(rows, seat, Starter::Peer)?;
         }
         Ok(awaits)
@@ -60,13 +59,13 @@ impl Owner<'_> {
         key: Option<&Key>,
     ) -> Result<()> {
         // A phone that the recovery has replaced never gets the base, and shows what it showed before.
-        if self.home.device(journal).is_none() {
+        if self.env.device(journal).is_none() {
             return Ok(());
         }
         let since = journal.root.room.since;
         for place in journal.root.settled.places() {
             if journal.root.branches[place.branch].lineage.based >= since
-                && (since == 0 || journal.closure(&mut self.home.rows, place)?.based >= since)
+                && (since == 0 || journal.closure(&mut self.env.rows, place)?.based >= since)
             {
                 return Ok(());
             }
@@ -76,7 +75,7 @@ impl Owner<'_> {
             None => Vec::from_iter(journal.whole_cut().places()),
         };
         for place in places.into_iter().filter(|it| !journal.root.settled.has(*it)) {
-            let tenure = journal.tenure(&mut self.home.rows, journal.seat_at(place))?;
+            let tenure = journal.tenure(&mut self.env.rows, journal.seat_at(place))?;
             if tenure.and_then(|it| it.left).is_some_and(|left| left <= since) {
                 let why = "the guardians have yet to confirm which saves from before the recovery \
                            were acknowledged: read the latest values, or ask the guardians whose \
@@ -88,12 +87,12 @@ impl Owner<'_> {
     }
 
     fn whole_seat(&mut self, journal: &mut Journal) -> Result<Option<SeatKey>> {
-        let requested = self.home.requested_seat(journal.id);
+        let requested = self.env.requested_seat(journal.id);
         let Some(device) = requested.and_then(|seat| journal.epoch.device(seat)).cloned() else {
             return Ok(None);
         };
-        let record = self.home.keeper.record(journal.id)?;
-        if self.home.phase(journal, self.heard.is_turned_away)? != Phase::Recovering
+        let record = self.env.vault.record(journal.id)?;
+        if self.env.phase(journal, self.heard.is_turned_away)? != Phase::Recovering
             || record.is_behind()
             || record.is_stale()
         {
@@ -102,7 +101,7 @@ impl Owner<'_> {
         let mut based = Cut::default();
         for (tip, branch) in journal.branches() {
             if branch.tip.log.seat == device.number && branch.lineage.based >= device.joined {
-                based.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
+                based.join(&journal.closure(&mut self.env.rows, tip)?.ancestors);
             }
         }
         if based == Cut::default() {

@@ -32,7 +32,7 @@ impl Owner<'_> {
         };
         // After a first try, this row has the length of the smallest value that is left, if any.
         let row = RowKey::of_astray_key(journal.id).number(1);
-        match self.home.rows.get::<Option<u64>>(&row)? {
+        match self.env.rows.get::<Option<u64>>(&row)? {
             Some(None) => return Ok(()),
             Some(Some(bytes)) => self.check_value_fits(journal, bytes)?,
             None => {}
@@ -50,15 +50,15 @@ impl Owner<'_> {
         }
         writes.sort_by_key(|((bytes, _), _)| *bytes);
         for ((bytes, name), place) in writes {
-            let ancestors = journal.closure(&mut self.home.rows, place)?.ancestors;
+            let ancestors = journal.closure(&mut self.env.rows, place)?.ancestors;
             if self.newest(journal, &name)?.iter().all(|other| ancestors.has(other.place)) {
                 match self.write_again(journal, &name, place, Lost::Dismiss) {
-                    Err(Error::Full { .. }) => return self.home.rows.put(&row, &Some(bytes)),
+                    Err(Error::Full { .. }) => return self.env.rows.put(&row, &Some(bytes)),
                     saved => saved.and_then(|_| self.seal(journal))?,
                 }
             }
         }
-        self.home.rows.put(&row, &None::<u64>)
+        self.env.rows.put(&row, &None::<u64>)
     }
 
     /// The length and the key of the write at `place`, if that is one and is under `key`.
@@ -68,10 +68,8 @@ impl Owner<'_> {
         key: &DataKey,
         place: Place,
     ) -> Result<Option<(u64, Key)>> {
-        let (body, log) = (
-            journal.body(&mut self.home.rows, place)?,
-            journal.root.branches[place.branch].tip.log,
-        );
+        let (body, log) =
+            (journal.body(&mut self.env.rows, place)?, journal.root.branches[place.branch].tip.log);
         let parts = Envelope::split(body.bytes()).filter(|(envelope, _)| !envelope.chunk);
         let plain = parts.and_then(|(it, cipher)| it.open(key, journal.id, log, place.seq, cipher));
         Ok(plain

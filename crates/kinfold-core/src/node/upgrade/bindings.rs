@@ -1,16 +1,16 @@
 //! Reading the vault of an earlier release, and its store's copy of the last change.
 
 use super::{contents_2, contents_3, contents_4};
-use crate::node::home::binding::eras::Reached;
-use crate::node::home::binding::{Binding, Bound, Keeper, Parts, Unbound, VAULT_VERSION};
-use crate::node::home::record::{Consenting, Own, Record};
+use crate::node::env::binding::eras::Reached;
+use crate::node::env::binding::{Binding, Bound, OpenVault, Parts, Unbound, VAULT_VERSION};
+use crate::node::env::record::{Consenting, Own, Record};
 use crate::rows::{RowKey, Rows, Table};
 use crate::{JournalId, Result};
 
 /// Earlier releases did not note what a change signed. It is taken to be this many statements.
 const OLD_CHANGE_STATEMENTS: u64 = 8;
 
-impl Keeper {
+impl OpenVault {
     /// Whether the store's last change is from before 0.7.0, and so may not show whose it is.
     pub fn has_old_binding(&self) -> bool {
         self.binding_version < 4

@@ -10,7 +10,7 @@ use postcard::take_from_bytes;
 use serde::Deserialize;
 
 use crate::crypto::{DataKey, Signature, SigningSecret};
-use crate::node::home::{binding, record};
+use crate::node::env::{binding, record};
 use crate::node::questions::UNTIMED;
 use crate::roster::{Circle, Seat};
 use crate::statement::Statement;

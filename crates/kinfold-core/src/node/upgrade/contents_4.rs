@@ -12,14 +12,14 @@ use crate::chain::Beginning;
 use crate::clock::Clock;
 use crate::crypto::{DataKey, SigningSecret};
 use crate::ids::decode;
-use crate::node::home::binding::eras::Reached;
-use crate::node::home::binding::landmarks::{self, RescuedLog};
-use crate::node::home::binding::{self, Asking, Moving, OldRepair, Search, Stamp};
-use crate::node::home::journal_home::JournalHome;
-use crate::node::home::record::{
+use crate::node::env::binding::eras::Reached;
+use crate::node::env::binding::landmarks::{self, RescuedLog};
+use crate::node::env::binding::{self, Asking, Moving, OldRepair, Search, Stamp};
+use crate::node::env::journal_home::JournalHome;
+use crate::node::env::record::{
     self, EarlierSeats, Grounds, Moment, OpenOperation, Recall, Revoking,
 };
-use crate::node::home::seal_keys::Given;
+use crate::node::env::seal_keys::Given;
 use crate::statement::Statement;
 use crate::{
     Answer, Boot, Contact, Hash, Head, IdentityId, JournalId, LogId, OperationId, OperationState,

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 
 use crate::fact::Run;
 use crate::journal::{Journal, Segment};
-use crate::node::Mending;
-use crate::node::home::standing::Repair;
-use crate::node::mending::unsaid::retain;
+use crate::node::Repairer;
+use crate::node::env::standing::Repair;
 use crate::node::owner::values::body::Envelope;
+use crate::node::repair::unrecorded::retain;
 use crate::rows::Table;
 use crate::{Head, LogId, Result};
 
@@ -52,27 +52,27 @@ impl Vouched {
     }
 }
 
-impl Mending<'_> {
+impl Repairer<'_> {
     /// Parks the rows that a repair of 0.6.0 had yet to take in.
     pub(in crate::node) fn park_old_repairs(&mut self) -> Result<()> {
-        for Repair { journal, old } in std::mem::take(&mut self.home.totals.repairs) {
-            old.map(|old| self.home.park(journal, old)).transpose()?;
-            self.home.list_repair(journal);
+        for Repair { journal, old } in std::mem::take(&mut self.env.totals.repairs) {
+            old.map(|old| self.env.park(journal, old)).transpose()?;
+            self.env.list_repair(journal);
         }
         Ok(())
     }
 
     /// It lets no closing stand unless the folder is an earlier release's, and holds all those facts.
     pub(in crate::node) fn vouched(&mut self, journal: &Journal) -> Result<Vouched> {
-        let guardian = &self.home.keeper.record(journal.id)?.guardian;
-        let closed = guardian.closing.as_ref().filter(|_| self.home.keeper.has_old_binding());
+        let guardian = &self.env.vault.record(journal.id)?.guardian;
+        let closed = guardian.closing.as_ref().filter(|_| self.env.vault.has_old_binding());
         let Some(closed) = closed.map(|closing| closing.epoch) else {
             return Ok(Vouched::default());
         };
         let mut lacking = guardian.held.clone();
         let mut vouched = Vouched { closed, heads: lacking.clone(), last: BTreeMap::new() };
         for number in self.prefixes(journal)? {
-            retain(&mut self.home.rows, number, Table::Segment, |it: Segment| {
+            retain(&mut self.env.rows, number, Table::Segment, |it: Segment| {
                 lacking.retain(|head| !it.index.ids.contains(&head.fact));
                 vouched.add(&it.run);
                 true

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::home::record::Intent;
+use crate::node::env::record::Intent;
 use crate::roster::{Device, Epoch, Seat};
 use crate::rows::{Rows, Table};
 use crate::statement::{Letter, Topic};
@@ -86,34 +86,33 @@ impl Journal {
 impl Owner<'_> {
     /// Whether a write may list hashes. Once it may, no seat that a thief adds can stop that.
     pub(in crate::node) fn may_list(&mut self, journal: &Journal) -> Result<bool> {
-        Ok(journal.have_lists_begun(&mut self.home.rows)?
-            || (journal.first_to_upgrade(&mut self.home.rows)?.is_none()
+        Ok(journal.have_lists_begun(&mut self.env.rows)?
+            || (journal.first_to_upgrade(&mut self.env.rows)?.is_none()
                 && !self.adds_earlier_release()))
     }
 
     /// Says that this device reads lists. If all do, another may make one at any time.
     pub(in crate::node) fn review_lists(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(device) = self.home.device(journal).filter(|_| journal.root.chain > 0) else {
+        let Some(device) = self.env.device(journal).filter(|_| journal.root.chain > 0) else {
             return Ok(());
         };
-        if !journal.reads_lists(&mut self.home.rows, &device.seat)? && !self.adds_earlier_release()
-        {
-            self.home.say(journal, device.seat.key, 0, ReadsLists.body())?;
+        if !journal.reads_lists(&mut self.env.rows, &device.seat)? && !self.adds_earlier_release() {
+            self.env.say(journal, device.seat.key, 0, ReadsLists.body())?;
         }
         if journal.epoch.devices.len() > 1 { self.begin_lists(journal) } else { Ok(()) }
     }
 
     /// Notes that the journal has lists or may get some unasked, unless a device is still to upgrade.
     pub(in crate::node) fn begin_lists(&mut self, journal: &Journal) -> Result<()> {
-        if journal.have_lists_begun(&mut self.home.rows)? || !self.may_list(journal)? {
+        if journal.have_lists_begun(&mut self.env.rows)? || !self.may_list(journal)? {
             return Ok(());
         }
-        journal.note_lists_begun(&mut self.home.rows)
+        journal.note_lists_begun(&mut self.env.rows)
     }
 
     /// Fails if `seat` is of an earlier release, and lists have begun.
     pub(in crate::node) fn check_may_seat(&mut self, journal: &Journal, seat: &Seat) -> Result<()> {
-        let may_have_lists = journal.have_lists_begun(&mut self.home.rows)?
+        let may_have_lists = journal.have_lists_begun(&mut self.env.rows)?
             || (journal.epoch.devices.len() > 1 && self.may_list(journal)?);
         match may_have_lists && seat.card.is_of_earlier_release() {
             true => Err(Error::Refused(
@@ -126,7 +125,7 @@ impl Owner<'_> {
     }
 
     fn adds_earlier_release(&self) -> bool {
-        self.home.keeper.own().open.iter().any(
+        self.env.vault.own().open.iter().any(
             |it| matches!(&it.intent, Intent::SeatDevice(seat, _) if seat.card.is_of_earlier_release()),
         )
     }

@@ -9,7 +9,7 @@
 use crate::journal::{Cut, Journal, Place, Starter};
 use crate::limits::DELETE_BYTES_MAX;
 use crate::node::Owner;
-use crate::node::home::stretches::{Stretch, Which};
+use crate::node::env::stretches::{Stretch, Which};
 use crate::node::owner::values::body::{DISMISSED_MAX, Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
@@ -23,16 +23,16 @@ impl Owner<'_> {
         journal: &mut Journal,
         device: &Device,
     ) -> Result<()> {
-        if !self.home.keeper.record(journal.id)?.device.has_old_discards
+        if !self.env.vault.record(journal.id)?.device.has_old_discards
             || self.check_room(journal, DELETE_BYTES_MAX as u64, 0).is_err()
-            || !journal.has_room_for_branch(&mut self.home.rows, device.number, Starter::Here)?
+            || !journal.has_room_for_branch(&mut self.env.rows, device.number, Starter::Here)?
             || self.writer(journal).is_err()
             || !self.sees_newer_writes(journal)?
         {
             return Ok(());
         }
         match self.dismiss_hidden(journal) {
-            Ok(()) => self.home.keeper.device_mut(journal.id)?.dismiss_old_discards(),
+            Ok(()) => self.env.vault.device_mut(journal.id)?.dismiss_old_discards(),
             Err(error @ Error::Disk(_)) => return Err(error),
             // A later wake does the rest.
             Err(_) => {}
@@ -52,13 +52,13 @@ impl Owner<'_> {
                 }
                 if !std::mem::replace(&mut has_stream, true) {
                     self.seal(journal)?;
-                    self.home.keeper.device_mut(journal.id)?.take_unused_stream();
+                    self.env.vault.device_mut(journal.id)?.take_unused_stream();
                 }
                 let list = hidden.iter().map(|(_, it)| *it).take(DISMISSED_MAX).collect();
-                let imprint = self.home.imprint(self.home.now.wall_s);
+                let imprint = self.env.imprint(self.env.now.wall_s);
                 let plain = Mutation::encode(&key, Value::Deleted, imprint, Some(&list));
                 self.write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
-                self.home.shed_news(journal)?;
+                self.env.shed_news(journal)?;
             }
         }
         Ok(())
@@ -71,7 +71,7 @@ impl Owner<'_> {
             (self.newest(journal, key)?, self.live(journal)?, Vec::new());
         let (current, _) = self.current(journal, key, newest.clone(), Scope::Latest)?;
         for orphan in &newest {
-            let (named, rows) = (orphan.stretch(journal), &mut self.home.rows);
+            let (named, rows) = (orphan.stretch(journal), &mut self.env.rows);
             let (mut edits, mut is_open) = (Vec::new(), true);
             for write in &current {
                 edits.extend(write.hides(journal, rows, orphan, newest.len())?.then_some(write));
@@ -81,7 +81,7 @@ impl Owner<'_> {
             if let Some(edit) = edits.iter().max_by_key(|it| journal.root.settled.has(it.place))
                 && is_open
                 && self.state_at(journal, orphan.place)? == SaveState::Orphaned
-                && journal.removal_of(&mut self.home.rows, named.log.seat)?.is_some()
+                && journal.removal_of(&mut self.env.rows, named.log.seat)?.is_some()
             {
                 let (first, which) =
                     (live.get(orphan.place.branch) + 1, Which::Behind(edit.head(journal)));

@@ -1,8 +1,8 @@
 //! The parcels of 0.6.0 and 0.7.0. Their old phone has erased its keys already, so they have no lock.
 
 use crate::crypto::{DataKey, Erased, Sealed};
-use crate::node::home::binding::moving::check_version;
-use crate::node::home::binding::{Asking, Keeper};
+use crate::node::env::binding::moving::check_version;
+use crate::node::env::binding::{Asking, OpenVault};
 use crate::{Error, Result, Time};
 
 /// The version that their pages name.
@@ -20,8 +20,8 @@ pub(in crate::node) struct Unlocked {
 
 impl Unlocked {
     /// Returns the request that it answers too.
-    pub fn open(keeper: &Keeper, vault: &Sealed) -> Result<(Asking, Self)> {
-        let (asking, plain) = keeper.unseal(CONTEXT, vault)?;
+    pub fn open(vault: &OpenVault, sealed: &Sealed) -> Result<(Asking, Self)> {
+        let (asking, plain) = vault.unseal(CONTEXT, sealed)?;
         let ((key, version), contents) = postcard::take_from_bytes(&plain.0)
             .map_err(|_| Error::Invalid("this parcel is malformed".into()))?;
         check_version(version)?;
@@ -29,7 +29,7 @@ impl Unlocked {
     }
 
     /// Takes its keys into use. Sync its rows first.
-    pub fn arrive(&self, keeper: &mut Keeper, asking: &Asking, now: Time) -> Result<()> {
-        keeper.take_contents(asking, (self.version, &self.contents.0), now)
+    pub fn arrive(&self, vault: &mut OpenVault, asking: &Asking, now: Time) -> Result<()> {
+        vault.take_contents(asking, (self.version, &self.contents.0), now)
     }
 }

@@ -3,7 +3,7 @@
 use serde::Deserialize;
 
 use crate::journal::Journal;
-use crate::node::{Home, Totals};
+use crate::node::{Env, Totals};
 use crate::rows::{RowKey, Table, unreadable};
 use crate::{JournalId, Result};
 
@@ -18,24 +18,24 @@ struct Totals2 {
 
 /// Rewrites a few rows for each journal, which takes a phone milliseconds. It lands whole with
 /// the next commit, or not at all.
-pub(in crate::node) fn migrate(home: &mut Home) -> Result<()> {
+pub(in crate::node) fn migrate(env: &mut Env) -> Result<()> {
     let key = RowKey::new(0, Table::Totals);
-    let numbers = home.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
-    home.totals = Totals { numbers, is_untidy: true, ..home.totals.clone() };
-    for_each_root(home, |home, id| {
-        home.totals.bytes += Journal::migrate_from_2(&mut home.rows, id)?.total_bytes();
+    let numbers = env.rows.get::<Totals2>(&key)?.map_or(0, |totals| totals.numbers);
+    env.totals = Totals { numbers, is_untidy: true, ..env.totals.clone() };
+    for_each_root(env, |env, id| {
+        env.totals.bytes += Journal::migrate_from_2(&mut env.rows, id)?.total_bytes();
         Ok(())
     })?;
-    home.rows.put(&key, &home.totals)
+    env.rows.put(&key, &env.totals)
 }
 
 /// Whether a store that 0.5.0 wrote has no roster with this phone. Only later releases
 /// encrypt their last change, which shows whose it is.
-pub(in crate::node) fn is_another_phones_store(home: &mut Home) -> Result<bool> {
-    let mut is_foreign = home.totals.repairs.is_empty();
-    let phone = home.keeper.phone().public();
-    for_each_root(home, |home, id| {
-        let epoch = Journal::load(&mut home.rows, id)?.epoch;
+pub(in crate::node) fn is_another_phones_store(env: &mut Env) -> Result<bool> {
+    let mut is_foreign = env.totals.repairs.is_empty();
+    let phone = env.vault.phone().public();
+    for_each_root(env, |env, id| {
+        let epoch = Journal::load(&mut env.rows, id)?.epoch;
         is_foreign &= epoch.seats().all(|(_, seat)| seat.phone().0 != phone);
         Ok(())
     })?;
@@ -45,14 +45,14 @@ pub(in crate::node) fn is_another_phones_store(home: &mut Home) -> Result<bool> 
 /// Visits each stored journal. A key that names no journal is
 /// damage, and the repair writes all of them afresh.
 fn for_each_root(
-    home: &mut Home,
-    mut visit: impl FnMut(&mut Home, JournalId) -> Result<()>,
+    env: &mut Env,
+    mut visit: impl FnMut(&mut Env, JournalId) -> Result<()>,
 ) -> Result<()> {
     let roots = RowKey::new(0, Table::Root);
     let (mut from, to) = (roots.clone(), roots.clone().end());
-    while let Some((key, ())) = home.rows.scan(&from, &to, 1)?.pop() {
+    while let Some((key, ())) = env.rows.scan(&from, &to, 1)?.pop() {
         let id = key.after(&roots).try_into().map_err(|_| unreadable())?;
-        visit(home, JournalId(id))?;
+        visit(env, JournalId(id))?;
         from = key.end();
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! The meaning of what earlier releases have signed, and today's never does.
 
 use crate::LogId;
-use crate::node::home::stretches::{Stretch, Which};
+use crate::node::env::stretches::{Stretch, Which};
 use crate::proposal::{Change, Compaction, Proposal};
 
 impl Stretch {

@@ -8,7 +8,7 @@ use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::node::home::shares::{Label, Wrapped};
+use crate::node::env::shares::{Label, Wrapped};
 use crate::node::owner::keys::key_row;
 use crate::node::owner::values::body::{Envelope, Mutation};
 use crate::node::owner::values::index::check_key;
@@ -21,7 +21,7 @@ impl Owner<'_> {
     /// Takes the check as far as the keys allow. Returns whether there are keys to make again.
     pub(in crate::node) fn check_keys(&mut self, journal: &mut Journal) -> Result<bool> {
         if self.reader(journal).key_check == KeyCheck::Due {
-            let is_checked = self.home.rows.get::<()>(&journal.key(Table::KeysChecked))?.is_some();
+            let is_checked = self.env.rows.get::<()>(&journal.key(Table::KeysChecked))?.is_some();
             self.reader(journal).key_check =
                 if is_checked { KeyCheck::Done } else { KeyCheck::Counted };
             for number in (0..journal.root.local.keys).take_while(|_| !is_checked) {
@@ -46,7 +46,7 @@ impl Owner<'_> {
             match self.stray_key(journal)? {
                 Some(_) => self.reader(journal).key_check = KeyCheck::Stray,
                 // A read must not fail for the mark, so the next opening checks again.
-                None if self.home.is_disk_full() => self.reader(journal).key_check = KeyCheck::Done,
+                None if self.env.is_disk_full() => self.reader(journal).key_check = KeyCheck::Done,
                 None => self.end_key_check(journal)?,
             }
         }
@@ -83,12 +83,12 @@ impl Owner<'_> {
                 Err(_) => return self.seal(journal),
             }
         }
-        self.home.rows.delete(&stray_row(journal))?;
+        self.env.rows.delete(&stray_row(journal))?;
         self.end_key_check(journal)
     }
 
     fn save_stray(&mut self, journal: &mut Journal, place: Place) -> Result<()> {
-        let body = journal.body(&mut self.home.rows, place)?;
+        let body = journal.body(&mut self.env.rows, place)?;
         let is_drafted = |(envelope, _): (Envelope, _)| envelope.key_number == 0 && !envelope.chunk;
         if Envelope::split(body.bytes()).is_some_and(is_drafted)
             && let Some(plain) = self.plaintext(journal, place)?
@@ -99,14 +99,14 @@ impl Owner<'_> {
         {
             self.write_again(journal, &key, place, Lost::Dismiss)?;
             self.seal(journal)?;
-            self.home.shed_news(journal)?;
+            self.env.shed_news(journal)?;
         }
         Ok(())
     }
 
     fn end_key_check(&mut self, journal: &Journal) -> Result<()> {
         self.reader(journal).key_check = KeyCheck::Done;
-        self.home.rows.put(&journal.key(Table::KeysChecked), &())
+        self.env.rows.put(&journal.key(Table::KeysChecked), &())
     }
 }
 

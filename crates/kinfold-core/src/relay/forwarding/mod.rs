@@ -43,9 +43,9 @@ pub use self::front::Front;
 pub use self::pipe::Pipe;
 pub use self::search::Search;
 pub use self::trunk::{Trunk, TrunkEnd};
-use super::{Cell, DialRank, Mailboxes, Visits, lock};
+use super::{Cell, Mailboxes, Visits, lock};
 use crate::layout::{Layout, Post};
-use crate::{JournalId, PeerKey, Time};
+use crate::{DialRank, JournalId, PeerKey, Time};
 
 /// A cell counts as lost once none of its relays has served for this long. Until then this relay may be at fault.
 const LOST_AFTER_MS: u64 = 5_000;

@@ -14,9 +14,9 @@ use super::objects::want_lacked;
 use super::refill::Gaps;
 use super::{Mailbox, Mailboxes, forgetting};
 use crate::journal::Journal;
-use crate::node::upgrade::hidden_rows;
 use crate::rows::Rows;
 use crate::sync::proposed_phones;
+use crate::upgrade::hidden_rows;
 use crate::wire::Gap;
 use crate::{Config, Contact, DiskError, Error, Head, JournalId, PeerKey, Result, Time, mailboxes};
 

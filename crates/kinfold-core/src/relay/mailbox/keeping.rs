@@ -4,7 +4,6 @@ use std::sync::Arc;
 
 use super::{Listener, Mailbox, Replica};
 use crate::journal::Journal;
-use crate::node::upgrade::hidden_rows;
 use crate::relay::cache::Cache;
 use crate::relay::checkout::{Checkout, Outcome, Post, Stake, Successor, Tick};
 use crate::relay::commits::{is_passing, unless_passing};
@@ -13,6 +12,7 @@ use crate::relay::uncommitted::Room;
 use crate::relay::{Inbox, Mailboxes, Opened};
 use crate::rows::{Dirty, Rows};
 use crate::sync::{Access, proposed_phones};
+use crate::upgrade::hidden_rows;
 use crate::wire::Digest;
 use crate::{DiskError, Error, PeerKey, Result, Store, Time};
 

@@ -13,7 +13,7 @@ use super::lanes::{Lane, Lanes};
 use super::{Context, View};
 use crate::cells::greeting::{Greeting, Purpose};
 use crate::net::Reader;
-use crate::relay::keeper::Stop;
+use crate::relay::supervisor::Stop;
 use crate::{Error, Result};
 
 /// How often a relay asks one that should have dialled it, and has not, for its layout.

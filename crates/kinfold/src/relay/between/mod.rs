@@ -20,8 +20,8 @@ use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
 use self::lanes::{Lane, Lanes, Turn};
-use super::keeper::{Opening, Service};
 use super::metrics::check_health;
+use super::supervisor::{Opening, Service};
 use crate::cells::greeting::{Greeting, Purpose};
 use crate::cells::kept::KeptFiles;
 use crate::cells::{PeerStatus, RelayStatus, open_given_key};

@@ -64,7 +64,7 @@ async fn read(
         let (link, held, shared) = (link.clone(), held.clone(), context.clone());
         context.service.waits.spawn(move || {
             let Context { service, opening, .. } = &shared;
-            // The link goes first, since the keeper takes the opening's end for that of all who use the disk.
+            // The link goes first, since the supervisor takes the opening's end for that of all who use the disk.
             let (link, _held, watched) = (link, held, Watched(service.clone()));
             let clock = || service.clock.now();
             watched.report(match work {

@@ -14,7 +14,7 @@ use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::metrics::info::Info;
 use prometheus_client::registry::Registry;
 
-use crate::relay::keeper::{Opening, Service};
+use crate::relay::supervisor::{Opening, Service};
 use crate::service::{CellReading, Postgres};
 
 const HOUR: f64 = 3600.0;

@@ -47,11 +47,11 @@ impl Stage {
     fn propose_as_thief(&mut self, change: Change) -> Result<()> {
         let id = self.story.journal;
         self.node(TABLET).with(id, |node, journal| {
-            let proposer = node.home.device(journal).expect("it is a device").seat.key;
+            let proposer = node.env.device(journal).expect("it is a device").seat.key;
             let motion = Motion::Change { proposer, nonce: 0, change };
             let proposal = Box::new(Proposal { prior: journal.epoch.state, motion });
             let said =
-                node.home.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal));
+                node.env.say(journal, proposer, journal.epoch.number, Body::Proposal(proposal));
             said.map(drop)
         })?;
         self.wake(&[TABLET, RELAY])?;
@@ -68,9 +68,9 @@ impl Stage {
     fn hand_compaction(&mut self, device: usize, verdict: Check) -> Result<()> {
         let id = self.story.journal;
         let commit =
-            self.node(GUARDIANS[0]).with(id, |node, it| it.beginning(&mut node.home.rows, 1))?;
+            self.node(GUARDIANS[0]).with(id, |node, it| it.beginning(&mut node.env.rows, 1))?;
         self.node(device).with(id, |node, journal| {
-            journal.offer_beginning(&mut node.home.rows, 1, &commit, || 0)?;
+            journal.offer_beginning(&mut node.env.rows, 1, &commit, || 0)?;
             journal.root.compactions.waiting[0].check = verdict;
             Ok(())
         })
@@ -126,7 +126,7 @@ fn chunks_whose_value_comes_long_after_their_devices_removal_are_still_there() -
     stage.finish_operations(OWNER)?;
     assert!(stage.node(OWNER).space()?.reclaimable_bytes < 100);
     stage.pass_weeks(22)?;
-    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &chunk))?);
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.env.rows, &chunk))?);
     Ok(())
 }
 
@@ -146,7 +146,7 @@ fn a_compaction_that_passed_the_check_of_an_earlier_version_is_checked_again() -
         stage.pass_weeks(15)?;
         assert!(!stage.waits()?);
         assert!(
-            !stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &chunk))?
+            !stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.env.rows, &chunk))?
         );
     }
     Ok(())
@@ -157,7 +157,7 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     let (mut stage, photo) = Stage::with_photo()?;
     let id = stage.story.journal;
     let junk = stage.node(TABLET).with(id, |node, journal| {
-        let key = crate::crypto::DataKey::generate(&mut node.home.rng);
+        let key = crate::crypto::DataKey::generate(&mut node.env.rng);
         node.owner().keep_data_key(journal, 1_000, &key)?;
         node.owner().write_fact(
             journal,
@@ -181,7 +181,7 @@ fn a_device_that_a_thiefs_fact_keeps_from_checking_holds_the_release_back() -> R
     stage.sleep(14 * 24 * 3600);
     (0..4).try_for_each(|_| stage.wake(&honest))?;
     assert!(!stage.waits()?, "it cancels in the end");
-    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.home.rows, &photo))?);
+    assert!(!stage.node(OWNER).with(id, |node, it| it.is_compacted(&mut node.env.rows, &photo))?);
     Ok(())
 }
 
@@ -191,7 +191,7 @@ fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -
     let id = stage.story.journal;
     stage.node(TABLET).put(&"note".into(), b"older")?;
     stage.node(TABLET).with(id, |node, journal| {
-        let key = crate::crypto::DataKey::generate(&mut node.home.rng);
+        let key = crate::crypto::DataKey::generate(&mut node.env.rng);
         node.owner().keep_data_key(journal, 1_000, &key)
     })?;
     let junk = stage.node(TABLET).put(&"note".into(), b"under no key")?;
@@ -204,8 +204,8 @@ fn a_thiefs_fact_under_a_key_that_does_not_exist_keeps_no_device_from_saving() -
     assert_eq!(Vec::from_iter(latest.iter().map(|it| it.save)), [save]);
     // Should the key ever come, the save has replaced nothing that it could not show.
     owner.with(id, |node, journal| {
-        let below = journal.find_held(&mut node.home.rows, &[save])?.ancestors;
-        assert!(!below.has(journal.find(&mut node.home.rows, &junk)?.expect("it is held")));
+        let below = journal.find_held(&mut node.env.rows, &[save])?.ancestors;
+        assert!(!below.has(journal.find(&mut node.env.rows, &junk)?.expect("it is held")));
         Ok(())
     })
 }

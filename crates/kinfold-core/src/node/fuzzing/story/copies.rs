@@ -12,7 +12,7 @@ fn copies_of_one_save_show_once_and_what_replaces_the_original_replaces_them() -
     // As 0.7.0 wrote it, with an empty list.
     let plain = encode(&("", "note", 1u8, &b"text"[..], 0u8, 0u8));
     let original = stage.node(OWNER).with(id, |node, journal| {
-        let parents = journal.heads(&mut node.home.rows, &journal.root.settled)?;
+        let parents = journal.heads(&mut node.env.rows, &journal.root.settled)?;
         node.owner().write_fact(journal, Lane::Main, false, &plain, parents, 0)
     })?;
     stage.rounds(2)?;
@@ -22,7 +22,7 @@ fn copies_of_one_save_show_once_and_what_replaces_the_original_replaces_them() -
         let dismissed: &[(LogId, u64)] = &[(original.log, original.seq)];
         let plain = encode(&("", "note", 1u8, &b"text"[..], 0u8, dismissed, original));
         copies.push(stage.node(OWNER).with(id, |node, journal| {
-            node.home.keeper.device_mut(id)?.take_unused_stream();
+            node.env.vault.device_mut(id)?.take_unused_stream();
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)
         })?);
     }

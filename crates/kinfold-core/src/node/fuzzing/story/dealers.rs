@@ -5,8 +5,8 @@ use crate::crypto::threshold::GroupSecret;
 use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
-use crate::node::home::record::Intent;
-use crate::node::home::shares::{Label, Wrapped, derive_key};
+use crate::node::env::record::Intent;
+use crate::node::env::shares::{Label, Wrapped, derive_key};
 use crate::proposal::{Change, Motion, Proposal};
 use crate::roster::{Circle, Deal};
 use crate::rows::Table;
@@ -22,13 +22,13 @@ impl Node {
         deal: Deal,
     ) -> Result<()> {
         self.owner().queue(Intent::Deal(circle.clone()));
-        let proposer = self.home.device(journal).expect("it is a device").seat.key;
-        let open = self.home.keeper.own_mut().open.last_mut().expect("it is queued");
+        let proposer = self.env.device(journal).expect("it is a device").seat.key;
+        let open = self.env.vault.own_mut().open.last_mut().expect("it is queued");
         open.proposed = Some((journal.epoch.number, proposer));
         let change = Change::Deal { circle, deal, heads: Vec::new() };
         let motion = Motion::Change { proposer, nonce: open.nonce, change };
         let body = Body::Proposal(Box::new(Proposal { prior: journal.epoch.state, motion }));
-        self.home.say(journal, proposer, journal.epoch.number, body).map(drop)
+        self.env.say(journal, proposer, journal.epoch.number, body).map(drop)
     }
 }
 
@@ -91,8 +91,8 @@ impl Stage {
         self.node(device).with(id, |node, journal| {
             let (number, state) = (journal.epoch.number, journal.epoch.state);
             let key = derive_key(&secret.sign(Label::Data(number).namespace(), &state.0));
-            let place = journal.find(&mut node.home.rows, &head)?.expect("it holds its save");
-            let body = journal.body(&mut node.home.rows, place)?;
+            let place = journal.find(&mut node.env.rows, &head)?.expect("it holds its save");
+            let body = journal.body(&mut node.env.rows, place)?;
             let (envelope, cipher) =
                 postcard::take_from_bytes::<(u64, bool)>(body.bytes()).unwrap();
             let aad = encode(&(id, head.log, head.seq, envelope));
@@ -140,9 +140,9 @@ fn health_asks_for_a_deal_while_a_removed_dealer_could_read_with_one_guardians_v
     stage.recover_with(&GUARDIANS[..3])?;
     let id = stage.story.journal;
     let pepper = stage.node(GUARDIANS[0]).with(id, |node, journal| {
-        let record = node.home.keeper.record(id)?;
+        let record = node.env.vault.record(id)?;
         let (index, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
-        Ok(node.home.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
+        Ok(node.env.pepper(journal, &journal.epoch, seat)?.map(|pepper| (index, pepper)))
     })?;
     assert!(stage.opens(NEW_PHONE, &secret, Peppers::new(pepper))?);
     assert!(stage.node(NEW_PHONE).health()?.needs_deal);
@@ -204,7 +204,7 @@ fn peppers_outlast_a_deal_in_its_wrap_or_else_in_the_handovers() -> Result<()> {
         let id = stage.story.journal;
         assert_eq!(stage.node(NEW_PHONE).status(id)?.unreadable_facts, 0);
         let used_handovers = stage.node(NEW_PHONE).with(id, |node, journal| {
-            Ok(node.home.rows.get::<(crate::Hash, bool)>(&journal.key(Table::Handovers))?.is_some())
+            Ok(node.env.rows.get::<(crate::Hash, bool)>(&journal.key(Table::Handovers))?.is_some())
         })?;
         assert_eq!(used_handovers, strips);
     }
@@ -218,7 +218,7 @@ fn a_key_that_an_earlier_release_made_without_peppers_gets_them_when_a_fact_need
     stage.operate_on(OWNER, Operation::ReplaceKey)?;
     let (id, key) = (stage.story.journal, stage.newest_key(TABLET)?);
     stage.node(TABLET).with(id, |node, journal| {
-        node.home.rows.delete(&journal.key(Table::DataKey).number(2))?;
+        node.env.rows.delete(&journal.key(Table::DataKey).number(2))?;
         node.state.reader = Default::default();
         node.owner().keep_data_key(journal, 2, &key.with(Peppers::default()))
     })?;
@@ -235,7 +235,7 @@ fn with_a_dead_share(awake: &[usize], days_apart: u64) -> Result<Stage> {
     let (id, holders) = (stage.story.journal, stage.holders(GUARDIANS));
     stage.node(OWNER).propose(Operation::SetHolders(holders))?;
     stage.wake(&[OWNER, RELAY])?;
-    stage.node(GUARDIANS[0]).home.keeper.set_seal_keys(id, Vec::new());
+    stage.node(GUARDIANS[0]).env.vault.set_seal_keys(id, Vec::new());
     for guardian in awake.repeat(4) {
         stage.sleep(days_apart * crate::node::DAY_S);
         stage.wake(&[guardian, RELAY])?;
@@ -296,7 +296,7 @@ fn an_acceptance_that_an_earlier_release_admitted_expires_too() -> Result<()> {
         let accepted = stage.node(NEW_PHONE).accept(&invitation)?.accepted;
         let phone = accepted.seat.phone();
         stage.node(OWNER).with(id, |node, journal| {
-            node.home.rows.put(&journal.key(Table::Admitted).bytes(&phone.0), &accepted)
+            node.env.rows.put(&journal.key(Table::Admitted).bytes(&phone.0), &accepted)
         })?;
         stage.sleep(days * crate::node::DAY_S);
         stage.wake(&[OWNER])?;
@@ -313,8 +313,8 @@ fn a_deal_that_was_open_at_the_upgrade_passes_nobody_over_and_is_given_up() -> R
     let awake = [&[OWNER], &GUARDIANS[1..]].concat();
     for &phone in &awake {
         stage.wake(&[phone, RELAY])?;
-        stage.node(phone).home.keeper.guardian_mut(id)?.forge().held_deals.clear();
-        stage.node(phone).home.keeper.binding_version = 3;
+        stage.node(phone).env.vault.guardian_mut(id)?.forge().held_deals.clear();
+        stage.node(phone).env.vault.binding_version = 3;
         stage.node(phone).upgrade_journal(id)?;
         for question in stage.node(phone).questions()?.iter().filter(|_| phone != OWNER) {
             stage.node(phone).answer(id, question.id, true)?;
@@ -335,12 +335,12 @@ fn key_shares_for_a_recovery_that_lost_are_given_again_for_the_one_that_won() ->
     stage.write(OWNER, "note")?;
     let id = stage.story.journal;
     stage.node(GUARDIANS[0]).with(id, |node, journal| {
-        let record = node.home.keeper.record(id)?;
+        let record = node.env.vault.record(id)?;
         let (_, seat) = record.guardian_in(&journal.epoch.circle).expect("it is one");
         let loser = &journal.epoch.circle.friends[0];
-        let sealed = loser.seal.seal(&mut node.home.rng, b"", b"").expect("its key is good");
+        let sealed = loser.seal.seal(&mut node.env.rng, b"", b"").expect("its key is good");
         let body = Body::KeyShares { page: 0, sealed: vec![(loser.key, sealed)] };
-        node.home.say(journal, seat, 1, body)
+        node.env.say(journal, seat, 1, body)
     })?;
     stage.recover_with(&GUARDIANS[..3])?;
     assert!(stage.reads(NEW_PHONE, "note")?);

@@ -41,20 +41,20 @@ impl Stage {
     fn add_orphan(&mut self, plain: &[u8]) -> Result<()> {
         let id = self.story.journal;
         let save = self.node(NEWCOMER).with(id, |node, journal| {
-            let parents = journal.heads(&mut node.home.rows, &journal.root.settled)?;
+            let parents = journal.heads(&mut node.env.rows, &journal.root.settled)?;
             node.owner().write_fact(journal, Lane::Main, false, plain, parents, 0)
         })?;
         let run = self.node(NEWCOMER).with(id, |node, journal| {
-            let place = journal.find(&mut node.home.rows, &save)?.expect("it was just saved");
-            Ok(journal.run_from(&mut node.home.rows, place)?.run)
+            let place = journal.find(&mut node.env.rows, &save)?.expect("it was just saved");
+            Ok(journal.run_from(&mut node.env.rows, place)?.run)
         })?;
         for device in [OWNER, TABLET] {
             self.node(device).with(id, |node, journal| {
                 let terms = Admission::UNLIMITED;
                 let verdict =
-                    journal.offer_run(&mut node.home.rows, run.clone(), run.ids(id), terms)?;
+                    journal.offer_run(&mut node.env.rows, run.clone(), run.ids(id), terms)?;
                 assert_eq!(verdict, Verdict::Stored);
-                node.home.due.insert(id);
+                node.env.due.insert(id);
                 Ok(())
             })?;
             self.wake(&[device])?;
@@ -74,7 +74,7 @@ impl Stage {
 
     fn upgrade_owner(&mut self) -> Result<()> {
         let id = self.story.journal;
-        self.node(OWNER).home.keeper.device_mut(id)?.forge().has_old_discards = true;
+        self.node(OWNER).env.vault.device_mut(id)?.forge().has_old_discards = true;
         self.wake_all_but_the_tablet()
     }
 
@@ -119,7 +119,7 @@ fn an_orphan_that_an_old_write_hid_stays_replaced_and_no_other_value_goes() -> R
             let plain = encode(&("", key, 1u8, &b"mine"[..], 0u8));
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.home.keeper.device_mut(id)?.forge().has_old_discards = true;
+        node.env.vault.device_mut(id)?.forge().has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;
@@ -152,7 +152,7 @@ fn whatever_is_written_around_an_old_discard_only_the_orphan_goes() -> Result<()
             };
             node.owner().write_fact(journal, Lane::Main, false, &plain, Vec::new(), 0)?;
         }
-        node.home.keeper.device_mut(id)?.forge().has_old_discards = true;
+        node.env.vault.device_mut(id)?.forge().has_old_discards = true;
         Ok(())
     })?;
     stage.wake_all_but_the_tablet()?;

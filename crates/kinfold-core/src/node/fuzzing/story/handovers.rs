@@ -13,12 +13,12 @@ impl Stage {
     fn forget_handovers(&mut self) -> Result<()> {
         let id = self.story.journal;
         for phone in 0..NEW_PHONE {
-            if self.node(phone).home.keeper.record(id).is_ok() {
+            if self.node(phone).env.vault.record(id).is_ok() {
                 self.drop_handovers(phone)?;
-                self.node(phone).home.keeper.guardian_mut(id)?.forge().handed.clear();
+                self.node(phone).env.vault.guardian_mut(id)?.forge().handed.clear();
                 self.node(phone).with(id, |node, journal| {
                     let tables = [Table::Handovers, Table::HandedOver, Table::HandoversAwaited];
-                    tables.into_iter().try_for_each(|it| node.home.rows.delete(&journal.key(it)))
+                    tables.into_iter().try_for_each(|it| node.env.rows.delete(&journal.key(it)))
                 })?;
                 assert_eq!(self.handovers(phone)?, 0);
             }
@@ -33,7 +33,7 @@ impl Stage {
         self.node(phone).with(id, |node, journal| {
             let recent = &mut journal.root.recent;
             for item in Vec::from_iter(recent.extract_if(.., |it| it.slot.kind == Kind::Handover)) {
-                node.home.rows.delete(&journal.slot_key(item.slot))?;
+                node.env.rows.delete(&journal.slot_key(item.slot))?;
             }
             journal.dirty = true;
             Ok(())
@@ -44,7 +44,7 @@ impl Stage {
     fn age_a_closing(&mut self, phone: usize) -> Result<()> {
         let id = self.story.journal;
         self.node(phone).with(id, |node, journal| {
-            let (rows, dealt) = (&mut node.home.rows, journal.epoch.dealt);
+            let (rows, dealt) = (&mut node.env.rows, journal.epoch.dealt);
             let Beginning::Commit(mut commit) = journal.beginning(rows, dealt)? else {
                 panic!("no deal has committed")
             };
@@ -70,7 +70,7 @@ impl Stage {
         let id = self.story.journal;
         let said = self.node(GUARDIANS[0]).with(id, |node, journal| {
             journal.statements(
-                &mut node.home.rows,
+                &mut node.env.rows,
                 Section::of(journal.epoch.dealt - 1),
                 Kind::Handover,
             )
@@ -94,7 +94,7 @@ impl Stage {
     fn handovers(&mut self, phone: usize) -> Result<usize> {
         let id = self.story.journal;
         self.node(phone).with(id, |node, journal| {
-            Ok(journal.statements(&mut node.home.rows, Section::of(0), Kind::Handover)?.len())
+            Ok(journal.statements(&mut node.env.rows, Section::of(0), Kind::Handover)?.len())
         })
     }
 }
@@ -132,7 +132,7 @@ fn an_old_folder_that_cannot_say_what_it_signed_last_gives_up_its_handover() -> 
     stage.deal_again(OWNER)?;
     let (id, guardian) = (stage.story.journal, GUARDIANS[0]);
     assert_eq!(stage.handovers(guardian)?, GUARDIANS.len());
-    stage.node(guardian).with(id, |node, journal| node.mending().unsay(journal, None))?;
+    stage.node(guardian).with(id, |node, journal| node.repairer().unsay(journal, None))?;
     stage.node(guardian).resume_repairs()?;
     assert_eq!(stage.handovers(guardian)?, GUARDIANS.len() - 1);
     stage.rounds(2)?;
@@ -192,7 +192,7 @@ fn recovered_without_handovers(have_held_them: bool) -> Result<Stage> {
     let id = stage.story.journal;
     for &guardian in &GUARDIANS[2..] {
         stage.drop_handovers(guardian)?;
-        let noted = &mut stage.node(guardian).home.keeper.guardian_mut(id)?.forge().handed;
+        let noted = &mut stage.node(guardian).env.vault.guardian_mut(id)?.forge().handed;
         noted.retain(|_| have_held_them);
     }
     stage.wipe_relay();
@@ -236,10 +236,10 @@ fn a_guardian_takes_a_deal_over_only_with_a_quorum_of_its_handovers() -> Result<
     let (id, guardian) = (stage.story.journal, GUARDIANS[2]);
     stage.drop_handovers(guardian)?;
     stage.wipe_relay();
-    stage.node(guardian).home.keeper.guardian_mut(id)?.forge().taken_over = 0;
+    stage.node(guardian).env.vault.guardian_mut(id)?.forge().taken_over = 0;
     for (first, has_taken_over) in [(guardian, false), (GUARDIANS[0], true)] {
         [first, guardian].into_iter().try_for_each(|phone| stage.wake(&[phone, RELAY]))?;
-        let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
+        let taken_over = stage.node(guardian).env.vault.record(id)?.guardian.taken_over;
         assert_eq!(taken_over > 0, has_taken_over);
     }
     Ok(())
@@ -252,12 +252,12 @@ fn a_guardian_needs_no_handovers_of_a_deal_with_an_old_closing_but_of_the_next()
     for is_old in [true, false] {
         stage.drop_handovers(guardian)?;
         stage.wipe_relay();
-        stage.node(guardian).home.keeper.guardian_mut(id)?.forge().taken_over = 0;
+        stage.node(guardian).env.vault.guardian_mut(id)?.forge().taken_over = 0;
         if is_old {
             stage.age_a_closing(guardian)?;
         }
         stage.wake(&[guardian, RELAY])?;
-        let taken_over = stage.node(guardian).home.keeper.record(id)?.guardian.taken_over;
+        let taken_over = stage.node(guardian).env.vault.record(id)?.guardian.taken_over;
         assert_eq!(taken_over > 0, is_old);
         if is_old {
             stage.rounds(2)?;
@@ -275,14 +275,14 @@ fn a_recovery_waits_for_an_earlier_deals_handovers_that_its_guardians_never_had(
     stage.deal_and_keep(TABLET, false)?;
     for &guardian in &GUARDIANS[2..] {
         stage.node(guardian).with(id, |node, journal| {
-            let (rows, section) = (&mut node.home.rows, Section::of(first - 1));
+            let (rows, section) = (&mut node.env.rows, Section::of(first - 1));
             let mut shelf = journal.items(rows, section)?;
             for item in shelf.extract_if(.., |it| it.slot.kind == Kind::Handover) {
                 journal.root.shelved = journal.root.shelved.wrapping_sub(item.id);
             }
             journal.dirty = true;
             rows.put(&journal.key(Table::Shelf).number(section.0), &shelf)?;
-            node.home.keeper.guardian_mut(id).map(|it| it.forge().handed.retain(|it| *it > first))
+            node.env.vault.guardian_mut(id).map(|it| it.forge().handed.retain(|it| *it > first))
         })?;
     }
     stage.wipe_relay();

@@ -16,12 +16,12 @@ fn a_silence_outlasts_the_upgrade_unless_no_answer_could_be_checked() -> Result<
         assert_eq!(stage.node(OWNER).health()?.recoverable, Some(true));
         let (id, node) = (stage.story.journal, stage.node(OWNER));
         let lost = node.with(id, |_, journal| Ok(journal.epoch.circle.guardians[0].key))?;
-        let device = node.home.keeper.device_mut(id)?.forge();
+        let device = node.env.vault.device_mut(id)?.forge();
         device.setting = None;
         device.challenged.wall_s += u64::from(!could_check);
         device.challenges.retain(|_| could_check);
         let unanswered = vec![(lost, device.challenged.steady_s - 8 * 24 * 3600)];
-        node.home.rows.put(&RowKey::new(0, Table::Unanswered), &unanswered)?;
+        node.env.rows.put(&RowKey::new(0, Table::Unanswered), &unanswered)?;
         assert_eq!(node.status(id)?.members.iter().find_map(|it| it.trouble), expected);
     }
     Ok(())

@@ -19,7 +19,7 @@ fn a_fact_under_a_key_that_never_comes_holds_up_no_new_device() -> Result<()> {
     stage.rounds(3)?;
     let id = stage.story.journal;
     let junk = stage.node(TABLET).with(id, |node, journal| {
-        let device = node.home.device(journal).expect("it is a device");
+        let device = node.env.device(journal).expect("it is a device");
         let run = Run {
             log: LogId { seat: device.number, stream: 99, lane: Lane::Main },
             first: 1,
@@ -30,19 +30,19 @@ fn a_fact_under_a_key_that_never_comes_holds_up_no_new_device() -> Result<()> {
             signature: Signature::NONE,
         };
         let head = Head { log: run.log, seq: 1, fact: run.ids(id)[0] };
-        let signature = node.home.keeper.secret(device.seat.key)?.sign(&head.digest(id));
+        let signature = node.env.vault.secret(device.seat.key)?.sign(&head.digest(id));
         Ok((Run { signature, ..run }, head))
     })?;
     stage.node(GUARDIANS[0]).with(id, |node, journal| {
         let (run, ids) = (junk.0.clone(), vec![junk.1.fact]);
-        let verdict = journal.offer_run(&mut node.home.rows, run, ids, Admission::UNLIMITED)?;
+        let verdict = journal.offer_run(&mut node.env.rows, run, ids, Admission::UNLIMITED)?;
         assert_eq!(verdict, Verdict::Stored);
         Ok(())
     })?;
     stage.wake_all_but_the_thief(3)?;
     assert!(stage.node(OWNER).with(id, |node, journal| {
         Ok(journal
-            .find(&mut node.home.rows, &junk.1)?
+            .find(&mut node.env.rows, &junk.1)?
             .is_some_and(|at| journal.root.settled.has(at)))
     })?);
 
@@ -69,7 +69,7 @@ fn a_thiefs_large_proposal_keeps_no_rotation_or_removal_waiting() -> Result<()> 
         stage.found()?;
         stage.rounds(2)?;
         (0..RELAY)
-            .for_each(|it| stage.node(it).home.config.limits.chain_bytes_max = CHAIN_BYTES_MAX);
+            .for_each(|it| stage.node(it).env.config.limits.chain_bytes_max = CHAIN_BYTES_MAX);
         if is_first {
             stage.hand_large_deal(bytes as usize, &[OWNER])?;
         }
@@ -95,14 +95,14 @@ impl Stage {
             let (mut deal, _) = node.owner().deal(journal, &circle)?.expect("it has the keys");
             deal.wrapped = vec![0; bytes];
             let change = Change::Deal { circle, deal, heads: Vec::new() };
-            let proposer = node.home.device(journal).expect("it is a device").seat.key;
+            let proposer = node.env.device(journal).expect("it is a device").seat.key;
             let motion = Motion::Change { proposer, nonce: 0, change };
             let body = Body::Proposal(Box::new(Proposal { prior, motion }));
-            node.home.say(journal, proposer, journal.epoch.number, body)
+            node.env.say(journal, proposer, journal.epoch.number, body)
         })?;
         for &phone in GUARDIANS.iter().chain(others) {
             let offered =
-                self.node(phone).with(id, |n, it| it.offer_statement(&mut n.home.rows, &said));
+                self.node(phone).with(id, |n, it| it.offer_statement(&mut n.env.rows, &said));
             assert_eq!(offered, Ok(Verdict::Stored));
         }
         Ok(())

@@ -20,8 +20,8 @@ impl Stage {
         let mut copy = Node::open_phone(disk.store(), disk.vault(), config, [9; 32], now, false)?;
         let save = copy.put(&"rival".into(), b"precious")?;
         let rival = copy.with(id, |node, journal| {
-            let place = journal.find(&mut node.home.rows, &save)?.expect("it is saved");
-            Ok(journal.run_from(&mut node.home.rows, place)?.run)
+            let place = journal.find(&mut node.env.rows, &save)?.expect("it is saved");
+            Ok(journal.run_from(&mut node.env.rows, place)?.run)
         })?;
         for value in [b"first", b"later"] {
             stage.node(TABLET).put(&"replaced".into(), value)?;
@@ -36,9 +36,9 @@ impl Stage {
         let chain = stage.node(OWNER).with(id, |_, journal| Ok(journal.root.chain))?;
         for number in 1..chain {
             let commit =
-                stage.node(OWNER).with(id, |node, it| it.beginning(&mut node.home.rows, number))?;
+                stage.node(OWNER).with(id, |node, it| it.beginning(&mut node.env.rows, number))?;
             stage.node(LATE).with(id, |node, journal| {
-                journal.offer_beginning(&mut node.home.rows, number, &commit, || 0)
+                journal.offer_beginning(&mut node.env.rows, number, &commit, || 0)
             })?;
         }
         Ok((stage, save, rival))
@@ -47,8 +47,8 @@ impl Stage {
     fn offer(&mut self, phone: usize, run: &Run) -> Result<Verdict> {
         let id = self.story.journal;
         self.node(phone).with(id, |node, journal| {
-            node.home.due.insert(id);
-            journal.offer_run(&mut node.home.rows, run.clone(), run.ids(id), Admission::UNLIMITED)
+            node.env.due.insert(id);
+            journal.offer_run(&mut node.env.rows, run.clone(), run.ids(id), Admission::UNLIMITED)
         })
     }
 
@@ -56,8 +56,8 @@ impl Stage {
     fn look(&mut self, save: Head) -> Result<Option<(FactBody, bool)>> {
         let id = self.story.journal;
         self.node(LATE).with(id, |node, journal| {
-            let Some(at) = journal.find(&mut node.home.rows, &save)? else { return Ok(None) };
-            Ok(Some((journal.body(&mut node.home.rows, at)?, journal.root.covers[4].has(at))))
+            let Some(at) = journal.find(&mut node.env.rows, &save)? else { return Ok(None) };
+            Ok(Some((journal.body(&mut node.env.rows, at)?, journal.root.covers[4].has(at))))
         })
     }
 }
@@ -71,7 +71,7 @@ fn a_guardian_vouches_for_no_stripped_rival_and_fetches_its_body() -> Result<()>
     let id = stage.story.journal;
     stage.node(LATE).with(id, |node, journal| {
         let fetched = crate::node::Heard { has_fetched: true, ..node.heard(id) };
-        let proof = node.home.may_sign(journal, &fetched).expect("the journal is sound");
+        let proof = node.env.may_sign(journal, &fetched).expect("the journal is sound");
         node.guardian(id).guard(journal, proof)
     })?;
     assert_eq!(stage.look(save)?, Some((gap, false)));

@@ -4,7 +4,7 @@ use super::*;
 use crate::crypto::DataKey;
 use crate::ids::encode;
 use crate::limits::{STATEMENT_BYTES_MAX, WRAPPED_KEYS_MAX};
-use crate::node::home::shares::{Label, Wrapped, derive_key, first_wrapped};
+use crate::node::env::shares::{Label, Wrapped, derive_key, first_wrapped};
 use crate::rows::Table;
 use crate::statement::{Kind, Section, Statement};
 use crate::{Busy, Error, Scope};
@@ -23,9 +23,9 @@ impl Stage {
         stage.rounds(3)?;
         let id = stage.story.journal;
         stage.node(TABLET).with(id, |node, journal| {
-            node.home.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.env.rows.delete(&journal.key(Table::DataKey).number(1))?;
             node.state.reader = Default::default();
-            let junk = DataKey::generate(&mut node.home.rng);
+            let junk = DataKey::generate(&mut node.env.rng);
             node.owner().keep_data_key(journal, 1, &junk)
         })?;
         Ok(stage)
@@ -72,14 +72,14 @@ fn guardians_stop_approving_by_themselves_while_the_keys_still_fit_a_deal() -> R
     stage.node(OWNER).with(id, |node, journal| {
         let circle = journal.epoch.circle.clone();
         let (deal, _) = node.owner().deal(journal, &circle)?.expect("it has the keys");
-        let key_bytes = encode(&DataKey::generate(&mut node.home.rng)).len();
+        let key_bytes = encode(&DataKey::generate(&mut node.env.rng)).len();
         let most_bytes = encode(&(circle, deal)).len() + WRAPPED_KEYS_MAX as usize * key_bytes;
         assert!(most_bytes < STATEMENT_BYTES_MAX / 2, "{most_bytes}");
 
         let epochs = [(7_999, 0), (8_000, 0), (8_001, 8_001), (9_000, 9_000), (0, 0)];
         let approved = epochs.map(|epoch| {
             (journal.epoch.number, journal.epoch.generation) = epoch;
-            node.home.quota().may_approve_unasked(journal, &node.home.rows)
+            node.env.quota().may_approve_unasked(journal, &node.env.rows)
         });
         assert_eq!(approved, [true, false, true, false, true]);
         Ok(())
@@ -103,7 +103,7 @@ fn deals_that_falsify_every_key_or_wrap_none_lose_nothing() -> Result<()> {
         stage.node(TABLET).with(id, |node, journal| {
             let (circle, prior) = (journal.epoch.circle.clone(), journal.epoch.state);
             let (mut deal, secret) = node.owner().deal(journal, &circle)?.expect("it has the keys");
-            let mut junk = || DataKey::generate(&mut node.home.rng);
+            let mut junk = || DataKey::generate(&mut node.env.rng);
             let keys = Vec::from_iter((0..=journal.root.chain).map(|_| junk()));
             let wrapped = encode(&Wrapped { first_number: 0, keys, earlier: Some(junk()) });
             let key = derive_key(&secret.sign(Label::Wrap(1).namespace(), &prior.0));
@@ -139,19 +139,19 @@ fn every_quorum_of_handovers_gives_the_true_key_and_no_fewer_give_any() -> Resul
         let (disk, config) = (start.to_disk(), config(NEW_PHONE, Limits::phone()));
         let mut phone = Node::open_phone(disk.store(), disk.vault(), config, [9; 32], now, false)?;
         phone.with(id, |node, journal| {
-            let said = journal.statements(&mut node.home.rows, Section::of(0), Kind::Handover)?;
+            let said = journal.statements(&mut node.env.rows, Section::of(0), Kind::Handover)?;
             assert_eq!(said.len(), GUARDIANS.len());
             for (by, handover) in said.iter().enumerate().filter(|(by, _)| sound >> by & 1 == 0) {
                 // Another guardian's share must not count twice.
                 let body = said[(by + 1) % said.len()].body.clone();
                 let spoilt = Statement { body, ..handover.clone() };
-                node.home.rows.put(&journal.slot_key(handover.slot()), &spoilt)?;
+                node.env.rows.put(&journal.slot_key(handover.slot()), &spoilt)?;
             }
-            node.home.rows.delete(&journal.key(Table::DataKey).number(1))?;
+            node.env.rows.delete(&journal.key(Table::DataKey).number(1))?;
             node.state.reader = Default::default();
-            let junk = DataKey::generate(&mut node.home.rng);
+            let junk = DataKey::generate(&mut node.env.rng);
             node.owner().keep_data_key(journal, 1, &junk)?;
-            node.home.make_again(journal)
+            node.env.make_again(journal)
         })?;
         phone.resume_repairs()?;
         (0..3).try_for_each(|_| phone.tend(id))?;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Net;
 use crate::ids::decode;
-use crate::node::Home;
+use crate::node::Env;
 use crate::rows::{RowKey, Table};
 use crate::wire::{Message, Registration, Serial};
 use crate::{LinkId, PeerKey, PushRefusal, PushRelay, PushStatus, PushToken, Result};
@@ -47,47 +47,43 @@ struct Answer {
 impl Net {
     pub(in crate::node) fn set_push_token(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         token: Option<&PushToken>,
     ) -> Result<()> {
         token.map_or(Ok(()), PushToken::check)?;
         let is_dead = |it: &Answer| it.relay.refusal == Some(PushRefusal::Dead);
         // The platform may hand out a token again that its service has called dead.
-        if kept(home)?.is_some_and(|kept| {
+        if kept(env)?.is_some_and(|kept| {
             kept.registration.token.as_ref() == token && !kept.answers.iter().any(is_dead)
         }) {
             return Ok(());
         }
         let registration =
-            Registration { serial: Serial(home.rng.u64() as u32), token: token.cloned() };
-        home.rows.put(
+            Registration { serial: Serial(env.rng.u64() as u32), token: token.cloned() };
+        env.rows.put(
             &row(),
-            &Kept {
-                phone: PeerKey(home.keeper.phone().public()),
-                registration,
-                answers: Vec::new(),
-            },
+            &Kept { phone: PeerKey(env.vault.phone().public()), registration, answers: Vec::new() },
         )?;
         // So that a folder from before this counts as old.
-        home.keeper.own_mut();
-        self.register_everywhere(home)
+        env.vault.own_mut();
+        self.register_everywhere(env)
     }
 
     /// For an old data folder, whose token the app may have replaced or removed since.
-    pub(in crate::node) fn forget_push_token(home: &mut Home) -> Result<()> {
-        home.rows.delete(&row())
+    pub(in crate::node) fn forget_push_token(env: &mut Env) -> Result<()> {
+        env.rows.delete(&row())
     }
 
     /// For a folder that has just moved in. Its token is the old handset's, so relays are told to drop it.
-    pub(in crate::node) fn withdraw_push_token(home: &mut Home) -> Result<()> {
-        let Some(Kept { phone, .. }) = stored(home)? else { return Ok(()) };
-        let registration = Registration { serial: Serial(home.rng.u64() as u32), token: None };
-        home.rows.put(&row(), &Kept { phone, registration, answers: Vec::new() })?;
-        home.rows.commit()
+    pub(in crate::node) fn withdraw_push_token(env: &mut Env) -> Result<()> {
+        let Some(Kept { phone, .. }) = stored(env)? else { return Ok(()) };
+        let registration = Registration { serial: Serial(env.rng.u64() as u32), token: None };
+        env.rows.put(&row(), &Kept { phone, registration, answers: Vec::new() })?;
+        env.rows.commit()
     }
 
-    pub(in crate::node) fn push_status(home: &mut Home) -> Result<PushStatus> {
-        Ok(kept(home)?.map_or_else(PushStatus::default, |kept| PushStatus {
+    pub(in crate::node) fn push_status(env: &mut Env) -> Result<PushStatus> {
+        Ok(kept(env)?.map_or_else(PushStatus::default, |kept| PushStatus {
             provider: kept.registration.token.as_ref().map(PushToken::provider),
             relays: kept.answers.iter().map(|it| it.relay).collect(),
         }))
@@ -96,19 +92,19 @@ impl Net {
     /// Only the relays of the app's own list get the token, since whoever has it may be able to wake the phone.
     pub(in crate::node) fn on_takes_tokens(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         book: [u8; 4],
     ) -> Result<()> {
-        if self.links.get(&link).is_some_and(|it| self.is_own_relay(home, it.session.peer)) {
+        if self.links.get(&link).is_some_and(|it| self.is_own_relay(env, it.session.peer)) {
             self.links.entry(link).and_modify(|it| it.registering.book = Some(book));
         }
-        self.register(home, link)
+        self.register(env, link)
     }
 
     pub(in crate::node) fn on_registered(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         link: LinkId,
         serial: Serial,
         refusal: Option<PushRefusal>,
@@ -116,38 +112,38 @@ impl Net {
         if let Some(state) = self.links.get_mut(&link)
             && let Some(book) = state.registering.book
             && let Some(sent) = state.registering.sent.filter(|sent| sent.is(serial))
-            && let Some(mut kept) = kept(home)?
+            && let Some(mut kept) = kept(env)?
         {
             state.registering.awaited_ms.take_if(|_| sent == serial);
             let relay = PushRelay { key: state.session.peer, refusal };
             kept.answers.retain(|it| it.relay.key != relay.key);
-            kept.answers.insert(0, Answer { relay, book, at_s: home.now.wall_s });
+            kept.answers.insert(0, Answer { relay, book, at_s: env.now.wall_s });
             kept.answers.truncate(ANSWERS_MAX);
-            home.rows.put(&row(), &kept)?;
-            self.register_everywhere(home)?;
+            env.rows.put(&row(), &kept)?;
+            self.register_everywhere(env)?;
         }
         Ok(())
     }
 
-    fn register_everywhere(&mut self, home: &mut Home) -> Result<()> {
+    fn register_everywhere(&mut self, env: &mut Env) -> Result<()> {
         let links = Vec::from_iter(self.links.keys().copied());
-        links.into_iter().try_for_each(|link| self.register(home, link))
+        links.into_iter().try_for_each(|link| self.register(env, link))
     }
 
-    fn register(&mut self, home: &mut Home, link: LinkId) -> Result<()> {
+    fn register(&mut self, env: &mut Env, link: LinkId) -> Result<()> {
         let Some(state) = self.links.get_mut(&link) else { return Ok(()) };
         let Some(book) = state.registering.book else { return Ok(()) };
-        let Some(Kept { mut registration, answers, .. }) = kept(home)? else { return Ok(()) };
-        let is_shared = others_hold_token(home, state.session.peer, &answers);
+        let Some(Kept { mut registration, answers, .. }) = kept(env)? else { return Ok(()) };
+        let is_shared = others_hold_token(env, state.session.peer, &answers);
         registration.serial = registration.serial.marked(is_shared);
         let stands = |it: &Answer| {
             (it.relay.key, it.book) == (state.session.peer, book)
-                && it.at_s.abs_diff(home.now.wall_s) < REFRESH_S
+                && it.at_s.abs_diff(env.now.wall_s) < REFRESH_S
                 && is_final(it.relay.refusal, &registration)
         };
         if !answers.iter().any(stands) && state.registering.sent != Some(registration.serial) {
             state.registering.sent = Some(registration.serial);
-            state.registering.awaited_ms = Some(home.now.monotonic_ms + ANSWER_MS);
+            state.registering.awaited_ms = Some(env.now.monotonic_ms + ANSWER_MS);
             state.session.send_general(&Message::Register(Box::new(registration)));
         }
         Ok(())
@@ -160,24 +156,24 @@ fn is_final(refusal: Option<PushRefusal>, registration: &Registration) -> bool {
 }
 
 /// Whether each journal that has a mailbox on `relay` has others too, and the token in all of those.
-fn others_hold_token(home: &Home, relay: PeerKey, answers: &[Answer]) -> bool {
+fn others_hold_token(env: &Env, relay: PeerKey, answers: &[Answer]) -> bool {
     let holds = |key: &PeerKey| {
         *key == relay || answers.iter().any(|it| it.relay == PushRelay { key: *key, refusal: None })
     };
-    home.keeper.records().iter().filter(|(_, record)| !record.has_left()).all(|(id, _)| {
-        let listed = home.listed_mailboxes(*id).into_iter().map(|it| it.key);
-        let mailboxes = Vec::from_iter(home.home_of(*id).chain(listed));
+    env.vault.records().iter().filter(|(_, record)| !record.has_left()).all(|(id, _)| {
+        let listed = env.listed_mailboxes(*id).into_iter().map(|it| it.key);
+        let mailboxes = Vec::from_iter(env.home_of(*id).chain(listed));
         let has_other = mailboxes.iter().any(|key| *key != relay);
         !mailboxes.contains(&relay) || (has_other && mailboxes.iter().all(holds))
     })
 }
 
-fn kept(home: &mut Home) -> Result<Option<Kept>> {
-    Ok(stored(home)?.filter(|kept| kept.phone == PeerKey(home.keeper.phone().public())))
+fn kept(env: &mut Env) -> Result<Option<Kept>> {
+    Ok(stored(env)?.filter(|kept| kept.phone == PeerKey(env.vault.phone().public())))
 }
 
-fn stored(home: &mut Home) -> Result<Option<Kept>> {
-    Ok(home.rows.first_bytes(&row(), &row().next())?.and_then(|(_, bytes)| decode(&bytes)))
+fn stored(env: &mut Env) -> Result<Option<Kept>> {
+    Ok(env.rows.first_bytes(&row(), &row().next())?.and_then(|(_, bytes)| decode(&bytes)))
 }
 
 fn row() -> RowKey {

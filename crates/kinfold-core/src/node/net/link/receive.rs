@@ -2,7 +2,7 @@
 
 use crate::fact::Run;
 use crate::journal::{Cut, Journal};
-use crate::node::Home;
+use crate::node::Env;
 use crate::node::net::Net;
 use crate::node::net::channel::Channel;
 use crate::wire::Message;
@@ -22,35 +22,35 @@ impl Net {
     /// Takes the messages of one frame about a journal that this phone holds.
     pub(in crate::node) fn receive(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &mut Journal,
         link: LinkId,
         messages: Vec<Message>,
     ) -> Result<Vec<Notice>> {
         let (id, mut notices) = (journal.id, Vec::new());
-        if !self.join(home, journal, link)? {
+        if !self.join(env, journal, link)? {
             if let Some(state) = self.links.get_mut(&link) {
                 let refuses =
                     messages.iter().any(|it| matches!(it, Message::Ask(_)) || it.is_goods());
-                refuses.then(|| state.session.send_busy(id, &mut home.counters));
+                refuses.then(|| state.session.send_busy(id, &mut env.counters));
             }
             return Ok(notices);
         }
         let mut messages = messages.into_iter().peekable();
         while let Some(message) = messages.next() {
-            self.dispatch(home, journal, link, message, &mut messages, &mut notices)?;
+            self.dispatch(env, journal, link, message, &mut messages, &mut notices)?;
         }
         let digest = journal.digest();
         let channels = self.topics.get_mut(&id).into_iter().flat_map(|it| &mut it.channels);
         channels.for_each(|channel| channel.note_own(digest));
-        self.note_level_mailboxes(home, journal)?;
+        self.note_level_mailboxes(env, journal)?;
         self.stirred.insert(id);
         Ok(notices)
     }
 
     fn dispatch(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &mut Journal,
         link: LinkId,
         message: Message,
@@ -61,40 +61,40 @@ impl Net {
         if !matches!(message, Message::Busy { .. })
             && let Some(state) = self.links.get_mut(&link)
         {
-            state.used_ms = home.now.monotonic_ms;
+            state.used_ms = env.now.monotonic_ms;
         }
-        self.note_word(home, journal, link, &message);
-        self.note_stance(home, journal, link, &message)?;
+        self.note_word(env, journal, link, &message);
+        self.note_stance(env, journal, link, &message)?;
         match message {
-            Message::Ask(ask) => self.on_ask(home, journal, link, &ask)?,
-            Message::Holds(digest) => self.on_holds(home, journal, link, digest),
-            Message::Has(has) => self.on_has(home, journal, link, has)?,
+            Message::Ask(ask) => self.on_ask(env, journal, link, &ask)?,
+            Message::Holds(digest) => self.on_holds(env, journal, link, digest),
+            Message::Has(has) => self.on_has(env, journal, link, has)?,
             Message::Lacks { salt, chain, lacks } => {
-                self.check_commits_had(home, journal, link, chain)?;
-                self.on_lacks(home, journal, link, salt, (chain, &lacks))?
+                self.check_commits_had(env, journal, link, chain)?;
+                self.on_lacks(env, journal, link, salt, (chain, &lacks))?
             }
             Message::Done(done) => {
                 let open = self.channel(journal.id, link).and_then(Channel::question);
                 let wanted = open.map(|it| std::mem::take(&mut it.wanted)).unwrap_or_default();
-                self.on_done(home, journal, link, &done, notices)?;
-                self.on_wanted(home, journal, link, wanted)?
+                self.on_done(env, journal, link, &done, notices)?;
+                self.on_wanted(env, journal, link, wanted)?
             }
-            Message::Denied { chain } => self.on_denied(home, journal, link, chain)?,
+            Message::Denied { chain } => self.on_denied(env, journal, link, chain)?,
             Message::Unadmitted { is_banned } => {
-                self.on_unadmitted(home, journal, link, is_banned)?
+                self.on_unadmitted(env, journal, link, is_banned)?
             }
-            Message::Former(relays) => self.on_former(home, journal.id, link, relays),
-            Message::Pass(pass) => self.on_pass(home, journal.id, link, pass)?,
-            Message::Forgotten(heads) => self.on_forgotten(home, journal, link, &heads)?,
+            Message::Former(relays) => self.on_former(env, journal.id, link, relays),
+            Message::Pass(pass) => self.on_pass(env, journal.id, link, pass)?,
+            Message::Forgotten(heads) => self.on_forgotten(env, journal, link, &heads)?,
             Message::Refilling(stage) => self.on_refilling(journal, link, stage),
-            Message::Wanted(wanted) => self.on_wanted(home, journal, link, wanted)?,
+            Message::Wanted(wanted) => self.on_wanted(env, journal, link, wanted)?,
             Message::Stamp(stamp) => self.on_stamp(journal, link, stamp),
             Message::Service => {
                 self.channel(journal.id, link).into_iter().for_each(|it| it.is_service = true)
             }
             Message::WordWanted(wanted) => self.on_word_wanted(journal.id, link, wanted),
             Message::Awaited | Message::Canvass(_) => {}
-            Message::Changed(digest) => self.on_changed(home, journal, link, digest),
+            Message::Changed(digest) => self.on_changed(env, journal, link, digest),
             Message::Missed => {
                 self.channel(journal.id, link).into_iter().for_each(Channel::on_missed)
             }
@@ -103,14 +103,14 @@ impl Net {
             }
             Message::Full { is_final } => self.on_full(journal, link, is_final),
             Message::Busy { retry_ms } => {
-                home.counters.busy_received += 1;
-                self.on_busy(home, journal, link, retry_ms);
+                env.counters.busy_received += 1;
+                self.on_busy(env, journal, link, retry_ms);
             }
-            Message::NeedsUpgrade(older) => self.on_needs_upgrade(home, journal.id, link, older),
+            Message::NeedsUpgrade(older) => self.on_needs_upgrade(env, journal.id, link, older),
             first => {
                 let rest = std::iter::from_fn(|| rest.next_if(Message::is_goods));
-                self.take_goods(home, journal, link, [first].into_iter().chain(rest))?;
-                notices.extend(self.announce(home, journal, Some(link))?);
+                self.take_goods(env, journal, link, [first].into_iter().chain(rest))?;
+                notices.extend(self.announce(env, journal, Some(link))?);
             }
         }
         Ok(())

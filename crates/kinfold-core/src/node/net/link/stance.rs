@@ -1,8 +1,8 @@
 //! Reading from a peer's answer whether it holds this guardian's stance (R12).
 
 use crate::journal::Journal;
-use crate::node::Home;
-use crate::node::home::stance_holders::{Look, Reach};
+use crate::node::Env;
+use crate::node::env::stance_holders::{Look, Reach};
 use crate::node::net::Net;
 use crate::statement::{Body, Kind, Slot};
 use crate::wire::Message;
@@ -19,20 +19,20 @@ impl Net {
     /// Call it before `message` ends its question.
     pub(super) fn note_stance(
         &mut self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
         link: LinkId,
         message: &Message,
     ) -> Result<()> {
-        let held_back = home.held_back(journal);
-        let patience_s = self.patience_s(home, journal);
+        let held_back = env.held_back(journal);
+        let patience_s = self.patience_s(env, journal);
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         if !matches!(message, Message::Busy { .. })
             && !std::mem::replace(&mut channel.has_spoken, true)
         {
-            let (peer, now_s) = (channel.reader.peer, home.steady_s());
+            let (peer, now_s) = (channel.reader.peer, env.steady_s());
             for request in &held_back {
-                home.with_stance_holders(journal, *request, |it| {
+                env.with_stance_holders(journal, *request, |it| {
                     it.note_answer(peer, now_s, patience_s)
                 })?;
             }
@@ -40,10 +40,10 @@ impl Net {
         if held_back.is_empty() {
             return Ok(());
         }
-        let (record, at_s) = (home.keeper.record(journal.id)?, home.steady_s());
+        let (record, at_s) = (env.vault.record(journal.id)?, env.steady_s());
         let Some((_, seat)) = record.guardian_in(&journal.epoch.circle) else { return Ok(()) };
         let slot = Slot::new(0, Kind::Stance, seat, 0);
-        let Some(stance) = journal.item(&mut home.rows, slot)? else { return Ok(()) };
+        let Some(stance) = journal.item(&mut env.rows, slot)? else { return Ok(()) };
         let is_old = self.links.get(&link).is_some_and(|it| !it.takes_warnings);
         let Some(channel) = self.channel(journal.id, link) else { return Ok(()) };
         // A service's relay of 0.8.0 answers the same after an outage.
@@ -64,24 +64,24 @@ impl Net {
             (Message::Denied { .. }, _) => false,
             _ => return Ok(()),
         };
-        let reach = if home.home_of(journal.id).any(|mailbox| mailbox == peer) {
-            Reach::Home
+        let reach = if env.home_of(journal.id).any(|mailbox| mailbox == peer) {
+            Reach::Env
         } else if journal.epoch.devices.iter().any(|it| it.seat.phone() == peer) {
             Reach::Device
         } else {
             Reach::Other
         };
         // Within one generation a mailbox loses nothing, so all it can lack is a newer stance.
-        let stamp = self.last_stamp(home, journal, link)?;
+        let stamp = self.last_stamp(env, journal, link)?;
         let mark = stamp.map_or(0, |it| u32::from_be_bytes(it.generation).into());
         let has_lost = !holds && (stamp.is_none() || matches!(message, Message::Denied { .. }));
         // Nobody closes the gap of a mailbox outside the home.
-        let has_break = has_lost || hides_outages || (has_gap && reach == Reach::Home);
-        let said = journal.statement(&mut home.rows, slot)?.map(|it| it.body);
+        let has_break = has_lost || hides_outages || (has_gap && reach == Reach::Env);
+        let said = journal.statement(&mut env.rows, slot)?.map(|it| it.body);
         let Some(Body::Stance(said)) = said else { return Ok(()) };
         let named = said.requests.iter().map(|(request, _)| request.id());
         for request in named.filter(|it| held_back.contains(it)) {
-            home.with_stance_holders(journal, request, |holders| {
+            env.with_stance_holders(journal, request, |holders| {
                 if has_break {
                     holders.note_break(peer);
                 }
@@ -96,18 +96,18 @@ impl Net {
     /// Notes each mailbox of the home whose answer this phone awaits. One that is cut off may never know that.
     pub(in crate::node) fn note_silent_holders(
         &self,
-        home: &mut Home,
+        env: &mut Env,
         journal: &Journal,
     ) -> Result<()> {
         let Some(topic) = self.topics.get(&journal.id) else { return Ok(()) };
-        let (now_s, patience_s) = (home.steady_s(), self.patience_s(home, journal));
+        let (now_s, patience_s) = (env.steady_s(), self.patience_s(env, journal));
         let has_spoken =
             |key| topic.channels.iter().any(|it| it.reader.peer == key && it.has_spoken);
-        for request in home.held_back(journal) {
+        for request in env.held_back(journal) {
             let silent =
-                home.home_of(journal.id).filter(|it| topic.wanted.contains(it) && !has_spoken(*it));
+                env.home_of(journal.id).filter(|it| topic.wanted.contains(it) && !has_spoken(*it));
             for mailbox in Vec::from_iter(silent) {
-                home.with_stance_holders(journal, request, |it| {
+                env.with_stance_holders(journal, request, |it| {
                     it.note_try(mailbox, now_s, patience_s)
                 })?;
             }
@@ -116,8 +116,8 @@ impl Net {
     }
 
     /// How old a try may be when its answer comes. One from an earlier wake has had none.
-    fn patience_s(&self, home: &Home, journal: &Journal) -> u64 {
-        let awake_ms = home.now.monotonic_ms.saturating_sub(self.online_since_ms);
+    fn patience_s(&self, env: &Env, journal: &Journal) -> u64 {
+        let awake_ms = env.now.monotonic_ms.saturating_sub(self.online_since_ms);
         (journal.epoch.circle.wait_s / 4)
             .clamp(PATIENCE_S[0], PATIENCE_S[1])
             .min(awake_ms.div_ceil(1000))

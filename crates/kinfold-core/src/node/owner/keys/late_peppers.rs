@@ -19,7 +19,7 @@ impl Owner<'_> {
         if unreadable.is_empty() {
             return Ok(());
         }
-        let mut items = journal.items(&mut self.home.rows, Section::of(journal.epoch.number))?;
+        let mut items = journal.items(&mut self.env.rows, Section::of(journal.epoch.number))?;
         items.retain(|item| item.slot.kind == Kind::KeyShares);
         let tried = Some(Hash::of("kinfold 1 peppers tried", &(items, &unreadable)));
         if std::mem::replace(&mut self.reader(journal).peppers_tried, tried) == tried {
@@ -28,12 +28,12 @@ impl Owner<'_> {
         let Some(device) = self.keyed_device(journal)? else { return Ok(()) };
         let (epoch, mut has_changed) = (journal.epoch.clone(), false);
         for (branch, (seq, _)) in unreadable {
-            let body = journal.body(&mut self.home.rows, Place { branch, seq })?;
+            let body = journal.body(&mut self.env.rows, Place { branch, seq })?;
             let Some((envelope, cipher)) = Envelope::split(body.bytes()) else { continue };
             let Some(number) = envelope.key_number.checked_sub(1) else { continue };
             let Some(mut key) = self.data_key(journal, envelope.key_number)? else { continue };
             let statements = journal.statements(
-                &mut self.home.rows,
+                &mut self.env.rows,
                 Section::of(epoch.number),
                 Kind::KeyShares,
             )?;

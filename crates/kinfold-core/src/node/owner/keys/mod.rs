@@ -12,7 +12,7 @@ use crate::crypto::{DataKey, Peppers};
 use crate::ids::encode;
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::home::shares::{
+use crate::node::env::shares::{
     Label, Latest, Wrapped, decode_peppered, derive_key, encode_peppered, key_shares_context,
     share_context,
 };
@@ -48,8 +48,8 @@ impl Owner<'_> {
     fn find_newest_key(&mut self, journal: &mut Journal) -> Result<()> {
         let table = journal.key(Table::DataKey);
         let mut from = table.clone();
-        while let Some((row, key)) = self.home.rows.first_bytes(&from, &table.clone().end())?
-            && self.home.opens_key(journal.id, &key)
+        while let Some((row, key)) = self.env.rows.first_bytes(&from, &table.clone().end())?
+            && self.env.opens_key(journal.id, &key)
         {
             journal.root.local.newest_key =
                 row.after(&table).try_into().ok().map(u64::from_be_bytes);
@@ -85,7 +85,7 @@ impl Owner<'_> {
                 self.keep_data_key(journal, number, key)?;
             }
             let Some((earlier, before)) = earlier.zip(dealt.checked_sub(1)) else { break };
-            dealt = journal.epoch_at(&mut self.home.rows, before)?.dealt;
+            dealt = journal.epoch_at(&mut self.env.rows, before)?.dealt;
             // One that is held may be from the handovers, and this one false.
             if self.stored_key(journal, &key_row(journal, Label::Wrap(dealt)))?.is_none() {
                 self.keep_key(journal, Label::Wrap(dealt), &earlier)?;
@@ -149,11 +149,11 @@ impl Owner<'_> {
     ) -> Result<Option<(Deal, GroupSecret)>> {
         let Some(wrapped) = self.keys_to_wrap(journal)? else { return Ok(None) };
         let (group, secret, shares) =
-            threshold::deal(&mut self.home.rng, circle.guardians.len(), circle.quorum());
+            threshold::deal(&mut self.env.rng, circle.guardians.len(), circle.quorum());
         let label = Label::Wrap(journal.root.chain);
         let wrap_key =
-            derive_key(&secret.sign(label.namespace(), &self.home.key_message(journal, label)?));
-        let latest = self.home.latest_peppers(journal, wrapped.first_number, &wrapped.keys)?;
+            derive_key(&secret.sign(label.namespace(), &self.env.key_message(journal, label)?));
+        let latest = self.env.latest_peppers(journal, wrapped.first_number, &wrapped.keys)?;
         let plain = encode_peppered(&wrapped, Some(&latest).filter(|it| !it.is_empty()));
         let wrapped = wrap_key.encrypt(&journal.id.0, &plain);
         let context = share_context(journal.id, group.public_key());
@@ -164,18 +164,18 @@ impl Owner<'_> {
             } else {
                 encode(share)
             });
-            let mut keys = self.home.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
-            let sealed = keys.find_map(|key| key.seal(&mut self.home.rng, &context, &share));
+            let mut keys = self.env.newest_seal_key(journal, seat)?.into_iter().chain([seat.seal]);
+            let sealed = keys.find_map(|key| key.seal(&mut self.env.rng, &context, &share));
             sealed.ok_or_else(|| {
                 Error::Invalid(format!(
                     "{:?} accepted with a bad key",
-                    self.home.first_card(journal.id, seat).name
+                    self.env.first_card(journal.id, seat).name
                 ))
             })
         });
         let shares = shares.collect::<Result<_>>()?;
         let deal = Deal { group, shares, wrapped };
-        self.home.note_passed_over(journal, circle, &deal)?;
+        self.env.note_passed_over(journal, circle, &deal)?;
         Ok(Some((deal, secret)))
     }
 
@@ -190,7 +190,7 @@ impl Owner<'_> {
 
     /// This phone's seat. A lost one still opens its key shares, so that its data can be read out (R15).
     fn keyed_device(&self, journal: &Journal) -> Result<Option<Device>> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let mut seats = record.seats.iter().chain(&record.lost);
         Ok(seats.find_map(|seat| journal.epoch.device(*seat)).cloned())
     }
@@ -206,11 +206,11 @@ impl Owner<'_> {
     ) -> Result<Vec<(Label, GroupSignature, Peppers)>> {
         let mut made = Vec::new();
         let statements =
-            journal.statements(&mut self.home.rows, Section::of(number), Kind::KeyShares)?;
+            journal.statements(&mut self.env.rows, Section::of(number), Kind::KeyShares)?;
         if statements.is_empty() {
             return Ok(made);
         }
-        let epoch = journal.epoch_at(&mut self.home.rows, number)?;
+        let epoch = journal.epoch_at(&mut self.env.rows, number)?;
         let Some(group) = epoch.group.as_ref().filter(|_| statements.len() >= epoch.quorum())
         else {
             return Ok(made);
@@ -225,7 +225,7 @@ impl Owner<'_> {
                 && is_wanted(self, label)?
                 && let Some(signature) = group.combine(
                     label.namespace(),
-                    &self.home.key_message(journal, label)?,
+                    &self.env.key_message(journal, label)?,
                     &shares,
                 )
             {
@@ -257,7 +257,7 @@ impl Owner<'_> {
             if let Body::KeyShares { sealed, .. } = &statement.body
                 && let Some(index) = epoch.circle.guardian(statement.author)
                 && let Some((_, sealed)) = sealed.iter().find(|(device, _)| *device == seat)
-                && let Ok(secret) = self.home.keeper.secret(seat)
+                && let Ok(secret) = self.env.vault.secret(seat)
                 && let Some(plain) = secret.open(&context, sealed)
                 && let Some((parts, pepper)) = decode_peppered::<Vec<(Label, Partial)>, _>(&plain)
             {
@@ -285,7 +285,7 @@ impl Owner<'_> {
                 return Ok(false);
             }
         }
-        self.home.rows.delete(&journal.key(Table::DataKey).number(number))?;
+        self.env.rows.delete(&journal.key(Table::DataKey).number(number))?;
         self.reader(journal).keys.clear();
         self.keep_data_key(journal, number, &kept).map(|()| true)
     }
@@ -295,9 +295,8 @@ impl Owner<'_> {
         journal: &Journal,
         row: &RowKey,
     ) -> Result<Option<DataKey>> {
-        let Some(cipher) = self.home.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
-        let plain =
-            self.home.keeper.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
+        let Some(cipher) = self.env.rows.get::<Vec<u8>>(row)? else { return Ok(None) };
+        let plain = self.env.vault.local_key().decrypt(&journal.id.0, &cipher).map(Zeroizing::new);
         let (key, peppers): (DataKey, _) =
             plain.and_then(|plain| decode_peppered(&plain)).ok_or_else(missing)?;
         Ok(Some(key.with(peppers.unwrap_or_default())))
@@ -310,7 +309,7 @@ impl Owner<'_> {
         key: &DataKey,
     ) -> Result<()> {
         let plain = encode_peppered(key, Some(&key.peppers).filter(|it| !it.all().is_empty()));
-        self.home.rows.put(row, &self.home.keeper.local_key().encrypt(&journal.id.0, &plain))
+        self.env.rows.put(row, &self.env.vault.local_key().encrypt(&journal.id.0, &plain))
     }
 }
 

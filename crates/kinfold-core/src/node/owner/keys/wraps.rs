@@ -16,7 +16,7 @@ use crate::ids::encode;
 use crate::journal::{Journal, Place};
 use crate::limits::WRAPPED_KEYS_MAX;
 use crate::node::Owner;
-use crate::node::home::shares::{Label, Latest, Wrapped, decode_peppered, first_wrapped};
+use crate::node::env::shares::{Label, Latest, Wrapped, decode_peppered, first_wrapped};
 use crate::node::owner::values::body::Envelope;
 use crate::rows::missing;
 
@@ -63,7 +63,7 @@ impl Owner<'_> {
         dealt: u64,
         key: &DataKey,
     ) -> Result<Option<Wrapped>> {
-        let plain = key.decrypt(&journal.id.0, &self.home.deal_at(journal, dealt)?.wrapped);
+        let plain = key.decrypt(&journal.id.0, &self.env.deal_at(journal, dealt)?.wrapped);
         let opened = plain.and_then(|plain| decode_peppered(&Zeroizing::new(plain)));
         Ok(opened.map(|(mut wrapped, latest): (Wrapped, Option<Latest>)| {
             latest.unwrap_or_default().season(wrapped.first_number, &mut wrapped.keys);
@@ -91,7 +91,7 @@ impl Owner<'_> {
                 }
             }
             wrap_key = wrapped.earlier.filter(|_| dealt > 0);
-            let before = journal.epoch_at(&mut self.home.rows, dealt.saturating_sub(1))?.dealt;
+            let before = journal.epoch_at(&mut self.env.rows, dealt.saturating_sub(1))?.dealt;
             // No wrap has room for these, and a new device makes them from the handovers.
             (before + 1..first_wrapped(before, dealt))
                 .for_each(|number| _ = lacking.remove(&number));
@@ -109,8 +109,7 @@ impl Owner<'_> {
         for (tip, branch) in journal.branches() {
             let mut seq = branch.start + 1;
             while seq <= tip.seq && proven.len() < differences.len() {
-                for body in journal.run_from(&mut self.home.rows, Place { seq, ..tip })?.run.bodies
-                {
+                for body in journal.run_from(&mut self.env.rows, Place { seq, ..tip })?.run.bodies {
                     if let Some((envelope, cipher)) = Envelope::split(body.bytes())
                         && differences.contains_key(&envelope.key_number)
                         && let Some(key) = self.data_key(journal, envelope.key_number)?

@@ -6,8 +6,8 @@ use super::{NO_ROOM, check};
 use crate::journal::{Journal, Poll, Starter};
 use crate::limits::DEVICE_PROPOSALS_MAX;
 use crate::node::Owner;
-use crate::node::home::record::{Intent, OpenOperation};
-use crate::node::home::standing::MaySign;
+use crate::node::env::record::{Intent, OpenOperation};
+use crate::node::env::standing::MaySign;
 use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, bar_nonce};
 use crate::roster::{Device, Epoch};
 use crate::statement::Body;
@@ -38,15 +38,15 @@ impl Owner<'_> {
     ) -> Result<()> {
         let id = operation.id;
         if let Some(number) = self.won_in(journal, operation)? {
-            let prior = journal.winner(&mut self.home.rows, number)?.prior;
-            self.home.set_state(id, OperationState::Committed(prior));
+            let prior = journal.winner(&mut self.env.rows, number)?.prior;
+            self.env.set_state(id, OperationState::Committed(prior));
             if let Intent::RemoveDevice(phone) = operation.intent {
                 self.refuse_additions_before(journal, id, phone)?;
             }
             let done = match operation.intent {
                 Intent::Deal(_) | Intent::Withdraw(_) => {
                     journal.epoch.number > number + 1
-                        || journal.relievers(&mut self.home.rows)?.len() >= journal.epoch.quorum()
+                        || journal.relievers(&mut self.env.rows)?.len() >= journal.epoch.quorum()
                 }
                 _ => device.is_none() || journal.root.local.newest_key >= Some(number + 2),
             };
@@ -63,25 +63,25 @@ impl Owner<'_> {
             }
             if done {
                 self.erase_old_seats(journal)?;
-                self.home.set_state(id, end);
+                self.env.set_state(id, end);
             }
             return Ok(());
         }
         if let Some((number, _)) = operation.proposed.filter(|it| it.0 < journal.epoch.number) {
-            let winner = journal.winner(&mut self.home.rows, number)?;
+            let winner = journal.winner(&mut self.env.rows, number)?;
             if let Intent::Withdraw(why) = &operation.intent {
-                self.home.set_state(id, OperationState::Refused(why.clone()));
+                self.env.set_state(id, OperationState::Refused(why.clone()));
                 return Ok(());
             }
             // A change of guardians makes these no less urgent.
             let lasts =
                 matches!(operation.intent, Intent::RemoveDevice(_) | Intent::CancelCompactions);
             if device.is_none() || (journal.epoch.generation > number && !lasts) {
-                let why = format!("it lost to {}", winner.describe(self.home.card_key(journal.id)));
+                let why = format!("it lost to {}", winner.describe(self.env.card_key(journal.id)));
                 return self.refuse_change(journal, operation, why);
             }
             if matches!(operation.intent, Intent::Delete)
-                && self.home.has_removed_since(journal, number)?
+                && self.env.has_removed_since(journal, number)?
             {
                 let why = "a device has been removed since it was asked for, and may have objected";
                 return self.refuse_change(journal, operation, why.into());
@@ -96,7 +96,7 @@ impl Owner<'_> {
                 Intent::SeatDevice(seat, _) if winner.bars(seat.phone()) => {
                     "that phone's removal".into()
                 }
-                _ => winner.describe(self.home.card_key(journal.id)),
+                _ => winner.describe(self.env.card_key(journal.id)),
             };
             let why = format!("it would undo {winner}, of which this phone had not heard");
             return self.refuse_change(journal, operation, why);
@@ -111,9 +111,9 @@ impl Owner<'_> {
             return Ok(());
         }
         let proposer = device.seat.key;
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         if may_sign.is_some() && self.withdraw_if_stalled(journal, &poll, (operation, proposer))? {
-            self.home.due.insert(journal.id);
+            self.env.due.insert(journal.id);
             return Ok(());
         }
         let intent = self.withdraw_if_in_vain(journal, &poll, &operation.intent)?;
@@ -153,7 +153,7 @@ impl Owner<'_> {
         let rotates = poll.made_by(proposer).any(|(_, it)| it.change() == Some(&Change::Rotate));
         if (needs_yes
             && rotates
-            && self.home.quota().beside(&poll).may_approve_unasked(journal, &self.home.rows))
+            && self.env.quota().beside(&poll).may_approve_unasked(journal, &self.env.rows))
             || matches!(&intent, Intent::Deal(circle) if self.put_off_for_seal_keys(journal, circle)?)
         {
             return Ok(());
@@ -176,17 +176,17 @@ impl Owner<'_> {
         let mut proposal = change
             .map(|change| Proposal { prior, motion: Motion::Change { proposer, nonce, change } });
         if let Ok(made) = &proposal {
-            proposal = journal.admit(&mut self.home.rows, made)?.and(proposal);
+            proposal = journal.admit(&mut self.env.rows, made)?.and(proposal);
         }
         match proposal {
             Err(why) => self.refuse_change(journal, operation, why)?,
             Ok(proposal) => {
                 let number = journal.epoch.number;
                 self.say_proposal(journal, proposer, proposal)?;
-                self.home.keeper.own_mut().open[0].proposed = Some((number, proposer));
-                self.home.set_state(id, OperationState::Proposed(prior));
+                self.env.vault.own_mut().open[0].proposed = Some((number, proposer));
+                self.env.set_state(id, OperationState::Proposed(prior));
                 // Its wait for newcomers begins now.
-                self.home.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
+                self.env.due.extend(matches!(intent, Intent::Deal(_)).then_some(journal.id));
             }
         }
         Ok(())
@@ -200,7 +200,7 @@ impl Owner<'_> {
         poll: &Poll,
         proposer: SeatKey,
     ) -> Result<bool> {
-        let fits = self.home.quota().beside(poll).may_approve_unasked(journal, &self.home.rows);
+        let fits = self.env.quota().beside(poll).may_approve_unasked(journal, &self.env.rows);
         if fits {
             let motion = Motion::Change { proposer, nonce: 0, change: Change::Rotate };
             self.say_proposal(journal, proposer, Proposal { prior: journal.epoch.state, motion })?;
@@ -212,10 +212,10 @@ impl Owner<'_> {
     fn won_in(&mut self, journal: &Journal, operation: &OpenOperation) -> Result<Option<u64>> {
         if matches!(operation.intent, Intent::CancelCompactions) {
             // Each of the owner's devices proposes the last one, in any epoch, and that does for all.
-            let open = self.home.keeper.own().open.iter().skip_while(|it| it.id != operation.id);
+            let open = self.env.vault.own().open.iter().skip_while(|it| it.id != operation.id);
             for it in open.filter(|it| matches!(it.intent, Intent::CancelCompactions)) {
                 if let won @ Some(_) =
-                    journal.cancelled_in(&mut self.home.rows, it.first_epoch(), it.nonce)?
+                    journal.cancelled_in(&mut self.env.rows, it.first_epoch(), it.nonce)?
                 {
                     return Ok(won);
                 }
@@ -224,9 +224,9 @@ impl Owner<'_> {
         }
         let ended = operation.proposed.filter(|(number, _)| *number < journal.epoch.number);
         let Some((number, seat)) = ended else { return Ok(None) };
-        let motion = journal.winner(&mut self.home.rows, number)?.motion;
+        let motion = journal.winner(&mut self.env.rows, number)?.motion;
         // An earlier release may have proposed it, under the plain nonce.
-        let epoch = journal.epoch_at(&mut self.home.rows, number)?;
+        let epoch = journal.epoch_at(&mut self.env.rows, number)?;
         let nonces = [operation.nonce_in(&epoch), operation.nonce];
         let is_it = |proposer, nonce| proposer == seat && nonces.contains(&nonce);
         Ok(matches!(motion, Motion::Change { proposer, nonce, .. } if is_it(proposer, nonce))
@@ -241,7 +241,7 @@ impl Owner<'_> {
         removal: OperationId,
         phone: PeerKey,
     ) -> Result<()> {
-        for operation in self.home.keeper.own().open.clone() {
+        for operation in self.env.vault.own().open.clone() {
             if operation.id < removal
                 && matches!(&operation.intent, Intent::SeatDevice(seat, _) if seat.phone() == phone)
                 && self.won_in(journal, &operation)?.is_none()
@@ -256,12 +256,12 @@ impl Owner<'_> {
     /// Whether guardians will approve by themselves what this device proposes now. It stops before
     /// they do, since the proposal and its votes take room too.
     pub(in crate::node) fn may_propose_unasked(&mut self, journal: &Journal) -> Result<bool> {
-        let mut limits = self.home.config.limits.clone();
+        let mut limits = self.env.config.limits.clone();
         let slack_bytes = (limits.chain_bytes_max / 64).max(SLACK_BYTES_MIN);
         limits.chain_bytes_max -= slack_bytes.min(limits.chain_bytes_max / 4);
-        let quota = Quota::of_phone(&limits, self.home.totals.bytes)
-            .beside(&journal.poll(&mut self.home.rows)?);
-        Ok(quota.may_approve_unasked(journal, &self.home.rows))
+        let quota = Quota::of_phone(&limits, self.env.totals.bytes)
+            .beside(&journal.poll(&mut self.env.rows)?);
+        Ok(quota.may_approve_unasked(journal, &self.env.rows))
     }
 
     fn refuse_change(
@@ -271,9 +271,9 @@ impl Owner<'_> {
         mut why: String,
     ) -> Result<()> {
         if let Intent::Deal(circle) = &operation.intent {
-            why = self.home.forget_acceptances(journal, circle, why)?;
+            why = self.env.forget_acceptances(journal, circle, why)?;
         }
-        self.home.set_state(operation.id, OperationState::Refused(why));
+        self.env.set_state(operation.id, OperationState::Refused(why));
         Ok(())
     }
 
@@ -284,13 +284,13 @@ impl Owner<'_> {
         proposer: SeatKey,
         proposal: Proposal,
     ) -> Result<()> {
-        self.home.say(
+        self.env.say(
             journal,
             proposer,
             journal.epoch.number,
             Body::Proposal(Box::new(proposal)),
         )?;
-        journal.try_commit(&mut self.home.rows)
+        journal.try_commit(&mut self.env.rows)
     }
 
     /// Withdraws the first operation if it is a guardian change with a newcomer that has lost its
@@ -314,8 +314,8 @@ impl Owner<'_> {
                 && circle.guardians.contains(seat)
                 && journal.epoch.seat(seat.key).is_none()
             {
-                self.home.forget_acceptance(journal, seat)?;
-                let name = format!("{:?}", self.home.first_card(journal.id, seat).name);
+                self.env.forget_acceptance(journal, seat)?;
+                let name = format!("{:?}", self.env.first_card(journal.id, seat).name);
                 if journal.is_revoked(seat.key) { &mut revoked } else { &mut gone }.insert(name);
             }
         }
@@ -328,22 +328,22 @@ impl Owner<'_> {
         }
         let names = Vec::from_iter(names).join(" and ");
         let why = format!("{names} {what} after accepting, and must accept a new invitation");
-        let withdraw = Intent::Withdraw(self.home.forget_acceptances(journal, circle, why)?);
-        self.home.keeper.own_mut().open[0].intent = withdraw.clone();
+        let withdraw = Intent::Withdraw(self.env.forget_acceptances(journal, circle, why)?);
+        self.env.vault.own_mut().open[0].intent = withdraw.clone();
         Ok(withdraw)
     }
 
     /// The change that `intent` means on the current state, or `None` while a key is missing.
     fn change(&mut self, journal: &Journal, intent: &Intent) -> Result<Option<Change>> {
         check(journal, intent).map_err(Error::Invalid)?;
-        self.home.check_not_late(journal, intent)?;
+        self.env.check_not_late(journal, intent)?;
         Ok(match intent {
             Intent::Rotate | Intent::Withdraw(_) => Some(Change::Rotate),
             Intent::CancelCompactions => Some(Change::CancelCompactions),
             Intent::Delete => Some(Change::Delete),
             Intent::SeatDevice(seat, consent) => {
                 let next = journal.epoch.devices_seated;
-                if !journal.has_room_for_branch(&mut self.home.rows, next, Starter::Here)? {
+                if !journal.has_room_for_branch(&mut self.env.rows, next, Starter::Here)? {
                     let why = "a new seat could start no log: that takes a guardian change first, \
                                which may keep the same guardians";
                     return Err(Error::Invalid(why.into()));
@@ -356,7 +356,7 @@ impl Owner<'_> {
                 None => Change::Rotate,
             }),
             Intent::Deal(circle) => {
-                let heads = journal.heads(&mut self.home.rows, &journal.root.settled)?;
+                let heads = journal.heads(&mut self.env.rows, &journal.root.settled)?;
                 self.deal(journal, circle)?.map(|(deal, _)| Change::Deal {
                     circle: circle.clone(),
                     deal,
@@ -371,11 +371,9 @@ impl Owner<'_> {
     }
 
     fn erase_old_seats(&mut self, journal: &Journal) -> Result<()> {
-        for seat in self.home.keeper.record(journal.id)?.seats.clone() {
-            if journal.epoch.seat(seat).is_none()
-                && journal.was_seated(&mut self.home.rows, seat)?
-            {
-                self.home.keeper.record_mut(journal.id)?.erase_seat(seat);
+        for seat in self.env.vault.record(journal.id)?.seats.clone() {
+            if journal.epoch.seat(seat).is_none() && journal.was_seated(&mut self.env.rows, seat)? {
+                self.env.vault.record_mut(journal.id)?.erase_seat(seat);
             }
         }
         Ok(())

@@ -11,9 +11,9 @@ mod unwanted;
 
 use crate::journal::{Journal, QueuedRemoval};
 use crate::limits::OPERATIONS_MAX;
-use crate::node::home::record::{Intent, OpenOperation};
-use crate::node::home::standing::{MaySign, Standing};
-use crate::node::{Home, Owner};
+use crate::node::env::record::{Intent, OpenOperation};
+use crate::node::env::standing::{MaySign, Standing};
+use crate::node::{Env, Owner};
 use crate::roster::{Circle, Seat};
 use crate::{Event, JournalId, OperationId, OperationState, PeerKey, Result};
 
@@ -24,11 +24,11 @@ impl Owner<'_> {
     pub(in crate::node) fn queue(&mut self, intent: Intent) -> OperationId {
         let journal = match &intent {
             Intent::Recover { request, .. } => Some(request.journal()),
-            _ => self.home.own_journal(),
+            _ => self.env.own_journal(),
         };
         let chain =
-            journal.and_then(|id| self.home.keeper.records().get(&id)).map_or(0, |it| it.chain);
-        let (nonce, own) = (self.home.rng.u64(), self.home.keeper.own_mut());
+            journal.and_then(|id| self.env.vault.records().get(&id)).map_or(0, |it| it.chain);
+        let (nonce, own) = (self.env.rng.u64(), self.env.vault.own_mut());
         own.operations = own.operations.wrapping_add(1);
         let id = OperationId(own.operations);
         own.open.push(OpenOperation {
@@ -47,12 +47,12 @@ impl Owner<'_> {
         journal: &mut Journal,
         may_sign: Option<MaySign>,
     ) -> Result<()> {
-        self.home.dates_since(journal)?;
+        self.env.dates_since(journal)?;
         may_sign.map_or(Ok(()), |_| self.repeat_unwanted(journal))?;
         self.note_own_additions(journal)?;
         may_sign.map_or(Ok(()), |_| self.remove_unwanted(journal))?;
         self.put_urgent_first();
-        while let Some(operation) = self.home.keeper.own().open.first().cloned() {
+        while let Some(operation) = self.env.vault.own().open.first().cloned() {
             // Any other operation ends the epoch by itself.
             if may_sign.is_some()
                 && matches!(operation.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete)
@@ -64,10 +64,10 @@ impl Owner<'_> {
                     self.advance_recovery(journal, &operation, request)?
                 }
                 _ => {
-                    self.advance_change(journal, &operation, self.home.device(journal), may_sign)?
+                    self.advance_change(journal, &operation, self.env.device(journal), may_sign)?
                 }
             }
-            if self.home.keeper.own().open.first().is_some_and(|first| first.id == operation.id) {
+            if self.env.vault.own().open.first().is_some_and(|first| first.id == operation.id) {
                 return Ok(());
             }
         }
@@ -81,46 +81,46 @@ impl Owner<'_> {
     /// Moves the removals of other devices to the front of the queue, since those may be stolen,
     /// and cancels behind them.
     fn put_urgent_first(&mut self) {
-        let open = &self.home.keeper.own().open;
-        let urgent = open.iter().filter(|it| self.home.removed_by(it).is_some());
+        let open = &self.env.vault.own().open;
+        let urgent = open.iter().filter(|it| self.env.removed_by(it).is_some());
         let urgent = Vec::from_iter(urgent.map(|it| it.id));
         let can_wait = |it: &OpenOperation| {
             (!urgent.contains(&it.id), !matches!(it.intent, Intent::CancelCompactions))
         };
         if !open.is_sorted_by_key(can_wait) {
-            self.home.keeper.own_mut().open.sort_by_key(can_wait);
+            self.env.vault.own_mut().open.sort_by_key(can_wait);
         }
     }
 }
 
-impl Home {
+impl Env {
     /// This device's next removal of another from journal `id`, if it is able to propose that.
     pub(in crate::node) fn queued_removal(&self, id: JournalId) -> Option<QueuedRemoval> {
-        let of = self.keeper.own().open.iter().find_map(|it| self.removed_by(it))?;
+        let of = self.vault.own().open.iter().find_map(|it| self.removed_by(it))?;
         (self.own_journal() == Some(id) && self.standing(id) == Standing::Sound)
-            .then(|| QueuedRemoval { by: PeerKey(self.keeper.phone().public()), of })
+            .then(|| QueuedRemoval { by: PeerKey(self.vault.phone().public()), of })
     }
 
     /// The other phone that `operation` removes.
     fn removed_by(&self, operation: &OpenOperation) -> Option<PeerKey> {
         match operation.intent {
-            Intent::RemoveDevice(phone) if phone.0 != self.keeper.phone().public() => Some(phone),
+            Intent::RemoveDevice(phone) if phone.0 != self.vault.phone().public() => Some(phone),
             _ => None,
         }
     }
 
     pub(in crate::node) fn refuse_all(&mut self, why: &str) {
-        while let Some(operation) = self.keeper.own().open.first() {
+        while let Some(operation) = self.vault.own().open.first() {
             self.set_state(operation.id, OperationState::Refused(why.into()));
         }
     }
 
     pub(in crate::node) fn set_state(&mut self, id: OperationId, state: OperationState) {
-        let open = &self.keeper.own().open;
+        let open = &self.vault.own().open;
         let Some(index) = open.iter().position(|open| open.id == id && open.state != state) else {
             return;
         };
-        let own = self.keeper.own_mut();
+        let own = self.vault.own_mut();
         own.open[index].state = state.clone();
         if let OperationState::Done(_) | OperationState::Refused(_) = state {
             own.open.remove(index);

@@ -10,7 +10,7 @@ use std::ops::Range;
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::env::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Motion, Proposal};
 
 impl OpenOperation {
@@ -33,21 +33,19 @@ impl Owner<'_> {
             Intent::Delete | Intent::Compact => {
                 let cancel = self.cancel_since(journal, operation.first_epoch())?;
                 let removal =
-                    journal.removal_of_objector(&mut self.home.rows, operation.first_epoch())?;
+                    journal.removal_of_objector(&mut self.env.rows, operation.first_epoch())?;
                 let cancel = cancel.or(removal.map(|began| began - 1));
-                return cancel
-                    .map(|number| journal.winner(&mut self.home.rows, number))
-                    .transpose();
+                return cancel.map(|number| journal.winner(&mut self.env.rows, number)).transpose();
             }
             _ => return Ok(None),
         };
         for number in (operation.first_epoch()..journal.epoch.number).rev() {
-            let winner = journal.winner(&mut self.home.rows, number)?;
-            let before = journal.epoch_at(&mut self.home.rows, number)?;
+            let winner = journal.winner(&mut self.env.rows, number)?;
+            let before = journal.epoch_at(&mut self.env.rows, number)?;
             let is_undone = match (added, winner.change()) {
                 (None, change) => matches!(change, Some(Change::Deal { .. })),
                 (Some(phone), _) => {
-                    let after = journal.epoch_at(&mut self.home.rows, number + 1)?;
+                    let after = journal.epoch_at(&mut self.env.rows, number + 1)?;
                     winner.bars(phone)
                         || (before.device_on(phone).is_some() && after.device_on(phone).is_none())
                 }
@@ -55,7 +53,7 @@ impl Owner<'_> {
             // Its caller queued that one too, and knew of it.
             let is_own = matches!(winner.motion, Motion::Change { proposer, .. } if before
                 .device(proposer)
-                .is_some_and(|device| device.seat.phone().0 == self.home.keeper.phone().public()));
+                .is_some_and(|device| device.seat.phone().0 == self.env.vault.phone().public()));
             if is_undone && !is_own {
                 return Ok(Some(winner));
             }
@@ -67,7 +65,7 @@ impl Owner<'_> {
     fn cancel_since(&mut self, journal: &Journal, first: u64) -> Result<Option<u64>> {
         for number in first..journal.epoch.number {
             if let Motion::Change { nonce: 1.., change: Change::CancelCompactions, .. } =
-                journal.winner(&mut self.home.rows, number)?.motion
+                journal.winner(&mut self.env.rows, number)?.motion
             {
                 return Ok(Some(number));
             }
@@ -82,7 +80,7 @@ impl Owner<'_> {
         epochs: Range<u64>,
     ) -> Result<Option<Proposal>> {
         for number in epochs {
-            let winner = journal.winner(&mut self.home.rows, number)?;
+            let winner = journal.winner(&mut self.env.rows, number)?;
             if winner.change().is_some_and(|change| !change.released().is_empty()) {
                 return Ok(Some(winner));
             }
@@ -93,11 +91,11 @@ impl Owner<'_> {
     /// Notes that this phone's own cancel has ended `epoch`. What is queued behind it was asked for later,
     /// but stays overtaken by any other cancel that won first.
     pub(super) fn note_own_cancel(&mut self, journal: &Journal, epoch: u64) -> Result<()> {
-        for (index, open) in self.home.keeper.own().open.clone().iter().enumerate() {
+        for (index, open) in self.env.vault.own().open.clone().iter().enumerate() {
             if matches!(open.intent, Intent::Delete | Intent::Compact)
                 && self.cancel_since(journal, open.first_epoch())? == Some(epoch)
             {
-                self.home.keeper.own_mut().open[index].chain = epoch + 2;
+                self.env.vault.own_mut().open[index].chain = epoch + 2;
             }
         }
         Ok(())

@@ -2,7 +2,7 @@
 
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::home::record::OpenOperation;
+use crate::node::env::record::OpenOperation;
 use crate::node::seats::check_not_holder;
 use crate::roster::Device;
 use crate::{OperationState, Request, Result};
@@ -21,51 +21,51 @@ impl Owner<'_> {
         let committed = matches!(operation.state, OperationState::Committed(_));
         // An earlier request of its own, which it replaced or cancelled, may have won in its place.
         let (mut has_won, mut generation) = (false, request.generation);
-        if let Some(Device { joined, .. }) = self.home.device(journal)
+        if let Some(Device { joined, .. }) = self.env.device(journal)
             && joined >= operation.chain.max(generation).max(1)
-            && journal.winner(&mut self.home.rows, joined - 1)?.change().is_none()
+            && journal.winner(&mut self.env.rows, joined - 1)?.change().is_none()
         {
             (has_won, generation) =
-                (true, journal.epoch_at(&mut self.home.rows, joined - 1)?.generation);
+                (true, journal.epoch_at(&mut self.env.rows, joined - 1)?.generation);
         }
         if epoch.generation == generation {
             let state = match check_not_holder(epoch, request.seat.phone()) {
                 Ok(()) => OperationState::Proposed(epoch.state),
                 Err(why) => {
-                    self.home.keeper.record_mut(journal.id)?.stop_awaiting_seat();
+                    self.env.vault.record_mut(journal.id)?.stop_awaiting_seat();
                     OperationState::Refused(why)
                 }
             };
-            self.home.set_state(id, state);
+            self.env.set_state(id, state);
             return Ok(());
         }
         // The epoch in which the request's generation ended.
-        let mut last = journal.epoch_at(&mut self.home.rows, epoch.generation.saturating_sub(1))?;
+        let mut last = journal.epoch_at(&mut self.env.rows, epoch.generation.saturating_sub(1))?;
         while last.generation > generation {
-            last = journal.epoch_at(&mut self.home.rows, last.generation - 1)?;
+            last = journal.epoch_at(&mut self.env.rows, last.generation - 1)?;
         }
         if !committed {
-            self.home.set_state(id, OperationState::Proposed(last.state));
+            self.env.set_state(id, OperationState::Proposed(last.state));
         }
         if has_won || epoch.device(request.seat.key).is_some() {
             if !committed {
-                self.home.keeper.device_mut(journal.id)?.win_recovery();
+                self.env.vault.device_mut(journal.id)?.win_recovery();
             }
-            self.home.set_state(id, OperationState::Committed(last.state));
-            if self.home.keeper.record(journal.id)?.device.ready {
-                self.home.set_state(id, OperationState::Done(last.state));
+            self.env.set_state(id, OperationState::Committed(last.state));
+            if self.env.vault.record(journal.id)?.device.ready {
+                self.env.set_state(id, OperationState::Done(last.state));
             }
             return Ok(());
         }
-        let seated = journal.was_seated(&mut self.home.rows, request.seat.key)?;
+        let seated = journal.was_seated(&mut self.env.rows, request.seat.key)?;
         let ended = if seated { epoch.removal.saturating_sub(1) } else { last.number };
         let winner = if epoch.number > 0 {
-            journal.winner(&mut self.home.rows, ended)?.describe(self.home.card_key(journal.id))
+            journal.winner(&mut self.env.rows, ended)?.describe(self.env.card_key(journal.id))
         } else {
             "the genesis".into()
         };
-        self.home.keeper.record_mut(journal.id)?.stop_awaiting_seat();
-        self.home.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
+        self.env.vault.record_mut(journal.id)?.stop_awaiting_seat();
+        self.env.set_state(id, OperationState::Refused(format!("it lost to {winner}")));
         Ok(())
     }
 }

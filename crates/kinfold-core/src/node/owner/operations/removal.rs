@@ -6,19 +6,19 @@
 use crate::Result;
 use crate::journal::Journal;
 use crate::node::Owner;
-use crate::node::home::record::Intent;
+use crate::node::env::record::Intent;
 
 impl Owner<'_> {
     pub(in crate::node) fn end_removed_seats(&mut self, journal: &mut Journal) -> Result<()> {
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         if record.is_behind() || record.seats.len() < 2 {
             return Ok(());
         }
-        let Some(device) = self.home.device(journal) else { return Ok(()) };
+        let Some(device) = self.env.device(journal) else { return Ok(()) };
         let mut removed = Vec::new();
         for &seat in record.seats.iter().filter(|seat| **seat != device.seat.key) {
-            if journal.was_seated(&mut self.home.rows, seat)?
-                && !journal.has_replaced(&mut self.home.rows, &device, seat)?
+            if journal.was_seated(&mut self.env.rows, seat)?
+                && !journal.has_replaced(&mut self.env.rows, &device, seat)?
             {
                 removed.push(seat);
             }
@@ -27,7 +27,7 @@ impl Owner<'_> {
             return Ok(());
         }
         // They end as if the phone had no seat. A rotation or a cancel harms nobody.
-        for operation in self.home.keeper.own().open.clone() {
+        for operation in self.env.vault.own().open.clone() {
             if !matches!(
                 operation.intent,
                 Intent::Recover { .. } | Intent::Rotate | Intent::CancelCompactions
@@ -36,8 +36,8 @@ impl Owner<'_> {
                 self.advance_change(journal, &operation, None, None)?;
             }
         }
-        self.home.forget_admitted(journal)?;
-        self.home.keeper.record_mut(journal.id)?.end_removed_seats(&removed, journal.root.chain);
+        self.env.forget_admitted(journal)?;
+        self.env.vault.record_mut(journal.id)?.end_removed_seats(&removed, journal.root.chain);
         Ok(())
     }
 }

@@ -3,7 +3,7 @@
 use crate::journal::{Journal, Poll, Waiting};
 use crate::limits::{DEAL_PATIENCE_S, GRACE_S, NEWCOMER_AHEAD_S};
 use crate::node::Owner;
-use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::env::record::{Intent, OpenOperation};
 use crate::proposal::{Change, Proposal};
 use crate::roster::Circle;
 use crate::{Result, SeatKey};
@@ -19,23 +19,22 @@ impl Owner<'_> {
     ) -> Result<bool> {
         let mut passed_over = 0;
         for seat in journal.stayers(circle) {
-            if self.home.newest_seal_key(journal, seat)?.is_some() {
+            if self.env.newest_seal_key(journal, seat)?.is_some() {
                 continue;
             }
-            let unanswered_s = self.home.unanswered_s(journal, seat.key)?;
-            let given = self.home.given_seal_keys(journal, seat)?.into_iter();
+            let unanswered_s = self.env.unanswered_s(journal, seat.key)?;
+            let given = self.env.given_seal_keys(journal, seat)?.into_iter();
             let given_s =
-                given.filter_map(|(nonce, _)| Some(self.home.time_of(journal, nonce)?.steady_s));
-            let since_s = given_s.fold(self.home.steady_s().saturating_sub(unanswered_s), u64::max);
-            if !self.home.has_disowned(journal, seat.key)?
-                && !self.heard.wait_until(self.home, since_s + DEAL_PATIENCE_S)
+                given.filter_map(|(nonce, _)| Some(self.env.time_of(journal, nonce)?.steady_s));
+            let since_s = given_s.fold(self.env.steady_s().saturating_sub(unanswered_s), u64::max);
+            if !self.env.has_disowned(journal, seat.key)?
+                && !self.heard.wait_until(self.env, since_s + DEAL_PATIENCE_S)
             {
                 return Ok(true);
             }
             passed_over += 1;
         }
-        Ok(passed_over >= circle.quorum()
-            || (passed_over > 0 && self.heard.put_off_vote(self.home)))
+        Ok(passed_over >= circle.quorum() || (passed_over > 0 && self.heard.put_off_vote(self.env)))
     }
 
     /// Withdraws a guardian change that has waited too long for a newcomer, whose phone may be
@@ -55,30 +54,30 @@ impl Owner<'_> {
         if let Some(key) = poll.left_without_share(id).next()
             && let Some((_, seat)) = journal.epoch.seat(key)
         {
-            let name = self.home.first_card(journal.id, seat).name;
+            let name = self.env.first_card(journal.id, seat).name;
             let why = format!(
                 "{name:?} could not open the new share: check the guardians' health, and then make \
                  the change again"
             );
             return self.withdraw(journal, circle, why).map(|()| true);
         }
-        let waits_for_all = self.home.waits_for_all(journal, id)?;
+        let waits_for_all = self.env.waits_for_all(journal, id)?;
         for seat in circle
             .guardians
             .iter()
             .filter(|seat| waits_for_all || journal.epoch.seat(seat.key).is_none())
         {
             if !poll.ready.contains(&(id, seat.key)) {
-                names.push(format!("{:?}", self.home.first_card(journal.id, seat).name));
+                names.push(format!("{:?}", self.env.first_card(journal.id, seat).name));
             }
         }
         if names.is_empty() {
-            if self.home.keeper.own().stalled.is_some() {
-                self.home.keeper.own_mut().stalled = None;
+            if self.env.vault.own().stalled.is_some() {
+                self.env.vault.own_mut().stalled = None;
             }
             return Ok(false);
         }
-        let most_s = if self.home.keeper.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
+        let most_s = if self.env.vault.own().open.len() > 1 { NEWCOMER_AHEAD_S } else { GRACE_S };
         if !self.wait_out_stall(operation.nonce, most_s) {
             return Ok(false);
         }
@@ -87,8 +86,8 @@ impl Owner<'_> {
     }
 
     fn withdraw(&mut self, journal: &Journal, circle: &Circle, why: String) -> Result<()> {
-        let why = self.home.forget_acceptances(journal, circle, why)?;
-        self.home.keeper.own_mut().open[0].intent = Intent::Withdraw(why);
+        let why = self.env.forget_acceptances(journal, circle, why)?;
+        self.env.vault.own_mut().open[0].intent = Intent::Withdraw(why);
         Ok(())
     }
 
@@ -96,15 +95,15 @@ impl Owner<'_> {
     /// for as long as it is proposed. So it does for a deletion or compaction that was withdrawn,
     /// against which this device's objection must otherwise reach every mailbox in every wake.
     pub(super) fn end_cancelled_change(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(proposer) = self.home.device(journal).map(|device| device.seat.key) else {
+        let Some(proposer) = self.env.device(journal).map(|device| device.seat.key) else {
             return Ok(());
         };
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let made = || poll.made_by(proposer).filter_map(|(_, made)| made.change());
-        let objections = &self.home.keeper.record(journal.id)?.device.objections;
+        let objections = &self.env.vault.record(journal.id)?.device.objections;
         let is_withdrawn = |(nonce, made): (u64, &Proposal)| {
             let name = made.question().unwrap_or(Waiting::id_in(journal.epoch.number + 1));
-            self.home.keeper.own().open.iter().all(|it| it.nonce != nonce)
+            self.env.vault.own().open.iter().all(|it| it.nonce != nonce)
                 && (matches!(made.change(), Some(Change::Deal { .. }))
                     || (made.destroys() && objections.contains(&name)))
         };
@@ -119,14 +118,14 @@ impl Owner<'_> {
 
     /// Whether the operation with `nonce` has waited for `most_s`.
     fn wait_out_stall(&mut self, nonce: u64, most_s: u64) -> bool {
-        let since_s = match self.home.keeper.own().stalled {
+        let since_s = match self.env.vault.own().stalled {
             Some((timed, since_s)) if timed == nonce => since_s,
             _ => {
-                let since_s = self.home.end_of_wait(0);
-                self.home.keeper.own_mut().stalled = Some((nonce, since_s));
+                let since_s = self.env.end_of_wait(0);
+                self.env.vault.own_mut().stalled = Some((nonce, since_s));
                 since_s
             }
         };
-        self.heard.wait_until(self.home, since_s.saturating_add(most_s))
+        self.heard.wait_until(self.env, since_s.saturating_add(most_s))
     }
 }

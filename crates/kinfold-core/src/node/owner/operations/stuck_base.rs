@@ -19,15 +19,15 @@ impl Owner<'_> {
     pub(in crate::node) fn note_no_room(&mut self, journal: &Journal, theirs: &Cut) -> Result<()> {
         if let Some(base) = self.last_lone_base(journal)?.filter(|it| !theirs.has(*it))
             && let seat = journal.root.branches[base.branch].tip.log.seat
-            && journal.has_room_for_branch(&mut self.home.rows, seat, Starter::Here)?
-            && let lineage = journal.closure(&mut self.home.rows, base)?
+            && journal.has_room_for_branch(&mut self.env.rows, seat, Starter::Here)?
+            && let lineage = journal.closure(&mut self.env.rows, base)?
             // With no want of ancestors, another base would fit no better.
             && lineage.ancestors.places().any(|it| it != base && !theirs.has(it))
-            && let Some(plan) = journal.plan_base_within(&mut self.home.rows, lineage.based, theirs)?
+            && let Some(plan) = journal.plan_base_within(&mut self.env.rows, lineage.based, theirs)?
             && self.is_new_plan(journal, &plan.1)?
         {
             self.reader(journal).better_base = Some(plan);
-            self.home.due.insert(journal.id);
+            self.env.due.insert(journal.id);
         }
         Ok(())
     }
@@ -35,9 +35,9 @@ impl Owner<'_> {
     pub(in crate::node) fn replace_stuck_base(&mut self, journal: &mut Journal) -> Result<()> {
         if let Some((base, parents)) = self.reader(journal).better_base.take()
             && self.last_lone_base(journal)?.is_some()
-            && let Some(device) = self.home.device(journal)
+            && let Some(device) = self.env.device(journal)
         {
-            self.home.keeper.device_mut(journal.id)?.take_unused_stream();
+            self.env.vault.device_mut(journal.id)?.take_unused_stream();
             self.write_base(journal, &device, base, parents)?;
         }
         let bases = self.lone_bases(journal)?;
@@ -47,10 +47,10 @@ impl Owner<'_> {
         let branch = bases[stuck].branch;
         let log = journal.root.branches[branch].tip.log;
         // Should a peer bring it after all, it comes back as a fact of an earlier log.
-        self.home.keeper.device_mut(journal.id)?.give_up_log(log);
+        self.env.vault.device_mut(journal.id)?.give_up_log(log);
         let rows = journal.key(Table::Segment).index(branch);
-        self.home.rows.delete_range(&rows, &rows.clone().end())?;
-        self.home.renumber(journal)
+        self.env.rows.delete_range(&rows, &rows.clone().end())?;
+        self.env.renumber(journal)
     }
 
     /// Whether a base that it has replaced is neither acknowledged nor taken back.
@@ -80,7 +80,7 @@ impl Owner<'_> {
         if tip.seq > 1 || journal.root.settled.has(tip) {
             return Ok(false);
         }
-        let Run { log, base: Some(base), .. } = journal.segment(&mut self.home.rows, tip)?.run
+        let Run { log, base: Some(base), .. } = journal.segment(&mut self.env.rows, tip)?.run
         else {
             return Ok(false);
         };
@@ -88,7 +88,7 @@ impl Owner<'_> {
             let other = journal.root.branches[place.branch].tip.log;
             if other.seat == log.seat
                 && other.device_stream() > log.device_stream()
-                && journal.closure(&mut self.home.rows, place)?.based >= base.epoch
+                && journal.closure(&mut self.env.rows, place)?.based >= base.epoch
             {
                 return Ok(true);
             }
@@ -99,9 +99,9 @@ impl Owner<'_> {
     /// Whether each base so far has an ancestor that one with `parents` would not have. Or two
     /// full peers could make the device sign the same two by turns.
     fn is_new_plan(&mut self, journal: &Journal, parents: &[crate::Head]) -> Result<bool> {
-        let below = journal.find_held(&mut self.home.rows, parents)?.ancestors;
+        let below = journal.find_held(&mut self.env.rows, parents)?.ancestors;
         for base in self.lone_bases(journal)? {
-            let lineage = journal.closure(&mut self.home.rows, base)?;
+            let lineage = journal.closure(&mut self.env.rows, base)?;
             if lineage.ancestors.places().all(|it| it == base || below.has(it)) {
                 return Ok(false);
             }
@@ -118,8 +118,8 @@ impl Owner<'_> {
     /// The bases that this new device waits on, oldest first, if it has written nothing else and no
     /// fact descends from one.
     fn lone_bases(&mut self, journal: &Journal) -> Result<Vec<Place>> {
-        let Some(device) = self.home.device(journal) else { return Ok(Vec::new()) };
-        let record = self.home.keeper.record(journal.id)?;
+        let Some(device) = self.env.device(journal) else { return Ok(Vec::new()) };
+        let record = self.env.vault.record(journal.id)?;
         if record.device.ready || record.is_behind() || journal.root.halted {
             return Ok(Vec::new());
         }
@@ -129,12 +129,12 @@ impl Owner<'_> {
         for (base, branch) in &own {
             if base.seq > 1
                 || !record.device.written.contains(&branch.tip)
-                || journal.segment(&mut self.home.rows, *base)?.run.base.is_none()
+                || journal.segment(&mut self.env.rows, *base)?.run.base.is_none()
             {
                 return Ok(Vec::new());
             }
             for (tip, _) in journal.named_branches().filter(|(tip, _)| tip != base) {
-                if journal.closure(&mut self.home.rows, tip)?.ancestors.has(*base) {
+                if journal.closure(&mut self.env.rows, tip)?.ancestors.has(*base) {
                     return Ok(Vec::new());
                 }
             }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::journal::Journal;
 use crate::limits::OPERATIONS_MAX;
 use crate::node::Owner;
-use crate::node::home::record::{Intent, OpenOperation};
+use crate::node::env::record::{Intent, OpenOperation};
 use crate::proposal::{Change, HEEDS_BARS, Motion, Proposal, bar_nonce};
 use crate::roster::Device;
 use crate::rows::{RowKey, Table};
@@ -52,31 +52,31 @@ impl Owner<'_> {
         phones.retain(|it| it.0 != phone);
         phones.insert(0, (phone, journal.root.chain));
         phones.truncate(OPERATIONS_MAX);
-        self.home.rows.put(&journal.key(Table::Unwanted), &phones)?;
-        self.home.say(journal, author, 0, Unwanted(phones).body()).map(drop)
+        self.env.rows.put(&journal.key(Table::Unwanted), &phones)?;
+        self.env.say(journal, author, 0, Unwanted(phones).body()).map(drop)
     }
 
     /// A letter goes with its seat, so a new key says it again. A row that was lost comes back from the letter.
     pub(super) fn repeat_unwanted(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(device) = self.home.device(journal) else { return Ok(()) };
+        let Some(device) = self.env.device(journal) else { return Ok(()) };
         let (row, said) =
             (journal.key(Table::Unwanted), self.unwanted_by(journal, device.seat.key)?);
-        match self.home.rows.get::<Unwanted>(&row)?.unwrap_or_default().0 {
+        match self.env.rows.get::<Unwanted>(&row)?.unwrap_or_default().0 {
             kept if kept == said => Ok(()),
             kept if said.is_empty() => {
-                self.home.say(journal, device.seat.key, 0, Unwanted(kept).body()).map(drop)
+                self.env.say(journal, device.seat.key, 0, Unwanted(kept).body()).map(drop)
             }
-            _ => self.home.rows.put(&row, &said),
+            _ => self.env.rows.put(&row, &said),
         }
     }
 
     /// Proposes the bar for a removal that this device refused under 0.9.0, unless a commit has seated or
     /// barred that phone since.
     pub(super) fn bar_unwanted(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(proposer) = self.home.device(journal).map(|it| it.seat.key) else { return Ok(()) };
+        let Some(proposer) = self.env.device(journal).map(|it| it.seat.key) else { return Ok(()) };
         for (phone, chain) in self.unwanted_by(journal, proposer)? {
             if !self.is_answered(journal, phone, chain)?
-                && journal.poll(&mut self.home.rows)?.made_by(proposer).next().is_none()
+                && journal.poll(&mut self.env.rows)?.made_by(proposer).next().is_none()
                 && self.may_propose_unasked(journal)?
             {
                 let (nonce, change) = (bar_nonce(phone), Change::Rotate);
@@ -91,8 +91,8 @@ impl Owner<'_> {
     /// Whether a commit beyond the first `chain` has seated or barred `phone`.
     fn is_answered(&mut self, journal: &Journal, phone: PeerKey, chain: u64) -> Result<bool> {
         for number in chain.saturating_sub(1)..journal.epoch.number {
-            if journal.winner(&mut self.home.rows, number)?.bars(phone)
-                || journal.epoch_at(&mut self.home.rows, number + 1)?.device_on(phone).is_some()
+            if journal.winner(&mut self.env.rows, number)?.bars(phone)
+                || journal.epoch_at(&mut self.env.rows, number + 1)?.device_on(phone).is_some()
             {
                 return Ok(true);
             }
@@ -102,10 +102,10 @@ impl Owner<'_> {
 
     /// Marks the operation that has just been queued, if it is an addition and [`HAS_HEARD`].
     pub(in crate::node) fn mark_if_heard(&mut self, journal: &Journal) -> Result<()> {
-        let Some(last) = self.home.keeper.own().open.last() else { return Ok(()) };
+        let Some(last) = self.env.vault.own().open.last() else { return Ok(()) };
         if let Some(addition) = self.own_addition(last)
             && self.is_unwanted(journal, &addition)?
-            && let Some(last) = self.home.keeper.own_mut().open.last_mut()
+            && let Some(last) = self.env.vault.own_mut().open.last_mut()
         {
             last.nonce |= HAS_HEARD;
         }
@@ -114,7 +114,7 @@ impl Owner<'_> {
 
     /// Notes this device's open additions, since a letter may come only when they are done.
     pub(super) fn note_own_additions(&mut self, journal: &Journal) -> Result<()> {
-        let open = self.home.keeper.own().open.iter();
+        let open = self.env.vault.own().open.iter();
         let additions = Vec::from_iter(open.filter_map(|it| self.own_addition(it)));
         additions.into_iter().try_for_each(|it| self.note_addition(journal, it))
     }
@@ -122,7 +122,7 @@ impl Owner<'_> {
     fn own_addition(&self, operation: &OpenOperation) -> Option<Addition> {
         let Intent::SeatDevice(seat, _) = &operation.intent else { return None };
         let (nonce, phone) = (operation.nonce, seat.phone());
-        let adder = PeerKey(self.home.keeper.phone().public());
+        let adder = PeerKey(self.env.vault.phone().public());
         let heard_chain =
             if nonce & HAS_HEARD == HAS_HEARD { operation.chain } else { operation.first_epoch() };
         (phone != adder).then_some(Addition { nonce, phone, adder, heard_chain, undoing: None })
@@ -142,11 +142,11 @@ impl Owner<'_> {
     pub(super) fn remove_unwanted(&mut self, journal: &Journal) -> Result<()> {
         let mut additions = self.additions(journal)?;
         for index in 0..additions.len() {
-            let (addition, own) = (&additions[index], self.home.keeper.own());
+            let (addition, own) = (&additions[index], self.env.vault.own());
             let Some(device) = journal.epoch.device_on(addition.phone) else { continue };
             // After a crash, the row may name an operation that the vault lacks.
             if addition.undoing.is_some_and(|id| id.0 <= own.operations)
-                || own.open.iter().any(|it| self.home.removed_by(it) == Some(addition.phone))
+                || own.open.iter().any(|it| self.env.removed_by(it) == Some(addition.phone))
                 || !self.is_unwanted(journal, addition)?
                 || self
                     .added_by(journal, device)?
@@ -155,10 +155,10 @@ impl Owner<'_> {
                 continue;
             }
             let removal = Change::RemoveDevice(device.seat.key);
-            let poll = journal.poll(&mut self.home.rows)?;
+            let poll = journal.poll(&mut self.env.rows)?;
             if poll.proposals.values().all(|it| it.change() != Some(&removal)) {
                 additions[index].undoing = Some(self.queue(Intent::RemoveDevice(addition.phone)));
-                self.home.rows.put(&additions_row(journal), &additions)?;
+                self.env.rows.put(&additions_row(journal), &additions)?;
             }
         }
         Ok(())
@@ -168,12 +168,12 @@ impl Owner<'_> {
     fn added_by(&mut self, journal: &Journal, device: &Device) -> Result<Option<u64>> {
         let mut joined = device.joined;
         while let Some(number) = joined.checked_sub(1) {
-            let before = journal.epoch_at(&mut self.home.rows, number)?;
+            let before = journal.epoch_at(&mut self.env.rows, number)?;
             if let Some(earlier) = before.device_on(device.seat.phone()) {
                 joined = earlier.joined;
                 continue;
             }
-            let motion = journal.winner(&mut self.home.rows, number)?.motion;
+            let motion = journal.winner(&mut self.env.rows, number)?.motion;
             return Ok(if let Motion::Change { nonce, .. } = motion { Some(nonce) } else { None });
         }
         Ok(None)
@@ -196,15 +196,15 @@ impl Owner<'_> {
         }
         additions.insert(0, addition);
         additions.truncate(OPERATIONS_MAX);
-        self.home.rows.put(&additions_row(journal), &additions)
+        self.env.rows.put(&additions_row(journal), &additions)
     }
 
     fn additions(&mut self, journal: &Journal) -> Result<Vec<Addition>> {
-        Ok(self.home.rows.get(&additions_row(journal))?.unwrap_or_default())
+        Ok(self.env.rows.get(&additions_row(journal))?.unwrap_or_default())
     }
 
     fn unwanted_by(&mut self, journal: &Journal, device: SeatKey) -> Result<Vec<(PeerKey, u64)>> {
-        Ok(journal.letter::<Unwanted>(&mut self.home.rows, device, None)?.unwrap_or_default().0)
+        Ok(journal.letter::<Unwanted>(&mut self.env.rows, device, None)?.unwrap_or_default().0)
     }
 }
 

@@ -4,11 +4,11 @@ use super::release::Due;
 use super::survey::Survey;
 use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
-use crate::node::home::calm::Dutiful;
-use crate::node::home::heard::Want;
-use crate::node::home::record::Intent;
-use crate::node::home::standing::MaySign;
-use crate::node::{DAY_S, Home, Owner};
+use crate::node::env::calm::Dutiful;
+use crate::node::env::heard::Want;
+use crate::node::env::record::Intent;
+use crate::node::env::standing::MaySign;
+use crate::node::{DAY_S, Env, Owner};
 use crate::proposal::{Change, Compaction, Motion, Proposal};
 use crate::roster::Device;
 use crate::{Event, Result};
@@ -32,26 +32,24 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
     ) -> Result<Compaction> {
-        let (survey, named) = (self.survey(journal)?, self.home.named_by_waiting(journal, true)?);
+        let (survey, named) = (self.survey(journal)?, self.env.named_by_waiting(journal, true)?);
         self.plan_compaction(journal, &survey, &named, Compaction::ASKED)
     }
 
     pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
-        journal.used_bytes(&self.home.config.limits)
-            >= self.home.config.limits.journal_bytes_max / 5 * 4
+        journal.used_bytes(&self.env.config.limits)
+            >= self.env.config.limits.journal_bytes_max / 5 * 4
     }
 
     /// Warns once a day while the journal is four fifths full.
     pub(in crate::node::owner) fn warn_of_space(&mut self, journal: &mut Journal) {
-        let (used_bytes, quota_bytes) = (
-            journal.used_bytes(&self.home.config.limits),
-            self.home.config.limits.journal_bytes_max,
-        );
+        let (used_bytes, quota_bytes) =
+            (journal.used_bytes(&self.env.config.limits), self.env.config.limits.journal_bytes_max);
         let is_low = self.is_space_low(journal);
-        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.home.steady_s());
+        let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.env.steady_s());
         if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
             (*warned_s, journal.dirty) = (Some(now_s), true);
-            self.home.emit(Event::SpaceLow { used_bytes, quota_bytes });
+            self.env.emit(Event::SpaceLow { used_bytes, quota_bytes });
         }
     }
 
@@ -61,7 +59,7 @@ impl Owner<'_> {
         journal: &mut Journal,
         device: &Device,
     ) -> Result<()> {
-        self.heard.time_compactions(self.home, journal)?;
+        self.heard.time_compactions(self.env, journal)?;
         let survey = &mut None;
         let is_blind = self.check_compactions(journal, survey)?;
         let is_indexed = journal.root.local.indexed.covers(&journal.root.settled);
@@ -85,22 +83,22 @@ impl Owner<'_> {
         survey: &mut Option<Survey>,
         (is_blind, is_indexed): (bool, bool),
     ) -> Result<()> {
-        let opposition = journal.opposition(&mut self.home.rows)?;
+        let opposition = journal.opposition(&mut self.env.rows)?;
         let cancels = self.must_cancel(journal, &opposition, is_blind)?
-            && self.home.has_room_for(journal, &Change::CancelCompactions);
+            && self.env.has_room_for(journal, &Change::CancelCompactions);
         // Its own consent may be the last that a release needs.
         self.publish_consent(journal)?;
         let due = if opposition.objects { None } else { self.due_release(journal)? };
         let (compactions, proposer) = (&journal.root.compactions, device.seat.key);
         let wanted_s =
             compactions.plan.wanted_s.filter(|_| compactions.waiting.len() < COMPACTIONS_MAX / 2);
-        if self.home.open_cancel().is_some()
+        if self.env.open_cancel().is_some()
             || !(cancels || (is_indexed && (due.is_some() || wanted_s.is_some())))
         {
             return Ok(());
         }
 
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let is_cancelling =
             poll.proposals.values().any(|it| it.change() == Some(&Change::CancelCompactions));
         let left = DEVICE_PROPOSALS_MAX.saturating_sub(poll.made_by(proposer).count());
@@ -137,8 +135,8 @@ impl Owner<'_> {
     /// After a theft, the owner gets the whole wait again to undo what the thief wrote, unless the
     /// journal would run out of room meanwhile.
     pub(super) fn must_start_again(&self, journal: &Journal, waiting: &Waiting) -> bool {
-        let has_room = journal.used_bytes(&self.home.config.limits)
-            < self.home.config.limits.journal_bytes_max / 3;
+        let has_room = journal.used_bytes(&self.env.config.limits)
+            < self.env.config.limits.journal_bytes_max / 3;
         !waiting.deletes && waiting.since > waiting.epoch && has_room
     }
 
@@ -148,9 +146,9 @@ impl Owner<'_> {
         journal: &mut Journal,
         proof: MaySign,
     ) -> Result<()> {
-        self.heard.time_compactions(self.home, journal)?;
-        if self.home.is_late_to_check(journal) {
-            self.heard.want(self.home, Want::FetchClosed);
+        self.heard.time_compactions(self.env, journal)?;
+        if self.env.is_late_to_check(journal) {
+            self.heard.want(self.env, Want::FetchClosed);
         }
         self.publish_objections(journal, proof)
     }
@@ -172,10 +170,10 @@ impl Owner<'_> {
         let is_stuck = is_blind && self.heard.has_drained && journal.root.local.waiting.is_empty();
         let is_unwanted = |it: &Waiting| match it.check {
             Check::Passed => self.must_start_again(journal, it),
-            _ => is_stuck && self.home.steady_s() >= it.until_s.saturating_add(CHECK_PATIENCE_S),
+            _ => is_stuck && self.env.steady_s() >= it.until_s.saturating_add(CHECK_PATIENCE_S),
         };
         Ok(journal.root.compactions.waiting.iter().any(is_unwanted)
-            || journal.removal_of_objector(&mut self.home.rows, first)?.is_some())
+            || journal.removal_of_objector(&mut self.env.rows, first)?.is_some())
     }
 
     /// Guardians cannot see what a compaction names, so each device looks, and tells its app.
@@ -189,7 +187,7 @@ impl Owner<'_> {
         for index in 0..journal.root.compactions.waiting.len() {
             let waiting = journal.root.compactions.waiting[index];
             if waiting.check == Check::Unseen {
-                self.home.emit(if waiting.deletes {
+                self.env.emit(if waiting.deletes {
                     Event::DeletionWaits
                 } else {
                     Event::CompactionWaits
@@ -204,10 +202,10 @@ impl Owner<'_> {
                     let check = self.check(journal, survey, waiting.epoch)?;
                     (is_blind, is_surveying) = (check == Some(Check::Pending), check.is_none());
                     if check == Some(Check::Passed)
-                        && journal.compaction(&mut self.home.rows, waiting.epoch)?.is_crowded()
+                        && journal.compaction(&mut self.env.rows, waiting.epoch)?.is_crowded()
                     {
                         // What it had no room for follows at once.
-                        journal.root.compactions.plan.wanted_s.get_or_insert(self.home.steady_s());
+                        journal.root.compactions.plan.wanted_s.get_or_insert(self.env.steady_s());
                     }
                     check
                 }
@@ -216,8 +214,8 @@ impl Owner<'_> {
             journal.dirty |= check != waiting.check;
             journal.root.compactions.waiting[index].check = check;
         }
-        if is_blind && self.home.is_late_to_check(journal) {
-            self.heard.want(self.home, Want::FetchClosed);
+        if is_blind && self.env.is_late_to_check(journal) {
+            self.heard.want(self.env, Want::FetchClosed);
         }
         Ok(is_blind)
     }
@@ -229,18 +227,18 @@ impl Owner<'_> {
         made: &mut Option<Survey>,
         epoch: u64,
     ) -> Result<Option<Check>> {
-        let compaction = journal.compaction(&mut self.home.rows, epoch)?;
-        let below = journal.settled_below(&mut self.home.rows, &compaction)?;
+        let compaction = journal.compaction(&mut self.env.rows, epoch)?;
+        let below = journal.settled_below(&mut self.env.rows, &compaction)?;
         let Some(below) = below.filter(|below| journal.root.local.indexed.covers(below)) else {
             return Ok(Some(Check::Pending));
         };
         let Some(survey) = self.survey_once(journal, made)? else { return Ok(None) };
         if !survey.covered.covers(&below) {
             // It began too early, so it takes another.
-            self.home.upkeep.unfinished.insert(journal.id);
+            self.env.upkeep.unfinished.insert(journal.id);
             return Ok(None);
         }
-        let is_sound = survey.allows(journal, &mut self.home.rows, &compaction)?;
+        let is_sound = survey.allows(journal, &mut self.env.rows, &compaction)?;
         Ok(Some(if is_sound { Check::Passed } else { Check::Failed }))
     }
 
@@ -259,7 +257,7 @@ impl Owner<'_> {
             let Some(check) = self.check(journal, survey, epoch)? else { return Ok(None) };
             if check != Check::Passed {
                 (journal.root.compactions.waiting[index].check, journal.dirty) = (check, true);
-                self.home.due.insert(journal.id);
+                self.env.due.insert(journal.id);
                 return Ok(None);
             }
         }
@@ -268,13 +266,13 @@ impl Owner<'_> {
     }
 
     fn look_for_space(&mut self, journal: &mut Journal, survey: &mut Option<Survey>) -> Result<()> {
-        let (mut plan, now_s) = (journal.root.compactions.plan, self.home.steady_s());
+        let (mut plan, now_s) = (journal.root.compactions.plan, self.env.steady_s());
         if let Some(look_s) = plan.look_s {
             // Checking a compaction takes a survey too. So a look uses one that is at hand, and
             // waits for one that is coming.
             if plan.wanted_s.is_some()
                 || (survey.is_none()
-                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.home.rows)?)))
+                    && (now_s < look_s || is_compacting(&journal.poll(&mut self.env.rows)?)))
             {
                 return Ok(());
             }
@@ -285,7 +283,7 @@ impl Owner<'_> {
             if let Some(bytes) = found
                 && ((now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
                     && journal.root.compactions.waiting.len() < SMALL_COMPACTIONS_MAX)
-                    || bytes >= self.home.config.limits.journal_bytes_max / QUOTA_PARTS)
+                    || bytes >= self.env.config.limits.journal_bytes_max / QUOTA_PARTS)
             {
                 plan.wanted_s = Some(now_s);
             }
@@ -301,7 +299,7 @@ impl Owner<'_> {
         survey: &mut Option<Survey>,
     ) -> Result<Option<Compaction>> {
         let Some(survey) = self.survey_once(journal, survey)? else { return Ok(None) };
-        let named = self.home.named_by_waiting(journal, false)?;
+        let named = self.env.named_by_waiting(journal, false)?;
         let compaction = self.plan_compaction(journal, survey, &named, Compaction::UNASKED)?;
         if compaction.logs.iter().all(|(_, spans)| spans.is_empty()) {
             let plan = &mut journal.root.compactions.plan;
@@ -332,11 +330,11 @@ impl Owner<'_> {
         device: &Device,
         due_s: u64,
     ) -> Result<bool> {
-        let is_overdue = self.home.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
-        let mut own = self.home.keeper.own().open.iter();
+        let is_overdue = self.env.steady_s() >= due_s.saturating_add(GIVE_WAY_S);
+        let mut own = self.env.vault.own().open.iter();
         let asks = own
             .any(|open| matches!(open.intent, Intent::Deal(_) | Intent::Compact | Intent::Delete));
-        let asks = asks || !self.home.second_questions(journal, poll)?.is_empty();
+        let asks = asks || !self.env.second_questions(journal, poll)?.is_empty();
         Ok((asks && !is_overdue)
             || poll.proposals.values().any(|proposal| match proposal.motion {
                 Motion::Change { change: Change::RemoveDevice(_), .. } => true,
@@ -348,14 +346,14 @@ impl Owner<'_> {
     }
 }
 
-impl Home {
+impl Env {
     /// Whether this phone is a device whose check will soon be all that holds a release back. It then
     /// fetches large values even on a metered link, or no space would ever come back.
     pub(in crate::node) fn is_late_to_check(&self, journal: &Journal) -> bool {
         let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
         let mut unchecked = waiting.skip_while(|it| it.check == Check::Passed);
         self.device(journal).is_some()
-            && self.keeper.record(journal.id).is_ok_and(|record| record.device.ready)
+            && self.vault.record(journal.id).is_ok_and(|record| record.device.ready)
             && unchecked.any(|it| it.left_s(self.steady_s()) <= GRACE_S)
     }
 }

@@ -5,14 +5,14 @@
 
 use crate::consent::{Consent, Signed};
 use crate::journal::{Check, Journal, Waiting};
-use crate::node::home::heard::Want;
-use crate::node::home::record::{Consenting, Intent};
-use crate::node::home::standing::MaySign;
-use crate::node::{Home, Owner};
+use crate::node::env::heard::Want;
+use crate::node::env::record::{Consenting, Intent};
+use crate::node::env::standing::MaySign;
+use crate::node::{Env, Owner};
 use crate::statement::Letter;
 use crate::{JournalId, OperationId, OperationState, Result};
 
-impl Home {
+impl Env {
     /// Notes that the app has read or saved.
     pub(in crate::node) fn note_use(&mut self, journal: &Journal) -> Result<()> {
         let used_in = self.consenting(journal.id).used_in;
@@ -29,7 +29,7 @@ impl Home {
     }
 
     pub(super) fn consenting(&self, id: JournalId) -> Consenting {
-        self.keeper.record(id).map(|record| record.device.consenting).unwrap_or_default()
+        self.vault.record(id).map(|record| record.device.consenting).unwrap_or_default()
     }
 
     /// Writes the vault only if `change` changes anything.
@@ -41,7 +41,7 @@ impl Home {
         let mut consenting = self.consenting(id);
         change(&mut consenting);
         if consenting != self.consenting(id) {
-            self.keeper.device_mut(id)?.review_consenting(consenting);
+            self.vault.device_mut(id)?.review_consenting(consenting);
         }
         Ok(())
     }
@@ -53,11 +53,11 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
     ) -> Result<OperationId> {
-        let mut open = self.home.keeper.own().open.iter();
+        let mut open = self.env.vault.own().open.iter();
         let asked = open.find(|it| matches!(it.intent, Intent::Delete)).map(|it| it.id);
         let id = asked.unwrap_or_else(|| self.queue(Intent::Delete));
-        self.home.change_consenting(journal.id, |it| it.final_operation = Some(id))?;
-        self.home.due.insert(journal.id);
+        self.env.change_consenting(journal.id, |it| it.final_operation = Some(id))?;
+        self.env.due.insert(journal.id);
         Ok(id)
     }
 
@@ -69,28 +69,28 @@ impl Owner<'_> {
         id: OperationId,
         may_sign: Option<MaySign>,
     ) -> Result<bool> {
-        let is_final = self.home.consenting(journal.id).final_operation == Some(id);
+        let is_final = self.env.consenting(journal.id).final_operation == Some(id);
         let Some(&deletion) = journal.deletion().filter(|_| is_final) else { return Ok(false) };
         if may_sign.is_none() {
             return Ok(true);
         }
-        self.home.change_consenting(journal.id, |it| it.in_advance = Some(deletion.epoch))?;
+        self.env.change_consenting(journal.id, |it| it.in_advance = Some(deletion.epoch))?;
         if !self.has_consented_to(journal, &deletion)? {
             self.publish_consent(journal)?;
             if self.has_consented_to(journal, &deletion)? {
-                self.heard.want(self.home, Want::AskAgain);
+                self.heard.want(self.env, Want::AskAgain);
             }
         } else if !self.heard.level_peers.is_empty() {
-            let prior = journal.winner(&mut self.home.rows, deletion.epoch - 1)?.prior;
-            self.home.set_state(id, OperationState::Done(prior));
+            let prior = journal.winner(&mut self.env.rows, deletion.epoch - 1)?.prior;
+            self.env.set_state(id, OperationState::Done(prior));
         }
         Ok(true)
     }
 
     fn has_consented_to(&mut self, journal: &Journal, waiting: &Waiting) -> Result<bool> {
-        let own = self.home.device(journal);
+        let own = self.env.device(journal);
         let index = journal.epoch.devices.iter().position(|it| Some(it) == own.as_ref());
-        let case = journal.consents(&mut self.home.rows)?.case(waiting);
+        let case = journal.consents(&mut self.env.rows)?.case(waiting);
         Ok(index.is_some_and(|index| case.devices[index].consents))
     }
 
@@ -100,7 +100,7 @@ impl Owner<'_> {
         journal: &Journal,
         id: OperationId,
     ) -> Result<()> {
-        let Consenting { final_operation, in_advance, .. } = self.home.consenting(journal.id);
+        let Consenting { final_operation, in_advance, .. } = self.env.consenting(journal.id);
         if final_operation == Some(id) && in_advance.is_some() {
             self.queue_cancel(journal)?;
         }
@@ -109,18 +109,18 @@ impl Owner<'_> {
 
     /// Says to which ends this device consents, if that has changed.
     pub(in crate::node::owner) fn publish_consent(&mut self, journal: &mut Journal) -> Result<()> {
-        let Some(seat) = self.home.device(journal).map(|it| it.seat.key) else { return Ok(()) };
+        let Some(seat) = self.env.device(journal).map(|it| it.seat.key) else { return Ok(()) };
         self.review_consenting(journal)?;
         let is_open = |it: &Consent| {
             it.epoch > journal.epoch.number || journal.waiting_compaction(it.epoch).is_some()
         };
         let consents = Vec::from_iter(self.own_consents(journal)?.into_iter().filter(is_open));
-        let said = journal.letter::<Signed>(&mut self.home.rows, seat, None)?;
+        let said = journal.letter::<Signed>(&mut self.env.rows, seat, None)?;
         if !said.into_iter().flat_map(|it| it.0).filter(is_open).eq(consents.iter().copied()) {
             let last = consents.iter().map(|it| it.epoch).max();
-            self.home
+            self.env
                 .change_consenting(journal.id, |it| it.signed_up_to = it.signed_up_to.max(last))?;
-            self.home.say(journal, seat, 0, Signed(consents).body())?;
+            self.env.say(journal, seat, 0, Signed(consents).body())?;
         }
         Ok(())
     }
@@ -129,7 +129,7 @@ impl Owner<'_> {
     pub(super) fn waits_to_end<'a>(&mut self, journal: &'a Journal) -> Result<Vec<&'a Waiting>> {
         let waiting = &journal.root.compactions.waiting;
         if !waiting.iter().any(|it| it.is_agreed)
-            || !self.home.keeper.record(journal.id)?.device.ready
+            || !self.env.vault.record(journal.id)?.device.ready
             || self.withholds_consent(journal)?
         {
             return Ok(Vec::new());
@@ -141,7 +141,7 @@ impl Owner<'_> {
     }
 
     fn own_consents(&mut self, journal: &Journal) -> Result<Vec<Consent>> {
-        let Consenting { used_in, in_advance, .. } = self.home.consenting(journal.id);
+        let Consenting { used_in, in_advance, .. } = self.env.consenting(journal.id);
         let mut consents = Vec::new();
         if let Some(epoch) = in_advance
             && !self.withholds_consent(journal)?
@@ -157,14 +157,14 @@ impl Owner<'_> {
 
     /// Whether it cancels or objects. It does the same while it removes a device, which may be a thief's.
     fn withholds_consent(&mut self, journal: &Journal) -> Result<bool> {
-        let mut open = self.home.keeper.own().open.iter();
+        let mut open = self.env.vault.own().open.iter();
         Ok(open.any(|it| matches!(it.intent, Intent::RemoveDevice(_)))
             || self.objects_to_waits(journal)?)
     }
 
     /// The last wait whose end a guardian has approved. No approval can be withdrawn.
     fn last_approved_wait(&mut self, journal: &Journal) -> Result<Option<u64>> {
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let approved = poll.proposals.iter().filter(|(id, _)| poll.approvals(**id) > 0);
         let ended = approved.filter_map(|(_, it)| it.change()).flat_map(|it| journal.ended_by(it));
         Ok(ended.map(|it| it.epoch).max())
@@ -173,13 +173,13 @@ impl Owner<'_> {
     /// Follows its final deletion from epoch to epoch, and forgets the consents that are spent.
     pub(in crate::node) fn review_consenting(&mut self, journal: &Journal) -> Result<()> {
         let (number, is_cancelling) =
-            (journal.epoch.number, self.home.open_cancel_in(journal.id).is_some());
-        let wanted = self.home.consenting(journal.id).final_operation;
-        let open = self.home.keeper.own().open.iter().find(|it| Some(it.id) == wanted);
+            (journal.epoch.number, self.env.open_cancel_in(journal.id).is_some());
+        let wanted = self.env.consenting(journal.id).final_operation;
+        let open = self.env.vault.own().open.iter().find(|it| Some(it.id) == wanted);
         let proposed_in = open.and_then(|it| it.proposed).map(|(epoch, _)| epoch);
         let approved = if is_cancelling { self.last_approved_wait(journal)? } else { None };
         let has_fetched = self.heard.journal == journal.id && self.heard.has_fetched;
-        self.home.change_consenting(journal.id, |it| {
+        self.env.change_consenting(journal.id, |it| {
             if has_fetched && it.signed_up_to == Consenting::ANY_WAIT {
                 it.signed_up_to = Some(number);
             }

@@ -36,9 +36,9 @@ impl Owner<'_> {
         if over.is_empty() {
             return Ok(None);
         }
-        let (consents, now_s) = (journal.consents(&mut self.home.rows)?, self.home.steady_s());
+        let (consents, now_s) = (journal.consents(&mut self.env.rows)?, self.env.steady_s());
         // A wait that a guardian bars goes into a release of its own, so that it holds up no other.
-        let barred = journal.barred_waits(&mut self.home.rows)?;
+        let barred = journal.barred_waits(&mut self.env.rows)?;
         let is_barred =
             |it: &&Waiting| barred.contains(&it.epoch) && consents.case(it).has_consent();
         let has_consent = |it: &&Waiting| consents.case(it).has_consent() && !is_barred(it);
@@ -64,8 +64,8 @@ impl Owner<'_> {
     /// Call it as a release is proposed.
     pub(super) fn note_asking(&mut self, journal: &Journal, due: &Due) -> Result<()> {
         let first = due.epochs.first().filter(|_| due.needs_yeses);
-        let asked = first.map(|first| (*first, self.home.steady_s()));
-        self.home.change_consenting(journal.id, |it| it.asked = asked.or(it.asked))
+        let asked = first.map(|first| (*first, self.env.steady_s()));
+        self.env.change_consenting(journal.id, |it| it.asked = asked.or(it.asked))
     }
 
     /// Whether this device's question leaves out a wait that has become `due`, and has had no yes for two
@@ -77,14 +77,14 @@ impl Owner<'_> {
         seat: SeatKey,
         due: &Due,
     ) -> bool {
-        let asked = self.home.consenting(journal.id).asked;
+        let asked = self.env.consenting(journal.id).asked;
         let is_in_vain = |it: &Proposal| {
             !released(it).is_empty()
                 && poll.approvals(it.id()) == 0
                 && due.epochs.iter().any(|epoch| !released(it).contains(epoch))
         };
         due.needs_yeses
-            && asked.is_some_and(|(_, at_s)| self.home.steady_s().abs_diff(at_s) >= GIVE_WAY_S)
+            && asked.is_some_and(|(_, at_s)| self.env.steady_s().abs_diff(at_s) >= GIVE_WAY_S)
             && poll.made_by(seat).next().is_some()
             && poll.proposals.values().all(is_in_vain)
     }
@@ -94,7 +94,7 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
     ) -> Result<Option<Hash>> {
-        if self.home.device(journal).is_none() {
+        if self.env.device(journal).is_none() {
             return Ok(None);
         }
         let over = self.waits_to_end(journal)?;
@@ -102,9 +102,9 @@ impl Owner<'_> {
         if over.is_empty() || !(is_proposed || journal.deletion().is_some()) {
             return Ok(None);
         }
-        let poll = journal.poll(&mut self.home.rows)?;
+        let poll = journal.poll(&mut self.env.rows)?;
         let is_wanted = |it: &Waiting| over.iter().any(|own| own.epoch == it.epoch);
-        let mut asked = self.home.second_questions(journal, &poll)?.into_iter();
+        let mut asked = self.env.second_questions(journal, &poll)?.into_iter();
         let found =
             asked.find(|it| it.change().is_some_and(|it| journal.ended_by(it).all(is_wanted)));
         Ok(found.map(|it| it.question_id()))
@@ -113,10 +113,10 @@ impl Owner<'_> {
     /// Gives the app the code of that question: at once, and then once a day.
     pub(in crate::node::owner) fn tell_of_question(&mut self, journal: &Journal) -> Result<()> {
         let Some(id) = self.question_to_read_out(journal)? else { return Ok(()) };
-        let (told, now_s) = (self.home.consenting(journal.id).told, self.home.steady_s());
+        let (told, now_s) = (self.env.consenting(journal.id).told, self.env.steady_s());
         if told.is_none_or(|(told, at_s)| told != id || now_s.abs_diff(at_s) >= DAY_S) {
-            self.home.change_consenting(journal.id, |it| it.told = Some((id, now_s)))?;
-            self.home.emit(Event::YesesNeeded { code: text::short_code(&id) });
+            self.env.change_consenting(journal.id, |it| it.told = Some((id, now_s)))?;
+            self.env.emit(Event::YesesNeeded { code: text::short_code(&id) });
         }
         Ok(())
     }
@@ -124,12 +124,12 @@ impl Owner<'_> {
     /// Whether the journal is full enough to trouble people, or no further compaction could wait.
     fn needs_space(&self, journal: &Journal) -> bool {
         // The journal may be as full again within days, since later waits go on ending.
-        let rests = self.home.consenting(journal.id).asked.is_some_and(|(epoch, at_s)| {
+        let rests = self.env.consenting(journal.id).asked.is_some_and(|(epoch, at_s)| {
             journal.waiting_compaction(epoch).is_none()
-                && self.home.steady_s().abs_diff(at_s) < REST_S
+                && self.env.steady_s().abs_diff(at_s) < REST_S
         });
-        let is_filling = journal.used_bytes(&self.home.config.limits)
-            >= self.home.config.limits.journal_bytes_max / 5 * 3;
+        let is_filling = journal.used_bytes(&self.env.config.limits)
+            >= self.env.config.limits.journal_bytes_max / 5 * 3;
         (is_filling && !rests)
             || self.is_space_low(journal)
             || journal.root.compactions.waiting.len() >= COMPACTIONS_MAX / 2

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use self::positions::Positions;
 use crate::journal::{Cut, Journal, Place, Spans};
 use crate::limits::COMPACTION_SPANS_MAX;
-use crate::node::{Home, Owner};
+use crate::node::{Env, Owner};
 use crate::proposal::{Compaction, Span};
 use crate::rows::Rows;
 use crate::{Head, Lane, LogId, Result};
@@ -116,7 +116,7 @@ fn has(positions: &ByLog, log: LogId, seq: u64) -> bool {
     positions.get(&log).is_some_and(|positions| positions.has(seq))
 }
 
-impl Home {
+impl Env {
     /// What the waiting compactions name. With `asked`, only those that have yeses.
     pub(in crate::node) fn named_by_waiting(
         &mut self,
@@ -175,7 +175,7 @@ impl Owner<'_> {
         // With these heads, a replica drops nothing before it has what replaced it.
         logs.extend(
             journal
-                .heads(&mut self.home.rows, &journal.root.settled)?
+                .heads(&mut self.env.rows, &journal.root.settled)?
                 .into_iter()
                 .map(|head| (head, Vec::new())),
         );
@@ -184,7 +184,7 @@ impl Owner<'_> {
             let spans = survey.spans(journal, place.branch, (named, &free), room);
             if !spans.is_empty() {
                 room -= spans.len();
-                logs.insert(journal.head_at(&mut self.home.rows, place)?, spans);
+                logs.insert(journal.head_at(&mut self.env.rows, place)?, spans);
             }
         }
         Ok(logs.into_iter().collect())

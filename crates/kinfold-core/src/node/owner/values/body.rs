@@ -11,8 +11,8 @@ use crate::ids::{decode, encode, encode_into};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
-use crate::node::home::stretches::{Imprint, Sitting, Stretch};
-use crate::node::owner::copying::origin::{ENDS_MAX, Origin};
+use crate::node::env::stretches::{Imprint, Sitting, Stretch};
+use crate::node::owner::successor::origin::{ENDS_MAX, Origin};
 use crate::proposal::Span;
 use crate::{Head, JournalId, Key, LogId, Result};
 

@@ -41,7 +41,7 @@ impl Owner<'_> {
         tip: Place,
     ) -> Result<Option<Place>> {
         let branch = &journal.root.branches[tip.branch];
-        let is_own = self.home.device(journal).is_some_and(|own| own.number == branch.tip.log.seat);
+        let is_own = self.env.device(journal).is_some_and(|own| own.number == branch.tip.log.seat);
         if is_own || !self.is_ahead(journal, tip.branch)? {
             return Ok(Some(tip));
         }

@@ -14,7 +14,7 @@ use super::parked::ParkedWrite;
 use super::writes::{Write, visit_older};
 use crate::journal::{Journal, Place};
 use crate::node::Owner;
-use crate::node::owner::copying::origin;
+use crate::node::owner::successor::origin;
 use crate::{Error, FactId, Head, Key, Result, SaveState, Scope, Version};
 
 /// A write's number of ancestors, and its hash. The highest is the latest.
@@ -141,7 +141,7 @@ impl Owner<'_> {
     ) -> Result<Option<Head>> {
         let is_below = |tip: &Head| tip.log == orphan.save.log && tip.seq < orphan.save.seq;
         let sound = Vec::from_iter(journal.branches().map(|it| it.1.tip).filter(is_below));
-        let (seen, orphan) = (journal.find_held(&mut self.home.rows, &sound)?.ancestors, [orphan]);
+        let (seen, orphan) = (journal.find_held(&mut self.env.rows, &sound)?.ancestors, [orphan]);
         for put in puts {
             if seen.has(put.place)
                 || self.any_replaces(journal, &orphan, (put.head(journal), put.stretch(journal)))?
@@ -208,7 +208,7 @@ impl Owner<'_> {
         let fronts = all.map(|(write, is_unreplaced)| Front { write, is_unreplaced, rank: None });
         let mut way = Way { key: key.clone(), after: after.copied(), fronts: fronts.collect() };
         let Some(after) = after else { return Ok(way) };
-        let last = journal.find(&mut self.home.rows, after)?.ok_or_else(unknown_save)?;
+        let last = journal.find(&mut self.env.rows, after)?.ok_or_else(unknown_save)?;
         let is_ahead =
             |it: &Front| it.write.place.branch == last.branch && it.write.place.seq >= last.seq;
         while way.fronts.iter().any(is_ahead) {
@@ -251,7 +251,7 @@ impl Owner<'_> {
 
     /// Whether no release has dropped any of `write`. One goes in steps, from the first chunk on.
     fn is_held_whole(&mut self, journal: &Journal, write: &Write) -> Result<bool> {
-        if !journal.has_released(&mut self.home.rows)? {
+        if !journal.has_released(&mut self.env.rows)? {
             return Ok(true);
         }
         let first = write.chunks.first().and_then(|span| journal.below(write.place, span.first));
@@ -271,7 +271,7 @@ impl Owner<'_> {
         place: Place,
     ) -> Result<Option<Write>> {
         let mut found = None;
-        visit_older(journal, &mut self.home.rows, key, place, |write| {
+        visit_older(journal, &mut self.env.rows, key, place, |write| {
             found = Some(write);
             false
         })?;
@@ -283,12 +283,12 @@ impl Owner<'_> {
         journal: &Journal,
         save: &Head,
     ) -> Result<Rank> {
-        let place = journal.find(&mut self.home.rows, save)?.ok_or_else(unknown_save)?;
+        let place = journal.find(&mut self.env.rows, save)?.ok_or_else(unknown_save)?;
         Ok((self.ancestors(journal, place)?, save.fact))
     }
 
     pub(in crate::node) fn ancestors(&mut self, journal: &Journal, place: Place) -> Result<u64> {
-        Ok(journal.count(&journal.closure(&mut self.home.rows, place)?.ancestors))
+        Ok(journal.count(&journal.closure(&mut self.env.rows, place)?.ancestors))
     }
 }
 

@@ -15,7 +15,7 @@ use crate::{Error, Key, Result, SaveState, Scope, Version};
 impl Owner<'_> {
     /// The last write of `key` in each branch.
     pub(in crate::node) fn newest(&mut self, journal: &Journal, key: &Key) -> Result<Vec<Write>> {
-        Keys::at(journal, &key.context, &key.name).newest(&mut self.home.rows)
+        Keys::at(journal, &key.context, &key.name).newest(&mut self.env.rows)
     }
 
     /// The last settled write of `key` in the branch of `newest`.
@@ -132,10 +132,10 @@ impl Owner<'_> {
             let mut is_dismissed =
                 current.iter().chain(&replaced).any(|it| it.lists_hash(orphan.fact));
             for write in &current {
-                is_dismissed |= (write.dismisses(journal, &mut self.home.rows, &named)?
+                is_dismissed |= (write.dismisses(journal, &mut self.env.rows, &named)?
                     && !self.may_mean_another(journal, write, &orphan)?)
-                    || write.dismisses_within(journal, &mut self.home.rows, &named, &live)?
-                    || write.hides(journal, &mut self.home.rows, &orphan, branches)?;
+                    || write.dismisses_within(journal, &mut self.env.rows, &named, &live)?
+                    || write.hides(journal, &mut self.env.rows, &orphan, branches)?;
             }
             shown.extend((!is_dismissed).then_some(orphan));
         }
@@ -155,7 +155,7 @@ impl Owner<'_> {
         if write.dismissed.iter().flatten().any(|it| !it.is_joined() && it.covers(&named)) {
             return Ok(false);
         }
-        let remembered = &self.home.keeper.record(journal.id)?.device.at_risk;
+        let remembered = &self.env.vault.record(journal.id)?.device.at_risk;
         Ok(!remembered.iter().any(|(it, _)| it.is_joined() && it.covers(&named))
             && self.is_own_log(journal, named.log)? == Some(true))
     }
@@ -165,7 +165,7 @@ impl Owner<'_> {
     pub(in crate::node) fn live(&mut self, journal: &Journal) -> Result<Cut> {
         let mut live = self.followed(journal)?;
         for (tip, _) in journal.live_branches() {
-            live.join(&journal.closure(&mut self.home.rows, tip)?.ancestors);
+            live.join(&journal.closure(&mut self.env.rows, tip)?.ancestors);
         }
         Ok(live)
     }
@@ -204,7 +204,7 @@ impl Owner<'_> {
                 replaced.push(write);
                 continue;
             }
-            let cut = journal.closure(&mut self.home.rows, write.place)?.ancestors;
+            let cut = journal.closure(&mut self.env.rows, write.place)?.ancestors;
             let below = current.extract_if(.., |(_, other)| cut.has(other.place));
             replaced.extend(below.map(|(_, other)| other));
             current.push((cut, write));
@@ -215,9 +215,9 @@ impl Owner<'_> {
         for (_, write) in &current {
             let (named, mut is_dismissed) = (write.stretch(journal), listed.contains(&write.fact));
             for (cut, other) in &current {
-                is_dismissed |= other.dismisses(journal, &mut self.home.rows, &named)?
-                    || other.dismisses_within(journal, &mut self.home.rows, &named, &view)?
-                    || other.replaces_original(journal, &mut self.home.rows, cut, write)?;
+                is_dismissed |= other.dismisses(journal, &mut self.env.rows, &named)?
+                    || other.dismisses_within(journal, &mut self.env.rows, &named, &view)?
+                    || other.replaces_original(journal, &mut self.env.rows, cut, write)?;
             }
             if is_dismissed { &mut replaced } else { &mut kept }.push(write.clone());
         }
@@ -234,7 +234,7 @@ impl Owner<'_> {
     /// Those of several `writes` of one key that a release has let go, unless that is all of them. They
     /// were replaced, but the write that shows this may have reached this device without its body (R17).
     fn compacted_among(&mut self, journal: &Journal, writes: &[Write]) -> Result<Vec<Place>> {
-        let (rows, mut compacted) = (&mut self.home.rows, Vec::new());
+        let (rows, mut compacted) = (&mut self.env.rows, Vec::new());
         if writes.len() < 2 || !journal.has_released(rows)? {
             return Ok(compacted);
         }

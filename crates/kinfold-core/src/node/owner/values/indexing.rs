@@ -93,7 +93,7 @@ impl Owner<'_> {
         for table in
             [Table::Newest, Table::Older, Table::Spill, Table::Unreadable, Table::WithoutOrphans]
         {
-            self.home.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
+            self.env.rows.delete_range(&journal.key(table), &journal.key(table).end())?;
         }
         self.reader(journal).keys.clear();
         self.reader(journal).history = None;
@@ -121,7 +121,7 @@ impl Owner<'_> {
         let mut indexing = self.take_indexing(journal);
         for branch in 0..journal.root.branches.len() {
             while let Some(first) = indexing.next_in(journal, branch)
-                && let Segment { index, run } = journal.run_from(&mut self.home.rows, first)?
+                && let Segment { index, run } = journal.run_from(&mut self.env.rows, first)?
                 && self.open_run(journal, first, &run, &index.ids, &mut indexing)?
             {}
         }
@@ -138,7 +138,7 @@ impl Owner<'_> {
         indexing: &mut Indexing,
     ) -> Result<bool> {
         let log = journal.root.branches[first.branch].tip.log;
-        let left = journal.tenure(&mut self.home.rows, log.seat)?.and_then(|tenure| tenure.left);
+        let left = journal.tenure(&mut self.env.rows, log.seat)?.and_then(|tenure| tenure.left);
         // A removed device never had the keys from after it left, so such a fact is junk.
         let opens =
             |(envelope, _): &(Envelope, _)| left.is_none_or(|left| envelope.key_number <= left);
@@ -168,7 +168,7 @@ impl Owner<'_> {
                     is_readable = !is_astray;
                     let write = Write::new(place, fact, number, mutation);
                     indexing.has_hashes |= write.hashes().next().is_some();
-                    indexing.writes.add(&mut self.home.rows, context, name, &write)?;
+                    indexing.writes.add(&mut self.env.rows, context, name, &write)?;
                     if indexing.changed.len() <= CHANGED_KEYS_MAX && !context.starts_with(RESERVED)
                     {
                         indexing.changed.push(Key::new(context, name));
@@ -191,15 +191,15 @@ impl Owner<'_> {
     }
 
     fn merge_writes(&mut self, journal: &mut Journal, indexing: &mut Indexing) -> Result<()> {
-        indexing.writes.merge(&mut self.home.rows)?;
+        indexing.writes.merge(&mut self.env.rows)?;
         if std::mem::take(&mut indexing.has_hashes) {
             self.begin_lists(journal)?;
         }
         self.note_unreadable(journal, std::mem::take(&mut indexing.unreadable))?;
         journal.dirty |= journal.root.local.indexed.join(&indexing.opened);
         let changed = std::mem::take(&mut indexing.changed);
-        if !changed.is_empty() && self.home.keeper.record(journal.id)?.device.ready {
-            self.home.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
+        if !changed.is_empty() && self.env.vault.record(journal.id)?.device.ready {
+            self.env.emit(Event::Changed((changed.len() <= CHANGED_KEYS_MAX).then_some(changed)));
         }
         Ok(())
     }

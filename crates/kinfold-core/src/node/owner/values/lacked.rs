@@ -18,7 +18,7 @@ pub(in crate::node) struct Lacked {
 
 impl Owner<'_> {
     pub(in crate::node) fn count_lacked(&mut self, journal: &Journal) -> Result<Lacked> {
-        let tips = self.home.keeper.record(journal.id)?.device.saves().copied().collect();
+        let tips = self.env.vault.record(journal.id)?.device.saves().copied().collect();
         self.count_lacked_up_to(journal, tips)
     }
 
@@ -35,11 +35,11 @@ impl Owner<'_> {
             }
             let (parked, is_pending) = self.parked_facts(journal, tip.log)?;
             // Positions only tell how many are lacked. Another fork may have the same ones.
-            let is_lacked = !journal.holds_tip(&mut self.home.rows, &tip)?
-                && self.home.has_shown(journal, &tip)? != Ancestry::Yes;
+            let is_lacked = !journal.holds_tip(&mut self.env.rows, &tip)?
+                && self.env.has_shown(journal, &tip)? != Ancestry::Yes;
             let gap = if is_lacked { self.last_gap(journal, tip)? } else { None };
             let (record, landmarks) =
-                (self.home.keeper.record(journal.id)?, self.home.keeper.landmarks(journal.id));
+                (self.env.vault.record(journal.id)?, self.env.vault.landmarks(journal.id));
             let known = journal.branches().map(|(_, branch)| &branch.tip).chain(&record.shown);
             let last = known.filter(|it| it.log == tip.log).map(|it| it.seq).max().unwrap_or(0);
             let lacked = Span::between(last + 1, tip.seq + 1);

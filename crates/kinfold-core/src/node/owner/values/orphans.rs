@@ -20,12 +20,12 @@ impl Owner<'_> {
     /// Notes where the writes begin that this phone makes while it waits for `seat`. The last
     /// acceptance or request counts, because a thief can make an earlier one.
     pub(in crate::node) fn note_awaited(&mut self, journal: &Journal, seat: SeatKey) -> Result<()> {
-        if self.home.device(journal).is_none() {
+        if self.env.device(journal).is_none() {
             return self.forget_awaited(journal);
         }
         // The vault is written too, so that a store with an earlier note is seen to be behind.
-        let written = &self.home.keeper.device_mut(journal.id)?.written;
-        self.home.rows.put(&journal.key(Table::Awaited), &(seat, written))
+        let written = &self.env.vault.device_mut(journal.id)?.written;
+        self.env.rows.put(&journal.key(Table::Awaited), &(seat, written))
     }
 
     /// Notes that this phone asks for `seat` again. The note moves past all that it has written, so
@@ -36,10 +36,10 @@ impl Owner<'_> {
         seat: SeatKey,
     ) -> Result<()> {
         if let Some(noted) = self.written_before(journal, seat)?
-            && self.home.device(journal).is_some()
+            && self.env.device(journal).is_some()
         {
-            for tip in self.home.keeper.record(journal.id)?.device.written.clone() {
-                let place = journal.find(&mut self.home.rows, &tip)?;
+            for tip in self.env.vault.record(journal.id)?.device.written.clone() {
+                let place = journal.find(&mut self.env.rows, &tip)?;
                 if !noted.contains(&tip) && place.is_some_and(|it| !journal.root.settled.has(it)) {
                     return Err(Error::Refused(
                         "this phone has asked to recover already, and has pending saves that asking \
@@ -59,7 +59,7 @@ impl Owner<'_> {
         journal: &Journal,
         device: &Device,
     ) -> Result<()> {
-        match self.home.requested_seat(journal.id).filter(|seat| *seat != device.seat.key) {
+        match self.env.requested_seat(journal.id).filter(|seat| *seat != device.seat.key) {
             Some(seat) if self.written_before(journal, seat)?.is_none() => {
                 self.note_awaited(journal, seat)
             }
@@ -69,7 +69,7 @@ impl Owner<'_> {
 
     /// Without a note, nothing is saved again.
     pub(in crate::node) fn forget_awaited(&mut self, journal: &Journal) -> Result<()> {
-        self.home.rows.delete(&journal.key(Table::Awaited))
+        self.env.rows.delete(&journal.key(Table::Awaited))
     }
 
     pub(in crate::node::owner) fn save_orphans(
@@ -78,7 +78,7 @@ impl Owner<'_> {
         device: &Device,
     ) -> Result<()> {
         self.save_strays(journal)?;
-        let mut tips = self.home.keeper.record(journal.id)?.device.written.clone();
+        let mut tips = self.env.vault.record(journal.id)?.device.written.clone();
         tips.retain(|tip| tip.log.seat != device.number);
         if tips.is_empty() || !self.sees_newer_writes(journal)? {
             return Ok(());
@@ -88,13 +88,13 @@ impl Owner<'_> {
         let followed = self.followed(journal)?;
         // Only a recovery both seats a device and begins a generation.
         let has_recovered =
-            journal.epoch_at(&mut self.home.rows, device.joined)?.generation == device.joined;
+            journal.epoch_at(&mut self.env.rows, device.joined)?.generation == device.joined;
         tips.sort_by_key(|tip| Reverse(tip.log.seat));
         for tip in tips.into_iter().filter(|tip| !adopted.contains(tip)) {
-            let Some(last) = journal.find(&mut self.home.rows, &tip)? else { continue };
+            let Some(last) = journal.find(&mut self.env.rows, &tip)? else { continue };
             // A request stays open through a removal, so there the note alone shows no consent.
             let is_trusted = !has_recovered
-                || journal.removal_of(&mut self.home.rows, tip.log.seat)? == Some(device.joined);
+                || journal.removal_of(&mut self.env.rows, tip.log.seat)? == Some(device.joined);
             let earlier = before.as_ref().filter(|_| is_trusted).map_or(last.seq, |before| {
                 before.iter().find(|head| head.log == tip.log).map_or(0, |head| head.seq)
             });
@@ -104,7 +104,7 @@ impl Owner<'_> {
             let saved = seqs.try_for_each(|seq| {
                 self.save_again(journal, Place { seq, ..last }, &followed, &mut left_put)?;
                 // Or all the copies would wait in memory as news.
-                self.home.shed_news(journal)
+                self.env.shed_news(journal)
             });
             self.state.budget = Budget::Quota;
             if let Err(Error::Disk(_)) = saved {
@@ -115,34 +115,34 @@ impl Owner<'_> {
             if saved.is_err() {
                 break;
             }
-            self.home.keeper.device_mut(journal.id)?.forget_saved_again(tip);
+            self.env.vault.device_mut(journal.id)?.forget_saved_again(tip);
         }
         Ok(())
     }
 
     /// The tips of its logs when it began to wait for `seat`, unless the store has lost them.
     fn written_before(&mut self, journal: &Journal, seat: SeatKey) -> Result<Option<Vec<Head>>> {
-        let noted = self.home.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
+        let noted = self.env.rows.get::<(SeatKey, Vec<Head>)>(&journal.key(Table::Awaited))?;
         Ok(noted.filter(|(awaited, _)| *awaited == seat).map(|(_, heads)| heads))
     }
 
     /// Whether its index has all that was acknowledged while it was out, and all that a peer has.
     pub(in crate::node) fn sees_newer_writes(&mut self, journal: &mut Journal) -> Result<bool> {
-        let Some(device) = self.home.device(journal) else { return Ok(false) };
+        let Some(device) = self.env.device(journal) else { return Ok(false) };
         if !self.heard.has_drained || journal.root.local.keys <= journal.root.chain {
             return Ok(false);
         }
         self.index(journal)?;
         Ok(journal.live_branches().all(|(tip, _)| journal.root.local.indexed.has(tip))
-            && journal.take_over(&mut self.home.rows, device.joined)?.is_some())
+            && journal.take_over(&mut self.env.rows, device.joined)?.is_some())
     }
 
     /// What is settled, and what this device's next write takes into account.
     pub(in crate::node::owner) fn followed(&mut self, journal: &Journal) -> Result<Cut> {
         let heads = self.adopted(journal)?;
-        let mut cut = journal.find_all(&mut self.home.rows, &heads)?.ok_or_else(missing)?.ancestors;
+        let mut cut = journal.find_all(&mut self.env.rows, &heads)?.ok_or_else(missing)?.ancestors;
         for last in self.last_in_main_lanes(journal)? {
-            cut.join(&journal.closure(&mut self.home.rows, last)?.ancestors);
+            cut.join(&journal.closure(&mut self.env.rows, last)?.ancestors);
         }
         cut.join(&journal.root.settled);
         Ok(cut)
@@ -168,10 +168,10 @@ impl Owner<'_> {
             }
             return Ok(());
         }
-        let save = journal.head_at(&mut self.home.rows, place)?;
+        let save = journal.head_at(&mut self.env.rows, place)?;
         if !saved.is_bound_at(save) {
             self.repeat_save(journal, &key, &save, Lost::Dismiss)?;
-        } else if *left_put < journal.segment_index(&mut self.home.rows, place)?.first {
+        } else if *left_put < journal.segment_index(&mut self.env.rows, place)?.first {
             // All puts of its batch have just been saved again, in that lane or before it.
             self.delete_behind(journal, &key, save.log.lane)?;
         }
@@ -186,7 +186,7 @@ impl Owner<'_> {
         place: Place,
         lost: Lost,
     ) -> Result<Head> {
-        let save = journal.head_at(&mut self.home.rows, place)?;
+        let save = journal.head_at(&mut self.env.rows, place)?;
         self.repeat_save(journal, key, &save, lost)
     }
 
@@ -209,7 +209,7 @@ impl Owner<'_> {
         for index in 0.. {
             let Some(chunk) = self.chunk(journal, save, index)? else { break };
             self.write_chunk(journal, key, &mut spans, &chunk)?;
-            self.home.shed_news(journal)?;
+            self.env.shed_news(journal)?;
         }
         self.write_ending(journal, key, Lane::Bulk, Value::Chunks { bytes, spans }, lost, ends)
     }

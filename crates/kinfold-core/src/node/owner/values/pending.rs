@@ -84,7 +84,7 @@ impl Owner<'_> {
             }
         } else {
             let mut keys = Keys::at(journal, context, from);
-            while keys.key(&mut self.home.rows)?.is_some_and(|key| found.offer(key)) {
+            while keys.key(&mut self.env.rows)?.is_some_and(|key| found.offer(key)) {
                 keys.skip();
             }
         }

@@ -26,7 +26,7 @@ impl ShownKeys<'_> {
     fn key(&mut self, owner: &mut Owner, journal: &Journal) -> Result<Option<Key>> {
         let parked =
             self.parked.as_mut().map(|keys| keys.key(owner, journal)).transpose()?.flatten();
-        let keys = [self.held.key(&mut owner.home.rows)?, parked, self.aside.first().cloned()];
+        let keys = [self.held.key(&mut owner.env.rows)?, parked, self.aside.first().cloned()];
         let first = keys.iter().flatten().min();
         self.is_at = keys.each_ref().map(|key| key.as_ref() == first);
         Ok(keys.into_iter().flatten().min())
@@ -51,15 +51,15 @@ impl Owner<'_> {
     /// Fails unless this device may show its data, and binds the view that it is about to show.
     pub(in crate::node) fn check_readable(&mut self, journal: &mut Journal) -> Result<()> {
         let (phase, record) = (
-            self.home.phase(journal, self.heard.is_turned_away)?,
-            self.home.keeper.record(journal.id)?,
+            self.env.phase(journal, self.heard.is_turned_away)?,
+            self.env.vault.record(journal.id)?,
         );
         let readable =
             matches!(phase, Phase::Draft | Phase::Active | Phase::Halted | Phase::Removed);
         if !readable || !record.has_its_data() || record.is_stale() {
             let is_ready = record.has_its_data();
             self.reader(journal).has_refused |= is_ready;
-            return Err(self.home.inactive(journal, phase, self.heard.is_metered)?);
+            return Err(self.env.inactive(journal, phase, self.heard.is_metered)?);
         }
         self.open_all(journal)?;
         // Facts that wait for their key only leave it as far back as one that has not fetched them.
@@ -75,7 +75,7 @@ impl Owner<'_> {
         if self.reader(journal).orphaned.is_none() {
             self.note_orphaned(journal)?;
         }
-        self.home.bind_view(journal)
+        self.env.bind_view(journal)
     }
 
     /// Brings the keys and the index as far as they can come, ahead of a read. That goes for pending
@@ -100,7 +100,7 @@ impl Owner<'_> {
         match self.check_readable(journal) {
             Ok(()) => {
                 self.reader(journal).has_refused = false;
-                self.home.emit(crate::Event::Changed(None));
+                self.env.emit(crate::Event::Changed(None));
                 Ok(())
             }
             Err(error @ Error::Disk(_)) => Err(error),
@@ -112,14 +112,14 @@ impl Owner<'_> {
     fn confirm_index_whole(&mut self, journal: &Journal) -> Result<bool> {
         let row = journal.key(Table::IndexShown);
         if !self.reader(journal).has_all_shown {
-            if self.home.rows.get::<()>(&row)?.is_none() {
+            if self.env.rows.get::<()>(&row)?.is_none() {
                 // It has shown nothing from an epoch whose commit it lacks, or it would be behind.
                 if !self.can_show(journal, &journal.root.settled)? {
                     return Ok(false);
                 }
-                match self.home.is_disk_full() {
-                    true => self.home.rows.with_next_commit(|rows| rows.put(&row, &()))?,
-                    false => self.home.rows.put(&row, &())?,
+                match self.env.is_disk_full() {
+                    true => self.env.rows.with_next_commit(|rows| rows.put(&row, &()))?,
+                    false => self.env.rows.put(&row, &())?,
                 }
             }
             self.reader(journal).has_all_shown = true;
@@ -130,7 +130,7 @@ impl Owner<'_> {
     /// Has reads wait for a whole index, since this one may lack what they have shown.
     pub(in crate::node) fn doubt_index(&mut self, journal: &Journal) -> Result<()> {
         self.reader(journal).has_all_shown = false;
-        self.home.rows.delete(&journal.key(Table::IndexShown))
+        self.env.rows.delete(&journal.key(Table::IndexShown))
     }
 
     pub(in crate::node) fn contexts_in(
@@ -179,7 +179,7 @@ impl Owner<'_> {
                 keys.skip();
                 continue;
             }
-            let newest = keys.newest(&mut self.home.rows)?;
+            let newest = keys.newest(&mut self.env.rows)?;
             let entry = self.entry(journal, key, newest, scope)?;
             entries.extend((!entry.versions.is_empty()).then_some(entry));
             keys.skip();

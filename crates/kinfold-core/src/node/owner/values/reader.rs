@@ -93,7 +93,7 @@ impl Owner<'_> {
         if let Some(index) = held {
             return Ok(runs.remove(index));
         }
-        let Segment { index, run } = journal.segment(&mut self.home.rows, place)?;
+        let Segment { index, run } = journal.segment(&mut self.env.rows, place)?;
         Ok(Opened { first: Place { seq: run.first, ..place }, bodies: run.bodies, ids: index.ids })
     }
 
@@ -154,11 +154,11 @@ impl Owner<'_> {
             Some(seat) => seat,
             None => {
                 let joined =
-                    journal.tenure(&mut self.home.rows, number)?.ok_or_else(missing)?.joined;
-                seat_in(&journal.epoch_at(&mut self.home.rows, joined)?).ok_or_else(missing)?
+                    journal.tenure(&mut self.env.rows, number)?.ok_or_else(missing)?.joined;
+                seat_in(&journal.epoch_at(&mut self.env.rows, joined)?).ok_or_else(missing)?
             }
         };
-        let author = (seat.phone(), self.home.card_of(journal, &seat)?.name);
+        let author = (seat.phone(), self.env.card_of(journal, &seat)?.name);
         let authors = &mut self.reader(journal).authors;
         authors.truncate(AUTHORS_MAX - 1);
         authors.insert(0, (number, author.clone()));

@@ -48,7 +48,7 @@ impl Owner<'_> {
         if must_fit && self.check_room(journal, bytes, 0).is_err() {
             self.spare_room(journal, bytes)?;
         }
-        let (parents, imprint) = (self.seen(journal)?, self.home.imprint(self.home.now.wall_s));
+        let (parents, imprint) = (self.seen(journal)?, self.env.imprint(self.env.now.wall_s));
         for head in heads {
             let plain =
                 Mutation::encode(&key_of(head), Value::Deleted, imprint, Some(&Dismissed::new()));

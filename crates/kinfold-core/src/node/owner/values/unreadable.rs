@@ -19,7 +19,7 @@ pub(in crate::node::owner) fn add(all: &mut Unreadable, first: Place, count: u64
 impl Owner<'_> {
     /// How many there are, in the branches where one is settled.
     pub(in crate::node) fn count_unreadable(&mut self, journal: &Journal) -> Result<u64> {
-        if self.home.own_journal() != Some(journal.id) {
+        if self.env.own_journal() != Some(journal.id) {
             return Ok(0);
         }
         let settled = self.unreadable(journal)?.into_iter().map(|(branch, (seq, count))| {
@@ -29,7 +29,7 @@ impl Owner<'_> {
     }
 
     pub(in crate::node) fn unreadable(&mut self, journal: &Journal) -> Result<Unreadable> {
-        Ok(self.home.rows.get(&journal.key(Table::Unreadable))?.unwrap_or_default())
+        Ok(self.env.rows.get(&journal.key(Table::Unreadable))?.unwrap_or_default())
     }
 
     /// Adds those that are about to count as indexed.
@@ -42,11 +42,11 @@ impl Owner<'_> {
             return Ok(());
         }
         // Its keys may be false ones, which it then makes again.
-        self.home.due.insert(journal.id);
+        self.env.due.insert(journal.id);
         let mut all = self.unreadable(journal)?;
         for (branch, (seq, count)) in new {
             add(&mut all, Place { branch, seq }, count);
         }
-        self.home.rows.put(&journal.key(Table::Unreadable), &all)
+        self.env.rows.put(&journal.key(Table::Unreadable), &all)
     }
 }

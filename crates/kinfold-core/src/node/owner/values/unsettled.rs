@@ -14,7 +14,7 @@ use super::writes::Write;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{CHANGED_KEYS_MAX, ORPHANS_COUNTED_MAX};
 use crate::node::Owner;
-use crate::node::home::record::{DeviceFields, advance};
+use crate::node::env::record::{DeviceFields, advance};
 use crate::rows::Table;
 use crate::{Event, Head, Key, LogId, Orphan, PeerKey, Result, Scope};
 
@@ -23,7 +23,7 @@ impl Owner<'_> {
     pub(in crate::node::owner) fn note_orphaned(&mut self, journal: &Journal) -> Result<()> {
         let facts = self.orphaned_facts(journal)?.into_iter();
         let now = BTreeMap::from_iter(facts.map(|(branch, seqs)| (branch, *seqs.start())));
-        let record = self.home.keeper.record(journal.id)?;
+        let record = self.env.vault.record(journal.id)?;
         let (is_ready, is_news) = (record.device.ready, journal.epoch.removal >= record.chain);
         let before = self.reader(journal).orphaned.replace(now.clone());
         let Some(before) = before.or(is_news.then(BTreeMap::new)).filter(|_| is_ready) else {
@@ -36,7 +36,7 @@ impl Owner<'_> {
         });
         let places = Vec::from_iter(places.take(CHANGED_KEYS_MAX + 1));
         if places.len() > CHANGED_KEYS_MAX {
-            self.home.emit(Event::Changed(None));
+            self.env.emit(Event::Changed(None));
             return Ok(());
         }
         let mut keys = Vec::new();
@@ -44,7 +44,7 @@ impl Owner<'_> {
             keys.extend(self.key_at(journal, place)?);
         }
         if !keys.is_empty() {
-            self.home.emit(Event::Changed(Some(keys)));
+            self.env.emit(Event::Changed(Some(keys)));
         }
         Ok(())
     }
@@ -52,9 +52,9 @@ impl Owner<'_> {
     /// The facts of this phone's earlier seats that its present seat has yet to settle or repeat.
     pub(in crate::node) fn carried_facts(&mut self, journal: &Journal) -> Result<u64> {
         let mut carried = Cut::default();
-        for head in &self.home.keeper.record(journal.id)?.device.written {
+        for head in &self.env.vault.record(journal.id)?.device.written {
             if !journal.epoch.has_device(head.log.seat)
-                && let Some(place) = journal.find(&mut self.home.rows, head)?
+                && let Some(place) = journal.find(&mut self.env.rows, head)?
             {
                 carried.raise(place);
             }
@@ -64,15 +64,15 @@ impl Owner<'_> {
                 journal.root.settled.get(branch).max(journal.root.branches[branch].start),
             )
         });
-        Ok(if self.home.device(journal).is_some() { facts.sum() } else { 0 })
+        Ok(if self.env.device(journal).is_some() { facts.sum() } else { 0 })
     }
 
     /// For each of its logs whose tip the data folder lacks, has the vault remember the last fact that
     /// it does hold. A new key adopts only what the phone knows to be its own, and a fact that comes
     /// after the seat has left may be a thief's.
     pub(in crate::node) fn remember_held_part(&mut self, journal: &Journal) -> Result<()> {
-        let mut written = self.home.keeper.record(journal.id)?.device.written.clone();
-        for lost in journal.not_held(&mut self.home.rows, &written)? {
+        let mut written = self.env.vault.record(journal.id)?.device.written.clone();
+        for lost in journal.not_held(&mut self.env.rows, &written)? {
             if written.iter().any(|it| it.log == lost.log && it.seq > lost.seq) {
                 written.retain(|it| *it != lost);
             }
@@ -87,17 +87,17 @@ impl Owner<'_> {
                 written.push(branch.tip);
             }
         }
-        self.home.keeper.device_mut(journal.id)?.review_logs(written);
+        self.env.vault.device_mut(journal.id)?.review_logs(written);
         Ok(())
     }
 
     /// Has the vault remember each of this phone's own logs in which an orphan stands. No peer need
     /// hold those, so their loss with the data folder would otherwise go unnoticed.
     pub(in crate::node::owner) fn remember_orphans(&mut self, journal: &Journal) -> Result<()> {
-        let DeviceFields { written, orphaned, .. } = &*self.home.keeper.record(journal.id)?.device;
-        let mut tips = journal.not_held(&mut self.home.rows, orphaned)?;
+        let DeviceFields { written, orphaned, .. } = &*self.env.vault.record(journal.id)?.device;
+        let mut tips = journal.not_held(&mut self.env.rows, orphaned)?;
         let known = Vec::from_iter(written.iter().chain(&tips).map(|head| head.log));
-        let phone = PeerKey(self.home.keeper.phone().public());
+        let phone = PeerKey(self.env.vault.phone().public());
         for (branch, seqs) in self.orphaned_facts(journal)? {
             let tip = journal.root.branches[branch].tip;
             if !known.contains(&tip.log)
@@ -109,8 +109,8 @@ impl Owner<'_> {
             }
         }
         tips.sort_unstable();
-        if tips != self.home.keeper.record(journal.id)?.device.orphaned {
-            self.home.keeper.device_mut(journal.id)?.find_orphans(tips);
+        if tips != self.env.vault.record(journal.id)?.device.orphaned {
+            self.env.vault.device_mut(journal.id)?.find_orphans(tips);
         }
         self.store_without_orphans(journal)
     }
@@ -118,7 +118,7 @@ impl Owner<'_> {
     /// How many orphans this phone holds, up to [`ORPHANS_COUNTED_MAX`]. A fact that it cannot open
     /// yet may be one, so it counts, unless the phone has been removed and will get no more keys.
     pub(in crate::node) fn count_orphans(&mut self, journal: &mut Journal) -> Result<u64> {
-        if self.home.own_journal() != Some(journal.id)
+        if self.env.own_journal() != Some(journal.id)
             || (unsettled_of_the_departed(journal).is_empty()
                 && self.keys_with_parked_orphans(journal, "", "")?.is_none())
         {
@@ -126,7 +126,7 @@ impl Owner<'_> {
         }
         self.index_waiting(journal)?;
         let mut count = self.find_orphans(journal, None, ORPHANS_COUNTED_MAX)?.len() as u64;
-        if self.home.keeper.record(journal.id)?.has_left() {
+        if self.env.vault.record(journal.id)?.has_left() {
             return Ok(count);
         }
         for (branch, seqs) in self.orphaned_facts(journal)? {
@@ -205,8 +205,7 @@ impl Owner<'_> {
         after: Option<&Head>,
         count: usize,
     ) -> Result<Vec<Orphan>> {
-        let place =
-            after.map(|save| journal.find(&mut self.home.rows, save)).transpose()?.flatten();
+        let place = after.map(|save| journal.find(&mut self.env.rows, save)).transpose()?.flatten();
         let (mut found, after_parked) = (Vec::new(), after.filter(|_| place.is_none()));
         for (branch, seqs) in
             self.orphaned_facts(journal)?.into_iter().filter(|_| after_parked.is_none())
@@ -248,7 +247,7 @@ impl Owner<'_> {
 
     /// How far the row says that each branch has no orphan.
     fn stored_without_orphans(&mut self, journal: &Journal) -> Result<Cut> {
-        let row = self.home.rows.get::<(u64, Cut)>(&journal.key(Table::WithoutOrphans))?;
+        let row = self.env.rows.get::<(u64, Cut)>(&journal.key(Table::WithoutOrphans))?;
         Ok(row.filter(|(epoch, _)| *epoch == journal.epoch.number).unwrap_or_default().1)
     }
 
@@ -265,7 +264,7 @@ impl Owner<'_> {
         if self.stored_without_orphans(journal)?.covers(&passed) {
             return Ok(());
         }
-        self.home.rows.put(&journal.key(Table::WithoutOrphans), &(journal.epoch.number, passed))
+        self.env.rows.put(&journal.key(Table::WithoutOrphans), &(journal.epoch.number, passed))
     }
 
     /// Up to `count` orphans among the orphaned facts of one branch, from position `first` on.

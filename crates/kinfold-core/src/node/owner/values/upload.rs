@@ -50,9 +50,9 @@ impl Owner<'_> {
         let dropped = self.state.spools.open.extract_if(.., |(_, id)| id.strong_count() == 0);
         gone.extend(dropped.map(|(id, _)| spool_key(id)));
         for rows in gone {
-            if self.home.rows.first_bytes(&rows, &rows.clone().end())?.is_some() {
-                self.home.rows.delete_range(&rows, &rows.clone().end())?;
-                self.home.rows.has_dropped = true;
+            if self.env.rows.first_bytes(&rows, &rows.clone().end())?.is_some() {
+                self.env.rows.delete_range(&rows, &rows.clone().end())?;
+                self.env.rows.has_dropped = true;
             }
         }
         Ok(())
@@ -63,15 +63,15 @@ impl Owner<'_> {
             Some(spool) => spool,
             None => {
                 self.sweep_spools()?;
-                let id = Arc::new(self.home.rng.u64());
+                let id = Arc::new(self.env.rng.u64());
                 self.state.spools.open.push((*id, Arc::downgrade(&id)));
-                spool.insert(Spool { id, key: DataKey::generate(&mut self.home.rng), chunks: 0 })
+                spool.insert(Spool { id, key: DataKey::generate(&mut self.env.rng), chunks: 0 })
             }
         };
-        let (before, cipher) = (self.home.rows.dirty, key.encrypt(&chunks.to_be_bytes(), chunk));
-        self.home.rows.put_bytes(&spool_key(**id).number(*chunks), &cipher)?;
+        let (before, cipher) = (self.env.rows.dirty, key.encrypt(&chunks.to_be_bytes(), chunk));
+        self.env.rows.put_bytes(&spool_key(**id).number(*chunks), &cipher)?;
         // It need not outlive a crash, so it is worth no sync of its own.
-        self.home.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
+        self.env.rows.dirty = if before == Dirty::Yes { before } else { Dirty::Hearsay };
         *chunks += 1;
         Ok(())
     }

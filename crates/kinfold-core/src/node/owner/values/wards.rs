@@ -14,7 +14,7 @@ use crate::ids::encode;
 use crate::journal::Journal;
 use crate::limits::{WARD_NOTE_BYTES_MAX, WARD_NOTES_MAX};
 use crate::node::Owner;
-use crate::node::home::record::{Record, RecordFields};
+use crate::node::env::record::{Record, RecordFields};
 use crate::statement::{Body, Statement};
 use crate::token::{Inviter, Offer, Terms};
 use crate::{Error, Hash, Head, Invitation, JournalId, Key, Lane, Result, SeatKey};
@@ -36,30 +36,30 @@ impl Owner<'_> {
     /// Writes a note for each journal in which this phone's seats or mailboxes have changed, and
     /// deletes the notes of those that it left. A draft can lose no device, so its notes wait for the genesis.
     pub(in crate::node::owner) fn note_wards(&mut self, journal: &mut Journal) -> Result<()> {
-        let keeper = &self.home.keeper;
-        debug_assert!(keeper.records().iter().all(|(id, record)| {
-            !keeper.well_noted.contains(id) || record.noted == self.note_digest(*id, record)
+        let vault = &self.env.vault;
+        debug_assert!(vault.records().iter().all(|(id, record)| {
+            !vault.well_noted.contains(id) || record.noted == self.note_digest(*id, record)
         }));
-        let ids = keeper.records().keys().filter(|_| journal.root.chain > 0);
-        for id in Vec::from_iter(ids.copied().filter(|id| !keeper.well_noted.contains(id))) {
-            let record = self.home.keeper.record(id)?;
+        let ids = vault.records().keys().filter(|_| journal.root.chain > 0);
+        for id in Vec::from_iter(ids.copied().filter(|id| !vault.well_noted.contains(id))) {
+            let record = self.env.vault.record(id)?;
             let noted = self.note_digest(id, record);
             if record.noted == noted {
-                self.home.keeper.well_noted.insert(id);
+                self.env.vault.well_noted.insert(id);
                 continue;
             }
             let signed = |seat: &SeatKey| Ok((*seat, self.revocation(id, *seat)?.signature));
             let revocations = record.seats.iter().map(signed).collect::<Result<_>>()?;
-            let (mailboxes, home) = self.home.mailboxes_to_name(id);
-            let (seat, phone) = ((id, record.role), self.home.keeper.phone());
+            let (mailboxes, home) = self.env.mailboxes_to_name(id);
+            let (seat, phone) = ((id, record.role), self.env.vault.phone());
             let terms = Some(Terms::new(seat, Inviter::Predecessor, Offer::default(), phone));
             let invitation =
                 Invitation { mailboxes, home, terms, ..record.invitation(id, record.role) };
             let note = encode(&Note { invitation, revocations });
-            let key = Key::new(CONTEXT, format!("{id}/{}", self.home.card()?.contact.key));
+            let key = Key::new(CONTEXT, format!("{id}/{}", self.env.card()?.contact.key));
             let value = if noted.is_some() { Value::Whole(&note) } else { Value::Deleted };
             match self.write_mutation(journal, &key, Lane::Main, value, Lost::Dismiss) {
-                Ok(_) => self.home.keeper.record_mut(id)?.write_note(noted),
+                Ok(_) => self.env.vault.record_mut(id)?.write_note(noted),
                 Err(error @ Error::Disk(_)) => return Err(error),
                 // It is tried again on the next wake.
                 Err(_) => break,
@@ -71,22 +71,22 @@ impl Owner<'_> {
     /// Changes with all that makes it worth writing a journal's note again. It has none once it is left.
     fn note_digest(&self, id: JournalId, record: &Record) -> Option<u64> {
         let seats = seats_digest(record)?;
-        let mailboxes = (self.home.mailboxes_of(id), &record.mailboxes);
+        let mailboxes = (self.env.mailboxes_of(id), &record.mailboxes);
         Some(seats | Hash::of("kinfold 2 ward mailboxes", &mailboxes).short() & MAILBOX_BITS)
     }
 
     /// Has the notes written again, because they may be gone or in another journal.
     pub(in crate::node) fn renew_notes(&mut self) -> Result<()> {
-        for id in self.home.journals() {
-            if self.home.keeper.record(id)?.noted.is_some() {
-                self.home.keeper.record_mut(id)?.doubt_note();
+        for id in self.env.journals() {
+            if self.env.vault.record(id)?.noted.is_some() {
+                self.env.vault.record_mut(id)?.doubt_note();
             }
         }
         Ok(())
     }
 
     pub(in crate::node) fn revocation(&self, id: JournalId, seat: SeatKey) -> Result<Statement> {
-        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.home.keeper.secret(seat)?))
+        Ok(Statement::new(seat, 0, 0, Body::Revoked).sign(id, self.env.vault.secret(seat)?))
     }
 
     /// The saves of as many removed devices' notes as one wake takes, from the one numbered `first`,
@@ -98,9 +98,9 @@ impl Owner<'_> {
     ) -> Result<(Vec<Head>, u64)> {
         let (mut keys, mut saves, mut count) = (Keys::at(journal, CONTEXT, ""), Vec::new(), 0);
         while let Some(key) =
-            keys.key(&mut self.home.rows)?.filter(|key| key.context.starts_with(CONTEXT))
+            keys.key(&mut self.env.rows)?.filter(|key| key.context.starts_with(CONTEXT))
         {
-            for newest in keys.newest(&mut self.home.rows)? {
+            for newest in keys.newest(&mut self.env.rows)? {
                 let (place, log) =
                     (newest.place, journal.root.branches[newest.place.branch].tip.log);
                 let mut keep = |write: Write| {
@@ -113,10 +113,10 @@ impl Owner<'_> {
                     true
                 };
                 if key.context == INHERITED
-                    || journal.removal_of(&mut self.home.rows, log.seat)?.is_some()
+                    || journal.removal_of(&mut self.env.rows, log.seat)?.is_some()
                 {
                     keep(newest);
-                    visit_older(journal, &mut self.home.rows, &key, place, keep)?;
+                    visit_older(journal, &mut self.env.rows, &key, place, keep)?;
                 }
             }
             keys.skip();
@@ -125,7 +125,7 @@ impl Owner<'_> {
     }
 
     pub(in crate::node) fn has_inherited_notes(&mut self, journal: &Journal) -> Result<bool> {
-        let first = Keys::at(journal, INHERITED, "").key(&mut self.home.rows)?;
+        let first = Keys::at(journal, INHERITED, "").key(&mut self.env.rows)?;
         Ok(first.is_some_and(|key| key.context == INHERITED))
     }
 

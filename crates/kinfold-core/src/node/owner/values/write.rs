@@ -16,8 +16,8 @@ use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
 use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
 use crate::node::Owner;
-use crate::node::home::stretches::{Imprint, Stretch};
-use crate::node::owner::copying::origin::SaveId;
+use crate::node::env::stretches::{Imprint, Stretch};
+use crate::node::owner::successor::origin::SaveId;
 use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
@@ -122,7 +122,7 @@ impl Owner<'_> {
         let plain = self.encode_write(journal, key, value, dismissed.as_ref(), ends)?;
         if must_fit
             && self.used_bytes(journal) + weight_bytes(journal, &plain)
-                > self.home.config.limits.journal_bytes_max
+                > self.env.config.limits.journal_bytes_max
         {
             return self.write_beyond_quota(journal, key, &plain, parents);
         }
@@ -142,7 +142,7 @@ impl Owner<'_> {
         dismissed: Option<&Dismissed>,
         ends: Option<SaveId>,
     ) -> Result<Vec<u8>> {
-        let imprint = self.home.imprint(self.home.now.wall_s);
+        let imprint = self.env.imprint(self.env.now.wall_s);
         let mut plain = Mutation::encode(key, value, imprint, dismissed);
         self.end_dismissed_copies(journal, key, dismissed, ends, &mut plain)?;
         Ok(plain)
@@ -223,10 +223,10 @@ impl Owner<'_> {
             return Ok(());
         };
         let head = Head { log: run.log, seq: run.last(), fact: ids[ids.len() - 1] };
-        run.signature = self.home.keeper.secret(seat)?.sign(&head.digest(journal.id));
-        self.home.write_second_copy(journal.id, &run)?;
-        journal.append(&mut self.home.rows, run, ids, after, lineage)?;
-        self.home.keeper.note_written(journal.id, head)
+        run.signature = self.env.vault.secret(seat)?.sign(&head.digest(journal.id));
+        self.env.write_second_copy(journal.id, &run)?;
+        journal.append(&mut self.env.rows, run, ids, after, lineage)?;
+        self.env.vault.note_written(journal.id, head)
     }
 
     /// Fails unless this phone can show all that it holds and a save would replace.
@@ -290,7 +290,7 @@ impl Owner<'_> {
         }
         if !chunk && let Some(it) = Mutation::decode(plain) {
             let write = Stretch::of(head, Imprint::of(it.sitting, it.saved_s));
-            self.home.keeper.note_write(id, write, (it.context, it.name))?;
+            self.env.vault.note_write(id, write, (it.context, it.name))?;
         }
         Ok(head)
     }
@@ -298,23 +298,23 @@ impl Owner<'_> {
     /// This phone's seat, if it may save now. One that is catching up may not: it would miss its own
     /// earlier writes, a removal, or most of what counts against the quota (R14).
     pub(in crate::node) fn writer(&mut self, journal: &Journal) -> Result<Device> {
-        match (self.home.phase(journal, self.heard.is_turned_away)?, self.home.device(journal)) {
+        match (self.env.phase(journal, self.heard.is_turned_away)?, self.env.device(journal)) {
             (Phase::Draft | Phase::Active | Phase::Halted, Some(device)) => Ok(device),
             (Phase::SeatLost, _) => Err(Error::Refused(Busy::SeatLost.to_string())),
-            (phase, _) => Err(self.home.inactive(journal, phase, self.heard.is_metered)?),
+            (phase, _) => Err(self.env.inactive(journal, phase, self.heard.is_metered)?),
         }
     }
 
     fn own_log(&self, journal: &Journal, device: &Device, lane: Lane) -> Result<LogId> {
         Ok(LogId {
             seat: device.number,
-            stream: self.home.keeper.record(journal.id)?.device.stream,
+            stream: self.env.vault.record(journal.id)?.device.stream,
             lane,
         })
     }
 
     fn used_bytes(&self, journal: &Journal) -> u64 {
-        journal.used_bytes(&self.home.config.limits)
+        journal.used_bytes(&self.env.config.limits)
             + self.own_stranded_bytes(journal)
             + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
     }
@@ -325,7 +325,7 @@ impl Owner<'_> {
         journal: &Journal,
         bytes: u64,
     ) -> Result<()> {
-        let device = &self.home.keeper.record(journal.id)?.device;
+        let device = &self.env.vault.record(journal.id)?.device;
         if !device.awaits_large {
             return Ok(());
         }
@@ -334,7 +334,7 @@ impl Owner<'_> {
         let chunks = facts + bytes.div_ceil(CHUNK_BYTES as u64);
         let bytes_max =
             self.used_bytes(journal) + chunks * (CHUNK_BYTES as u64 + CHUNK_OVERHEAD_BYTES);
-        if bytes > CHUNK_BYTES as u64 && bytes_max > self.home.config.limits.journal_bytes_max {
+        if bytes > CHUNK_BYTES as u64 && bytes_max > self.env.config.limits.journal_bytes_max {
             return Err(Error::Busy(Busy::CatchingUp));
         }
         Ok(())
@@ -342,13 +342,13 @@ impl Owner<'_> {
 
     /// These have left the quota, but holders still count them in this seat's allotment.
     fn own_stranded_bytes(&self, journal: &Journal) -> u64 {
-        journal.stranded_bytes(|seat| self.home.device(journal).is_some_and(|it| it.number == seat))
+        journal.stranded_bytes(|seat| self.env.device(journal).is_some_and(|it| it.number == seat))
     }
 
     fn stranded_by_next_save(&mut self, journal: &Journal) -> Result<u64> {
-        let Some(device) = self.home.device(journal) else { return Ok(0) };
+        let Some(device) = self.env.device(journal) else { return Ok(0) };
         let next = self.own_log(journal, &device, Lane::Bulk)?;
-        journal.stranded_by(&mut self.home.rows, next)
+        journal.stranded_by(&mut self.env.rows, next)
     }
 
     /// The journal's room after a save of `bytes`.
@@ -360,7 +360,7 @@ impl Owner<'_> {
     ) -> Result<Room> {
         let used_bytes = self.used_bytes(journal);
         let (limits, weight_bytes) =
-            (&self.home.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
+            (&self.env.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
         let quota_bytes = limits.journal_bytes_max;
         if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
             return Ok(journal.root.room);
@@ -389,11 +389,11 @@ impl Owner<'_> {
         let device = self.writer(journal)?;
         let log = self.own_log(journal, &device, Lane::Main)?;
         let bytes = weight_bytes + self.state.unsigned.as_ref().map_or(0, |it| it.weight_bytes);
-        let (limits, room) = (&self.home.config.limits, journal.root.room);
+        let (limits, room) = (&self.env.config.limits, journal.root.room);
         let (quota_bytes, recovery_bytes) = (limits.journal_bytes_max, limits.recovery_bytes_max());
-        let terms = self.home.quota().fact_terms(journal, &self.home.rows);
+        let terms = self.env.quota().fact_terms(journal, &self.env.rows);
         let fits = bytes <= terms.allotted_room_bytes
-            && journal.allotted_bytes(&mut self.home.rows, log)? + bytes <= quota_bytes;
+            && journal.allotted_bytes(&mut self.env.rows, log)? + bytes <= quota_bytes;
         // Holders count it against a recovery's room too.
         Ok(fits.then(|| room.with_saves(room.save_bytes + weight_bytes, recovery_bytes)))
     }
@@ -417,7 +417,7 @@ impl Owner<'_> {
         // Only the last in each branch, or a base that names every closing's heads may not fit.
         let mut parents = BTreeMap::new();
         for head in heads.into_iter().filter(|head| head.log != log) {
-            let place = journal.find(&mut self.home.rows, &head)?.ok_or_else(missing)?;
+            let place = journal.find(&mut self.env.rows, &head)?.ok_or_else(missing)?;
             if !known.is_some_and(|known| known.ancestors.has(place)) {
                 let last = parents.entry(place.branch).or_insert(head);
                 *last = head.max(*last);
@@ -460,7 +460,7 @@ impl Owner<'_> {
     ) -> Result<Unsigned> {
         let tip = journal.branches().find(|(_, branch)| branch.tip.log == log);
         if tip.is_none()
-            && !journal.has_room_for_branch(&mut self.home.rows, log.seat, Starter::Here)?
+            && !journal.has_room_for_branch(&mut self.env.rows, log.seat, Starter::Here)?
         {
             let why = "this device can start no more logs: replace its key, after a guardian \
                        change if that is refused";
@@ -478,7 +478,7 @@ impl Owner<'_> {
             signature: Signature::NONE,
         };
         let after = tip.map(|(place, _)| place);
-        let lineage = journal.lineage_of(&mut self.home.rows, &run, after)?.ok_or_else(missing)?;
+        let lineage = journal.lineage_of(&mut self.env.rows, &run, after)?.ok_or_else(missing)?;
         Ok(Unsigned { seat, run, ids: Vec::new(), after, lineage, weight_bytes: 0 })
     }
 }

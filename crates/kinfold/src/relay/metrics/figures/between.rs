@@ -8,7 +8,7 @@ use prometheus_client::metrics::info::Info;
 use super::{Figures, Labelled};
 use crate::cells::PeerStatus;
 use crate::relay::between::Between;
-use crate::relay::keeper::{Opening, Service};
+use crate::relay::supervisor::{Opening, Service};
 
 impl Figures {
     pub(super) fn of_service(

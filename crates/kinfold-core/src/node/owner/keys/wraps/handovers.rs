@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use crate::crypto::threshold::{GroupSignature, Share};
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::node::home::shares::{Label, Latest, decode_peppered, derive_key, handover_context};
+use crate::node::env::shares::{Label, Latest, decode_peppered, derive_key, handover_context};
 use crate::node::owner::keys::key_row;
 use crate::node::owner::values::body::Envelope;
 use crate::roster::Epoch;
@@ -40,15 +40,15 @@ impl Owner<'_> {
         cut: &Cut,
     ) -> Result<bool> {
         let dealt = journal.epoch.dealt;
-        if dealt == 0 || self.home.device(journal).is_none() {
+        if dealt == 0 || self.env.device(journal).is_none() {
             return Ok(false);
         }
         // A branch's first such fact has the oldest key.
         for (branch, (seq, _)) in self.unreadable(journal)? {
             let place = Place { branch, seq };
             if cut.has(place)
-                && self.home.rows.get(&waited_row(journal))? != Some(dealt)
-                && let body = journal.body(&mut self.home.rows, place)?
+                && self.env.rows.get(&waited_row(journal))? != Some(dealt)
+                && let body = journal.body(&mut self.env.rows, place)?
                 && Envelope::split(body.bytes()).is_some_and(|(it, _)| it.key_number <= dealt)
             {
                 return Ok(true);
@@ -58,7 +58,7 @@ impl Owner<'_> {
     }
 
     fn end_wait_for_handovers(&mut self, journal: &Journal) -> Result<()> {
-        self.home.rows.put(&waited_row(journal), &journal.epoch.dealt)
+        self.env.rows.put(&waited_row(journal), &journal.epoch.dealt)
     }
 
     /// Puts the true keys in the place of those that the wraps gave, if a key is missing or a fact
@@ -73,13 +73,13 @@ impl Owner<'_> {
             return Ok(());
         }
         let held = (self.handovers_held(journal)?, doubts_all);
-        if self.home.rows.get(&row)? == Some(held) {
+        if self.env.rows.get(&row)? == Some(held) {
             return Ok(());
         }
         let Some(mut signature) = self.wrap_signature(journal)? else { return Ok(()) };
         let mut has_changed = false;
         while let Some(closed) = dealt.checked_sub(1)
-            && let old = journal.epoch_at(&mut self.home.rows, closed)?
+            && let old = journal.epoch_at(&mut self.env.rows, closed)?
             && let (shares, mut latest) = self.handed_shares(journal, &old, &signature)?
             && let Some(earlier) = self.sign_as(journal, &old, &shares, Label::Wrap(old.dealt))?
         {
@@ -97,7 +97,7 @@ impl Owner<'_> {
         if dealt < journal.epoch.dealt {
             has_changed |= self.take_wrapped(journal, dealt)?;
         }
-        self.home.rows.put(&row, &held)?;
+        self.env.rows.put(&row, &held)?;
         if doubts_all && dealt == 0 {
             self.end_wait_for_handovers(journal)?;
         }
@@ -108,9 +108,9 @@ impl Owner<'_> {
     fn handovers_held(&mut self, journal: &Journal) -> Result<Hash> {
         let (mut dealt, mut items) = (journal.epoch.dealt, Vec::new());
         while let Some(closed) = dealt.checked_sub(1) {
-            let all = journal.items(&mut self.home.rows, Section::of(closed))?;
+            let all = journal.items(&mut self.env.rows, Section::of(closed))?;
             items.extend(all.into_iter().filter(|item| item.slot.kind == Kind::Handover));
-            dealt = journal.epoch_at(&mut self.home.rows, closed)?.dealt;
+            dealt = journal.epoch_at(&mut self.env.rows, closed)?.dealt;
         }
         Ok(Hash::of("kinfold 1 handovers", &(journal.epoch.dealt, items)))
     }
@@ -123,7 +123,7 @@ impl Owner<'_> {
         signature: &GroupSignature,
     ) -> Result<(Vec<(usize, Share)>, Latest)> {
         let said =
-            journal.statements(&mut self.home.rows, Section::of(old.number), Kind::Handover)?;
+            journal.statements(&mut self.env.rows, Section::of(old.number), Kind::Handover)?;
         let mut latest = Latest::default();
         let shares = said.into_iter().filter_map(|said| {
             let (Body::Handover { locked, .. } | Body::BareHandover(locked)) = &said.body else {
@@ -148,7 +148,7 @@ impl Owner<'_> {
         shares: &[(usize, Share)],
         label: Label,
     ) -> Result<Option<GroupSignature>> {
-        let (namespace, message) = (label.namespace(), self.home.key_message(journal, label)?);
+        let (namespace, message) = (label.namespace(), self.env.key_message(journal, label)?);
         let parts = shares.iter().map(|(index, share)| (*index, share.sign(namespace, &message)));
         let parts = Vec::from_iter(parts);
         Ok(old.group.as_ref().and_then(|group| group.combine(namespace, &message, &parts)))
@@ -158,7 +158,7 @@ impl Owner<'_> {
     /// deal's may be false too, so they replace no key that opens a fact.
     fn take_wrapped(&mut self, journal: &mut Journal, dealt: u64) -> Result<bool> {
         // The founder has the first key from no wrap, and checks it by itself.
-        if dealt == 0 && self.home.device(journal).is_none_or(|device| device.joined == 0) {
+        if dealt == 0 && self.env.device(journal).is_none_or(|device| device.joined == 0) {
             return Ok(false);
         }
         let differences = self.differences(journal, dealt)?;

@@ -11,7 +11,7 @@ use crate::ids::{decode, encode};
 use crate::journal::{Cut, Journal};
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
-use crate::node::owner::copying::origin::{Ended, SaveId};
+use crate::node::owner::successor::origin::{Ended, SaveId};
 use crate::node::owner::values::riders;
 use crate::node::owner::values::writes::{AllWrites, Write};
 use crate::proposal::Span;
@@ -60,20 +60,19 @@ impl Owner<'_> {
         &mut self,
         journal: &Journal,
     ) -> Result<Option<Survey>> {
-        if self.home.upkeep.unfinished.contains(&journal.id) {
+        if self.env.upkeep.unfinished.contains(&journal.id) {
             return Ok(None);
         }
         let table = journal.key(Table::Survey);
         let (first, end) = (table.clone().number(0), table.clone().end());
-        let mut progress =
-            match self.home.rows.first_sealed(&first, &first.clone().next(), false)? {
-                Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
-                None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
-            };
+        let mut progress = match self.env.rows.first_sealed(&first, &first.clone().next(), false)? {
+            Some((_, row)) => decode(&row).ok_or_else(unreadable)?,
+            None => Progress { covered: covered(journal), from: Vec::new(), rows: 0 },
+        };
         let mut finds = Finds::default();
         if progress.rows > 0 {
             let rows =
-                (1..=progress.rows).map(|row| self.home.rows.need(&table.clone().number(row)));
+                (1..=progress.rows).map(|row| self.env.rows.need(&table.clone().number(row)));
             let bytes = rows.collect::<Result<Vec<Vec<u8>>>>()?.concat();
             let is_held = |it: &Finds| it.dead.keys().all(|it| *it < journal.root.branches.len());
             match decode(&bytes).filter(is_held) {
@@ -81,19 +80,19 @@ impl Owner<'_> {
                 // An earlier release has begun it.
                 None => progress.from.clear(),
             }
-            self.home.rows.delete_range(&table, &end)?;
+            self.env.rows.delete_range(&table, &end)?;
         }
         let mut step = self.begin_step(journal, finds)?;
         let Some(from) = self.read_index(&mut step, &progress.from, STEP_WORK)? else {
             return Ok(Some(step.into_survey(progress.covered)));
         };
         for (row, bytes) in (1..).zip(encode(&step.finds).chunks(ROW_BYTES_MAX)) {
-            self.home.rows.put(&table.clone().number(row), &bytes)?;
+            self.env.rows.put(&table.clone().number(row), &bytes)?;
             progress.rows = row;
         }
         // It names a key.
-        self.home.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
-        self.home.upkeep.unfinished.insert(journal.id);
+        self.env.rows.put_sealed(&first, &encode(&Progress { from, ..progress }))?;
+        self.env.upkeep.unfinished.insert(journal.id);
         Ok(None)
     }
 
@@ -103,13 +102,13 @@ impl Owner<'_> {
         logs().for_each(|log| *branches.entry(log).or_default() += 1);
         for &log in branches.keys() {
             let (positions, last) = (released.entry(log).or_default(), journal.highest(log));
-            journal.visit_released(&mut self.home.rows, log, 0, |span| {
+            journal.visit_released(&mut self.env.rows, log, 0, |span| {
                 positions.add(span, last);
                 span.end() <= last
             })?;
         }
         let is_forked = logs().map(|log| branches[&log] > 1).collect();
-        let named = self.home.named_by_waiting(journal, false)?;
+        let named = self.env.named_by_waiting(journal, false)?;
         let (replaced_copies, standing) = Default::default();
         Ok(Step { journal, released, named, is_forked, finds, replaced_copies, standing })
     }
@@ -122,11 +121,11 @@ impl Owner<'_> {
         mut work: u64,
     ) -> Result<Option<Vec<u8>>> {
         let journal = step.journal;
-        let mut writes = AllWrites::at(journal, &mut self.home.rows, from)?;
+        let mut writes = AllWrites::at(journal, &mut self.env.rows, from)?;
         // One key's last settled write in each branch.
         let mut settled = Vec::<Write>::new();
         while work > 0
-            && writes.visit_key(&mut self.home.rows, |write| {
+            && writes.visit_key(&mut self.env.rows, |write| {
                 work = work.saturating_sub(1);
                 step.note_copy(&write);
                 if !journal.root.settled.has(write.place) {
@@ -176,7 +175,7 @@ impl Owner<'_> {
             return Ok(Vec::new());
         }
         let heads = Vec::from_iter(current.iter().map(|it| it.head(journal)));
-        let below = journal.find_held(&mut self.home.rows, &heads)?.ancestors;
+        let below = journal.find_held(&mut self.env.rows, &heads)?.ancestors;
         let mut needed = Vec::new();
         for write in std::mem::take(replaced) {
             let mut is_needed = false;
@@ -191,10 +190,9 @@ impl Owner<'_> {
             }) {
                 let mut is_ended = self.is_within(journal, &stretch, &below)?;
                 for by in current {
-                    is_ended |= by.dismisses(journal, &mut self.home.rows, &stretch)?;
+                    is_ended |= by.dismisses(journal, &mut self.env.rows, &stretch)?;
                 }
-                is_needed |=
-                    !is_ended && write.dismisses(journal, &mut self.home.rows, &stretch)?;
+                is_needed |= !is_ended && write.dismisses(journal, &mut self.env.rows, &stretch)?;
             }
             if is_needed { &mut needed } else { &mut *replaced }.push(write);
         }
@@ -210,7 +208,7 @@ impl Owner<'_> {
         by: &Write,
         below: &Cut,
     ) -> Result<bool> {
-        let rows = &mut self.home.rows;
+        let rows = &mut self.env.rows;
         Ok(match journal.find(rows, head)?.filter(|it| journal.root.settled.has(*it)) {
             Some(place) => !below.has(place) && !journal.is_released(rows, place)?,
             // A thief could otherwise make up hashes, and so fill the quota for good.

@@ -6,7 +6,7 @@
 use super::catalog::{Catalog, ParkedBranch, ParkedWrite};
 use crate::journal::{Ancestry, Journal};
 use crate::node::Owner;
-use crate::node::home::stretches::Stretch;
+use crate::node::env::stretches::Stretch;
 use crate::{Head, LogId, Result};
 
 impl Owner<'_> {
@@ -62,7 +62,7 @@ impl Owner<'_> {
         mut tip: Head,
     ) -> Result<Option<Head>> {
         let catalog = self.own_catalog(journal)?;
-        while tip.seq > 0 && journal.find(&mut self.home.rows, &tip)?.is_none() {
+        while tip.seq > 0 && journal.find(&mut self.env.rows, &tip)?.is_none() {
             let branch = catalog.as_ref().map(|it| self.parked_branch(it, &tip)).transpose()?;
             let Some(branch) = branch.flatten() else { return Ok(Some(tip)) };
             let span = branch.facts.iter().find(|span| tip.seq < span.end());
@@ -82,7 +82,7 @@ impl Owner<'_> {
         mut tip: Head,
     ) -> Result<Ancestry> {
         while head.log == tip.log {
-            let answer = journal.ancestry(&mut self.home.rows, head, &[tip])?;
+            let answer = journal.ancestry(&mut self.env.rows, head, &[tip])?;
             if answer != Ancestry::Unknown {
                 return Ok(answer);
             }

@@ -10,11 +10,11 @@ use serde::{Deserialize, Serialize};
 use super::descent::Descent;
 use crate::ids::{decode, encode};
 use crate::journal::{Journal, Segment, Spans};
-use crate::node::home::stretches::{Imprint, Sitting, Stretch};
+use crate::node::env::stretches::{Imprint, Sitting, Stretch};
 use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Envelope, Mutation};
 use crate::node::owner::values::index::RESERVED;
 use crate::node::owner::values::writes::entry_key;
-use crate::node::{Home, Owner};
+use crate::node::{Env, Owner};
 use crate::packed::Loader;
 use crate::proposal::Span;
 use crate::rows::{RowKey, Rows, Table, unreadable};
@@ -100,7 +100,7 @@ impl ParkedWrite {
     }
 }
 
-impl Home {
+impl Env {
     /// Has the catalog made again, since other runs are parked now.
     pub(in crate::node) fn forget_parked_writes(&mut self, id: JournalId) -> Result<()> {
         let (from, to) = (catalog_key(id), catalog_key(id).end());
@@ -114,12 +114,12 @@ impl Home {
 impl Owner<'_> {
     /// The catalog, unless nothing is parked. It is made when it is first needed.
     pub(super) fn catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
-        if self.reader(journal).parked.is_empty || self.home.parked(journal.id)?.is_empty() {
+        if self.reader(journal).parked.is_empty || self.env.parked(journal.id)?.is_empty() {
             self.reader(journal).parked.is_empty = true;
             return Ok(None);
         }
         let row = catalog_key(journal.id);
-        let stored = self.home.rows.first_sealed(&row, &row.clone().next(), true)?;
+        let stored = self.env.rows.first_sealed(&row, &row.clone().next(), true)?;
         match stored.map(|(_, it)| decode::<Catalog>(&it).ok_or_else(unreadable)).transpose()? {
             Some(it) if it.retry.is_none_or(|then| then == it.progress(journal)) => Ok(Some(it)),
             stale => self.make_catalog(journal, stale.is_some_and(|it| it.is_listed)).map(Some),
@@ -133,7 +133,7 @@ impl Owner<'_> {
             catalog.branches.iter().flat_map(|it| it.facts.iter()).map(|it| it.count).sum();
         let map_bytes = facts.saturating_mul(MAP_BYTES_PER_FACT);
         let lacks_room =
-            !catalog.is_listed && self.home.upkeep.free_bytes.is_some_and(|free| free < map_bytes);
+            !catalog.is_listed && self.env.upkeep.free_bytes.is_some_and(|free| free < map_bytes);
         self.reader(journal).parked.lacks_room = lacks_room;
         if catalog.is_listed || lacks_room {
             Ok(Some(catalog))
@@ -143,15 +143,15 @@ impl Owner<'_> {
     }
 
     pub(super) fn store_catalog(&mut self, id: JournalId, catalog: &Catalog) -> Result<()> {
-        self.home.rows.put_sealed(&catalog_key(id), &encode(catalog))
+        self.env.rows.put_sealed(&catalog_key(id), &encode(catalog))
     }
 
     fn make_catalog(&mut self, journal: &Journal, is_listed: bool) -> Result<Catalog> {
-        self.home.forget_parked_writes(journal.id)?;
+        self.env.forget_parked_writes(journal.id)?;
         self.reader(journal).parked.window = None;
         let (mut starts, mut branches) = (Vec::new(), Vec::new());
-        for number in self.home.parked(journal.id)? {
-            starts.extend(Journal::logs_under(&mut self.home.rows, number)?);
+        for number in self.env.parked(journal.id)? {
+            starts.extend(Journal::logs_under(&mut self.env.rows, number)?);
         }
         for (log, start) in starts {
             let (mut from, mut facts) = (start.clone(), Vec::<Span>::new());
@@ -171,7 +171,7 @@ impl Owner<'_> {
                 if map.is_full() { map.merge(rows, &mut |_, _, _| Ok(())) } else { Ok(()) }
             })?;
         }
-        map.merge(&mut self.home.rows, &mut |_, _, _| Ok(()))?;
+        map.merge(&mut self.env.rows, &mut |_, _, _| Ok(()))?;
         self.store_catalog(journal.id, &catalog).map(|()| catalog)
     }
 
@@ -240,7 +240,7 @@ impl Owner<'_> {
                     sitting: write.sitting,
                     dismissed: write.dismissed.unwrap_or_default(),
                 };
-                visit(&mut self.home.rows, Key::new(write.context, write.name), branch, parked)?;
+                visit(&mut self.env.rows, Key::new(write.context, write.name), branch, parked)?;
             }
         }
         Ok(())
@@ -249,7 +249,7 @@ impl Owner<'_> {
     /// The next run of the branch whose rows have that `start`. It moves `from` past it.
     fn next_run(&mut self, start: &RowKey, from: &mut RowKey) -> Result<Option<Segment>> {
         while let Some((row, segment)) =
-            self.home.rows.scan::<Segment>(from, &start.clone().end(), 1)?.pop()
+            self.env.rows.scan::<Segment>(from, &start.clone().end(), 1)?.pop()
         {
             *from = row.next();
             if segment.run.is_well_formed() {

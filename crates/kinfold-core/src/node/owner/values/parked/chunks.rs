@@ -35,7 +35,7 @@ impl Owner<'_> {
         let Some(catalog) = self.catalog(journal)? else { return Ok(None) };
         let trail = self.trail(journal, &catalog, save, spans)?.unwrap_or_default();
         let Some(above) = trail.iter().rfind(|head| head.seq >= seq) else { return Ok(None) };
-        match journal.find(&mut self.home.rows, above)?.and_then(|it| journal.below(it, seq)) {
+        match journal.find(&mut self.env.rows, above)?.and_then(|it| journal.below(it, seq)) {
             Some(place) => self.plaintext(journal, place),
             None => self.open_parked(journal, above, seq),
         }
@@ -52,7 +52,7 @@ impl Owner<'_> {
         if self.reader(journal).parked.trail.first() != Some(&save) {
             let first = spans.iter().map(|span| span.first).min().unwrap_or(save.seq);
             let (mut head, mut trail) = (save, vec![save]);
-            while journal.find(&mut self.home.rows, &head)?.is_none() {
+            while journal.find(&mut self.env.rows, &head)?.is_none() {
                 let Some(segment) = self.parked_run(catalog, &head)? else { return Ok(None) };
                 if segment.run.first <= first.max(1) {
                     break;

@@ -41,7 +41,7 @@ impl<'a> ParkedKeys<'a> {
     pub fn key(&mut self, owner: &mut Owner, journal: &Journal) -> Result<Option<Key>> {
         loop {
             let Some(window) = owner.window(journal, &self.from)? else {
-                return self.map.key(&mut owner.home.rows);
+                return self.map.key(&mut owner.env.rows);
             };
             if let Some((key, _)) = window.writes.range(&self.from..).next() {
                 self.from = key.clone();
@@ -76,13 +76,13 @@ impl Owner<'_> {
             Some(it) => it.writes.get(key).into_iter().flatten().map(|it| it.1.clone()).collect(),
             None => {
                 let mut map = ParkedKeys::at(journal, &key.context, &key.name).map;
-                let values = map.values(&mut self.home.rows)?;
+                let values = map.values(&mut self.env.rows)?;
                 values.iter().map(|it| decode(it).ok_or_else(unreadable)).collect::<Result<_>>()?
             }
         };
         let mut writes = Vec::<ParkedWrite>::new();
         for write in all {
-            if journal.find(&mut self.home.rows, &write.save)?.is_none()
+            if journal.find(&mut self.env.rows, &write.save)?.is_none()
                 && writes.iter().all(|it| it.save != write.save)
             {
                 writes.push(write);

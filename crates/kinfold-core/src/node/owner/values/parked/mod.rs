@@ -52,7 +52,7 @@ impl Owner<'_> {
         state: SaveState,
     ) -> Result<Option<Version>> {
         let &ParkedWrite { save, bytes: Some(bytes), saved_s, .. } = write else { return Ok(None) };
-        let (device, device_name) = match journal.tenure(&mut self.home.rows, save.log.seat)? {
+        let (device, device_name) = match journal.tenure(&mut self.env.rows, save.log.seat)? {
             Some(_) => self.author(journal, save.log.seat)?,
             None => (PeerKey([0; 32]), String::new()),
         };
@@ -64,22 +64,22 @@ impl Owner<'_> {
     /// phone that has caught up has neither shown nor vouched for other phones' runs. Its own stay
     /// until it has no orphan left among them.
     pub(in crate::node) fn drop_parked_runs(&mut self, journal: &Journal) -> Result<()> {
-        if self.home.keeper.record(journal.id).map_or(true, |record| record.is_behind()) {
+        if self.env.vault.record(journal.id).map_or(true, |record| record.is_behind()) {
             return Ok(());
         }
         let is_cleared = self.own_catalog(journal)?.is_some_and(|catalog| catalog.is_cleared());
-        for old in self.home.parked(journal.id)? {
-            for (log, start) in Journal::logs_under(&mut self.home.rows, old)? {
+        for old in self.env.parked(journal.id)? {
+            for (log, start) in Journal::logs_under(&mut self.env.rows, old)? {
                 if self.is_own_log(journal, log)?.is_some_and(|is_own| is_cleared || !is_own) {
-                    self.home.rows.delete_range(&start, &start.clone().end())?;
-                    self.home.rows.has_dropped = true;
-                    self.home.forget_parked_writes(journal.id)?;
-                    if is_cleared && self.home.drop_second_copies(journal.id, Some(log))? {
-                        self.home.doubt_second_copies(journal.id)?;
+                    self.env.rows.delete_range(&start, &start.clone().end())?;
+                    self.env.rows.has_dropped = true;
+                    self.env.forget_parked_writes(journal.id)?;
+                    if is_cleared && self.env.drop_second_copies(journal.id, Some(log))? {
+                        self.env.doubt_second_copies(journal.id)?;
                     }
                 }
             }
-            self.home.unpark_if_empty(journal.id, old)?;
+            self.env.unpark_if_empty(journal.id, old)?;
         }
         Ok(())
     }
@@ -90,10 +90,10 @@ impl Owner<'_> {
         journal: &Journal,
         log: LogId,
     ) -> Result<Option<bool>> {
-        if journal.tenure(&mut self.home.rows, log.seat)?.is_none() {
+        if journal.tenure(&mut self.env.rows, log.seat)?.is_none() {
             return Ok(None);
         }
-        let phone = PeerKey(self.home.keeper.phone().public());
+        let phone = PeerKey(self.env.vault.phone().public());
         Ok(Some(self.author(journal, log.seat)?.0 == phone))
     }
 
@@ -133,7 +133,7 @@ impl Owner<'_> {
     /// The first run of `branch` that is still parked and reaches position `seq`.
     fn run_from(&mut self, branch: &ParkedBranch, seq: u64) -> Result<Option<Segment>> {
         let start = RowKey::from(&branch.start[..]);
-        let row = self.home.rows.scan(&start.clone().number(seq), &start.end(), 1)?.pop();
+        let row = self.env.rows.scan(&start.clone().number(seq), &start.end(), 1)?.pop();
         Ok(row.map(|(_, segment)| segment))
     }
 }

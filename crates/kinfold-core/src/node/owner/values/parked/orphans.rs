@@ -36,8 +36,8 @@ impl Owner<'_> {
             }
         }
         if std::mem::replace(&mut catalog.orphaned, orphaned) != orphaned {
-            self.home.emit(Event::Changed(None));
-            self.home.emit(Event::Settled(journal.id));
+            self.env.emit(Event::Changed(None));
+            self.env.emit(Event::Settled(journal.id));
         }
         self.pass_replaced(journal, &mut catalog)?;
         if before != (orphaned, catalog.rest.clone()) {
@@ -79,7 +79,7 @@ impl Owner<'_> {
             if orphans.iter().any(|it| it.save == write.save)
                 || self.any_replaces(journal, &orphans, (write.save, last))?
             {
-                let device = &self.home.keeper.record(journal.id)?.device;
+                let device = &self.env.vault.record(journal.id)?.device;
                 let mut known = device.writes_up_to((last.log, last.last), key);
                 // A vault that was put back does not know that log's sittings.
                 known.extend((!known.iter().any(|it| it.covers(&last))).then(|| last.and_before()));
@@ -216,10 +216,10 @@ impl Owner<'_> {
     /// The catalog, once this device has caught up and asked its peers for what it lacks. Until it has
     /// orphans or has drained a peer it needs no map, so a full disk still serves reads.
     pub(super) fn own_catalog(&mut self, journal: &Journal) -> Result<Option<Catalog>> {
-        let has_asked = self.home.keeper.record(journal.id).is_ok_and(|it| !it.device.unsure);
+        let has_asked = self.env.vault.record(journal.id).is_ok_and(|it| !it.device.unsure);
         if has_asked
-            && self.home.own_journal() == Some(journal.id)
-            && self.home.standing(journal.id).has_caught_up()
+            && self.env.own_journal() == Some(journal.id)
+            && self.env.standing(journal.id).has_caught_up()
             && let Some(catalog) = self.catalog(journal)?
         {
             for branch in catalog.branches.iter().filter(|_| !catalog.is_listed) {
@@ -243,8 +243,8 @@ impl Owner<'_> {
         if self.is_own_log(journal, log)? != Some(true) {
             return Ok(None);
         }
-        let is_orphaned = self.home.keeper.record(journal.id)?.founding.is_some()
-            || self.home.device(journal).is_none()
+        let is_orphaned = self.env.vault.record(journal.id)?.founding.is_some()
+            || self.env.device(journal).is_none()
             // A base descends from all that was acknowledged of the seats below it.
             || journal.has_base_for(log.seat)
             || later_logs(journal, log).any(|tip| journal.root.settled.get(tip.branch) > 0);
@@ -264,7 +264,7 @@ impl Owner<'_> {
                 self.any_replaces(journal, &all, (write.save, write.stretch()))?;
             for other in current {
                 is_replaced |= other.lists_hash(write.save.fact)
-                    || other.dismisses(journal, &mut self.home.rows, &write.stretch())?;
+                    || other.dismisses(journal, &mut self.env.rows, &write.stretch())?;
             }
             left.extend((!is_replaced).then(|| write.clone()));
         }
@@ -279,14 +279,14 @@ impl Owner<'_> {
 
     /// Saves the marker for the parked writes of `log`, unless a later save serves as one.
     fn write_marker(&mut self, journal: &mut Journal, log: LogId) -> Result<()> {
-        if self.home.device(journal).is_none_or(|device| device.number != log.seat)
+        if self.env.device(journal).is_none_or(|device| device.number != log.seat)
             || later_logs(journal, log).next().is_some()
             || !self.heard.has_drained
         {
             return Ok(());
         }
         // The parked writes no longer count against the quota, so it takes a little of their room.
-        let slack_bytes = self.home.config.limits.journal_bytes_max;
+        let slack_bytes = self.env.config.limits.journal_bytes_max;
         match self.write_fact(journal, log.lane, true, &[], Vec::new(), slack_bytes) {
             Err(error @ Error::Disk(_)) => Err(error),
             // If it cannot save just now, a later wake does it.
@@ -300,7 +300,7 @@ impl Owner<'_> {
         let Some(rest) = catalog.rest.as_ref().filter(|_| !catalog.lacks_keys) else {
             return Ok(());
         };
-        if self.home.upkeep.unfinished.contains(&journal.id) {
+        if self.env.upkeep.unfinished.contains(&journal.id) {
             return Ok(());
         }
         let mut keys = ParkedKeys::at(journal, &rest.context, &rest.name);
@@ -308,7 +308,7 @@ impl Owner<'_> {
             catalog.rest = keys.key(self, journal)?;
             let Some(key) = &catalog.rest else { break };
             if passed == CLEARED_KEYS_MAX {
-                self.home.upkeep.unfinished.insert(journal.id);
+                self.env.upkeep.unfinished.insert(journal.id);
                 return Ok(());
             }
             let settled = self.current_writes(journal, key, Scope::Settled)?;
@@ -325,20 +325,20 @@ impl Owner<'_> {
                 let Some(Head { seq: held, .. }) = self.before_run(branch, 0)? else { continue };
                 let spans =
                     branch.facts.iter().map(|it| Span::between(it.first.max(held + 1), it.end()));
-                self.home.keeper.note_replaced(journal.id, branch.log, spans);
+                self.env.vault.note_replaced(journal.id, branch.log, spans);
             }
         }
         self.remember_gaps(journal)?;
-        self.home.emit(Event::Settled(journal.id));
+        self.env.emit(Event::Settled(journal.id));
         Ok(())
     }
 
     /// Has the vault remember the lost facts that only parked runs name.
     fn remember_gaps(&mut self, journal: &Journal) -> Result<()> {
-        let tips = Vec::from_iter(self.home.keeper.record(journal.id)?.device.saves().copied());
+        let tips = Vec::from_iter(self.env.vault.record(journal.id)?.device.saves().copied());
         for tip in &tips {
             if let Some(gap) = self.last_gap(journal, *tip)?.filter(|gap| !tips.contains(gap)) {
-                self.home.keeper.device_mut(journal.id)?.find_gap(gap);
+                self.env.vault.device_mut(journal.id)?.find_gap(gap);
             }
         }
         Ok(())

@@ -14,13 +14,13 @@ impl Owner<'_> {
     /// Notes among the parked rows that this phone still has its seat.
     pub(in crate::node) fn note_still_seated(&mut self, journal: &mut Journal) -> Result<()> {
         // With fewer commits than it has had, it cannot tell.
-        if let Some(device) = self.home.device(journal)
-            && journal.root.chain >= self.home.keeper.record(journal.id)?.chain
+        if let Some(device) = self.env.device(journal)
+            && journal.root.chain >= self.env.vault.record(journal.id)?.chain
         {
-            for old in self.home.parked(journal.id)? {
+            for old in self.env.parked(journal.id)? {
                 let row = seated_key(old, device.number);
-                if self.home.rows.get::<()>(&row)?.is_none() {
-                    self.home.rows.put(&row, &())?;
+                if self.env.rows.get::<()>(&row)?.is_none() {
+                    self.env.rows.put(&row, &())?;
                 }
             }
         }
@@ -35,20 +35,20 @@ impl Owner<'_> {
         taken: &[Head],
     ) -> Result<()> {
         for head in taken {
-            let Ok(record) = self.home.keeper.record(journal.id) else { break };
+            let Ok(record) = self.env.vault.record(journal.id) else { break };
             let mut later = record.device.written.clone();
             later.retain(|it| it.log == head.log && it.seq >= head.seq);
             let mut is_known = later.is_empty();
             for tip in &later {
-                is_known |= tip.seq == head.seq || journal.holds_tip(&mut self.home.rows, tip)?;
+                is_known |= tip.seq == head.seq || journal.holds_tip(&mut self.env.rows, tip)?;
             }
             if is_known {
                 continue;
             }
-            if self.home.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
-                || self.home.has_second_copy(journal.id, head)?
+            if self.env.rows.get::<()>(&seated_key(old, head.log.seat))?.is_some()
+                || self.env.has_second_copy(journal.id, head)?
             {
-                self.home.keeper.device_mut(journal.id)?.regain(*head);
+                self.env.vault.device_mut(journal.id)?.regain(*head);
             }
         }
         Ok(())

@@ -6,7 +6,7 @@ use super::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX, Lost, weight_bytes};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
 use crate::node::Owner;
-use crate::node::home::stretches::Stretch;
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, Mutation, STRETCHES_MAX, Value};
 use crate::proposal::Span;
 use crate::{Error, Head, Key, Lane, Result};
@@ -57,7 +57,7 @@ impl Owner<'_> {
             let mut spans = Vec::new();
             for chunk in part.large().unwrap_or_default().chunks(CHUNK_BYTES) {
                 self.write_chunk(journal, part.key, &mut spans, chunk)?;
-                self.home.shed_news(journal)?;
+                self.env.shed_news(journal)?;
             }
             writes.push((part.key, part.with_chunks(spans), list.unwrap_or_default()));
         }
@@ -77,7 +77,7 @@ impl Owner<'_> {
         journal: &Journal,
         key: &Key,
     ) -> Result<bool> {
-        let own = self.home.device(journal).map(|it| it.number);
+        let own = self.env.device(journal).map(|it| it.number);
         let is_waiting = |place: Place| {
             let log = journal.root.branches[place.branch].tip.log;
             Some(log.seat) == own && log.lane == Lane::Bulk && !journal.root.settled.has(place)

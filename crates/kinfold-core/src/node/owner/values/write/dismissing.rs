@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::Lost;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::node::home::stretches::{
+use crate::node::env::stretches::{
     Imprint, Keyed, SITTINGS_MAX, Stretch, Which, add, count_sittings,
 };
 use crate::node::owner::values::body::{DISMISSED_MAX, Dismissed, Mutation};
@@ -40,7 +40,7 @@ impl Owner<'_> {
             if !writes.iter().any(|write| write.lists(stretch))
                 && !self.is_within(journal, stretch, &journal.root.settled)?
                 && !journal.epoch.has_device(stretch.log.seat)
-                && let Some(device) = journal.first_to_upgrade(&mut self.home.rows)?
+                && let Some(device) = journal.first_to_upgrade(&mut self.env.rows)?
             {
                 // If it has missed that seat's end, it could get a snapshot's save there acknowledged.
                 let (_, name) = self.author(journal, device.number)?;
@@ -136,7 +136,7 @@ impl Owner<'_> {
             return Ok(previous.stretches().filter(|it| it.log == last.log).collect());
         }
         let mut list = vec![(last, 0)];
-        visit_older(journal, &mut self.home.rows, key, newest.place, |write| {
+        visit_older(journal, &mut self.env.rows, key, newest.place, |write| {
             let is_unsettled = !journal.root.settled.has(write.place);
             if is_unsettled {
                 add(&mut list, (write.stretch(journal), 0), SITTINGS_MAX);
@@ -162,11 +162,11 @@ impl Owner<'_> {
             return Ok(!ends.is_empty());
         }
         // A chunk or a dropped body has no imprint. It may be any fork's if this device's tip is lost.
-        let device = &self.home.keeper.record(journal.id)?.device;
+        let device = &self.env.vault.record(journal.id)?.device;
         let reaches = |tip: &&Head| tip.log == stretch.log && tip.seq <= journal.highest(tip.log);
         let mut is_other_fork = false;
         for tip in device.written.iter().filter(reaches) {
-            is_other_fork |= !journal.holds_tip(&mut self.home.rows, tip)?;
+            is_other_fork |= !journal.holds_tip(&mut self.env.rows, tip)?;
         }
         let head = Head { log: stretch.log, seq: stretch.last, fact: FactId::default() };
         for end in ends.into_iter().filter(|it| it.seq > journal.root.branches[it.branch].start) {
@@ -184,7 +184,7 @@ impl Owner<'_> {
     pub(in crate::node) fn may_have_lost(&mut self, journal: &Journal, key: &Key) -> Result<bool> {
         let mut lost = self.lost_writes(journal, key)?;
         // Any key may have one of an earlier release, unless today's has gone on in that log.
-        let device = &self.home.keeper.record(journal.id)?.device;
+        let device = &self.env.vault.record(journal.id)?.device;
         lost.retain(|it| {
             it.which != Which::Bare || device.at_risk.iter().all(|known| known.0.log != it.log)
         });
@@ -201,17 +201,17 @@ impl Owner<'_> {
     /// Where this phone may have written `key` in the logs of which it lacks the end.
     fn lost_writes(&mut self, journal: &Journal, key: &Key) -> Result<Dismissed> {
         let ends = self.lost_logs(journal)?.into_iter().rev().take(DISMISSED_MAX / 2);
-        let device = &self.home.keeper.record(journal.id)?.device;
+        let device = &self.env.vault.record(journal.id)?.device;
         Ok(ends.flat_map(|end| device.writes_up_to(end, key)).collect())
     }
 
     /// This phone's logs of which it lacks the end, each with a position that covers all of it.
     /// Those that matter most come last.
     fn lost_logs(&mut self, journal: &Journal) -> Result<Vec<(LogId, u64)>> {
-        let written = &self.home.keeper.record(journal.id)?.device.written;
+        let written = &self.env.vault.record(journal.id)?.device.written;
         // A backup may bring back the parked saves whose tip a repair of 0.7.0 has lowered or dropped.
         let rescued =
-            self.home.keeper.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
+            self.env.vault.landmarks(journal.id).into_iter().flat_map(|it| &it.rescued_logs);
         let mut ends = BTreeMap::from_iter(rescued.map(|(log, it)| (*log, it.real_tip)));
         for head in written {
             let end = ends.entry(head.log).or_default();
@@ -221,9 +221,9 @@ impl Owner<'_> {
         for (log, end) in ends {
             let mut is_lost = journal.highest(log) < end;
             for tip in written.iter().filter(|tip| tip.log == log) {
-                is_lost |= !journal.holds_tip(&mut self.home.rows, tip)?;
+                is_lost |= !journal.holds_tip(&mut self.env.rows, tip)?;
             }
-            if is_lost && journal.removal_of(&mut self.home.rows, log.seat)?.is_none() {
+            if is_lost && journal.removal_of(&mut self.env.rows, log.seat)?.is_none() {
                 // 0.7.0 has lowered such a tip, so a lost save may be at any later position.
                 let is_lowered =
                     written.iter().any(|it| it.log == log && it.fact == FactId::default());

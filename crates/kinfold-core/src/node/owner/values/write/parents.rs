@@ -11,7 +11,7 @@ use crate::ids::encode;
 use crate::journal::{Cut, Journal, Place};
 use crate::limits::{DELETE_BYTES_MAX, LISTED_HASHES_MIN};
 use crate::node::Owner;
-use crate::node::home::stretches::Stretch;
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, STRETCHES_MAX};
 use crate::node::owner::values::writes::{Write, visit_older};
 use crate::{Head, Key, Lane, LogId, Result};
@@ -25,14 +25,14 @@ impl Owner<'_> {
     /// The heads that every fact names: this device's own main lanes, the others' as far as they are
     /// settled, and what this phone wrote from an earlier seat.
     pub(in crate::node::owner) fn seen(&mut self, journal: &Journal) -> Result<Vec<Head>> {
-        let own = self.home.device(journal).map(|it| it.number);
+        let own = self.env.device(journal).map(|it| it.number);
         let mut heads = self.adopted(journal)?;
         for mut last in self.last_in_main_lanes(journal)? {
             if Some(journal.seat_at(last)) != own {
                 last.seq = last.seq.min(journal.root.settled.get(last.branch));
             }
             if let Some(last) = journal.below(last, last.seq) {
-                heads.push(journal.head_at(&mut self.home.rows, last)?);
+                heads.push(journal.head_at(&mut self.env.rows, last)?);
             }
         }
         Ok(heads)
@@ -56,12 +56,12 @@ impl Owner<'_> {
     /// another device removed it or seated it afresh may be a thief's, and is not adopted.
     pub(in crate::node::owner) fn adopted(&mut self, journal: &Journal) -> Result<Vec<Head>> {
         let mut heads = Vec::new();
-        let Some(device) = self.home.device(journal) else { return Ok(heads) };
-        for head in &self.home.keeper.record(journal.id)?.device.written {
-            if let Some(tenure) = journal.tenure(&mut self.home.rows, head.log.seat)?
+        let Some(device) = self.env.device(journal) else { return Ok(heads) };
+        for head in &self.env.vault.record(journal.id)?.device.written {
+            if let Some(tenure) = journal.tenure(&mut self.env.rows, head.log.seat)?
                 && tenure.left.is_some()
-                && journal.has_replaced(&mut self.home.rows, &device, tenure.key)?
-                && journal.find(&mut self.home.rows, head)?.is_some()
+                && journal.has_replaced(&mut self.env.rows, &device, tenure.key)?
+                && journal.find(&mut self.env.rows, head)?.is_some()
             {
                 heads.push(*head);
             }
@@ -86,7 +86,7 @@ impl Owner<'_> {
         }
         let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log == log);
         let heads = Vec::from_iter(own.chain(parents.iter().copied()));
-        let below = journal.find_held(&mut self.home.rows, &heads)?.ancestors;
+        let below = journal.find_held(&mut self.env.rows, &heads)?.ancestors;
         to_list.retain(|write| !below.has(write.place));
         let room = list.as_deref().map_or(0, |list| room_for_hashes(key, list));
         let mut held = self.with_earlier(journal, key, to_list, &below, room)?;
@@ -105,7 +105,7 @@ impl Owner<'_> {
             if hashes.contains(&head) {
                 continue;
             }
-            let place = journal.find(&mut self.home.rows, &head)?;
+            let place = journal.find(&mut self.env.rows, &head)?;
             if place.is_some_and(|it| below.has(it)) {
                 continue;
             }
@@ -153,7 +153,7 @@ impl Owner<'_> {
     ) -> Result<Vec<Write>> {
         // Naming a write takes a row to be read, and an old key has one in many retired logs.
         let below = match writes.iter().any(|write| journal.is_retired(write.place)) {
-            true => journal.find_held(&mut self.home.rows, parents)?.ancestors,
+            true => journal.find_held(&mut self.env.rows, parents)?.ancestors,
             false => Cut::default(),
         };
         let mut rest = Vec::new();
@@ -183,11 +183,11 @@ impl Owner<'_> {
     /// The head by which a fact descends from the one at `place`. It is the last of that run, which may be a
     /// batch and must then settle whole.
     pub(super) fn end_of_run(&mut self, journal: &Journal, place: Place) -> Result<Head> {
-        let run = journal.segment_index(&mut self.home.rows, place)?;
+        let run = journal.segment_index(&mut self.env.rows, place)?;
         let (settled, indexed) = (&journal.root.settled, &journal.root.local.indexed);
         let bound = if settled.has(place) { settled } else { indexed }.get(place.branch);
         let seq = (run.first + run.ids.len() as u64 - 1).min(bound).max(place.seq);
-        journal.head_at(&mut self.home.rows, Place { seq, ..place })
+        journal.head_at(&mut self.env.rows, Place { seq, ..place })
     }
 
     /// Each of `last`, and up to `count` earlier writes of `key` in its branch that are not `below`. A replica
@@ -204,7 +204,7 @@ impl Owner<'_> {
         for write in last {
             let (before, mut depth) = (Place { seq: write.place.seq - 1, ..write.place }, 0);
             found.push((depth, write));
-            visit_older(journal, &mut self.home.rows, key, before, |older| {
+            visit_older(journal, &mut self.env.rows, key, before, |older| {
                 let is_wanted = depth < count && !below.has(older.place);
                 depth += 1;
                 found.extend(is_wanted.then_some((depth, older)));

@@ -8,7 +8,7 @@ use super::{Lost, weight_bytes};
 use crate::journal::{Cut, Journal, Place, Room, Starter};
 use crate::limits::LISTED_HASHES_MIN;
 use crate::node::Owner;
-use crate::node::home::stretches::Stretch;
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::{Error, Head, Key, Lane, LogId, Result};
@@ -68,7 +68,7 @@ impl Owner<'_> {
         lane: Lane,
     ) -> Result<Head> {
         let (parents, dismissed) = self.prepare_write(journal, key, lane, Lost::Keep, true)?;
-        let imprint = self.home.imprint(self.home.now.wall_s);
+        let imprint = self.env.imprint(self.env.now.wall_s);
         let plain = Mutation::encode(key, Value::Deleted, imprint, dismissed.as_ref());
         self.write_even_if_full(journal, lane, &plain, parents)
     }
@@ -81,8 +81,8 @@ impl Owner<'_> {
         journal: &Journal,
         parents: &[Head],
     ) -> Result<Option<LogId>> {
-        if journal.used_bytes(&self.home.config.limits)
-            < self.home.config.limits.journal_bytes_max / 2
+        if journal.used_bytes(&self.env.config.limits)
+            < self.env.config.limits.journal_bytes_max / 2
             || self.state.unsigned.is_some()
         {
             return Ok(None);
@@ -91,7 +91,7 @@ impl Owner<'_> {
         let spare = self.own_log(journal, &device, Lane::Main)?.spare();
         for head in parents.iter().filter(|head| head.log != spare) {
             if !journal
-                .find(&mut self.home.rows, head)?
+                .find(&mut self.env.rows, head)?
                 .is_some_and(|it| journal.root.settled.has(it))
             {
                 return Ok(None);
@@ -106,8 +106,8 @@ impl Owner<'_> {
         weight_bytes: u64,
     ) -> Result<Room> {
         let (used_bytes, quota_bytes) =
-            (self.used_bytes(journal), self.home.config.limits.journal_bytes_max);
-        let room = self.home.quota().room_after_delete(journal, weight_bytes);
+            (self.used_bytes(journal), self.env.config.limits.journal_bytes_max);
+        let room = self.env.quota().room_after_delete(journal, weight_bytes);
         room.ok_or(Error::Full { used_bytes, quota_bytes })
     }
 
@@ -115,7 +115,7 @@ impl Owner<'_> {
     pub(super) fn may_write_in(&mut self, journal: &Journal, spare: LogId) -> Result<bool> {
         let is_first = journal.branches().all(|(_, branch)| branch.tip.log.seat != spare.seat);
         Ok(journal.highest(spare) > 0
-            || (journal.has_room_for_branch(&mut self.home.rows, spare.seat, Starter::Here)?
+            || (journal.has_room_for_branch(&mut self.env.rows, spare.seat, Starter::Here)?
                 && (!is_first || self.adopted(journal)?.is_empty())))
     }
 
@@ -157,6 +157,6 @@ impl Owner<'_> {
             return self.end_of_run(journal, write.place);
         }
         journal
-            .head_at(&mut self.home.rows, Place { seq: cut.get(write.place.branch), ..write.place })
+            .head_at(&mut self.env.rows, Place { seq: cut.get(write.place.branch), ..write.place })
     }
 }

@@ -8,7 +8,7 @@
 use super::weight_bytes;
 use crate::journal::{Cut, Journal, Place};
 use crate::node::Owner;
-use crate::node::home::stretches::Stretch;
+use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
 use crate::roster::Device;
@@ -33,7 +33,7 @@ impl Owner<'_> {
             return Ok(());
         }
         self.seal(journal)?;
-        let when = (self.home.steady_s() / LOOK_EVERY_S, device.number);
+        let when = (self.env.steady_s() / LOOK_EVERY_S, device.number);
         let looked = std::mem::replace(
             &mut self.reader(journal).deletes_looked_at,
             (when, journal.whole_cut()),
@@ -51,15 +51,15 @@ impl Owner<'_> {
 
     /// Whether holders cannot take all. Adopted saves count, though another device's base has made them orphans.
     fn has_too_much(&mut self, journal: &Journal) -> Result<bool> {
-        if journal.root.bytes <= self.home.config.limits.journal_bytes_max {
+        if journal.root.bytes <= self.env.config.limits.journal_bytes_max {
             return Ok(false);
         }
         let mut adopted_bytes = 0;
         for head in self.adopted(journal)? {
-            let tip = journal.find(&mut self.home.rows, &head)?;
+            let tip = journal.find(&mut self.env.rows, &head)?;
             adopted_bytes += tip.map_or(0, |tip| journal.orphan_bytes(tip.branch));
         }
-        Ok(self.home.quota().is_overfilled_with(journal, adopted_bytes))
+        Ok(self.env.quota().is_overfilled_with(journal, adopted_bytes))
     }
 
     fn repeat_deletes_after(
@@ -70,11 +70,11 @@ impl Owner<'_> {
     ) -> Result<()> {
         let own = journal.branches().map(|(_, it)| it.tip).filter(|tip| tip.log.seat == spare.seat);
         let (spare_tips, tips): (Vec<_>, Vec<_>) = own.partition(|tip| tip.log == spare);
-        let mut below = journal.find_held(&mut self.home.rows, &spare_tips)?.ancestors;
+        let mut below = journal.find_held(&mut self.env.rows, &spare_tips)?.ancestors;
         let tips = tips.into_iter().filter(|tip| !tip.log.is_spare());
         let tips = self.adopted(journal)?.into_iter().chain(tips);
         for head in tips.filter(|tip| tip.log.lane == Lane::Main) {
-            let tip = journal.find(&mut self.home.rows, &head)?.ok_or_else(missing)?;
+            let tip = journal.find(&mut self.env.rows, &head)?.ok_or_else(missing)?;
             let start = journal.root.branches[tip.branch].start;
             for seq in passed.get(tip.branch).max(start) + 1..=tip.seq {
                 self.repeat_delete(journal, Place { seq, ..tip }, spare, &mut below)?;
@@ -96,13 +96,13 @@ impl Owner<'_> {
         let Some(delete @ Mutation { value: Value::Deleted, .. }) = Mutation::decode(&plain) else {
             return Ok(());
         };
-        let first = journal.head_at(&mut self.home.rows, place)?;
+        let first = journal.head_at(&mut self.env.rows, place)?;
         if delete.is_bound_at(first) || self.awaits_moved_value(journal, &delete)? {
             return Ok(());
         }
         let Mutation { context, name, saved_s, dismissed, .. } = delete;
         let (key, mut seen) =
-            (Key::new(context, name), journal.closure(&mut self.home.rows, place)?.ancestors);
+            (Key::new(context, name), journal.closure(&mut self.env.rows, place)?.ancestors);
         let newest = self.newest(journal, &key)?;
         let (mut values, _) = self.current(journal, &key, newest.clone(), Scope::Settled)?;
         let listed = Vec::from_iter(dismissed.iter().flatten().filter_map(Stretch::hash));
@@ -112,7 +112,7 @@ impl Owner<'_> {
         for write in &newest {
             let log = write.head(journal).log;
             if log.is_spare() && journal.epoch.has_device(log.seat) {
-                let replaced = journal.closure(&mut self.home.rows, write.place)?.ancestors;
+                let replaced = journal.closure(&mut self.env.rows, write.place)?.ancestors;
                 values.retain(|value| !replaced.has(value.place) && !write.lists_hash(value.fact));
             }
             // It must not replace a write that the first delete never saw.
@@ -129,14 +129,13 @@ impl Owner<'_> {
         let mut parents = parents.collect::<Result<Vec<_>>>()?;
         // One in a spare log fits, so it is acknowledged with its repeat.
         parents.extend(first.log.is_spare().then_some(first));
-        below
-            .join(&journal.find_all(&mut self.home.rows, &parents)?.ok_or_else(missing)?.ancestors);
+        below.join(&journal.find_all(&mut self.env.rows, &parents)?.ok_or_else(missing)?.ancestors);
         let (saved_s, dismissed) =
-            (saved_s.unwrap_or(self.home.now.wall_s), dismissed.unwrap_or_default());
+            (saved_s.unwrap_or(self.env.now.wall_s), dismissed.unwrap_or_default());
         let plain =
-            Mutation::encode(&key, Value::Deleted, self.home.imprint(saved_s), Some(&dismissed));
+            Mutation::encode(&key, Value::Deleted, self.env.imprint(saved_s), Some(&dismissed));
         let room = self.spare_room(journal, weight_bytes(journal, &plain))?;
         self.write_in(journal, spare, room, false, &plain, parents)?;
-        self.home.shed_news(journal)
+        self.env.shed_news(journal)
     }
 }

@@ -1,0 +1,3 @@
+//! Converting what the relays of earlier releases stored.
+
+mod mailboxes_2;
