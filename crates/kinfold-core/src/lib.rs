@@ -75,7 +75,7 @@ pub use sign_in::{Inquiry, Jwk, KeySet, KeyState, LookUp, LookedUp, Next, TOKEN_
 pub use testing::puppets;
 #[cfg(any(test, feature = "fuzzing"))]
 use testing::samples;
-pub use testing::{cluster, memory, tap};
+pub use testing::{cluster, memory, mirror, tap};
 pub use token::{
     Acceptance, Card, Invitation, MoveKey, MoveReceipt, MoveRequest, RecoveryLink, Request,
     Revocation,

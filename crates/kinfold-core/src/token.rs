@@ -18,7 +18,9 @@ use crate::crypto::{DataKey, SealKey, Signature, SigningSecret};
 use crate::ids::{decode, encode};
 use crate::roster::Seat;
 use crate::upgrade::tokens as earlier;
-use crate::{Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey, text};
+use crate::{
+    ChangeToken, Contact, Error, Hash, IdentityId, JournalId, PeerKey, Role, SeatKey, text,
+};
 
 /// A phone's name and contact.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -281,6 +283,7 @@ macro_rules! text_form {
 }
 
 text_form!(Card, "card");
+text_form!(ChangeToken, "changes");
 text_form!(Acceptance, "acceptance", earlier::acceptance);
 text_form!(RecoveryLink, "link", earlier::link);
 text_form!(Request, "request");

@@ -1,5 +1,6 @@
 //! The plain values that pass between a node and whoever drives it.
 
+mod changes;
 mod completeness;
 mod contact;
 mod data;
@@ -11,6 +12,7 @@ mod space;
 mod succession;
 mod wake;
 
+pub use changes::*;
 pub use completeness::*;
 pub use data::*;
 pub use driver::*;

@@ -15,7 +15,7 @@ pub(crate) struct Place {
 }
 
 /// The highest position in each branch, or 0. It never ends in 0.
-#[derive(Clone, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Cut(Seqs);
 
 /// A cut as a row holds it. It is either the cut itself, or else a list that ends

@@ -258,6 +258,11 @@ impl Journal {
         }
     }
 
+    /// On a device: whether it knows of facts that its reads leave out.
+    pub fn may_be_outdated(&self) -> bool {
+        !self.root.local.waiting.is_empty() || !self.root.local.indexed.covers(&self.root.settled)
+    }
+
     pub fn is_unsaved(&self) -> bool {
         self.dirty || self.was_dirty
     }

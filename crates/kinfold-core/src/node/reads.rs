@@ -5,7 +5,9 @@ use super::env::standing::Standing;
 use super::owner::values::index::check_key;
 use super::seats::holds_data;
 use crate::journal::{Ancestry, Journal};
-use crate::{Busy, Entry, Error, Head, Key, Result, SaveState, Scope, Version};
+use crate::{
+    Busy, ChangeToken, Changes, Entry, Error, Head, Key, Result, SaveState, Scope, Version,
+};
 
 impl Node {
     /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer
@@ -61,6 +63,12 @@ impl Node {
         self.reading_in(scope, None, |node, journal, scope| {
             node.owner().pending_page(journal, prefix, after, count.max(1), scope)
         })
+    }
+
+    /// Up to `count` keys whose values or save states may differ from those at `since`, in
+    /// [`Scope::Latest`] or [`Scope::Settled`]. It costs what has changed. Read the keys after this call.
+    pub fn changes(&mut self, since: Option<&ChangeToken>, count: usize) -> Result<Changes> {
+        self.reading(|node, journal| node.owner().changes(journal, since, count.max(1)))
     }
 
     /// The contexts that have a key with a value, in order.

@@ -2,6 +2,7 @@
 
 pub mod cluster;
 pub mod memory;
+pub mod mirror;
 #[cfg(any(test, feature = "puppets"))]
 pub mod puppets;
 #[cfg(any(test, feature = "fuzzing"))]

@@ -12,6 +12,7 @@ mod bounds;
 mod cancels;
 mod cards;
 mod cells;
+mod changes;
 mod consent;
 mod convergence;
 mod copies;

@@ -18,7 +18,7 @@ use crate::world::*;
 
 /// Tables, as the sixth byte of a row's key.
 const BEGINNINGS: u8 = 5;
-const RUNS: u8 = 12;
+pub const RUNS: u8 = 12;
 const SECOND_COPIES: u8 = 93;
 
 /// Damages a row by its number. If that is a run with a second copy, it damages that too.
@@ -63,7 +63,7 @@ fn counts(world: &mut World, phone: usize) -> (u64, u64, u64) {
 }
 
 /// Damages the `nth` row of `table` with any second copy, and has the phone find that.
-fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
+pub fn hit(world: &mut World, phone: usize, table: u8, nth: usize) {
     let rows = world.peers[phone].disk.snapshot();
     let found = rows.rows().enumerate().filter(|(_, (key, _))| key[5] == table).nth(nth);
     rot_both(world, phone, found.unwrap().0 as u64);

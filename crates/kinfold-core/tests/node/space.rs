@@ -22,7 +22,7 @@ const NEW: usize = SPARE[0];
 const HOLDERS: [usize; 6] = [2, 3, 4, 5, 6, PHONES];
 const QUOTA_BYTES: u64 = 1 << 20;
 
-fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
+pub fn pass_days(world: &mut World, days: u64, phones: &[usize]) {
     for _ in 0..days {
         world.only(&[]);
         world.pass(DAY_S);

@@ -1,7 +1,9 @@
 //! The owner's data.
 
 use kinfold_core::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
-use kinfold_core::{Entry, Head, Key, KeyEdit, Node, Orphan, SaveState, Scope, Version};
+use kinfold_core::{
+    ChangeToken, Changes, Entry, Head, Key, KeyEdit, Node, Orphan, SaveState, Scope, Version,
+};
 use tokio::io::{AsyncWrite, AsyncWriteExt};
 
 use super::{Phone, forward};
@@ -153,6 +155,26 @@ impl Phone {
         let (context, prefix) = (context.to_owned(), prefix.to_owned());
         let after = after.map(str::to_owned);
         self.call(move |node| node.list(&context, &prefix, after.as_deref(), count, scope)).await
+    }
+
+    /// Like [`Self::list`] in the context of `prefix`, but only keys with a save that is not acknowledged.
+    /// A pending delete is a key with no versions. It also returns the name to go on after, until the end.
+    pub async fn list_pending(
+        &self,
+        prefix: &Key,
+        after: Option<&str>,
+        count: usize,
+        scope: Scope,
+    ) -> Result<(Vec<Entry>, Option<String>)> {
+        let (prefix, after) = (prefix.clone(), after.map(str::to_owned));
+        self.call(move |node| node.list_pending(&prefix, after.as_deref(), count, scope)).await
+    }
+
+    /// Up to `count` keys whose values or save states may differ from those at `since`. It costs what has
+    /// changed. Read the keys after this call, and then keep its token for the next.
+    pub async fn changes(&self, since: Option<&ChangeToken>, count: usize) -> Result<Changes> {
+        let since = since.cloned();
+        self.call(move |node| node.changes(since.as_ref(), count)).await
     }
 
     /// Up to `count` values that `key` has had, replaced and deleted ones too, latest first. Fewer

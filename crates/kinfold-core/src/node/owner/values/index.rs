@@ -92,8 +92,7 @@ impl Owner<'_> {
             let (save, state) = (write.head(journal), self.state_at(journal, write.place)?);
             let (device, device_name) = self.author(journal, save.log.seat)?;
             versions.push(Version {
-                may_be_outdated: !journal.root.local.waiting.is_empty()
-                    || !journal.root.local.indexed.covers(&journal.root.settled),
+                may_be_outdated: journal.may_be_outdated(),
                 save,
                 bytes,
                 state,

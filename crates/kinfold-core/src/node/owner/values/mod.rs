@@ -1,6 +1,7 @@
 //! A device's writes, index and reads.
 
 pub(in crate::node) mod body;
+mod changes;
 mod conditional;
 mod history;
 pub(in crate::node) mod index;

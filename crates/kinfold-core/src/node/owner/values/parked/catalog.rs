@@ -33,7 +33,7 @@ pub(super) struct Catalog {
     /// Whether the map has been made. It takes room for each write, so it waits until it is needed.
     pub is_listed: bool,
     /// Set if a write was left out: how far the keys and those logs had come. It is made again if that changes.
-    retry: Option<(u64, Option<u64>, u64)>,
+    pub retry: Option<(u64, Option<u64>, u64)>,
     /// Whether a write was left out because its key was lacking.
     pub lacks_keys: bool,
     /// The first key that may still have an orphan, unless settled writes have replaced them all.

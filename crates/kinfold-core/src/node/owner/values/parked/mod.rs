@@ -18,7 +18,7 @@ pub(in crate::node::owner) use self::keys::ParkedKeys;
 use crate::journal::{Journal, Segment};
 use crate::node::Owner;
 use crate::rows::RowKey;
-use crate::{Head, LogId, PeerKey, Result, SaveState, Version};
+use crate::{Hash, Head, LogId, PeerKey, Result, SaveState, Version};
 
 /// What a device keeps in memory of its parked runs.
 #[derive(Default)]
@@ -82,6 +82,23 @@ impl Owner<'_> {
             self.env.unpark_if_empty(journal.id, old)?;
         }
         Ok(())
+    }
+
+    /// A digest of all that decides which parked writes show, besides the held writes of their keys.
+    pub(in crate::node::owner) fn digest_of_parked(
+        &mut self,
+        journal: &Journal,
+    ) -> Result<Option<Hash>> {
+        let Some(catalog) = self.own_catalog(journal)?.filter(|it| !it.is_cleared()) else {
+            return Ok(None);
+        };
+        let mut shown = Vec::new();
+        for ParkedBranch { log, facts, .. } in &catalog.branches {
+            if self.parked_state(journal, *log)? == Some(SaveState::Orphaned) {
+                shown.push((log, facts, journal.highest(*log)));
+            }
+        }
+        Ok((!shown.is_empty()).then(|| Hash::of("kinfold 1 parked", &(shown, catalog.retry))))
     }
 
     /// Whether this phone wrote `log`. It cannot tell while it lacks the commit that gave that seat.
