@@ -59,6 +59,7 @@ pub use node::fuzzing;
 pub use node::liar;
 pub use node::{KeyEdit, Node, Situation, Taken, Upload};
 pub use pass::Pass;
+pub use relay::backups as backup;
 pub use relay::{
     Arrival, Bin, Blocking, Bucket, CELL_WAIT_MS, Call, Cell, CellCounts, CellFigures, Cells,
     Certainty, Committed, Courier, Delivery, Depot, Dialler, Draft, Edit, ForwardCounts, Forwarder,

@@ -263,6 +263,12 @@ pub const TWIN_SHELVES_MAX: usize = 1 << 16;
 pub const TWIN_PLACES_MAX: usize = 1024;
 /// The disks that a relay remembers having met, until its bucket has a word of that. At it, the earliest is forgotten.
 pub const TWIN_DISKS_MET_MAX: usize = 256;
+/// A batch of a backup's entries takes no more once it has this much. With its last page it fits a twin's frame.
+pub const BACKUP_BATCH_BYTES_FULL: usize = 512 << 10;
+/// The mailboxes that one request of a backup or a restore may put in a round. A longer one is refused.
+pub const BACKUP_MAILBOXES_MAX: usize = 256;
+/// The push records that a relay reads or takes at a time.
+pub const BACKUP_PUSH_RECORDS_MAX: usize = 1024;
 
 /// The bounds that a node sets for itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

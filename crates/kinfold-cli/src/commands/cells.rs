@@ -6,7 +6,9 @@ use std::path::Path;
 use std::time::Instant;
 
 use itertools::Itertools;
-use kinfold::cells::{CellState, Description, Operator, RelayReport, RelayStatus, SETTINGS};
+use kinfold::cells::{
+    CellState, Description, Operator, RelayReport, RelayStatus, Restored, SETTINGS,
+};
 use kinfold::layout::{Goal, Layout, Move, Partition, Stage};
 use kinfold::{Cell, CellFigures, Certainty};
 use serde_json::json;
@@ -66,6 +68,39 @@ pub async fn carry_out(mut operator: Operator, goal: Goal, globals: &Globals) ->
     Ok(Report::new(json!({ "moved": moved, "layout": after.number() }))
         .line(format!("Partitions moved: {moved}."))
         .lines(after.cells().into_iter().map(share)))
+}
+
+pub async fn backup(operator: &Operator, file: &Path, globals: &Globals) -> Result<Report> {
+    let mailboxes = operator.backup(file, progress(globals)).await?.tally.mailboxes;
+    let (bytes, count) = (file.metadata()?.len(), counted(mailboxes as usize, "journal"));
+    Ok(Report::new(json!({ "bytes": bytes, "mailboxes": mailboxes }))
+        .line(format!("Wrote {bytes} bytes to {}, with {count}.", file.display())))
+}
+
+pub async fn restore(
+    mut operator: Operator,
+    (file, lost): (&Path, &[String]),
+    globals: &Globals,
+) -> Result<Report> {
+    if !lost.is_empty() {
+        let why =
+            "first replace the lost relays with `kinfold service init --lost`, and then restore";
+        return Err(Kind::Invalid.because(why));
+    }
+    let Restored { backup, generation, incomplete } =
+        operator.restore(file, progress(globals)).await?;
+    let mailboxes = backup.tally.mailboxes;
+    let json = json!({
+        "renewed": true, "generation": generation, "mailboxes": mailboxes, "incomplete": incomplete,
+    });
+    let partly = format!("Of those, {incomplete} have not taken all that the backup had for them.");
+    Ok(Report::new(json)
+        .line(format!(
+            "Restored {}, under a new generation.",
+            counted(mailboxes as usize, "journal")
+        ))
+        .lines((incomplete > 0).then_some(partly))
+        .hint("Phones trust a mailbox again once a quorum of its guardians has woken."))
 }
 
 /// Shows at most one line a second.

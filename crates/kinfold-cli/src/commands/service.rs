@@ -44,7 +44,7 @@ pub enum Service {
         #[command(flatten)]
         settings: Settings,
     },
-    /// Replace all cells' mailboxes with those of a backup, under a new generation
+    /// Merge a backup into the cells' mailboxes, under a new generation. It is safe to run again
     Restore {
         file: PathBuf,
         #[command(flatten)]
@@ -149,11 +149,17 @@ impl Service {
                 moved(settings.operator()?.balance(&empty, note_move).await?)
             }
             Self::Backup { file, settings } => {
+                if let Some(operator) = Operator::load(&settings.config)? {
+                    return cells::backup(&operator, &file, globals).await;
+                }
                 let bytes = settings.operator()?.backup(&file).await?;
                 Report::new(json!({ "bytes": bytes }))
                     .line(format!("Wrote {bytes} bytes to {}.", file.display()))
             }
             Self::Restore { file, settings } => {
+                if let Some(operator) = Operator::load(&settings.settings.config)? {
+                    return cells::restore(operator, (&file, &settings.lost), globals).await;
+                }
                 settings.operator()?.restore(&file).await?;
                 renewed("The mailboxes are those of the backup, under a new generation.")
             }

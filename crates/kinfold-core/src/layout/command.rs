@@ -24,6 +24,8 @@ pub enum Goal {
     Move(BTreeSet<Partition>, Cell),
     /// The cells have equal shares, but for these, which have none.
     Balance(BTreeSet<Cell>),
+    /// Each partition has a new generation, which is higher than this.
+    Renew(u64),
 }
 
 /// Send its [`request`](Self::request) to all its [`relays`](Self::relays), and let it [`hear`](Self::hear) the replies
@@ -217,7 +219,12 @@ impl Command {
     }
 
     fn next_number(&self) -> u64 {
-        self.staffing().map_or(self.layout.number() + 1, |it| it.number_after(&self.layout))
+        match &self.goal {
+            Goal::Staff(staffing) => staffing.number_after(&self.layout),
+            // A generation is a layout's number, so the next loss raises it again.
+            Goal::Renew(above) => self.layout.number().max(*above).saturating_add(1),
+            _ => self.layout.number() + 1,
+        }
     }
 
     /// The next plan, or else what to do without one.
@@ -228,7 +235,13 @@ impl Command {
             false => refuse(format!("the service has no cell {cell}")),
         };
         let wanted = match &self.goal {
-            Goal::Staff(_) if self.phase == Phase::Signed => return Ok(Err(Step::Done)),
+            Goal::Staff(_) | Goal::Renew(_) if self.phase == Phase::Signed => {
+                return Ok(Err(Step::Done));
+            }
+            Goal::Renew(_) => {
+                let holdings = layout.holdings_where(|_, it| (it.cell, self.next_number()));
+                return Ok(Ok(Plan { holdings, ..layout.plan().clone() }));
+            }
             Goal::Staff(staffing) => {
                 let plan = staffing.plan_after(layout)?;
                 check_twins(staffing, layout, replies)?;

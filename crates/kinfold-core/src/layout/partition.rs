@@ -30,6 +30,12 @@ impl Partition {
         std::array::from_fn(|at| start.get(at).copied().unwrap_or(0))
     }
 
+    /// The highest.
+    pub fn last_name(self) -> [u8; 32] {
+        let start = (self.0 << 6 | 0x3f).to_be_bytes();
+        std::array::from_fn(|at| start.get(at).copied().unwrap_or(u8::MAX))
+    }
+
     /// Below [`PARTITIONS`].
     pub fn index(self) -> usize {
         self.0.into()

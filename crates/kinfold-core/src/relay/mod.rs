@@ -67,6 +67,7 @@ pub use self::push::{
     MailboxRank, PUSH_REQUEST_MS, PUSH_WAIT_MS, PhonePush, PushBudget, PushFate, PushReason,
     PushWays, Waking,
 };
+pub use self::twins::backups;
 pub use self::twins::{
     Arrival, CellCounts, CellFigures, Certainty, Membership, TwinEnd, TwinFigures, TwinLane,
     TwinLink,

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::{Command, Goal, Layout, Post, Reply, Step};
 
 use super::greeting::Purpose;
@@ -26,6 +27,17 @@ impl Operator {
         self.run(goal, progress, keep).await
     }
 
+    /// The key that alone can change the service.
+    pub(super) fn layout_key(&self) -> Result<SigningSecret> {
+        let key_file = self.layout_file.with_file_name(LAYOUT_KEY);
+        if !key_file.exists() {
+            let why =
+                "only the folder in which `kinfold service init` has run can change the layout";
+            return Err(Error::Invalid(format!("{} is missing: {why}", key_file.display())));
+        }
+        open_key_file(&key_file)
+    }
+
     /// `keep` stores what the operator must remember of the command, before it takes its next step.
     pub(super) async fn run(
         &self,
@@ -33,14 +45,7 @@ impl Operator {
         mut progress: impl FnMut(&str),
         keep: impl Fn(&Command) -> Result<()>,
     ) -> Result<Layout> {
-        let key_file = self.layout_file.with_file_name(LAYOUT_KEY);
-        if !key_file.exists() {
-            let why =
-                "only the folder in which `kinfold service init` has run can change the layout";
-            return Err(Error::Invalid(format!("{} is missing: {why}", key_file.display())));
-        }
-        let (secret, run) =
-            (open_key_file(&key_file)?, u32::from_le_bytes(entropy()?.as_chunks().0[0]));
+        let (secret, run) = (self.layout_key()?, u32::from_le_bytes(entropy()?.as_chunks().0[0]));
         let asker = Asker::new(&secret);
         let mut command = Command::new(goal, self.layout().clone(), secret, run)?;
         let (start, mut said) = (Instant::now(), String::new());

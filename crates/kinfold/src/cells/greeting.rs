@@ -27,6 +27,8 @@ pub enum Purpose {
     Command,
     /// A relay only compares layouts.
     Layout,
+    /// An operator sends one request of a backup, a restore or an import.
+    Clerk,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

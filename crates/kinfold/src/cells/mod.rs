@@ -1,9 +1,12 @@
-//! A service of cells, as its operator sees it: the settings, `init`, `status` and moves.
+//! A service of cells, as its operator sees it: the settings, `init`, `status`, moves and backups.
 //!
 //! The relays' own side is in `relay/between/`, and the rules are in the core.
 
+mod backup;
+mod clerks;
 mod commands;
 mod description;
+mod giving;
 pub(crate) mod greeting;
 mod init;
 pub(crate) mod kept;
@@ -18,7 +21,9 @@ use kinfold_core::PeerKey;
 use kinfold_core::crypto::SigningSecret;
 use kinfold_core::layout::Layout;
 
+pub use self::backup::Restored;
 pub use self::description::{DescribedRelay, Description, LocalRelay, merge_settings};
+pub use self::giving::Giver;
 pub use self::options::CellsOptions;
 pub use self::state::CellState;
 pub use self::status::{Operator, PeerStatus, RelayReport, RelayStatus};

@@ -20,7 +20,7 @@ use crate::net::{Credentials, Host, Settings};
 use crate::{RelayOptions, Result};
 
 /// How long a relay has to answer.
-const PATIENCE: Duration = Duration::from_secs(3);
+pub(super) const PATIENCE: Duration = Duration::from_secs(3);
 
 /// Whoever has a service's key and its layout.
 pub struct Operator {
@@ -138,7 +138,7 @@ impl Operator {
 }
 
 /// An operator's side of the relays' own port.
-pub(super) struct Asker(Arc<Host>);
+pub(super) struct Asker(pub Arc<Host>);
 
 impl Asker {
     pub fn new(secret: &SigningSecret) -> Self {

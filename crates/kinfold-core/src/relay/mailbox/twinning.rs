@@ -173,6 +173,16 @@ impl Mailbox {
         self.twinning.life + self.replica.as_ref().map_or(0, |it| it.journal.root.number << 32)
     }
 
+    /// The same amid a piece of work, which has the `journal` in hand.
+    pub fn life_with(&self, journal: &Journal) -> u64 {
+        self.twinning.life + (journal.root.number << 32)
+    }
+
+    /// Has the twins pull on the bulk lane in its next round.
+    pub fn offer_in_bulk(&mut self) {
+        self.twinning.unsent.is_partial = true;
+    }
+
     /// What twins compare, unless it has just turned out to be damaged. The depot's index spares a read.
     pub fn twin_digest(&mut self, relay: &Mailboxes, now: Time) -> Result<Option<Digest>> {
         if !self.is_loaded()

@@ -93,6 +93,17 @@ impl Slip {
         self.set_aside = self.set_aside.max(other.set_aside);
     }
 
+    /// What the operator may give a mailbox that has the slip `ours`. It may be of a service that has counted on its
+    /// own, so it must neither drop newer facts nor lift a ban.
+    pub fn given_to(mut self, ours: &Self) -> Self {
+        self.fresh_starts = self.fresh_starts.min(ours.fresh_starts);
+        self.set_aside = self.set_aside.min(ours.set_aside);
+        if ours.is_banned() {
+            self.bans = ours.bans;
+        }
+        self
+    }
+
     /// That of a mailbox whose genesis a phone has just given.
     pub fn of_founding(
         device: Option<DeviceUse>,

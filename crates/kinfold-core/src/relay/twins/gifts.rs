@@ -14,6 +14,7 @@ use crate::relay::cache::Shared;
 use crate::relay::mailbox::Replica;
 use crate::relay::slip::Slip;
 use crate::relay::{Mailbox, Mailboxes, lock};
+use crate::rows::Rows;
 use crate::statement::Kind;
 use crate::sync::Transfer;
 use crate::wire::Message;
@@ -39,10 +40,20 @@ struct Waiting {
 
 enum Gift {
     Wanted(Box<Want>),
-    Begun(Box<Pages>),
+    Begun(Box<Begun>),
 }
 
-struct Pages {
+struct Begun {
+    pages: Pages,
+    /// The pages hold places in this life of the mailbox, and in no other.
+    life: u64,
+    /// As it was when they began.
+    slip: Vec<u8>,
+    certainty: Certainty,
+}
+
+/// What is left to send of all that a [`Want`] lacks.
+pub(super) struct Pages {
     /// Commits, statements but for receipts, and facts. It is finished again for each page, so that no
     /// receipt goes before its facts.
     first: Transfer,
@@ -50,11 +61,6 @@ struct Pages {
     last: Transfer,
     /// The ids of the recent statements that those have taken into account, in order.
     known: Vec<u64>,
-    /// The transfers hold places in this life of the mailbox, and in no other.
-    life: u64,
-    /// As it was when they began.
-    slip: Vec<u8>,
-    certainty: Certainty,
 }
 
 pub(super) fn weight_bytes(goods: Goods) -> u64 {
@@ -126,7 +132,7 @@ impl TwinLink {
         }
         let slip = if messages.is_empty() { &[] } else { &slip[..] };
         let (goods, has_ended) = (Goods { messages: &messages, slip }, end.is_some());
-        let first = if let Gift::Begun(pages) = gift { pages.certainty } else { certainty };
+        let first = if let Gift::Begun(begun) = gift { begun.certainty } else { certainty };
         let end = end.map(|end| (end, first.min(self.relay.certainty_of(id))));
         self.send(&TwinMessage::Page { id, pull, goods, end });
         Ok((weight_bytes(goods), has_ended))
@@ -145,37 +151,27 @@ impl Gift {
             if want.digest == replica.twin_digest()? {
                 return Ok(Some(End::Equal));
             }
-            *self = Self::Begun(Pages::new(want, (life, certainty), replica)?.into());
+            let Replica { journal, rows, .. } = replica;
+            let (pages, slip) = (Pages::new(want, (journal, rows))?, Slip::bytes(rows)?);
+            *self = Self::Begun(Begun { pages, life, slip, certainty }.into());
         }
         let Replica { journal, rows, .. } = replica;
-        let Self::Begun(pages) = self else { return Ok(Some(End::Failed)) };
-        if pages.life != life {
+        let Self::Begun(begun) = self else { return Ok(Some(End::Failed)) };
+        if begun.life != life {
             return Ok(Some(End::Failed));
         }
-        if lane == TwinLane::Rounds && !pages.first.is_small(journal) {
+        if lane == TwinLane::Rounds && !begun.pages.first.is_small(journal) {
             return Ok(Some(End::TooLarge));
         }
-        pages.add_new_statements(journal);
-        while out.len() < FRAME_BYTES_FULL {
-            if pages.first.write_page(journal, rows, out)?
-                && (out.len() < FRAME_BYTES_FULL && pages.last.write_page(journal, rows, out)?)
-            {
-                journal.words(rows)?.into_iter().for_each(|word| Message::Word(word).write(out));
-                let (holding, shelved) = (journal.holding(), journal.root.shelved);
-                let slip = std::mem::take(&mut pages.slip).into();
-                return Ok(Some(End::Sent { holding, shelved, slip }));
-            }
-        }
-        Ok(None)
+        Ok(begun.pages.write((journal, rows), out)?.then(|| {
+            let (holding, shelved) = (journal.holding(), journal.root.shelved);
+            End::Sent { holding, shelved, slip: std::mem::take(&mut begun.slip).into() }
+        }))
     }
 }
 
 impl Pages {
-    fn new(
-        want: &mut Want,
-        (life, certainty): (u64, Certainty),
-        Replica { journal, rows, .. }: &mut Replica,
-    ) -> Result<Self> {
+    pub fn new(want: &mut Want, (journal, rows): (&Journal, &mut Rows)) -> Result<Self> {
         let mut items = Vec::new();
         if let Some(sums) = &want.shelves {
             for (place, section) in shelves(journal).enumerate() {
@@ -200,7 +196,37 @@ impl Pages {
         let last = Transfer::new(u64::MAX, slots, None, None);
         let mut known = Vec::from_iter(journal.root.recent.iter().map(|item| item.id));
         known.sort_unstable();
-        Ok(Self { first, last, known, life, certainty, slip: Slip::bytes(rows)? })
+        Ok(Self { first, last, known })
+    }
+
+    /// Writes the next page, and says whether it was the last.
+    pub fn write(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        while self.write_facts((journal, rows), out)? && out.len() < FRAME_BYTES_FULL {
+            if self.last.write_page(journal, rows, out)? {
+                journal.words(rows)?.into_iter().for_each(|word| Message::Word(word).write(out));
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// The same, but it stops short of the statements that follow the facts.
+    pub fn write_facts(
+        &mut self,
+        (journal, rows): (&Journal, &mut Rows),
+        out: &mut Vec<u8>,
+    ) -> Result<bool> {
+        self.add_new_statements(journal);
+        while out.len() < FRAME_BYTES_FULL {
+            if self.first.write_page(journal, rows, out)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Later facts go too, and must not pass a removal that came before them (R11).

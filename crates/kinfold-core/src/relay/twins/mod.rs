@@ -13,10 +13,12 @@
 //! | `inflow.rs` | Sharing a twin's messages among threads, by mailbox |
 //! | `layouts.rs`, `moves.rs` | Taking a new layout, and the partitions that it brings from another cell |
 //! | `objects.rs` | Whose objects a relay may condemn, and asking twins for the bodies of a lost one |
+//! | `backups/` | Taking mailboxes out for the operator, and merging them in |
 //! | `figures.rs` | What an operator sees |
 //!
 //! No call waits for a twin. A mailbox's lock is always taken before that of the [`State`].
 
+pub mod backups;
 mod catching_up;
 mod certainty;
 mod figures;

@@ -36,7 +36,7 @@ impl Twin {
         self.silent_ms.map_or(u64::MAX, |since_ms| since_ms + CELL_WAIT_MS)
     }
 
-    fn is_sure_and_in_reach(&self) -> bool {
+    pub(super) fn is_sure_and_in_reach(&self) -> bool {
         !self.is_out && self.report.certainty == Certainty::Sure
     }
 }

@@ -3,6 +3,7 @@
 //! They have a port of their own, on which each relay proves its own key. Whoever proves a key that the layout lacks
 //! is dropped before a byte of theirs is read. Each connection is one task, so none can hold up another.
 
+mod clerk;
 mod lanes;
 mod layouts;
 mod trunk;
@@ -211,6 +212,9 @@ impl Context {
             match theirs.purpose {
                 Purpose::Status if is_operator => return self.tell_status(theirs, reader).await,
                 Purpose::Command if peer == layout.signer() => return self.obey(reader).await,
+                Purpose::Clerk if is_operator => {
+                    return clerk::answer(&self, (theirs, peer == layout.signer()), reader).await;
+                }
                 _ if is_operator => return Err(refusal()),
                 _ => {}
             }
@@ -235,7 +239,7 @@ impl Context {
         match turn.purpose() {
             Purpose::Twin(lane) => twin::pump(self, (turn, lane), reader).await,
             Purpose::Trunk => trunk::pump(self, (turn, layout), reader).await,
-            Purpose::Status | Purpose::Command | Purpose::Layout => {
+            Purpose::Status | Purpose::Command | Purpose::Layout | Purpose::Clerk => {
                 Err(io::ErrorKind::Unsupported.into())
             }
         }

@@ -1,0 +1,74 @@
+//! Cutting all that a mailbox holds into the pages that a twin with an empty disk would be given.
+
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+
+use crate::journal::{Holding, Journal};
+use crate::relay::twins::gifts::Pages;
+use crate::relay::twins::wire::Want;
+use crate::rows::Rows;
+use crate::{Head, JournalId, Result};
+
+/// Some goods of one mailbox, with its slip.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Page {
+    /// Its journal.
+    pub id: JournalId,
+    pub(super) slip: ByteBuf,
+    /// As they lie in a phone's frame.
+    pub(super) messages: ByteBuf,
+    pub(super) part: Part,
+}
+
+/// Which of a mailbox's pages it is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Part {
+    /// Commits and facts. The statements among them come again, so they may be too early here.
+    Facts,
+    Statements,
+    /// The last statements. The mailbox had so many commits, and these tips.
+    Last {
+        chain: u64,
+        heads: Vec<Head>,
+    },
+}
+
+/// The pages of one mailbox that are still to come. Its journal may grow between them, but must drop nothing.
+pub(in crate::relay) struct MailboxPages {
+    pages: Pages,
+    slip: ByteBuf,
+    next: Option<Part>,
+}
+
+impl Page {
+    /// Whether it ends its mailbox.
+    pub fn is_last(&self) -> bool {
+        matches!(self.part, Part::Last { .. })
+    }
+}
+
+impl MailboxPages {
+    /// `slip` is encoded, or empty for none.
+    pub fn new((journal, rows): (&Journal, &mut Rows), slip: Vec<u8>) -> Result<Self> {
+        let (pull, digest, chain, recent) = Default::default();
+        let (holding, shelves) = (Holding { heads: Vec::new(), latest_base: 0 }, Some(Vec::new()));
+        let mut all = Want { id: journal.id, pull, digest, chain, holding, recent, shelves };
+        let first = if journal.root.chain == 0 { Part::Statements } else { Part::Facts };
+        let pages = Pages::new(&mut all, (journal, rows))?;
+        Ok(Self { pages, slip: slip.into(), next: Some(first) })
+    }
+
+    pub fn next(&mut self, (journal, rows): (&Journal, &mut Rows)) -> Result<Option<Page>> {
+        let Some(mut part) = self.next.clone() else { return Ok(None) };
+        let mut messages = Vec::new();
+        if part == Part::Facts {
+            if self.pages.write_facts((journal, rows), &mut messages)? {
+                self.next = Some(Part::Statements);
+            }
+        } else if self.pages.write((journal, rows), &mut messages)? {
+            (part, self.next) =
+                (Part::Last { chain: journal.root.chain, heads: journal.tips() }, None);
+        }
+        Ok(Some(Page { id: journal.id, slip: self.slip.clone(), messages: messages.into(), part }))
+    }
+}

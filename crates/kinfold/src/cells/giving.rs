@@ -1,0 +1,121 @@
+//! Giving mailboxes and push records to the cells that hold them, for a restore or an import.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Instant;
+
+use futures_util::future::try_join_all;
+use kinfold_core::JournalId;
+use kinfold_core::backup::{Entry, Reply, Request, Source, Tally};
+use kinfold_core::limits::{
+    BACKUP_BATCH_BYTES_FULL, BACKUP_MAILBOXES_MAX, BACKUP_PUSH_RECORDS_MAX,
+};
+
+use super::Operator;
+use super::clerks::{Clerks, Route, Setback, unexpected};
+use crate::Result;
+
+/// Each cell works on so many batches at once: two on each relay.
+const TURNS: usize = 6;
+/// It sends what it has gathered once that is this much, for each cell.
+const GATHERED_BYTES_FULL: usize = 4 * TURNS * BACKUP_BATCH_BYTES_FULL;
+
+/// Gives entries to a service that runs. It follows new layouts, and goes on without a site.
+///
+/// Giving anything twice does no harm, so a command that was killed may begin again.
+pub struct Giver {
+    clerks: Clerks,
+    source: Source,
+    gathered: Vec<Entry>,
+    gathered_bytes: usize,
+    tally: Tally,
+}
+
+impl Operator {
+    /// It needs the key that signs layouts.
+    pub async fn giver(&self, source: Source) -> Result<Giver> {
+        let clerks = Clerks::new(self, &self.layout_key()?).await;
+        let (gathered, gathered_bytes, tally) = Default::default();
+        Ok(Giver { clerks, source, gathered, gathered_bytes, tally })
+    }
+}
+
+impl Giver {
+    /// Adds one entry, and [flushes](Self::flush) if it has gathered enough.
+    pub async fn give(&mut self, entry: Entry) -> Result<Vec<JournalId>> {
+        self.tally.add(&entry);
+        self.gathered_bytes += entry.bytes() + size_of::<Entry>();
+        self.gathered.push(entry);
+        let is_due = self.gathered_bytes >= GATHERED_BYTES_FULL
+            && self.gathered_bytes >= GATHERED_BYTES_FULL * self.clerks.layout().busy_cells().len();
+        if is_due { self.flush().await } else { Ok(Vec::new()) }
+    }
+
+    /// Returns once two sites have synced all that was given. It returns the mailboxes that lack some of that, and so
+    /// have a `Lost` gap.
+    pub async fn flush(&mut self) -> Result<Vec<JournalId>> {
+        let (mut incomplete, mut since) = (BTreeSet::new(), None);
+        while !self.gathered.is_empty() {
+            let (layout, count) = (self.clerks.layout(), self.gathered.len());
+            // One mailbox's pages stay in one line, and so in order.
+            let mut lines = BTreeMap::<_, VecDeque<_>>::new();
+            for entry in std::mem::take(&mut self.gathered) {
+                let turn =
+                    matches!(entry, Entry::Page(_)).then(|| usize::from(entry.name()[31]) % TURNS);
+                lines.entry((layout.cell_of(entry.name()), turn)).or_default().push_back(entry);
+            }
+            let send = lines
+                .iter_mut()
+                .map(|(&(cell, turn), line)| self.send((&layout, cell, turn.unwrap_or(0)), line));
+            let sent = try_join_all(send).await;
+            self.gathered.extend(lines.into_values().flatten());
+            let (lacking, setbacks): (Vec<_>, Vec<_>) = sent?.into_iter().unzip();
+            incomplete.extend(lacking.into_iter().flatten());
+            since.take_if(|_| self.gathered.len() < count);
+            if let Some(setback) = setbacks.into_iter().flatten().next() {
+                self.clerks.bear(setback, *since.get_or_insert_with(Instant::now)).await?;
+            }
+        }
+        self.gathered_bytes = 0;
+        Ok(incomplete.into_iter().collect())
+    }
+
+    /// All that it has been given, flushed or not.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// Sends one batch after the other. What has not been synced stays in `line`.
+    async fn send(
+        &self,
+        route: Route<'_>,
+        line: &mut VecDeque<Entry>,
+    ) -> Result<(Vec<JournalId>, Option<Setback>)> {
+        let mut incomplete = Vec::new();
+        while let Some(first) = line.front() {
+            // A round takes pages to a second site, but not push records.
+            let (needed, most) = match first {
+                Entry::Page(_) => (1, BACKUP_MAILBOXES_MAX),
+                Entry::PushRecord(..) => (2, BACKUP_PUSH_RECORDS_MAX),
+            };
+            let mut bytes = 0;
+            let has_room = |entry: &&Entry| {
+                let before = bytes;
+                bytes += entry.bytes();
+                before < BACKUP_BATCH_BYTES_FULL
+            };
+            let batch = Vec::from_iter(line.iter().take(most).take_while(has_room).cloned());
+            let (count, request) = (batch.len(), Request::Give(self.source, batch));
+            match self.clerks.ask((route, needed), &request, |_| Err(unexpected())).await? {
+                Err(setback) => return Ok((incomplete, Some(setback))),
+                Ok(replies) => {
+                    for reply in replies {
+                        let Reply::Given(ids) = reply else { return Err(unexpected()) };
+                        incomplete.extend(ids);
+                    }
+                }
+            }
+            line.drain(..count);
+        }
+        Ok((incomplete, None))
+    }
+}
