@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod backups;
 mod bucket;
 #[allow(dead_code)]
 #[path = "../../../kinfold/tests/sockets/cluster.rs"]

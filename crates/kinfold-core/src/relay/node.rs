@@ -150,7 +150,7 @@ impl RelayNode {
     }
 
     /// What all its links share.
-    pub fn mailboxes(&self) -> &Mailboxes {
+    pub fn mailboxes(&self) -> &Arc<Mailboxes> {
         &self.mailboxes
     }
 

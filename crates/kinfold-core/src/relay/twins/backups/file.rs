@@ -217,3 +217,92 @@ impl<R: Read> FileReader<R> {
 fn invalid<T>(why: String) -> Result<T> {
     Err(Error::Invalid(why))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const START_BYTES: usize = 56;
+    const BLOCK_BYTES: usize = 89;
+
+    fn secret(byte: u8) -> SigningSecret {
+        SigningSecret::from_bytes([byte; 32])
+    }
+
+    fn entry(byte: u8) -> Entry {
+        Entry::PushRecord(PeerKey([byte; 32]), vec![byte].into())
+    }
+
+    /// Two blocks of entries, and the end.
+    fn backup(random: u8) -> Vec<u8> {
+        let mut file = Vec::new();
+        let mut writer = FileWriter::new(&mut file, &secret(1), [random; 8]).unwrap();
+        [1, 2].into_iter().for_each(|it| writer.write(vec![entry(it)]).unwrap());
+        writer.finish(1_800_000_000, 7).unwrap();
+        file
+    }
+
+    fn read(file: &[u8], service: u8) -> Result<(Vec<Entry>, Summary)> {
+        let (mut reader, mut all) = (FileReader::new(file, &secret(service))?, Vec::new());
+        while let Some(entries) = reader.next_entries()? {
+            all.extend(entries);
+        }
+        Ok((all, reader.summary().unwrap()))
+    }
+
+    fn cause(parts: &[&[u8]]) -> String {
+        read(&parts.concat(), 1).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn a_backup_reads_as_it_was_written_and_its_form_stays_the_same() {
+        let (entries, summary) = read(&backup(0), 1).unwrap();
+        assert_eq!((entries, summary.generation), (vec![entry(1), entry(2)], 7));
+        assert_eq!(&blake3::hash(&backup(0)).to_hex()[..16], "93633f51489b55dd");
+    }
+
+    #[test]
+    fn any_cut_and_any_changed_byte_is_refused() {
+        let file = backup(0);
+        for at in 1..file.len() {
+            assert!(cause(&[&file[..at]]).contains("cut short"), "{at}");
+        }
+        for at in 0..file.len() {
+            cause(&[&file[..at], &[file[at] ^ 1], &file[at + 1..]]);
+        }
+    }
+
+    #[test]
+    fn each_fault_is_named() {
+        let (file, other) = (backup(0), backup(1));
+        let (start, rest) = file.split_at(START_BYTES);
+        let (first, rest) = rest.split_at(BLOCK_BYTES);
+        let (second, end) = rest.split_at(BLOCK_BYTES);
+        let rotten = [&first[..30], &[0xff], &first[31..]].concat();
+        for (parts, expected) in [
+            (
+                &[start, second, first, end][..],
+                "out of order: at byte 56 it has block 1, and not 0",
+            ),
+            (&[start, first, end], "out of order"),
+            (&[start, first, first, second, end], "out of order"),
+            (&[start, first, &other[START_BYTES + BLOCK_BYTES..]], "part of another backup"),
+            (&[start, &rotten, second, end], "damaged, in its block at byte 56"),
+            (&[&file, &other], "the file goes on"),
+            (&[], "empty"),
+            (&[b"kinfold cells 2\n"], "a later release"),
+            (&[b"kinfold service backup\n"], "service import"),
+            (&[b"sites = []"], "no backup"),
+        ] {
+            assert!(cause(parts).contains(expected), "{}", cause(parts));
+        }
+        assert!(read(&file, 2).unwrap_err().to_string().contains("a backup of the service"));
+    }
+
+    #[test]
+    fn nobody_without_the_services_key_can_make_one() {
+        let mut file = Vec::new();
+        FileWriter::new(&mut file, &secret(2), [0; 8]).unwrap().finish(0, 1).unwrap();
+        assert!(cause(&[&backup(0)[..START_BYTES], &file[START_BYTES..]]).contains("damaged"));
+    }
+}

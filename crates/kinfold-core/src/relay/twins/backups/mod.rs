@@ -18,7 +18,7 @@ use serde_bytes::ByteBuf;
 
 pub use self::clerk::{Clerk, Listed, Reply, Request};
 pub use self::file::{FileReader, FileWriter, Summary};
-pub(in crate::relay) use self::pages::MailboxPages;
+pub(crate) use self::pages::MailboxPages;
 pub use self::pages::Page;
 use crate::PeerKey;
 

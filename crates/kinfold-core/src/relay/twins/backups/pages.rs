@@ -34,7 +34,7 @@ pub(super) enum Part {
 }
 
 /// The pages of one mailbox that are still to come. Its journal may grow between them, but must drop nothing.
-pub(in crate::relay) struct MailboxPages {
+pub(crate) struct MailboxPages {
     pages: Pages,
     slip: ByteBuf,
     next: Option<Part>,

@@ -12,7 +12,7 @@ use crate::{JournalId, Result, Time};
 
 impl Mailboxes {
     /// Returns the mailboxes that lack some of it.
-    pub(super) fn take_entries(
+    pub(crate) fn take_entries(
         &self,
         source: Source,
         entries: &[Entry],

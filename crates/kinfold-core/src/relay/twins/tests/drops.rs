@@ -7,13 +7,13 @@ use crate::relay::PassTerms;
 
 impl Trio {
     /// Gives one relay a list of bans that has this journal, or an empty one.
-    fn list_ban(&mut self, site: Site, people: Option<&People>) {
+    pub(super) fn list_ban(&mut self, site: Site, people: Option<&People>) {
         let (journals, now) = (people.iter().map(|it| it.id).collect(), self.now());
         self.relay(site).mailboxes().ban(journals, now).unwrap();
         self.run(MOMENT_MS);
     }
 
-    fn refuses(&mut self, people: &People) -> [bool; 3] {
+    pub(super) fn refuses(&mut self, people: &People) -> [bool; 3] {
         Site::ALL.map(|site| {
             let phone = self.fetch(site, people);
             self.has_heard(phone, |it| matches!(it, Message::Unadmitted { is_banned: true }))
@@ -21,7 +21,7 @@ impl Trio {
     }
 
     /// A cell with one save, whose relays have empty lists of bans.
-    fn with_save(people: &People) -> (Self, Head) {
+    pub(super) fn with_save(people: &People) -> (Self, Head) {
         let (mut trio, (goods, head)) = (Self::with(people), save(people, 0, None, 1));
         assert!(trio.upload(A, people, [goods]));
         Site::ALL.into_iter().for_each(|site| trio.list_ban(site, None));

@@ -1,5 +1,6 @@
 //! Three [`RelayNode`]s on links that a test can stall, and phones that say just what it wants.
 
+mod backups;
 mod bounds;
 mod catching_up;
 mod certainty;

@@ -4,9 +4,9 @@ use super::*;
 use crate::relay::mailbox::Replica;
 
 /// Long enough for an upload to be gathered, and for any haul.
-const HAUL_MS: u64 = 30_000;
+pub(super) const HAUL_MS: u64 = 30_000;
 
-fn with_bucket(people: &People) -> (Trio, MemoryBucket) {
+pub(super) fn with_bucket(people: &People) -> (Trio, MemoryBucket) {
     let (mut trio, bucket) = (Trio::with(people), MemoryBucket::default());
     trio.bucket = Some(bucket.clone());
     Site::ALL.into_iter().for_each(|site| trio.restart(site));
