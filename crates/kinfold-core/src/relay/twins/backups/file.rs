@@ -223,7 +223,7 @@ mod tests {
     use super::*;
 
     const START_BYTES: usize = 56;
-    const BLOCK_BYTES: usize = 89;
+    const BLOCK_BYTES: usize = 90;
 
     fn secret(byte: u8) -> SigningSecret {
         SigningSecret::from_bytes([byte; 32])
