@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use kinfold::crypto::Rng;
 use kinfold::{
-    Contact, Error, Holders, Key, Operation, Phone, PhoneOptions, Role, SaveState, Scope,
+    Contact, Holders, Key, Operation, OperationState, Phone, PhoneOptions, Role, SaveState, Scope,
 };
 
 use crate::size::size;
@@ -41,6 +41,7 @@ pub struct Wake {
     pub device: usize,
     /// The numbers of its new keys.
     pub saves: Range<u64>,
+    /// Unless its last rotation is still open.
     pub rotates: bool,
 }
 
@@ -91,10 +92,11 @@ impl Phones {
         for key in saves.clone().map(|number| key(device, number)) {
             phone.put(&key, &value(person, &key)).await.unwrap();
         }
-        if rotates {
-            // The last rotation may still be open.
-            let proposed = phone.propose(Operation::Rotate).await;
-            assert!(matches!(proposed, Ok(_) | Err(Error::Refused(_))), "{proposed:?}");
+        let has_ended = |(_, state): &(_, _)| {
+            matches!(state, OperationState::Done(_) | OperationState::Refused(_))
+        };
+        if rotates && phone.operations().await.unwrap().iter().all(has_ended) {
+            phone.propose(Operation::Rotate).await.unwrap();
         }
         let report = phone.sync(PATIENCE).await.unwrap();
         assert!(report.idle && (saves.is_empty() || report.caught_up), "{report:?}");
