@@ -189,6 +189,11 @@ impl Section {
     pub fn of(epoch: u64) -> Self {
         Self(epoch.saturating_add(1))
     }
+
+    /// The standing section has none.
+    pub fn epoch(self) -> Option<u64> {
+        self.0.checked_sub(1)
+    }
 }
 
 impl Kind {

@@ -11,6 +11,7 @@ use super::lock;
 use crate::layout::Partition;
 use crate::limits::PARTITIONS;
 use crate::rows::Table;
+use crate::statement::Section;
 use crate::{DiskError, Hash, JournalId, KeyRange, PeerKey, Row, Store, Time};
 
 /// One set of rows in a [`Depot`].
@@ -26,12 +27,28 @@ impl Bin {
     /// The key of the row that has a mailbox's digest. A depot lists those without opening any bin.
     pub const DIGEST_KEY: [u8; 6] = [0, 0, 0, 0, 0, Table::TwinDigest as u8];
 
+    /// A journal compares and changes the statements of so many epochs at each visit.
+    pub const RECENT_EPOCHS: u64 = 2;
+
     /// If the row under `key` holds facts: how the keys of all facts of its log begin. Such rows are
     /// appended in order, and most visits to a mailbox read none of them.
     pub fn log_of(self, key: &[u8]) -> Option<&[u8]> {
         let is_run =
             matches!(self, Self::Mailbox(_)) && key.get(5) == Some(&(Table::Segment as u8));
         key.get(..10).filter(|_| is_run)
+    }
+
+    /// If the row under `key` is about one epoch: its number. Such rows are in the order of their epochs in each
+    /// table, and few visits read or change those before the last [`RECENT_EPOCHS`](Self::RECENT_EPOCHS).
+    pub fn epoch_of(self, key: &[u8]) -> Option<u64> {
+        let (start, rest) =
+            key.split_first_chunk::<6>().filter(|_| matches!(self, Self::Mailbox(_)))?;
+        let is_in = |tables: [Table; 2]| tables.iter().any(|table| start[5] == *table as u8);
+        let number = u64::from_be_bytes(*rest.first_chunk()?);
+        match is_in([Table::Shelf, Table::Statement]) {
+            true => Section(number).epoch(),
+            false => is_in([Table::Epoch, Table::Beginning]).then_some(number),
+        }
     }
 }
 

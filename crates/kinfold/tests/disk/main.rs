@@ -16,6 +16,7 @@ mod faulty;
 mod import;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod log;
+mod old_mailboxes;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 mod phone;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]

@@ -4,22 +4,19 @@
 //! a change there first takes the whole leaf back into the head. The head's first layer starts with
 //! the list of leaves.
 
+mod sealing;
+
 use bytes::Bytes;
 use kinfold_core::{Bin, DiskError, KeyRange, Row, Store, Visitor, Wish};
-use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::head::Head;
 use super::shelf::{Change, Shelf};
-use crate::store::page::{encode, malformed, put_bytes, take_entry};
+use crate::store::page::{malformed, put_bytes, put_number, take_entry, take_number};
 
-/// A log's facts leave the head once it has this much of them, because a comparison or a receipt
-/// reads the whole head and needs none.
-const FACTS_BYTES_FULL: usize = 16 << 10;
-/// A larger head gives other rows to leaves too. Those may change again, so it waits for longer.
-const HEAD_BYTES_FULL: usize = 128 << 10;
-/// Such a leaf has rows of one table. If a table has fewer than this, they stay in the head.
-const LEAF_BYTES_MIN: usize = 32 << 10;
 const LEAF_BYTES_FULL: usize = 128 << 10;
+/// A transfer goes to and fro between the devices' logs, so one leaf of each stays in memory, up to this many.
+const LEAVES_READ_MAX: usize = 8;
 /// About what the two lengths of a row take in a leaf.
 const LENGTHS_BYTES: usize = 4;
 /// Most layers are smaller.
@@ -34,8 +31,8 @@ pub(crate) struct OpenBin<S: Shelf> {
     /// The length of each of the head's layers on disk.
     layer_bytes: Vec<usize>,
     leaves: Vec<Leaf>,
-    /// The leaf that was read last, by its place on disk.
-    leaf_read: Option<(u32, Bytes)>,
+    /// The leaves that were read last, oldest first, each with its place on disk.
+    leaves_read: Vec<(u32, Bytes)>,
     /// The keys and values of all rows: now, and at the last commit.
     held_bytes: u64,
     committed_bytes: u64,
@@ -44,22 +41,29 @@ pub(crate) struct OpenBin<S: Shelf> {
     has_new_leaves: bool,
 }
 
-#[derive(Serialize, Deserialize)]
 struct Leaf {
-    #[serde(with = "serde_bytes")]
-    first: Vec<u8>,
-    #[serde(with = "serde_bytes")]
-    last: Vec<u8>,
+    first: LeafKey,
+    last: LeafKey,
     held_bytes: u64,
     /// Which of the last commit's leaves it is, unless it is new.
-    #[serde(skip)]
     place: Option<u32>,
     /// Its rows, while it is new.
-    #[serde(skip)]
     page: Vec<u8>,
 }
 
+/// The keys of facts and statements fit in place, so a long list opens with no allocation for each.
+type LeafKey = SmallVec<[u8; 24]>;
+
 impl Leaf {
+    fn new((first, last): (&[u8], &[u8]), held_bytes: u64, page: Vec<u8>) -> Self {
+        let [first, last] = [first, last].map(LeafKey::from_slice);
+        Self { first, last, held_bytes, place: None, page }
+    }
+
+    fn ends_like(&self, page: &[u8]) -> bool {
+        rows_of(page).last().is_some_and(|(key, _)| *key == *self.last)
+    }
+
     fn placed(&self) -> Option<(u32, u64)> {
         Some((self.place?, self.held_bytes))
     }
@@ -79,7 +83,7 @@ impl<S: Shelf> OpenBin<S> {
         for (index, layer) in layers.iter().map(AsRef::as_ref).enumerate() {
             let mut rest = layer;
             if index == 0 {
-                (leaves, rest) = postcard::take_from_bytes(rest).map_err(|_| malformed())?;
+                leaves = take_list(&mut rest).ok_or_else(malformed)?;
             }
             let start = layer.len() - rest.len();
             head.add_layer(layer, start).ok_or_else(malformed)?;
@@ -91,7 +95,7 @@ impl<S: Shelf> OpenBin<S> {
             head,
             layer_bytes,
             leaves,
-            leaf_read: None,
+            leaves_read: Vec::new(),
             held_bytes,
             committed_bytes: held_bytes,
             is_changed: false,
@@ -108,10 +112,13 @@ impl<S: Shelf> OpenBin<S> {
         let Some(place) = self.leaves[index].place else {
             return Ok(Some(Bytes::copy_from_slice(&self.leaves[index].page)));
         };
-        if let Some((_, page)) = self.leaf_read.as_ref().filter(|(read, _)| *read == place) {
+        if let Some((_, page)) = self.leaves_read.iter().find(|(read, _)| *read == place) {
             return Ok(Some(page.clone()));
         }
-        self.leaf_read = None;
+        let series = series_of(self.bin, &self.leaves[index].first);
+        self.leaves_read
+            .retain(|(_, page)| rows_of(page).take(1).all(|(key, _)| !key.starts_with(series)));
+        self.leaves_read.drain(..self.leaves_read.len().saturating_sub(LEAVES_READ_MAX - 1));
         let log = self.bin.log_of(&self.leaves[index].first);
         let later = self.leaves[index + 1..]
             .iter()
@@ -121,11 +128,10 @@ impl<S: Shelf> OpenBin<S> {
             true => Some(self.shelf.read_leaf(place, later)?),
             false => self.shelf.leaf_at_hand(place),
         };
-        let last = &self.leaves[index].last[..];
-        if page.as_ref().is_some_and(|it| rows_of(it).last().is_none_or(|(key, _)| key != last)) {
+        if page.as_ref().is_some_and(|page| !self.leaves[index].ends_like(page)) {
             return Err(malformed());
         }
-        self.leaf_read = page.clone().map(|page| (place, page));
+        self.leaves_read.extend(page.clone().map(|page| (place, page)));
         Ok(page)
     }
 
@@ -148,18 +154,12 @@ impl<S: Shelf> OpenBin<S> {
             drop(rows);
             let Some(page) = self.read_leaf(index, may_wait)? else { return Ok(false) };
             let rows = rows_of(&page).skip_while(|(key, _)| *key < from);
-            let (mut shown, mut last_shown) = (0, &[][..]);
-            let goes_on = rows.take_while(|(key, _)| *key < to).all(|(key, value)| {
-                (shown, last_shown) = (shown + 1, key);
-                visit(key, value)
-            });
-            // A leaf that was read through has been sent, and would only push heads out of the cache.
-            if (shown > 1 || goes_on) && last_shown == self.leaves[index].last {
-                self.leaf_read = None;
-            }
-            if !goes_on {
+            if !rows.take_while(|(key, _)| *key < to).all(|(key, value)| visit(key, value)) {
                 break;
             }
+            // A leaf that was read through has been sent, and would only push heads out of the cache.
+            let Leaf { last, place, .. } = &self.leaves[index];
+            self.leaves_read.retain(|(read, _)| Some(*read) != *place || to <= &last[..]);
         }
         Ok(true)
     }
@@ -185,66 +185,14 @@ impl<S: Shelf> OpenBin<S> {
         self.shelf.count(std::mem::replace(&mut self.held_bytes, held_bytes), held_bytes);
     }
 
-    /// Moves rows from a large head into new leaves.
-    fn seal(&mut self) {
-        let sealed_bytes: u64 = self.leaves.iter().map(|leaf| leaf.held_bytes).sum();
-        let mut sealed = Vec::new();
-        let head_bytes = (self.held_bytes - sealed_bytes) as usize;
-        if head_bytes <= FACTS_BYTES_FULL {
-            return;
-        }
-        let mut rows = self.head.rows(&[]).peekable();
-        while let Some(&(first, _)) = rows.peek() {
-            let end = self.leaves.get(self.leaf_from(first)).map(|next| &next.first[..]);
-            let (start, bytes_min) = match self.bin.log_of(first) {
-                Some(log) => (log, FACTS_BYTES_FULL),
-                None if head_bytes > HEAD_BYTES_FULL => {
-                    (first.get(..TABLE_BYTES).unwrap_or(first), LEAF_BYTES_MIN)
-                }
-                None => {
-                    rows.next();
-                    continue;
-                }
-            };
-            let (mut page_bytes, mut last, mut held_bytes) = (0, first, 0);
-            while let Some((key, value)) = rows.next_if(|(key, _)| {
-                page_bytes < LEAF_BYTES_FULL
-                    && key.starts_with(start)
-                    && end.is_none_or(|end| *key < end)
-            }) {
-                page_bytes += key.len() + value.len() + LENGTHS_BYTES;
-                (last, held_bytes) = (key, held_bytes + (key.len() + value.len()) as u64);
-            }
-            if page_bytes >= bytes_min {
-                let mut page = Vec::with_capacity(page_bytes);
-                for (key, value) in self.head.rows(first).take_while(|(key, _)| *key <= last) {
-                    put_bytes(&mut page, key);
-                    put_bytes(&mut page, value);
-                }
-                sealed.push(Leaf {
-                    first: first.into(),
-                    last: last.into(),
-                    held_bytes,
-                    place: None,
-                    page,
-                });
-            }
-        }
-        drop(rows);
-        for leaf in sealed {
-            let rows = self.head.rows(&leaf.first).take_while(|(key, _)| *key <= &leaf.last[..]);
-            for key in Vec::from_iter(rows.map(|(key, _)| key.to_vec())) {
-                self.head.set(&key, None);
-            }
-            self.leaves.insert(self.leaf_from(&leaf.first), leaf);
-            self.has_new_leaves = true;
-        }
+    /// The keys and values of the head's rows.
+    fn head_bytes(&self) -> usize {
+        (self.held_bytes - self.leaves.iter().map(|leaf| leaf.held_bytes).sum::<u64>()) as usize
     }
 
     /// How many layers the next commit leaves as they are.
     fn layers_to_keep(&self) -> usize {
-        let (layers, sealed) = (&self.layer_bytes, self.leaves.iter().map(|leaf| leaf.held_bytes));
-        let head_bytes = (self.held_bytes - sealed.sum::<u64>()) as usize;
+        let (layers, head_bytes) = (&self.layer_bytes, self.head_bytes());
         let is_mostly_gone =
             layers.iter().sum::<usize>() > 2 * head_bytes + 64 * self.leaves.len() + 4096;
         if self.has_new_leaves || is_mostly_gone { 0 } else { self.shelf.layers_to_keep(layers) }
@@ -252,8 +200,11 @@ impl<S: Shelf> OpenBin<S> {
 
     /// The layer that goes on top of the first `kept`.
     fn write_layer(&mut self, kept: usize) -> Vec<u8> {
-        let mut layer =
-            if kept == 0 { encode(&self.leaves) } else { Vec::with_capacity(LAYER_BYTES_USUAL) };
+        let mut layer = Vec::with_capacity(LAYER_BYTES_USUAL);
+        if kept == 0 {
+            layer.reserve(self.head_bytes() * 9 / 8);
+            put_list(&mut layer, &self.leaves);
+        }
         self.head.write_layer(kept, &mut layer);
         self.layer_bytes.splice(kept.., [layer.len()]);
         layer
@@ -296,9 +247,8 @@ impl<S: Shelf> Store for OpenBin<S> {
     }
 
     fn memory_bytes(&self) -> usize {
-        let listed =
-            |leaf: &Leaf| size_of::<Leaf>() + leaf.first.len() + leaf.last.len() + leaf.page.len();
-        let read = self.leaf_read.as_ref().map_or(0, |(_, page)| page.len());
+        let listed = |leaf: &Leaf| size_of::<Leaf>() + leaf.page.len();
+        let read = self.leaves_read.iter().map(|(_, page)| page.len()).sum::<usize>();
         size_of::<Self>()
             + self.head.memory_bytes()
             + self.shelf.memory_bytes()
@@ -322,10 +272,7 @@ impl<S: Shelf> Store for OpenBin<S> {
         let held_bytes = (key.len() + value.len()) as u64;
         let mut page = Vec::with_capacity(held_bytes as usize + LENGTHS_BYTES);
         [key, value].iter().for_each(|bytes| put_bytes(&mut page, bytes));
-        self.leaves.insert(
-            index,
-            Leaf { first: key.into(), last: key.into(), held_bytes, place: None, page },
-        );
+        self.leaves.insert(index, Leaf::new((key, key), held_bytes, page));
         self.hold(self.held_bytes + held_bytes);
         (self.is_changed, self.has_new_leaves) = (true, true);
         Ok(())
@@ -355,7 +302,9 @@ impl<S: Shelf> Store for OpenBin<S> {
         if !std::mem::take(&mut self.is_changed) {
             return self.shelf.commit(None);
         }
-        self.seal();
+        if self.seal() {
+            self.join_leaves();
+        }
         let new = self.leaves.iter_mut().filter(|leaf| leaf.place.is_none());
         let mut pieces = Vec::from_iter(new.map(|leaf| std::mem::take(&mut leaf.page)));
         let mut layer = self.write_layer(self.layers_to_keep());
@@ -368,7 +317,7 @@ impl<S: Shelf> Store for OpenBin<S> {
             .then(|| self.leaves.iter().map(|leaf| leaf.place).collect());
         if leaves.is_some() {
             number(&mut self.leaves);
-            self.leaf_read = None;
+            self.leaves_read.clear();
         }
         let is_empty = self.leaves.is_empty() && self.head.rows(&[]).next().is_none();
         let pieces = if is_empty { Vec::new() } else { pieces };
@@ -395,10 +344,48 @@ impl<S: Shelf> Drop for OpenBin<S> {
     }
 }
 
+/// How the keys begin that may share a leaf with `key`: those of its log, or else of its table.
+fn series_of(bin: Bin, key: &[u8]) -> &[u8] {
+    bin.log_of(key).or(key.get(..TABLE_BYTES)).unwrap_or(key)
+}
+
+fn put_list(out: &mut Vec<u8>, leaves: &[Leaf]) {
+    put_number(out, leaves.len());
+    for leaf in leaves {
+        [&leaf.first, &leaf.last].iter().for_each(|key| put_bytes(out, key));
+        put_number(out, leaf.held_bytes as usize);
+    }
+}
+
+fn take_list(bytes: &mut &[u8]) -> Option<Vec<Leaf>> {
+    let count = take_number(bytes)?;
+    // A leaf takes three bytes at least.
+    let mut leaves = Vec::with_capacity(count.min(bytes.len() / 3));
+    for _ in 0..count {
+        leaves.push(Leaf::new(take_entry(bytes)?, take_number(bytes)? as u64, Vec::new()));
+    }
+    Some(leaves)
+}
+
 fn rows_of(mut leaf: &[u8]) -> impl Iterator<Item = (&[u8], &[u8])> {
     std::iter::from_fn(move || take_entry(&mut leaf))
 }
 
 fn number(leaves: &mut [Leaf]) {
     (0..).zip(leaves).for_each(|(place, leaf)| leaf.place = Some(place));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_list_of_leaves_has_the_bytes_that_earlier_releases_gave_it() {
+        let (long, mut list) = ([7; 130], Vec::new());
+        let leaves = [((&b"a"[..], &b"bc"[..]), 5), ((&long[..], &long[..]), 300_000)];
+        put_list(&mut list, &leaves.map(|(keys, bytes)| Leaf::new(keys, bytes, Vec::new())));
+        assert_eq!(list, crate::store::page::encode(&&leaves[..]));
+        let read = take_list(&mut &list[..]).unwrap();
+        assert!(read.iter().map(|it| ((&it.first[..], &it.last[..]), it.held_bytes)).eq(leaves));
+    }
 }

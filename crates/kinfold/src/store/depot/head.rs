@@ -92,6 +92,13 @@ impl Head {
         old?.value.map(|value| value.len())
     }
 
+    /// Drops the rows from `first` to `last` without a trace, so the next layer must keep no other.
+    pub fn remove(&mut self, first: &[u8], last: &[u8]) {
+        let start = self.find(first);
+        let count = self.versions[start..].partition_point(|it| self.at(&it.key) <= last);
+        self.versions.drain(start..start + count);
+    }
+
     /// Appends to `out` one layer that takes the place of the changes since, and of all layers but
     /// the first `kept`.
     pub fn write_layer(&mut self, kept: usize, out: &mut Vec<u8>) {

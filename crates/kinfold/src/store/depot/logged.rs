@@ -75,6 +75,17 @@ impl Shelf for Logged {
         self.depot.read_at_hand(self.bin, piece).map(Bytes::from)
     }
 
+    fn leaves_to_join(&mut self, places: &[u32]) -> Option<Vec<Vec<u8>>> {
+        let Self { depot, bin, state, .. } = self;
+        if depot.log.reserve.is_spent() {
+            return None;
+        }
+        depot
+            .log
+            .ask_for(places.iter().filter_map(|at| depot.peek(*bin, |it| it.leaf(*state, *at))));
+        places.iter().map(|place| depot.read_leaf(*bin, *state, *place).ok()).collect()
+    }
+
     fn commit(&mut self, change: Option<Change>) -> Result<(), DiskError> {
         let Some(Change { held_bytes, digest, leaves, kept, pieces }) = change else {
             return Ok(());

@@ -26,6 +26,11 @@ pub(crate) trait Shelf: Send {
     /// The same, if that neither waits nor fails.
     fn leaf_at_hand(&mut self, place: u32) -> Option<Bytes>;
 
+    /// Several of them, unless they cannot be read, or there is no room to write them again.
+    fn leaves_to_join(&mut self, _places: &[u32]) -> Option<Vec<Vec<u8>>> {
+        None
+    }
+
     /// What to fetch ahead of reading the first of these leaves, each with its place and size.
     fn wish(&self, _leaves: impl Iterator<Item = (u32, u64)>) -> Option<Wish> {
         None
