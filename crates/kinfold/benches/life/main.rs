@@ -2,12 +2,13 @@
 //!
 //!     cargo bench -p kinfold --bench life -- age FOLDER PROGRAM DAYS [cell]
 //!     cargo bench -p kinfold --bench life -- play FOLDER PROGRAM
-//!     cargo bench -p kinfold --bench life -- PROGRAM [cell]
+//!     cargo bench -p kinfold --bench life [-- cell]
 //!
 //! Real phones live as in `scenarios/day.toml`. The `kinfold` PROGRAM, of any release, is their lone relay or the three
 //! twins of their cell. `age` makes a world in FOLDER, or goes on with it, until it is DAYS old. `play` measures three
 //! days, and then the guardians' return from three more. It checks what every device holds, and prints its figures last.
-//! The third form does both in a temporary folder, with mailboxes of two months. Relative paths start from the workspace.
+//! The third form does both in a temporary folder, with mailboxes of two months and the program of the same build.
+//! Relative paths start from the workspace.
 //!
 //! A world cannot be copied, because a copy of a vault never signs. So each program needs its own, and each play makes
 //! that eight days older. A relay keeps only one guardian's mailboxes in memory, so that each wake loads its own, as among
@@ -33,6 +34,7 @@ fn main() {
     let arguments = Vec::from_iter(std::env::args().skip(1).filter(|word| word != "--bench"));
     let mut words = Vec::from_iter(arguments.iter().map(String::as_str));
     let is_cell = words.pop_if(|word| *word == "cell").is_some();
+    let own_program = std::env::current_exe().unwrap().parent().unwrap().with_file_name("kinfold");
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         match words[..] {
             ["age", folder, program, days] => {
@@ -40,12 +42,13 @@ fn main() {
                 World::age(&path(folder), &path(program), days, is_cell).await;
             }
             ["play", folder, program] => World::play(&path(folder), &path(program)).await,
-            [program] => {
+            [] if own_program.exists() => {
                 let folder = tempfile::tempdir().unwrap();
-                World::age(folder.path(), &path(program), USUAL_AGE_DAYS, is_cell).await;
-                World::play(folder.path(), &path(program)).await;
+                World::age(folder.path(), &own_program, USUAL_AGE_DAYS, is_cell).await;
+                World::play(folder.path(), &own_program).await;
             }
-            _ => println!("life needs the `kinfold` program: see the top of {}", file!()),
+            [] => panic!("build {} first", own_program.display()),
+            _ => panic!("the forms of this command are at the top of {}", file!()),
         }
     });
 }
