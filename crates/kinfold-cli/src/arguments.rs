@@ -9,8 +9,9 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    care, chain, data, folders, list, moving, operations, orphans, passes, people, push_token,
-    recovery, relay, requests, running, service, sign_in, space, stale, status, succession,
+    batch, care, chain, changes, data, folders, list, moving, operations, orphans, passes, people,
+    push_token, recovery, relay, requests, running, service, sign_in, space, stale, status,
+    succession,
 };
 use crate::control::Client;
 use crate::failure::{Kind, Result};
@@ -131,7 +132,11 @@ pub enum Command {
     /// Delete a key
     Delete(data::Delete),
     /// Move a value to a new key, in one step
-    Rename(data::Rename),
+    Rename(batch::Rename),
+    /// Save and delete several keys, all or none
+    Apply(batch::Apply),
+    /// List the keys that have changed since a token, and print the next token
+    Changes(changes::Changes),
     /// List keys
     List(list::List),
     /// List the contexts that have keys
@@ -244,7 +249,8 @@ impl Command {
     }
 
     pub fn run(self, globals: &Globals) -> Result<ExitCode> {
-        let saves = matches!(self, Self::Put(_) | Self::Delete(_) | Self::Rename(_));
+        let saves =
+            matches!(self, Self::Put(_) | Self::Delete(_) | Self::Rename(_) | Self::Apply(_));
         let report = match self {
             Self::Fleet(command) => return Ok(kinfold_fleet::command::run(command)),
             Self::Completions { shell } => return completions(shell).map(succeed),
@@ -272,6 +278,8 @@ impl Command {
             Self::Put(command) => command.run(globals),
             Self::Delete(command) => command.run(globals),
             Self::Rename(command) => command.run(globals),
+            Self::Apply(command) => command.run(globals),
+            Self::Changes(command) => command.run(globals),
             Self::Contexts { restored } => data::contexts(restored, globals),
             Self::Import(command) => command.run(globals),
             Self::Export(command) => command.run(globals),

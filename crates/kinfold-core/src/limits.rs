@@ -275,6 +275,7 @@ pub const BACKUP_PUSH_RECORDS_MAX: usize = 1024;
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Facts held for one journal: 256 MiB. Past it, saves and peers are answered `full`.
+    /// Its last thirty-second takes only values of up to 64 KiB.
     pub journal_bytes_max: u64,
     /// Commits and statements held for one journal: 256 MiB. Past half of it, a guardian approves
     /// next to nothing without a yes, which keeps the rest for recoveries. Past all of it, `full`.
@@ -333,11 +334,6 @@ impl Limits {
             transfers_max: 16_384,
             ..Self::phone()
         }
-    }
-
-    /// What the devices since a recovery may save even if earlier ones have filled the quota.
-    pub fn recovery_bytes_max(&self) -> u64 {
-        self.journal_bytes_max / 4
     }
 
     /// `total_bytes_max`, and the reserve beyond it.

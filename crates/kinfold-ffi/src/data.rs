@@ -25,8 +25,17 @@ struct Cancelling<'a>(&'a Upload);
 /// One change for `apply`.
 #[derive(uniffi::Enum)]
 pub enum Edit {
-    Put { key: Key, value: Bytes },
-    Delete { key: Key },
+    Put {
+        key: Key,
+        value: Bytes,
+    },
+    /// Saves what was written to an upload from `begin_put`, in place of its `finish`.
+    PutUpload {
+        upload: Arc<Upload>,
+    },
+    Delete {
+        key: Key,
+    },
 }
 
 /// The `save` of each version that `get` gave for `Latest`. None means that the key must have no value.
@@ -65,14 +74,18 @@ impl Phone {
     }
 
     /// Makes all `changes` or none, and returns a save for each. They show, settle and are recovered together.
-    /// It throws `Conflict` if a key in `expected` has changed.
+    /// It throws `Conflict` if a key in `expected` has changed. Its uploads are over either way.
     pub async fn apply(&self, changes: Vec<Edit>, expected: Vec<Expected>) -> Result<Vec<SaveId>> {
-        let changes = changes.into_iter().map(|edit| match edit {
-            Edit::Put { key, value } => kinfold::KeyEdit::Put(key, value.0),
-            Edit::Delete { key } => kinfold::KeyEdit::Delete(key),
-        });
+        let mut edits = Vec::new();
+        for edit in changes {
+            edits.push(match edit {
+                Edit::Put { key, value } => kinfold::KeyEdit::Put(key, value.0),
+                Edit::PutUpload { upload } => upload.end().await?.into_edit().await?,
+                Edit::Delete { key } => kinfold::KeyEdit::Delete(key),
+            });
+        }
         let expected = expected.into_iter().map(|it| (it.key, it.saves));
-        Ok(self.0.apply(changes.collect(), expected.collect()).await?)
+        Ok(self.0.apply(edits, expected.collect()).await?)
     }
 
     /// Starts to save a value that is too large to hold in memory.
@@ -217,8 +230,7 @@ impl Upload {
 
     /// Saves what was written as one value.
     pub async fn finish(&self) -> Result<SaveId> {
-        let put = self.take(&mut *self.put.lock().await)?;
-        Ok(put.finish().await?)
+        Ok(self.end().await?.finish().await?)
     }
 
     /// Ends the upload, and saves nothing. A `write` that is cancelled calls this.
@@ -233,6 +245,10 @@ impl Upload {
 impl Upload {
     fn new(put: kinfold::Put) -> Arc<Self> {
         Arc::new(Self { put: Mutex::new(Some(put)), is_cancelled: AtomicBool::new(false) })
+    }
+
+    async fn end(&self) -> Result<kinfold::Put> {
+        self.take(&mut *self.put.lock().await)
     }
 
     fn take(&self, slot: &mut Option<kinfold::Put>) -> Result<kinfold::Put> {

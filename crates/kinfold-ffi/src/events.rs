@@ -44,7 +44,7 @@ pub enum Event {
     YesesNeeded { code: String },
     /// This identity has been deleted, and this phone has dropped its data.
     Deleted { journal: JournalId },
-    /// More happened than can be listed, or the watcher fell behind. Read again all that you show.
+    /// More happened than can be listed, or the watcher fell behind. `changes` says which keys to read again.
     Missed,
     /// A guardian or friend of this journal has removed their phone, so its seat no longer counts.
     Revoked { journal: JournalId },

@@ -4,6 +4,7 @@
 //! comments are copied into the generated code, so they are written for app developers.
 
 mod bytes;
+mod changes;
 mod data;
 mod error;
 mod events;

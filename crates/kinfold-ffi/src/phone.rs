@@ -117,8 +117,8 @@ impl Phone {
         Ok(self.0.suspend().await?)
     }
 
-    /// Takes the home back after `suspend`, and stays offline. Watchers get `Missed`. If another
-    /// process still has the home after `lock_wait`, it throws `InUse` and the phone stays suspended.
+    /// Takes the home back after `suspend`, and stays offline. Watchers get `Missed` if another
+    /// process has changed anything. If one still has the home after `lock_wait`, it throws `InUse` and the phone stays suspended.
     pub async fn resume(&self) -> Result<()> {
         Ok(self.0.resume().await?)
     }

@@ -1,4 +1,4 @@
-//! `put`, `get`, `delete`, `rename`, `contexts` and `wait`.
+//! `put`, `get`, `delete`, `contexts` and `wait`.
 
 use std::fs::File;
 use std::io::{self, IsTerminal, Write};
@@ -103,18 +103,23 @@ impl Replacing {
         if self.replaces.is_empty() {
             return Ok(None);
         }
-        let latest = phone.get(key.clone(), Scope::Latest)?;
-        let find = |named: &String| {
-            let start = named.trim().to_ascii_lowercase();
-            if start.len() < VERSION_DIGITS || !start.bytes().all(|b| b.is_ascii_hexdigit()) {
-                let why = format!("a version is at least {VERSION_DIGITS} hexadecimal digits");
-                return Err(Kind::Invalid.because(why)).about(named);
-            }
-            let found = latest.iter().find(|it| it.save.fact.to_string().starts_with(&start));
-            Ok(found.ok_or(kinfold::Error::Conflict)?.save)
-        };
-        self.replaces.iter().map(find).collect::<Result<_>>().map(Some)
+        named_saves(phone, key, &self.replaces).map(Some)
     }
+}
+
+/// The latest saves of `key` that the user has named by the `starts` of their hashes.
+pub fn named_saves(phone: &mut Client, key: &Key, starts: &[String]) -> Result<Vec<Head>> {
+    let latest = phone.get(key.clone(), Scope::Latest)?;
+    let find = |named: &String| {
+        let start = named.trim().to_ascii_lowercase();
+        if start.len() < VERSION_DIGITS || !start.bytes().all(|b| b.is_ascii_hexdigit()) {
+            let why = format!("a version is at least {VERSION_DIGITS} hexadecimal digits");
+            return Err(Kind::Invalid.because(why)).about(named);
+        }
+        let found = latest.iter().find(|it| it.save.fact.to_string().starts_with(&start));
+        Ok(found.ok_or(kinfold::Error::Conflict)?.save)
+    };
+    starts.iter().map(find).collect()
 }
 
 #[derive(clap::Args)]
@@ -177,31 +182,6 @@ impl Delete {
         }
         let save = phone.delete(key.clone(), replaces)?;
         saved(&mut phone, globals, key, save, self.writing.wait)
-    }
-}
-
-#[derive(clap::Args)]
-pub struct Rename {
-    key: String,
-    /// The new name, which must have no value
-    to: String,
-    #[command(flatten)]
-    writing: Writing,
-}
-
-impl Rename {
-    pub fn run(self, globals: &Globals) -> Result<Report> {
-        let mut phone = globals.phone()?;
-        let [from, to] = [self.key, self.to].map(|name| self.writing.context.key(name));
-        let [version] = &versions(&mut phone, &from, Scope::Latest)?[..] else {
-            let why = format!("{:?} has several values: put the right one first", from.name);
-            return Err(Kind::Conflict.because(why));
-        };
-        if !phone.get(to.clone(), Scope::Latest)?.is_empty() {
-            return Err(Kind::Conflict.because(format!("{:?} has a value already", to.name)));
-        }
-        let save = phone.rename(from, to.clone(), version.save)?;
-        saved(&mut phone, globals, to, save, self.writing.wait)
     }
 }
 
@@ -312,7 +292,7 @@ fn note_loss(home: &Path, loss: Option<String>) -> Result<bool> {
     Ok(is_news)
 }
 
-fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
+pub fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
     let versions = values::versions(phone, key, scope)?;
     if versions.is_empty()
         && let Some(why) = why_outdated(phone)?
@@ -337,7 +317,7 @@ pub fn saved_when(saved_s: Option<u64>) -> String {
     saved_s.map_or("unknown".into(), |_| when(saved_s))
 }
 
-fn saved(
+pub fn saved(
     phone: &mut Client,
     globals: &Globals,
     key: Key,

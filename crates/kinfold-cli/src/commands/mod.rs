@@ -1,8 +1,10 @@
 //! The commands that act on one phone or relay, grouped by subject.
 
+pub mod batch;
 pub mod care;
 mod cells;
 pub mod chain;
+pub mod changes;
 pub mod data;
 pub mod folders;
 pub mod list;

@@ -33,22 +33,31 @@ pub fn save(
     expected_bytes: u64,
     replaces: Option<Vec<Head>>,
 ) -> Result<Head> {
-    let mut next_piece = || -> Result<ByteBuf> {
-        let mut piece = Vec::with_capacity(STREAMED_BYTES);
-        source.by_ref().take(STREAMED_BYTES as u64).read_to_end(&mut piece)?;
-        Ok(piece.into())
-    };
-    let mut piece = next_piece()?;
+    let piece = next_piece(&mut source)?;
     if piece.len() < STREAMED_BYTES {
         return phone.put(key, piece, replaces);
     }
     phone.check_fits(expected_bytes)?;
     phone.begin_put(key, replaces)?;
-    while !piece.is_empty() {
-        phone.write(piece)?;
-        piece = next_piece()?;
-    }
+    phone.write(piece)?;
+    write_all(phone, source)?;
     phone.finish_put()
+}
+
+/// Adds all of `source` to the put that has begun.
+pub fn write_all(phone: &mut Client, mut source: impl Read) -> Result<()> {
+    while let piece = next_piece(&mut source)?
+        && !piece.is_empty()
+    {
+        phone.write(piece)?;
+    }
+    Ok(())
+}
+
+fn next_piece(source: impl Read) -> Result<ByteBuf> {
+    let mut piece = Vec::with_capacity(STREAMED_BYTES);
+    source.take(STREAMED_BYTES as u64).read_to_end(&mut piece)?;
+    Ok(piece.into())
 }
 
 /// Writes the value `version` to `sink`.

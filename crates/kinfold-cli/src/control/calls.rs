@@ -33,6 +33,8 @@ pub(super) struct Session {
     phone: Phone,
     events: Events,
     put: Option<Put>,
+    /// The puts of the next batch.
+    staged: Vec<KeyEdit>,
 }
 
 macro_rules! calls {
@@ -143,8 +145,10 @@ calls! { session, phone;
     write(bytes: ByteBuf) -> () = session.write(bytes);
     finish_put() -> Head = session.finish_put();
     delete(key: Key, replaces: Option<Vec<Head>>) -> Head = session.delete(key, replaces);
-    rename(from: Key, to: Key, save: Head) -> Head =
-        phone.call_to_save(move |node| rename(node, from, to, save));
+    stage_put() -> () = session.stage_put();
+    apply(deletes: Vec<Key>, expected: Vec<(Key, Vec<Head>)>) -> Vec<Head> =
+        session.apply(deletes, expected);
+    changes(since: Option<ChangeToken>, count: usize) -> Changes = phone.changes(since.as_ref(), count);
     get(key: Key, scope: Scope) -> Vec<Version> = phone.get(&key, scope);
     history(key: Key, after: Option<Head>, count: usize) -> Vec<Version> =
         phone.history(&key, after, count);
@@ -175,7 +179,7 @@ impl Call {
                 | Self::put_many { .. }
                 | Self::finish_put { .. }
                 | Self::delete { .. }
-                | Self::rename { .. }
+                | Self::apply { .. }
                 | Self::end_orphans { .. }
         )
     }
@@ -187,6 +191,7 @@ impl Call {
                 | Self::read_many { .. }
                 | Self::history { .. }
                 | Self::orphans { .. }
+                | Self::changes { .. }
                 | Self::list { .. }
                 | Self::list_pending { .. }
                 | Self::list_stale { .. }
@@ -196,17 +201,9 @@ impl Call {
     }
 }
 
-/// Moves the value `save` to a key that has none.
-fn rename(node: &mut Node, from: Key, to: Key, save: Head) -> kinfold::Result<Head> {
-    let version = node.get(&from, Scope::Latest)?.into_iter().find(|it| it.save == save);
-    let value = node.read(&version.ok_or(Error::Conflict)?)?;
-    let changes = [KeyEdit::Put(to.clone(), value), KeyEdit::Delete(from.clone())];
-    Ok(node.apply(&changes, &[(from, vec![save]), (to, Vec::new())])?[0])
-}
-
 impl Session {
     pub(super) fn new(phone: Phone) -> Self {
-        Self { events: phone.events(), phone, put: None }
+        Self { events: phone.events(), phone, put: None, staged: Vec::new() }
     }
 
     /// The events since the last call, waiting `at_most` for the first. `None` marks a gap.
@@ -345,6 +342,20 @@ impl Session {
 
     async fn finish_put(&mut self) -> Result<Head> {
         Ok(self.put.take().ok_or_else(no_put)?.finish().await?)
+    }
+
+    async fn stage_put(&mut self) -> Result<()> {
+        self.staged.push(self.put.take().ok_or_else(no_put)?.into_edit().await?);
+        Ok(())
+    }
+
+    async fn apply(
+        &mut self,
+        deletes: Vec<Key>,
+        expected: Vec<(Key, Vec<Head>)>,
+    ) -> kinfold::Result<Vec<Head>> {
+        let changes = self.staged.drain(..).chain(deletes.into_iter().map(KeyEdit::Delete));
+        self.phone.apply(changes.collect(), expected).await
     }
 
     async fn read_part(&self, version: Version, first: u64) -> kinfold::Result<Part> {

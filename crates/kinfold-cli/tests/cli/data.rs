@@ -62,6 +62,38 @@ fn a_rename_moves_a_value_and_replaces_none() {
 }
 
 #[test]
+fn a_batch_is_saved_whole_or_not_at_all_and_changes_lists_its_keys() {
+    alone_and_served(|world| {
+        let (photo, path) = (vec![7; 3 << 20], world.home(OWNER).join("photo"));
+        std::fs::write(&path, &photo).unwrap();
+        let old = world.ok(OWNER, &["put", "old", "value"])["fact"].as_str().unwrap().to_owned();
+        let first = world.ok(OWNER, &["changes"]);
+        assert!(first["keys"].is_null());
+        let since = ["changes", first["token"].as_str().unwrap()];
+        let batch = |path, versions| {
+            let changes =
+                ["apply", "--put", "title", "-5", "--file", "new", path, "--delete", "old"];
+            [&changes[..], &["--expect", "old", versions, "--expect", "new", "none"]].concat()
+        };
+        let path = path.to_str().unwrap();
+        world.fails(Kind::Conflict, OWNER, &batch(path, "none"));
+        assert!(world.fails(Kind::Invalid, OWNER, &batch(".", &old)).contains("plain files"));
+        assert_eq!(world.ok(OWNER, &since)["keys"].as_array().unwrap().len(), 0);
+        assert_eq!(world.ok(OWNER, &batch(path, &old))["saves"][2]["key"], "old");
+        assert!(world.value(OWNER, "new") == photo && world.value(OWNER, "title") == b"-5");
+        world.fails(Kind::NotFound, OWNER, &["get", "old"]);
+        let changed = world.ok(OWNER, &since);
+        let names = changed["keys"].as_array().unwrap().iter().map(|it| &it["key"]);
+        assert_eq!(Vec::from_iter(names), ["new", "old", "title"]);
+        assert!(
+            world
+                .fails(Kind::Invalid, OWNER, &["changes", "yesterday"])
+                .contains("kinfold-changes")
+        );
+    });
+}
+
+#[test]
 fn the_first_value_is_still_listed_after_thousands_of_others() {
     let world = World::draft();
     let saving = async {

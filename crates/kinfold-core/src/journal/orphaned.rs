@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Journal, Place};
+use super::{Journal, Place, Shares};
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::limits::{DEVICES_MAX, Limits};
@@ -37,14 +37,13 @@ impl Journal {
             orphans.fold(self.stranded_bytes(|_| true), |sum, it| sum.saturating_add(it.bytes));
         let departed =
             (self.epoch.devices_seated as usize).saturating_sub(self.epoch.devices.len());
-        let further = match orphan_bytes > limits.journal_bytes_max {
+        let quota_bytes = Shares::of(limits).quota_bytes;
+        let further = match orphan_bytes > quota_bytes {
             true => self.further_writers(|seat| !self.epoch.has_device(seat), None),
             false => 0,
         };
         let quotas = (departed as u64 + further).clamp(1, DEVICES_MAX as u64 - 1);
-        self.root
-            .bytes
-            .saturating_sub(orphan_bytes.min(limits.journal_bytes_max.saturating_mul(quotas)))
+        self.root.bytes.saturating_sub(orphan_bytes.min(quota_bytes.saturating_mul(quotas)))
     }
 
     /// What the orphans of one branch weigh.

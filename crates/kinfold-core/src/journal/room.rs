@@ -1,4 +1,4 @@
-//! Which runs a replica has room for (R16).
+//! Which runs a replica has room for, and which saves a device (R16). The sizes are in [shares].
 //!
 //! A thief can give each replica different facts, and a take-over needs them all. So what a replica
 //! takes on a device's word alone is bounded such that it can hold what all the others took too.
@@ -7,8 +7,11 @@
 //! Deletes have room beyond the quota too, since only they make space come back. So have devices that
 //! save without having heard of each other, in their [allotments](super::allotments).
 
+mod shares;
+
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::shares::{Fill, Shares};
 use super::commits::Tenure;
 use super::{Journal, Place};
 use crate::fact::Run;
@@ -209,9 +212,25 @@ impl Journal {
                 <= most_bytes.saturating_add(recovery_bytes))
     }
 
+    /// The journal's room once a device with this `fill` has saved `weight_bytes`, if that fits the
+    /// quota or a recovery's room. It may pass either by `slack_bytes`.
+    pub fn room_after_put(&self, fill: Fill, weight_bytes: u64, slack_bytes: u64) -> Option<Room> {
+        if !fill.with(weight_bytes).without(slack_bytes).is_past_quota() {
+            return Some(self.root.room);
+        }
+        let recovery_bytes = Shares { quota_bytes: fill.quota_bytes }.recovery_bytes();
+        self.room_after_save(weight_bytes, recovery_bytes.saturating_add(slack_bytes), 0)
+    }
+
+    /// The same once a device has deleted beyond the quota.
+    pub fn room_after_delete(&self, shares: Shares, weight_bytes: u64) -> Option<Room> {
+        let recovery_bytes = shares.for_holders(shares.recovery_bytes());
+        self.room_after_save(weight_bytes, recovery_bytes, shares.own_spare_bytes())
+    }
+
     /// The journal's room with a save that is past the quota, if that fits in `spare_bytes` and, after
     /// a recovery, in `recovery_bytes` more.
-    pub fn room_after_save(
+    fn room_after_save(
         &self,
         weight_bytes: u64,
         recovery_bytes: u64,
@@ -228,8 +247,9 @@ impl Journal {
     /// forgets that, and a replica that catches up may get those saves ahead of the older ones.
     pub fn recount_room(&mut self, rows: &mut Rows, limits: &Limits) -> Result<()> {
         let room = self.root.room;
-        let over_bytes = self.used_bytes(limits).saturating_sub(limits.journal_bytes_max);
-        let (most_bytes, mut bytes) = (over_bytes.min(limits.recovery_bytes_max()), 0);
+        let shares = Shares::of(limits);
+        let over_bytes = self.used_bytes(limits).saturating_sub(shares.quota_bytes);
+        let (most_bytes, mut bytes) = (over_bytes.min(shares.recovery_bytes()), 0);
         for (tip, branch) in self.branches().filter(|_| room.recoveries > 0) {
             let tenure = self.tenure(rows, branch.tip.log.seat)?;
             let mut seq = branch.start + 1;

@@ -62,7 +62,7 @@ pub use self::saves::KeyEdit;
 pub use self::situation::Situation;
 use crate::journal::Journal;
 use crate::rows::{Dirty, RowKey, Table};
-use crate::{Counters, Error, JournalId, Output, Result, Time};
+use crate::{Counters, Error, Hash, JournalId, Output, Result, Time};
 
 /// A phone syncs other phones' facts and statements with its next real change, when it shows them,
 /// at the end of its wake, or after this long.
@@ -152,6 +152,30 @@ impl Node {
 
     /// Makes everything durable, for a clean shutdown.
     pub fn close(mut self) -> Result<()> {
+        self.make_durable()
+    }
+
+    /// The same, and returns its last [`Self::stored_digest`].
+    pub fn close_with_digest(mut self) -> Result<Option<Hash>> {
+        self.make_durable().map(|()| self.stored_digest())
+    }
+
+    /// A digest of the vault's records and each journal's summary, unless one cannot be read. Whatever
+    /// an [`Event`](crate::Event) tells of changes it, so two equal ones show that nothing happened in between.
+    pub fn stored_digest(&mut self) -> Option<Hash> {
+        let mut digest = Hash::of("kinfold 1 stored", &self.env.vault.stamp());
+        let roots = RowKey::new(0, Table::Root);
+        let visited = self.env.rows.visit(&roots, &roots.clone().end(), &mut |key, root| {
+            digest = Hash::of(
+                "kinfold 1 stored",
+                &(digest, serde_bytes::Bytes::new(key), serde_bytes::Bytes::new(root)),
+            );
+            true
+        });
+        visited.ok().map(|()| digest)
+    }
+
+    fn make_durable(&mut self) -> Result<()> {
         self.seal_own()?;
         if let Some(id) = self.env.own_journal().filter(|id| self.net.has_unsaved_had(*id))
             && self.env.check_not_moving().is_ok()

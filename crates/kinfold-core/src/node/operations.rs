@@ -20,9 +20,10 @@ impl Node {
             let Finds { reclaimable_bytes, unnamed_bytes, .. } =
                 node.owner().survey(journal)?.finds;
             let waiting = journal.root.compactions.waiting.iter().filter(|it| !it.deletes);
+            let fill = journal.fill(&node.env.config.limits);
             Ok(Space {
-                used_bytes: journal.used_bytes(&node.env.config.limits),
-                quota_bytes: node.env.config.limits.journal_bytes_max,
+                used_bytes: fill.used_bytes,
+                quota_bytes: fill.quota_bytes,
                 reclaimable_bytes,
                 waiting_bytes: reclaimable_bytes - unnamed_bytes.unwrap_or(0),
                 release_s: node.first_date(journal, waiting)?,

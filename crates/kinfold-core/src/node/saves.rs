@@ -1,6 +1,7 @@
 //! The calls that save the owner's data.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::Node;
 use super::owner::values::body::Value;
@@ -13,10 +14,12 @@ use crate::rows::missing;
 use crate::{Busy, Error, Head, Key, Lane, Result, Scope};
 
 /// One change of a batch.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug)]
 pub enum KeyEdit {
     /// Saves a value under a key.
     Put(Key, Vec<u8>),
+    /// Saves what was written to an upload. The batch fails where finishing that would.
+    PutUpload(Arc<Upload>),
     /// Deletes a key.
     Delete(Key),
 }
@@ -24,16 +27,23 @@ pub enum KeyEdit {
 impl KeyEdit {
     /// The key that it changes.
     pub fn key(&self) -> &Key {
-        let (Self::Put(key, _) | Self::Delete(key)) = self;
-        key
+        match self {
+            Self::Put(key, _) | Self::Delete(key) => key,
+            Self::PutUpload(upload) => &upload.key,
+        }
     }
 
-    /// The value, unless it is a delete.
+    /// What it has of its value in memory, unless it is a delete.
     pub fn value(&self) -> Option<&[u8]> {
         match self {
             Self::Put(_, value) => Some(value),
+            Self::PutUpload(upload) => Some(&upload.buffer),
             Self::Delete(_) => None,
         }
+    }
+
+    fn upload(&self) -> Option<&Upload> {
+        if let Self::PutUpload(upload) = self { Some(upload) } else { None }
     }
 }
 
@@ -46,15 +56,21 @@ impl Node {
         expected: &[(Key, Vec<Head>)],
     ) -> Result<Vec<Head>> {
         check_batch(changes)?;
-        for (key, saves) in expected {
+        let mut expected = Vec::from_iter(expected.iter().map(|(key, saves)| (key, saves)));
+        for upload in changes.iter().filter_map(KeyEdit::upload) {
+            self.check_open(upload)?;
+            expected.extend(upload.replaces.iter().map(|saves| (&upload.key, saves)));
+        }
+        for (key, saves) in &expected {
             self.check_unchanged(key, saves)?;
         }
         let mut order = Vec::from_iter(0..changes.len());
         order.sort_by_key(|at| changes[*at].value().is_none());
         let parts = Vec::from_iter(order.iter().map(|at| &changes[*at]).map(|edit| {
-            let is_expected = expected.iter().any(|(key, _)| key == edit.key());
+            let is_expected = expected.iter().any(|(key, _)| *key == edit.key());
             let lost = if is_expected { Lost::Keep } else { Lost::Dismiss };
-            Part { key: edit.key(), value: edit.value(), lost }
+            let spool = edit.upload().and_then(|it| it.spool.as_ref());
+            Part { key: edit.key(), value: edit.value(), spool, lost }
         }));
         let saves = self.with_unsealed(self.env.own()?, |node, journal| {
             node.owner().check_shows_replaced(journal)?;
@@ -158,8 +174,7 @@ impl Node {
         self.mutate(&upload.key, Lane::Bulk, Value::Chunks { bytes: upload.bytes, spans }, lost)
     }
 
-    /// Counts `bytes` into the value, if this phone could still save all of it.
-    fn grow(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
+    fn check_open(&self, upload: &Upload) -> Result<()> {
         upload.failed.clone().map_or(Ok(()), Err)?;
         let is_here = |spool: &Spool| self.state.spools.open.iter().any(|(id, _)| *id == *spool.id);
         if upload.journal.is_some_and(|id| Some(id) != self.env.own_journal())
@@ -167,6 +182,12 @@ impl Node {
         {
             return Err(Error::Refused("this save was interrupted: start it again".into()));
         }
+        Ok(())
+    }
+
+    /// Counts `bytes` into the value, if this phone could still save all of it.
+    fn grow(&mut self, upload: &mut Upload, bytes: &[u8]) -> Result<()> {
+        self.check_open(upload)?;
         upload.bytes += bytes.len() as u64;
         if upload.bytes > CHUNK_BYTES as u64 {
             self.with_unsealed(self.env.own()?, |node, journal| {
@@ -198,8 +219,7 @@ impl Node {
     pub fn check_fits(&mut self, bytes: u64) -> Result<()> {
         check_length(bytes)?;
         self.with_unsealed(self.env.own()?, |node, journal| {
-            node.owner().check_value_fits(journal, bytes)?;
-            node.owner().check_fits_beside_awaited(journal, bytes)
+            node.owner().check_new_save_fits(journal, bytes, bytes)
         })
     }
 

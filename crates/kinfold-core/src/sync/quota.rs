@@ -16,7 +16,7 @@
 use crate::Result;
 use crate::fact::FACT_OVERHEAD_BYTES;
 use crate::ids::encode;
-use crate::journal::{Admission, Giver, Journal, Poll, Room};
+use crate::journal::{Admission, Giver, Journal, Poll, Shares};
 use crate::limits::{
     CELL_RELAYS, DEVICES_MAX, GENERATION_OPERATIONS_MIN, HOLDERS_MAX, Limits, SOURCES_MAX,
     STATEMENT_BYTES_MAX, UNASKED_EPOCHS_MAX, YOUNG_UNASKED_EPOCHS_MAX,
@@ -87,7 +87,7 @@ impl<'a> Quota<'a> {
     /// The terms on which the journal takes facts from a device.
     pub fn fact_terms(&self, journal: &Journal, rows: &Rows) -> Admission {
         let (limits, total_room_bytes) = (self.limits, self.total_room_bytes(rows));
-        let quota_bytes = limits.journal_bytes_max;
+        let shares @ Shares { quota_bytes } = Shares::of(limits);
         let left = |weight_bytes: u64, row_bytes: u64| {
             let rows_left = row_bytes.saturating_sub(journal.size(rows).fact_bytes);
             weight_bytes.saturating_sub(journal.root.bytes).min(rows_left)
@@ -95,13 +95,13 @@ impl<'a> Quota<'a> {
         // Any more lie in the allotments of their seats.
         let orphaned_bytes = (journal.root.bytes - journal.used_bytes(limits)).min(quota_bytes);
         let [weight_bytes, recovery_bytes] =
-            [quota_bytes, limits.recovery_bytes_max()].map(|bytes| self.for_holders(bytes));
+            [quota_bytes, shares.recovery_bytes()].map(|bytes| shares.for_holders(bytes));
         // However small the quota, a base names each branch once, and again in each closing.
         let heads = (journal.root.branches.len() + 1) * (HOLDERS_MAX + 2);
         let base_bytes = quota_bytes.max(heads as u64 * FACT_OVERHEAD_BYTES);
         let base_bytes = base_bytes.min(STATEMENT_BYTES_MAX as u64);
         // The reserve holds all that each source may have taken on a device's word, and its orphans.
-        let spare_bytes = quota_bytes / 4;
+        let spare_bytes = shares.spare_bytes();
         let own_bytes = base_bytes + spare_bytes;
         let beyond_bytes = (recovery_bytes.saturating_add(own_bytes))
             .saturating_mul(journal.root.room.recoveries)
@@ -152,33 +152,6 @@ impl<'a> Quota<'a> {
             from: Giver::Other,
             owed: false,
         }
-    }
-
-    /// The journal's room once this device has deleted beyond the quota. It stops before holders do,
-    /// so that they take what several devices delete at once.
-    pub fn room_after_delete(&self, journal: &Journal, weight_bytes: u64) -> Option<Room> {
-        let recovery_bytes = self.for_holders(self.limits.recovery_bytes_max());
-        journal.room_after_save(
-            weight_bytes,
-            recovery_bytes,
-            self.limits.journal_bytes_max / 16 * 3,
-        )
-    }
-
-    /// Whether the journal has more facts than a holder takes on a device's word.
-    pub fn is_overfilled(&self, journal: &Journal) -> bool {
-        self.is_overfilled_with(journal, 0)
-    }
-
-    /// The same if a device needs holders to take `orphan_bytes` of the orphans too.
-    pub fn is_overfilled_with(&self, journal: &Journal, orphan_bytes: u64) -> bool {
-        journal.used_bytes(self.limits) + orphan_bytes
-            > self.for_holders(self.limits.journal_bytes_max)
-    }
-
-    /// Holders allow a little more than devices write, so that saves made at the same time fit.
-    fn for_holders(&self, bytes: u64) -> u64 {
-        bytes.saturating_add(self.limits.journal_bytes_max / 8)
     }
 
     pub fn total_room_bytes(&self, rows: &Rows) -> u64 {
@@ -245,7 +218,7 @@ impl<'a> Quota<'a> {
             return u64::MAX;
         }
         let chain_bytes_max = self.limits.chain_bytes_max.saturating_mul(self.copies());
-        let fact_bytes_max = (self.limits.journal_bytes_max.saturating_mul(RELAY_QUOTAS))
+        let fact_bytes_max = (Shares::of(self.limits).quota_bytes.saturating_mul(RELAY_QUOTAS))
             .saturating_add(STATEMENT_BYTES_MAX as u64)
             .saturating_mul(self.copies());
         let size = journal.size(rows);

@@ -1,6 +1,6 @@
 //! A batch is stored, settles and is recovered whole or not at all (R1).
 
-use kinfold_core::limits::BATCH_KEYS_MAX;
+use kinfold_core::limits::{BATCH_KEYS_MAX, CHUNK_BYTES};
 use kinfold_core::memory::{Fault, Point};
 use kinfold_core::*;
 
@@ -60,7 +60,7 @@ fn reuse_the_old_name(writer: usize, changes: &[KeyEdit]) -> (World, Vec<u8>) {
                 Ok(node.apply(std::slice::from_ref(change), &[])?[0])
             }
             KeyEdit::Put(key, value) => node.put(key, value),
-            KeyEdit::Delete(key) => node.delete(key),
+            edit => node.delete(edit.key()),
         };
         world.call(writer, write).unwrap();
     }
@@ -118,6 +118,44 @@ fn the_largest_batch_is_one_run_with_several_large_values() {
     for n in 0..BATCH_KEYS_MAX {
         assert!(world.settled(SECOND, &n.to_string()) == [value(n)], "{n}");
     }
+}
+
+fn upload(world: &mut World, key: &str, value: &[u8], replaces: &[Head]) -> KeyEdit {
+    let mut upload = world.call(OWNER, |node| node.begin_put_if(&key.into(), replaces)).unwrap();
+    for piece in value.chunks(50_000) {
+        world.call(OWNER, |node| node.write(&mut upload, piece)).unwrap();
+    }
+    KeyEdit::PutUpload(upload.into())
+}
+
+#[test]
+fn a_batch_takes_uploads_of_any_length() {
+    let mut world = World::new(1);
+    let values = [0, 1, CHUNK_BYTES, CHUNK_BYTES + 1, 3 * CHUNK_BYTES].map(|it| bytes(1, it));
+    let name = |value: &[u8]| value.len().to_string();
+    let changes = values.each_ref().map(|it| upload(&mut world, &name(it), it, &[]));
+    let saves = world.call(OWNER, |node| node.apply(&changes, &[])).unwrap();
+    assert!(saves.is_sorted() && saves[4].seq == saves[0].seq + 4);
+    world.run_for(60_000);
+    for value in values {
+        assert!(world.settled(SECOND, &name(&value)) == [value]);
+    }
+}
+
+#[test]
+fn it_fails_where_finishing_an_upload_would() {
+    let mut world = World::new(1);
+    world.put(OWNER, "old", b"value");
+    let [overtaken, interrupted] =
+        ["taken", "new"].map(|it| upload(&mut world, it, &bytes(1, 200_000), &[]));
+    world.put(OWNER, "taken", b"meanwhile");
+    let apply = |world: &mut World, upload| {
+        world.call(OWNER, |node| node.apply(&[upload, KeyEdit::Delete("old".into())], &[]))
+    };
+    assert_eq!(apply(&mut world, overtaken), Err(Error::Conflict));
+    world.restart(OWNER);
+    assert!(matches!(apply(&mut world, interrupted), Err(Error::Refused(_))));
+    assert_eq!(names(&mut world, OWNER, Scope::Latest), ["old"]);
 }
 
 #[test]

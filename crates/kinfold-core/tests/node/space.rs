@@ -3,6 +3,7 @@
 mod full;
 mod lists;
 mod nearly_full;
+mod small;
 mod spare;
 mod split;
 mod stranded;

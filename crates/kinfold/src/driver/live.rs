@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use kinfold_core::{Node, Output};
+use kinfold_core::{Hash, Node, Output};
 
 use super::waiters::Waiters;
 use crate::Result;
@@ -64,5 +64,10 @@ impl Live {
     pub fn close(self) -> Result<()> {
         drop(self.network);
         self.node.close()
+    }
+
+    pub fn close_with_digest(self) -> Result<Option<Hash>> {
+        drop(self.network);
+        self.node.close_with_digest()
     }
 }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::{Duration, Instant};
 
-use kinfold_core::{Busy, Contact, DiskError, Node, PeerKey, Time};
+use kinfold_core::{Busy, Contact, DiskError, Hash, Node, PeerKey, Time};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -83,8 +83,12 @@ pub struct Driver {
 
 /// Why no node is open.
 enum Down {
-    Failed { error: DiskError, retry: Instant },
-    Suspended,
+    Failed {
+        error: DiskError,
+        retry: Instant,
+    },
+    /// With the digest of what the node had stored, if it closed cleanly.
+    Suspended(Option<Hash>),
 }
 
 impl Driver {
@@ -99,7 +103,7 @@ impl Driver {
         match &mut self.node {
             Ok(live) => Ok(&mut live.node),
             Err(Down::Failed { error, .. }) => Err(error.clone().into()),
-            Err(Down::Suspended) => Err(Error::Busy(Busy::Suspended)),
+            Err(Down::Suspended(_)) => Err(Error::Busy(Busy::Suspended)),
         }
     }
 
@@ -107,15 +111,18 @@ impl Driver {
     pub fn suspend(&mut self) -> Result<()> {
         self.flush();
         self.suspensions += 1;
-        let node = std::mem::replace(&mut self.node, Err(Down::Suspended));
-        let closed = node.map_or(Ok(()), Live::close);
+        let closed = match std::mem::replace(&mut self.node, Err(Down::Suspended(None))) {
+            Ok(live) => live.close_with_digest(),
+            Err(Down::Suspended(digest)) => Ok(digest),
+            Err(Down::Failed { .. }) => Ok(None),
+        };
         self.let_go();
-        closed
+        closed.map(|digest| self.node = Err(Down::Suspended(digest)))
     }
 
     /// Tries once to open a suspended node.
     pub fn resume(&mut self) -> Result<()> {
-        let Err(Down::Suspended) = self.node else { return Ok(()) };
+        let Err(Down::Suspended(_)) = self.node else { return Ok(()) };
         self.home.relock()?;
         let listens = self.settings.listener.iter().try_for_each(Listener::resume);
         listens.and_then(|()| self.reopen(false)).inspect_err(|_| self.let_go())
@@ -129,7 +136,7 @@ impl Driver {
 
     /// Keeps the node online until `switch` is cancelled, also through a repair.
     pub fn connect(&mut self, switch: CancellationToken) -> Result<()> {
-        if let Err(Down::Suspended) = self.node {
+        if let Err(Down::Suspended(_)) = self.node {
             return Err(Error::Busy(Busy::Suspended));
         }
         self.allow_online(switch);
@@ -197,7 +204,7 @@ impl Driver {
                 return match self.node {
                     Ok(live) => live.close(),
                     Err(Down::Failed { error, .. }) => Err(error.into()),
-                    Err(Down::Suspended) => Ok(()),
+                    Err(Down::Suspended(_)) => Ok(()),
                 };
             }
             let mut next = inbox::next(inputs, self.deadline());
@@ -304,7 +311,7 @@ impl Driver {
         let node = match &self.node {
             Ok(live) => live.node.next_timer().and_then(|at_ms| self.clock.instant(at_ms)),
             Err(Down::Failed { retry, .. }) => Some(*retry),
-            Err(Down::Suspended) => None,
+            Err(Down::Suspended(_)) => None,
         };
         let awaits_room =
             self.node.as_ref().is_ok_and(|it| it.network.is_some() && it.node.awaits_room());
@@ -356,10 +363,13 @@ impl Driver {
         let mut live = open(&mut self.home, &self.settings, &self.clock, repair)?;
         live.node.set_metered(self.metered);
         *self.key.lock() = live.credentials.key;
+        if !matches!(self.node, Err(Down::Suspended(Some(it))) if live.node.stored_digest() == Some(it))
+        {
+            self.home.missed();
+        }
         self.node = Ok(live);
         self.openings += 1;
         self.waiters.recheck();
-        self.home.reopened();
         Ok(())
     }
 }

@@ -22,7 +22,8 @@ pub struct Events(pub(super) Option<broadcast::Receiver<Notice>>);
 pub enum Notice {
     /// This happened.
     Event(Event),
-    /// The reader fell 256 events behind, or the disk was reopened. Read again what you show.
+    /// The reader fell 256 events behind, the disk failed, or another process changed the home.
+    /// [`Phone::changes`](crate::Phone::changes) says which keys to read again.
     Missed,
 }
 

@@ -89,8 +89,8 @@ impl Home {
         self.notices.send(Notice::Event(event));
     }
 
-    /// The node was opened again after a disk error.
-    pub fn reopened(&mut self) {
+    /// The node was opened again after a disk error, or after another process had changed the home.
+    pub fn missed(&mut self) {
         self.notices.send(Notice::Missed);
     }
 

@@ -7,7 +7,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Weak};
 
 use kinfold_core::limits::CHUNK_BYTES;
-use kinfold_core::{Busy, Head, Key, Upload};
+use kinfold_core::{Busy, Head, Key, KeyEdit, Node, Upload};
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
@@ -96,15 +96,37 @@ impl Put {
     }
 
     /// Saves the value.
-    pub async fn finish(mut self) -> Result<Head> {
+    pub async fn finish(self) -> Result<Head> {
+        let handle = self.phone.handle.clone();
+        let (_open, finish) =
+            self.ending(|node, upload, last| node.finish_put_with(upload, last)).await?;
+        handle.save(handle.await_place(0).await?, finish).await
+    }
+
+    /// Ends the value, and leaves it to [`Phone::apply`] to save it.
+    pub async fn into_edit(self) -> Result<KeyEdit> {
+        let handle = self.phone.handle.clone();
+        let (_open, end) = self
+            .ending(|node, mut upload, last| {
+                node.write(&mut upload, last).map(|()| KeyEdit::PutUpload(Arc::new(upload)))
+            })
+            .await?;
+        handle.call(Some(handle.await_place(0).await?), end).await
+    }
+
+    /// The call that hands `end` the upload and the bytes that it still lacks. The put counts as open while it is kept.
+    async fn ending<T>(
+        mut self,
+        end: impl FnOnce(&mut Node, Upload, &[u8]) -> Result<T> + Send + 'static,
+    ) -> Result<(Self, impl FnOnce(&mut Driver) -> Result<T> + Send + 'static)> {
         let stream = self.stream.take().ok_or_else(interrupted)?;
         self.await_flush().await?;
-        let finish = move |driver: &mut Driver| {
+        let call = move |driver: &mut Driver| {
             let block = stream.take_block()?;
             let upload = stream.upload.lock().take().filter(|_| driver.openings == stream.opening);
-            driver.node()?.finish_put_with(upload.ok_or_else(interrupted)?, &block.bytes)
+            end(driver.node()?, upload.ok_or_else(interrupted)?, &block.bytes)
         };
-        self.phone.handle.save(self.phone.handle.await_place(0).await?, finish).await
+        Ok((self, call))
     }
 
     /// Has every block written, and returns before their flush so that the room fills meanwhile.

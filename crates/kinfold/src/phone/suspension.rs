@@ -15,8 +15,9 @@ impl Phone {
         self.handle.call(None, |driver| driver.suspend()).await
     }
 
-    /// Takes the home back, with all that another process has done there meanwhile. It does not
-    /// connect. If it fails, the phone stays suspended: with [`DiskError::InUse`] after `lock_wait`,
+    /// Takes the home back, with all that another process has done there meanwhile. Watchers get
+    /// [`Missed`](crate::Notice::Missed) if that changed anything. It does not connect.
+    /// If it fails, the phone stays suspended: with [`DiskError::InUse`] after `lock_wait`,
     /// or with [`Busy::Suspended`] as soon as the app calls [`Self::suspend`] again.
     pub async fn resume(&self) -> Result<()> {
         let (start, mut suspension) = (Instant::now(), None);

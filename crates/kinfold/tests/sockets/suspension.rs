@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use kinfold::vault::{FileVault, SealedVault};
-use kinfold::{Busy, DiskError, Error, Notice, Phone, PhoneOptions, SaveState};
+use kinfold::{Busy, DiskError, Error, Event, Notice, Phone, PhoneOptions, SaveState};
 
 use crate::cluster::*;
 
@@ -48,6 +48,34 @@ async fn an_app_and_its_extension_take_turns_with_each_kind_of_vault() {
         app.suspend().await.unwrap();
         app.close().await.unwrap();
         assert_eq!(value(&open().await, "after").await, b"4");
+    }
+}
+
+#[tokio::test]
+async fn resuming_says_missed_only_if_something_was() {
+    let cluster = Cluster::start(1).await;
+    let (app, _guardians, _) = cluster.family().await;
+    acknowledged(&app, app.put(&"note".into(), b"milk").await.unwrap()).await;
+    app.suspend().await.unwrap();
+    for (has_extension, saves) in [(false, false), (true, false), (true, true)] {
+        if has_extension {
+            let extension = cluster.phone("ann").await;
+            extension.journals().await.unwrap();
+            if saves {
+                extension.put(&"note".into(), b"tea").await.unwrap();
+            }
+            extension.close().await.unwrap();
+        }
+        let (mut events, mut has_missed) = (app.events(), false);
+        app.suspend().await.unwrap();
+        app.resume().await.unwrap();
+        app.put(&"marker".into(), b"").await.unwrap();
+        let marker = Notice::Event(Event::Changed(Some(vec!["marker".into()])));
+        while let Some(notice) = soon(events.next()).await.filter(|it| *it != marker) {
+            has_missed |= notice == Notice::Missed;
+        }
+        assert_eq!(has_missed, saves, "{has_extension}");
+        app.suspend().await.unwrap();
     }
 }
 

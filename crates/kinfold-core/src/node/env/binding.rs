@@ -341,6 +341,11 @@ impl OpenVault {
         self.store_bound(rows)
     }
 
+    /// It changes with each record, and with the phone's own part.
+    pub fn stamp(&self) -> Stamp {
+        self.bound.stamp
+    }
+
     /// Whether the vault waits for a commit.
     pub fn is_changed(&self) -> bool {
         self.unbound_changed || self.clock_changed || self.own_changed || !self.changed.is_empty()

@@ -180,7 +180,7 @@ impl Net {
             .with_key_shares(journal, state.session.peer, asked.shelves)
             .awaiting(awaited);
         // The peer may have room only for the first saves.
-        transfer.joins = !env.quota().is_overfilled(journal);
+        transfer.joins = !journal.fill(&env.config.limits).is_overfilled();
         // A phone fetches for itself, and a mailbox is most likely being sent a backlog by its
         // author. So the others give only once they have seen that nothing moves.
         let is_prompt = channel.is_mailbox && (is_own || stands_in || transfer.is_small(journal));
@@ -225,7 +225,7 @@ impl Net {
         journal: &Journal,
         theirs: &Cut,
     ) -> Result<Cut> {
-        let is_full = journal.used_bytes(&env.config.limits) > env.config.limits.journal_bytes_max;
+        let is_full = journal.fill(&env.config.limits).is_past_quota();
         let (mut orphans, mut others): (Vec<_>, Vec<_>) =
             journal.named_branches().partition(|(_, branch)| {
                 let log = branch.tip.log;

@@ -30,7 +30,9 @@ impl Owner<'_> {
         device: &Device,
     ) -> Result<bool> {
         // Past the quota, holders take no facts from a device. Its base may then have to be replaced (R16).
-        if self.env.whole_seat != Some(device.seat.key) || self.env.quota().is_overfilled(journal) {
+        if self.env.whole_seat != Some(device.seat.key)
+            || journal.fill(&self.env.config.limits).is_overfilled()
+        {
             return Ok(false);
         }
         let (mut holders, mut full) = (0, 0);

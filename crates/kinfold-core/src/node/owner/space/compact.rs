@@ -2,7 +2,7 @@
 
 use super::release::Due;
 use super::survey::Survey;
-use crate::journal::{Check, Journal, Opposition, Poll, Waiting};
+use crate::journal::{Check, Fill, Journal, Opposition, Poll, Shares, Waiting};
 use crate::limits::{COMPACTIONS_MAX, DEVICE_PROPOSALS_MAX, GRACE_S};
 use crate::node::env::calm::Dutiful;
 use crate::node::env::heard::Want;
@@ -15,9 +15,7 @@ use crate::{Event, Result};
 
 /// A device looks for replaced bodies this often.
 const LOOK_EVERY_S: u64 = 7 * DAY_S;
-/// It proposes a compaction at once if they take this part of the quota,
-const QUOTA_PARTS: u64 = 64;
-/// and otherwise once it has known of them for this long,
+/// It proposes a compaction of a few once it has known of them for this long,
 const GATHER_S: u64 = 21 * DAY_S;
 /// unless this many compactions wait. The other places then last beyond three fifths of the quota.
 const SMALL_COMPACTIONS_MAX: usize = COMPACTIONS_MAX / 8;
@@ -37,17 +35,14 @@ impl Owner<'_> {
     }
 
     pub(in crate::node) fn is_space_low(&self, journal: &Journal) -> bool {
-        journal.used_bytes(&self.env.config.limits)
-            >= self.env.config.limits.journal_bytes_max / 5 * 4
+        journal.fill(&self.env.config.limits).is_low()
     }
 
     /// Warns once a day while the journal is four fifths full.
     pub(in crate::node::owner) fn warn_of_space(&mut self, journal: &mut Journal) {
-        let (used_bytes, quota_bytes) =
-            (journal.used_bytes(&self.env.config.limits), self.env.config.limits.journal_bytes_max);
-        let is_low = self.is_space_low(journal);
+        let fill @ Fill { used_bytes, quota_bytes } = journal.fill(&self.env.config.limits);
         let (warned_s, now_s) = (&mut journal.root.compactions.plan.warned_s, self.env.steady_s());
-        if is_low && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
+        if fill.is_low() && warned_s.is_none_or(|at_s| now_s.abs_diff(at_s) >= DAY_S) {
             (*warned_s, journal.dirty) = (Some(now_s), true);
             self.env.emit(Event::SpaceLow { used_bytes, quota_bytes });
         }
@@ -135,8 +130,7 @@ impl Owner<'_> {
     /// After a theft, the owner gets the whole wait again to undo what the thief wrote, unless the
     /// journal would run out of room meanwhile.
     pub(super) fn must_start_again(&self, journal: &Journal, waiting: &Waiting) -> bool {
-        let has_room = journal.used_bytes(&self.env.config.limits)
-            < self.env.config.limits.journal_bytes_max / 3;
+        let has_room = journal.fill(&self.env.config.limits).is_roomy();
         !waiting.deletes && waiting.since > waiting.epoch && has_room
     }
 
@@ -283,7 +277,7 @@ impl Owner<'_> {
             if let Some(bytes) = found
                 && ((now_s.abs_diff(*plan.found_s.get_or_insert(now_s)) >= GATHER_S
                     && journal.root.compactions.waiting.len() < SMALL_COMPACTIONS_MAX)
-                    || bytes >= self.env.config.limits.journal_bytes_max / QUOTA_PARTS)
+                    || bytes >= Shares::of(&self.env.config.limits).compaction_bytes())
             {
                 plan.wanted_s = Some(now_s);
             }

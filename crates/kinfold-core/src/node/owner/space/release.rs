@@ -128,9 +128,7 @@ impl Owner<'_> {
             journal.waiting_compaction(epoch).is_none()
                 && self.env.steady_s().abs_diff(at_s) < REST_S
         });
-        let is_filling = journal.used_bytes(&self.env.config.limits)
-            >= self.env.config.limits.journal_bytes_max / 5 * 3;
-        (is_filling && !rests)
+        (journal.fill(&self.env.config.limits).is_filling() && !rests)
             || self.is_space_low(journal)
             || journal.root.compactions.waiting.len() >= COMPACTIONS_MAX / 2
     }

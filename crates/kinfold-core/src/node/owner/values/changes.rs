@@ -6,7 +6,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::body::Envelope;
 use crate::api::Stages;
 use crate::fact::FactBody;
 use crate::journal::{Cut, Journal, Place};
@@ -70,14 +69,12 @@ impl Owner<'_> {
                 let run = self.take_run_at(journal, place)?;
                 let body = &run.bodies[(place.seq - run.first.seq) as usize];
                 let is_dropped = matches!(body, FactBody::Dropped(_));
-                let is_write = Envelope::split(body.bytes()).is_some_and(|(it, _)| !it.chunk);
+
                 self.reader(journal).keep(run);
                 if is_dropped {
                     return Ok(None);
                 }
-                if is_write {
-                    keys.extend(self.key_at(journal, place)?);
-                }
+                keys.extend(self.key_at(journal, place)?);
                 for (stage, end) in stages.iter_mut().zip(ends) {
                     *stage = place.seq.min(end).max(*stage);
                 }

@@ -4,12 +4,13 @@
 //! a save that is interrupted or fails leaves nothing that counts against the quota, or that any
 //! other phone fetches.
 
+use std::fmt;
 use std::sync::{Arc, Weak};
 
 use crate::crypto::DataKey;
 use crate::limits::CHUNK_BYTES;
 use crate::node::Owner;
-use crate::rows::{Dirty, RowKey, Table};
+use crate::rows::{Dirty, RowKey, Table, missing};
 use crate::{Error, Head, JournalId, Key, Result};
 
 /// A value that is being saved piece by piece. Nothing of it shows until it is finished.
@@ -23,6 +24,12 @@ pub struct Upload {
     pub(in crate::node) buffer: Vec<u8>,
     pub(in crate::node) spool: Option<Spool>,
     pub(in crate::node) failed: Option<Error>,
+}
+
+impl fmt::Debug for Upload {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.debug_struct("Upload").field("key", &self.key).field("bytes", &self.bytes).finish()
+    }
 }
 
 pub(in crate::node) struct Spool {
@@ -56,6 +63,14 @@ impl Owner<'_> {
             }
         }
         Ok(())
+    }
+
+    /// Chunk `index` of `spool`, which stays there.
+    pub(in crate::node) fn spooled(&mut self, spool: &Spool, index: u64) -> Result<Vec<u8>> {
+        let row = spool_key(*spool.id).number(index);
+        let (_, cipher) =
+            self.env.rows.first_bytes(&row, &row.clone().next())?.ok_or_else(missing)?;
+        spool.key.decrypt(&index.to_be_bytes(), &cipher).ok_or_else(missing)
     }
 
     pub(in crate::node) fn spool(&mut self, spool: &mut Option<Spool>, chunk: &[u8]) -> Result<()> {

@@ -2,6 +2,7 @@
 
 pub(in crate::node) mod batch;
 mod dismissing;
+mod fitting;
 mod parents;
 mod spare;
 mod stuck;
@@ -14,7 +15,7 @@ use super::index::{RESERVED, check_key};
 use crate::crypto::{Peppers, Signature};
 use crate::fact::{Base, FACT_OVERHEAD_BYTES, FactBody, Run};
 use crate::journal::{Journal, Lineage, Place, Room, Starter};
-use crate::limits::{CHUNK_BYTES, VALUE_BYTES_MAX};
+use crate::limits::VALUE_BYTES_MAX;
 use crate::node::Owner;
 use crate::node::env::stretches::{Imprint, Stretch};
 use crate::node::owner::successor::origin::SaveId;
@@ -22,11 +23,6 @@ use crate::proposal::Span;
 use crate::roster::Device;
 use crate::rows::missing;
 use crate::{Busy, Error, FactId, Head, Key, Lane, LogId, Phase, Result, SeatKey};
-
-/// More than a chunk costs against the quota besides its part of the value.
-const CHUNK_OVERHEAD_BYTES: u64 = 2 * FACT_OVERHEAD_BYTES;
-/// More than the fact costs that gives chunks their key.
-const LAST_FACT_BYTES_MAX: u64 = 2 << 10;
 
 /// What a write does to this phone's own lost saves of its key, should they turn up.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,23 +61,6 @@ pub(in crate::node) struct Unsigned {
 }
 
 impl Owner<'_> {
-    /// Fails unless a value of `bytes` fits whole, so that no chunk is written in vain.
-    pub(in crate::node) fn check_value_fits(
-        &mut self,
-        journal: &Journal,
-        bytes: u64,
-    ) -> Result<()> {
-        let chunks =
-            if bytes > CHUNK_BYTES as u64 { bytes.div_ceil(CHUNK_BYTES as u64) } else { 0 };
-        // Past the quota, each chunk also pays for its row's position in each branch.
-        let chunk_bytes =
-            CHUNK_OVERHEAD_BYTES + pepper_bytes(journal) + journal.root.branches.len() as u64;
-        let parents_bytes = journal.live_branches().count() as u64 * FACT_OVERHEAD_BYTES;
-        let beside_bytes =
-            chunks * chunk_bytes + chunks.min(1) * (parents_bytes + LAST_FACT_BYTES_MAX);
-        self.check_room(journal, bytes + beside_bytes, 0).map(drop)
-    }
-
     pub(in crate::node::owner) fn write_base(
         &mut self,
         journal: &mut Journal,
@@ -120,10 +99,7 @@ impl Owner<'_> {
         let (parents, dismissed) = self.prepare_write(journal, key, lane, lost, must_fit)?;
         let is_delete = matches!(value, Value::Deleted);
         let plain = self.encode_write(journal, key, value, dismissed.as_ref(), ends)?;
-        if must_fit
-            && self.used_bytes(journal) + weight_bytes(journal, &plain)
-                > self.env.config.limits.journal_bytes_max
-        {
+        if must_fit && self.fill(journal).with(weight_bytes(journal, &plain)).is_past_quota() {
             return self.write_beyond_quota(journal, key, &plain, parents);
         }
         if is_delete && let Some(spare) = self.spare_near_quota(journal, &parents)? {
@@ -311,91 +287,6 @@ impl Owner<'_> {
             stream: self.env.vault.record(journal.id)?.device.stream,
             lane,
         })
-    }
-
-    fn used_bytes(&self, journal: &Journal) -> u64 {
-        journal.used_bytes(&self.env.config.limits)
-            + self.own_stranded_bytes(journal)
-            + self.state.unsigned.as_ref().map_or(0, |unsigned| unsigned.weight_bytes)
-    }
-
-    /// Fails if `bytes` may not fit beside this device's own large values that wait for an unmetered link.
-    pub(in crate::node) fn check_fits_beside_awaited(
-        &self,
-        journal: &Journal,
-        bytes: u64,
-    ) -> Result<()> {
-        let device = &self.env.vault.record(journal.id)?.device;
-        if !device.awaits_large {
-            return Ok(());
-        }
-        let tips = device.saves().filter(|tip| tip.log.lane == Lane::Bulk);
-        let facts: u64 = tips.map(|tip| tip.seq.saturating_sub(journal.highest(tip.log))).sum();
-        let chunks = facts + bytes.div_ceil(CHUNK_BYTES as u64);
-        let bytes_max =
-            self.used_bytes(journal) + chunks * (CHUNK_BYTES as u64 + CHUNK_OVERHEAD_BYTES);
-        if bytes > CHUNK_BYTES as u64 && bytes_max > self.env.config.limits.journal_bytes_max {
-            return Err(Error::Busy(Busy::CatchingUp));
-        }
-        Ok(())
-    }
-
-    /// These have left the quota, but holders still count them in this seat's allotment.
-    fn own_stranded_bytes(&self, journal: &Journal) -> u64 {
-        journal.stranded_bytes(|seat| self.env.device(journal).is_some_and(|it| it.number == seat))
-    }
-
-    fn stranded_by_next_save(&mut self, journal: &Journal) -> Result<u64> {
-        let Some(device) = self.env.device(journal) else { return Ok(0) };
-        let next = self.own_log(journal, &device, Lane::Bulk)?;
-        journal.stranded_by(&mut self.env.rows, next)
-    }
-
-    /// The journal's room after a save of `bytes`.
-    pub(in crate::node) fn check_room(
-        &mut self,
-        journal: &Journal,
-        bytes: u64,
-        slack_bytes: u64,
-    ) -> Result<Room> {
-        let used_bytes = self.used_bytes(journal);
-        let (limits, weight_bytes) =
-            (&self.env.config.limits, bytes + FACT_OVERHEAD_BYTES + pepper_bytes(journal));
-        let quota_bytes = limits.journal_bytes_max;
-        if used_bytes + weight_bytes <= quota_bytes.saturating_add(slack_bytes) {
-            return Ok(journal.root.room);
-        }
-        let room =
-            journal.room_after_save(weight_bytes, limits.recovery_bytes_max() + slack_bytes, 0);
-        if room.is_none()
-            && self.state.budget == Budget::Allotment
-            && let Some(room) = self.allotted_room(journal, weight_bytes)?
-        {
-            return Ok(room);
-        }
-        let used_bytes = used_bytes - self.own_stranded_bytes(journal);
-        if room.is_none()
-            && (used_bytes + weight_bytes).saturating_sub(self.stranded_by_next_save(journal)?)
-                <= quota_bytes
-        {
-            let why = "the parts of a value that was never finished take this device's room: replace its key";
-            return Err(Error::Refused(why.into()));
-        }
-        room.ok_or(Error::Full { used_bytes, quota_bytes })
-    }
-
-    /// The journal's room after a save of `weight_bytes`, if that leaves this seat's own saves within a quota (R16).
-    fn allotted_room(&mut self, journal: &Journal, weight_bytes: u64) -> Result<Option<Room>> {
-        let device = self.writer(journal)?;
-        let log = self.own_log(journal, &device, Lane::Main)?;
-        let bytes = weight_bytes + self.state.unsigned.as_ref().map_or(0, |it| it.weight_bytes);
-        let (limits, room) = (&self.env.config.limits, journal.root.room);
-        let (quota_bytes, recovery_bytes) = (limits.journal_bytes_max, limits.recovery_bytes_max());
-        let terms = self.env.quota().fact_terms(journal, &self.env.rows);
-        let fits = bytes <= terms.allotted_room_bytes
-            && journal.allotted_bytes(&mut self.env.rows, log)? + bytes <= quota_bytes;
-        // Holders count it against a recovery's room too.
-        Ok(fits.then(|| room.with_saves(room.save_bytes + weight_bytes, recovery_bytes)))
     }
 
     fn append(

@@ -286,7 +286,7 @@ impl Owner<'_> {
             return Ok(());
         }
         // The parked writes no longer count against the quota, so it takes a little of their room.
-        let slack_bytes = self.env.config.limits.journal_bytes_max;
+        let slack_bytes = journal.fill(&self.env.config.limits).quota_bytes;
         match self.write_fact(journal, log.lane, true, &[], Vec::new(), slack_bytes) {
             Err(error @ Error::Disk(_)) => Err(error),
             // If it cannot save just now, a later wake does it.

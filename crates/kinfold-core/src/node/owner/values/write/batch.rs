@@ -2,12 +2,14 @@
 //!
 //! A batch is one run. Only a run's last fact is signed, so no replica can hold a part of it.
 
-use super::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX, Lost, weight_bytes};
+use super::fitting::{CHUNK_OVERHEAD_BYTES, LAST_FACT_BYTES_MAX};
+use super::{Lost, weight_bytes};
 use crate::journal::{Journal, Place};
 use crate::limits::{CHUNK_BYTES, RUN_BYTES_FULL};
 use crate::node::Owner;
 use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Dismissed, Mutation, STRETCHES_MAX, Value};
+use crate::node::owner::values::upload::Spool;
 use crate::proposal::Span;
 use crate::{Error, Head, Key, Lane, Result};
 
@@ -19,17 +21,21 @@ pub(in crate::node) struct Part<'a> {
     pub key: &'a Key,
     /// `None` for a delete.
     pub value: Option<&'a [u8]>,
+    /// The chunks that come before `value`, if it was uploaded piece by piece.
+    pub spool: Option<&'a Spool>,
     pub lost: Lost,
 }
 
 impl<'a> Part<'a> {
-    fn large(&self) -> Option<&'a [u8]> {
-        self.value.filter(|value| value.len() > CHUNK_BYTES)
+    /// The value's length, if it is large.
+    fn large_bytes(&self) -> Option<u64> {
+        let spooled_bytes = self.spool.map_or(0, |it| it.chunks * CHUNK_BYTES as u64);
+        Some(spooled_bytes + self.value?.len() as u64).filter(|it| *it > CHUNK_BYTES as u64)
     }
 
     fn with_chunks(&self, spans: Vec<Span>) -> Value<'a> {
-        match self.large() {
-            Some(large) => Value::Chunks { bytes: large.len() as u64, spans },
+        match self.large_bytes() {
+            Some(bytes) => Value::Chunks { bytes, spans },
             None => self.value.map_or(Value::Deleted, Value::Whole),
         }
     }
@@ -45,7 +51,7 @@ impl Owner<'_> {
         self.seal(journal)?;
         let mut lane = Lane::Main;
         for part in parts {
-            if part.large().is_some() || self.is_moving_in_bulk(journal, part.key)? {
+            if part.large_bytes().is_some() || self.is_moving_in_bulk(journal, part.key)? {
                 lane = Lane::Bulk;
             }
         }
@@ -54,11 +60,7 @@ impl Owner<'_> {
         for part in parts {
             let (its, list) = self.prepare_write(journal, part.key, lane, part.lost, false)?;
             parents.extend(its);
-            let mut spans = Vec::new();
-            for chunk in part.large().unwrap_or_default().chunks(CHUNK_BYTES) {
-                self.write_chunk(journal, part.key, &mut spans, chunk)?;
-                self.env.shed_news(journal)?;
-            }
+            let spans = self.write_chunks_of(journal, part)?;
             writes.push((part.key, part.with_chunks(spans), list.unwrap_or_default()));
         }
         self.seal(journal)?;
@@ -68,6 +70,24 @@ impl Owner<'_> {
             .write_run(journal, lane, parents, writes)
             .inspect_err(|_| self.state.unsigned = None)?;
         self.seal(journal).map(|()| saves)
+    }
+
+    fn write_chunks_of(&mut self, journal: &mut Journal, part: &Part) -> Result<Vec<Span>> {
+        let (mut spans, spooled) = (Vec::new(), part.spool.map_or(0, |it| it.chunks));
+        let rest = part.large_bytes().and(part.value).unwrap_or_default();
+        let mut rest = rest.chunks(CHUNK_BYTES);
+        for index in 0.. {
+            let chunk = match part.spool.filter(|_| index < spooled) {
+                Some(spool) => &self.spooled(spool, index)?[..],
+                None => match rest.next() {
+                    Some(chunk) => chunk,
+                    None => break,
+                },
+            };
+            self.write_chunk(journal, part.key, &mut spans, chunk)?;
+            self.env.shed_news(journal)?;
+        }
+        Ok(spans)
     }
 
     /// Whether a batch that is pending in this device's bulk lane has deleted `key`. A write of that key goes
@@ -122,17 +142,15 @@ impl Owner<'_> {
                 None,
             )?;
             run_bytes += weight_bytes(journal, &plain) + GROWTH_BYTES_MAX;
-            large_bytes += part
-                .large()
-                .map_or(0, |it| it.len() as u64 + CHUNK_OVERHEAD_BYTES + LAST_FACT_BYTES_MAX);
+            large_bytes +=
+                part.large_bytes().map_or(0, |it| it + CHUNK_OVERHEAD_BYTES + LAST_FACT_BYTES_MAX);
         }
         if run_bytes > RUN_BYTES_FULL as u64 {
             return Err(Error::Invalid(format!(
                 "a batch takes at most {RUN_BYTES_FULL} bytes besides its values of over {CHUNK_BYTES}, and this takes {run_bytes}"
             )));
         }
-        self.check_fits_beside_awaited(journal, large_bytes)?;
-        self.check_value_fits(journal, large_bytes + run_bytes)
+        self.check_new_save_fits(journal, large_bytes + run_bytes, large_bytes)
     }
 
     /// Begins a run with `parents`, and adds all `writes` to it.

@@ -5,13 +5,13 @@
 //! only from what is settled.
 
 use super::{Lost, weight_bytes};
-use crate::journal::{Cut, Journal, Place, Room, Starter};
+use crate::journal::{Cut, Journal, Place, Room, Shares, Starter};
 use crate::limits::LISTED_HASHES_MIN;
 use crate::node::Owner;
 use crate::node::env::stretches::Stretch;
 use crate::node::owner::values::body::{Mutation, Value};
 use crate::node::owner::values::writes::Write;
-use crate::{Error, Head, Key, Lane, LogId, Result};
+use crate::{Head, Key, Lane, LogId, Result};
 
 impl Owner<'_> {
     /// Saves the write `plain` of `key`, which would otherwise name `parents`.
@@ -81,10 +81,7 @@ impl Owner<'_> {
         journal: &Journal,
         parents: &[Head],
     ) -> Result<Option<LogId>> {
-        if journal.used_bytes(&self.env.config.limits)
-            < self.env.config.limits.journal_bytes_max / 2
-            || self.state.unsigned.is_some()
-        {
+        if !journal.fill(&self.env.config.limits).is_half_full() || self.state.unsigned.is_some() {
             return Ok(None);
         }
         let device = self.writer(journal)?;
@@ -105,10 +102,8 @@ impl Owner<'_> {
         journal: &Journal,
         weight_bytes: u64,
     ) -> Result<Room> {
-        let (used_bytes, quota_bytes) =
-            (self.used_bytes(journal), self.env.config.limits.journal_bytes_max);
-        let room = self.env.quota().room_after_delete(journal, weight_bytes);
-        room.ok_or(Error::Full { used_bytes, quota_bytes })
+        let room = journal.room_after_delete(Shares::of(&self.env.config.limits), weight_bytes);
+        room.ok_or_else(|| self.fill(journal).refusal())
     }
 
     /// A seat's first fact must name what the phone wrote from the seat before, and a spare log cannot.

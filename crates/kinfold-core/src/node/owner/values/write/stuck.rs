@@ -51,7 +51,7 @@ impl Owner<'_> {
 
     /// Whether holders cannot take all. Adopted saves count, though another device's base has made them orphans.
     fn has_too_much(&mut self, journal: &Journal) -> Result<bool> {
-        if journal.root.bytes <= self.env.config.limits.journal_bytes_max {
+        if !journal.may_be_past_quota(&self.env.config.limits) {
             return Ok(false);
         }
         let mut adopted_bytes = 0;
@@ -59,7 +59,7 @@ impl Owner<'_> {
             let tip = journal.find(&mut self.env.rows, &head)?;
             adopted_bytes += tip.map_or(0, |tip| journal.orphan_bytes(tip.branch));
         }
-        Ok(self.env.quota().is_overfilled_with(journal, adopted_bytes))
+        Ok(journal.fill(&self.env.config.limits).with(adopted_bytes).is_overfilled())
     }
 
     fn repeat_deletes_after(
