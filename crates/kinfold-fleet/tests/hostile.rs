@@ -133,6 +133,12 @@ fn they_hold_on_a_service_whose_sites_and_cells_fail() {
 }
 
 #[test]
+fn no_device_shows_part_of_a_batch_or_a_wrong_mirror() {
+    let moves = ["batch", "mirror_followed", "successor_mirrored", "hit_both", "recovered"];
+    hold(Kind::Batches, 0..12, &moves);
+}
+
+#[test]
 fn users_see_what_the_model_does() {
     hold(Kind::Edits, 0..12, &["edit_if", "edit_conflict", "keep_orphan", "discard_orphan"]);
 }

@@ -153,7 +153,7 @@ pub(super) fn edit(trial: &mut Trial<'_>, phone: HostId) -> Result<()> {
     if trial.edits.dice.percent(50) {
         look(trial, phone).context(name)?;
     }
-    Ok(())
+    super::batches::step(trial, phone)
 }
 
 /// Checks what `phone` shows of the edits, if it shows them.

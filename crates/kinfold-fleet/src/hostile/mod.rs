@@ -3,6 +3,7 @@
 //! A trial is a storm, in which the promises are checked at each step, and then a calm, in which
 //! all but the guardians that a roster can spare are healed and everything has to finish.
 
+mod batches;
 mod buckets;
 mod calm;
 mod cells;
@@ -37,6 +38,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use rayon::prelude::*;
 
+use self::batches::Batches;
 pub use self::command::Args;
 use self::trial::Trial;
 
@@ -63,6 +65,8 @@ pub enum Kind {
     Repairs,
     /// Devices lose edits, edit on, and are put back from a snapshot of the whole disk.
     Snapshots,
+    /// One of those three or the next, while apps make batches and follow `changes`
+    Batches,
     /// A few faults, and then months of short wakes and large values
     Months,
     /// A few faults, and then people who say no or whose phones change roles
@@ -121,10 +125,13 @@ pub fn run_seed(
     seed: u64,
     trace: &mut dyn FnMut(fmt::Arguments<'_>),
 ) -> Summary {
-    let trials @ Trials { kind, .. } = trials.into();
+    let trials: Trials = trials.into();
+    let batches = (trials.kind == Kind::Batches).then(|| Batches::draw(seed));
+    let kind = batches.as_ref().map_or(trials.kind, |it| it.kind);
     let mut counts = BTreeMap::from([("seeds", 1)]);
     let trial = AssertUnwindSafe(|| {
-        let mut trial = Trial::set_up(trials, seed, &mut counts, trace)?;
+        let mut trial = Trial::set_up(Trials { kind, ..trials }, seed, &mut counts, trace)?;
+        trial.batches = batches;
         if kind == Kind::Deletes {
             return deletion::run(&mut trial).and_then(|()| cells::end_equal(&mut trial));
         }

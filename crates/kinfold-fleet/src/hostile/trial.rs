@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use kinfold_core::memory::MemoryDisk;
 use kinfold_core::{FactId, JournalId, Lane, Node, Phase, SaveState, Scope, Status, tap};
 
+use super::batches::{self, Batches};
 use super::check::{
     AsOf, Bounded, Deals, Durable, Forward, OneCommit, OneSigner, Parents, Presence, Pushes,
     Recovery, Shown, Shows, Sight, Waits, Wake, Words,
@@ -38,6 +39,7 @@ pub(super) struct Trial<'a> {
     pub(super) dice: Dice,
     pub(super) life: Life,
     pub(super) edits: Edits,
+    pub(super) batches: Option<Batches>,
     pub(super) journal: JournalId,
     pub(super) ledger: Ledger,
     /// Every phone that is, was or asked to be one of the owner's devices.
@@ -136,6 +138,7 @@ impl<'a> Trial<'a> {
             dice,
             life,
             edits: Edits::draw(kind, seed),
+            batches: None,
             ledger: Ledger::default(),
             failed: BTreeMap::new(),
             turned: Vec::new(),
@@ -255,6 +258,7 @@ impl<'a> Trial<'a> {
         }
         self.ask_around(phone).with_context(|| self.name(phone))?;
         edits::look(self, phone).with_context(|| self.name(phone))?;
+        batches::look(self, phone).with_context(|| self.name(phone))?;
         let journal = self.journal;
         let sight = self.world.call(phone, |node| {
             let view = node.view(journal)?;
@@ -513,6 +517,9 @@ impl<'a> Trial<'a> {
         }
         if self.devices.contains(&phone) {
             self.parents.synced(&self.world, (phone, self.journal), &mut self.durable)?;
+        }
+        if let Some(batches) = &self.batches {
+            batches.whole.held(&self.durable.held(phone).now)?;
         }
         let has_dropped_all = !gone.is_empty() && self.durable.held(phone).now.is_empty();
         let may_repair = self.rotted.contains(&phone);

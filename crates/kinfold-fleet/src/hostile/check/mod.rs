@@ -21,6 +21,7 @@ mod shows;
 mod told;
 mod waits;
 mod wakes;
+mod whole;
 mod words;
 
 use kinfold_core::View;
@@ -44,6 +45,7 @@ pub(super) use self::shows::{Shown, Shows};
 pub(super) use self::told::untold;
 pub(super) use self::waits::Waits;
 pub(super) use self::wakes::Wake;
+pub(super) use self::whole::{Items, Name, Whole};
 pub(super) use self::words::Words;
 use super::ledger::Values;
 
