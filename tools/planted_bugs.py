@@ -323,6 +323,32 @@ BUGS: dict[str, list[Edit]] = {
             "self.joined(other).is_some() && other.last <= self.last",
         )
     ],
+    # R1: only the large values of a batch go into the bulk lane.
+    "batch-in-two-lanes": [
+        Edit(
+            "node/owner/values/write/batch.rs",
+            "let plain = self.encode_write(journal, key, value,",
+            "let lane = if value.bytes() > Some(99) { lane } else { Lane::Main };"
+            "let plain = self.encode_write(journal, key, value,",
+        )
+    ],
+    # R1: a batch is one run, but its deletes count before they are acknowledged.
+    "batch-settles-in-halves": [
+        Edit(
+            "node/owner/values/index.rs",
+            "if cut.has(newest.place) {",
+            'if cut.has(newest.place) || (newest.bytes.is_none() && key.context == "batches") {',
+        )
+    ],
+    "changes-misses-a-removal": [
+        Edit("node/owner/values/changes.rs", "token.removal != removal || live > ends[1]", "false")
+    ],
+    "changes-misses-parked-orphans": [
+        Edit("node/owner/values/changes.rs", "self.digest_of_parked(journal)?", "0")
+    ],
+    "changes-misses-a-compaction": [
+        Edit("node/owner/values/changes.rs", "if is_dropped {", "if false {")
+    ],
     "discard-drops-a-value": [Edit("node/orphans.rs", "[only] =>", "[only, ..] =>")],
     "second-copy-ignored": [
         Edit("node/env/second_copy.rs", "if !has_first && let", "if has_first && let")
@@ -455,6 +481,7 @@ KINDS |= {"metered-device-never-checks": "months", "objection-ends-with-its-ques
 KINDS |= {"silence-is-consent": "consent", "any-device-is-a-witness": "consent"}
 KINDS |= {"deal-skips-a-seal-key": "people", "invitation-role-unsigned": "people"}
 KINDS |= {"acceptance-never-expires": "people", "snapshot-passes-for-lost": "snapshots"}
+KINDS |= {name: "batches" for name in BUGS if name.startswith(("batch-", "changes-"))}
 KINDS |= {"relay-skips-a-statement": "releases"}
 KINDS |= {"push-after-a-failed-swap": "pushes", "each-relay-has-its-own-budget": "pushes"}
 KINDS |= dict.fromkeys(SERVICE_BUGS, "honest --service")

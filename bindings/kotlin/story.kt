@@ -66,6 +66,20 @@ suspend fun Phone.readInPieces(key: Key): ByteArray {
     while (true) value.write(readChunk(version, index++) ?: return value.toByteArray())
 }
 
+/** No device and no recovery finds the value under both names, or under neither. */
+suspend fun Phone.rename(old: Key, new: Key): SaveId {
+    val token = changes().token
+    val version = get(old, Scope.LATEST).single()
+    val saves = beginPutIf(new, emptyList()).use { upload ->
+        var index = 0UL
+        while (true) upload.write(readChunk(version, index++) ?: break)
+        apply(listOf(Edit.PutUpload(upload), Edit.Delete(old)), listOf(Expected(old, listOf(version.save))))
+    }
+    check(changes(token).keys == listOf(old, new))
+    check(listPending(new.context).entries.map { it.versions.size } == listOf(0, 1))
+    return saves[0]
+}
+
 suspend fun approve(guardian: Phone, recovery: Recovery) {
     val asked = guardian.handRequest(recovery.request)
     val question = guardian.questions().single { it.id == asked }
@@ -106,7 +120,9 @@ suspend fun story(folder: Path) {
 
     val identity = seatGuardians(owner, guardians)
     val picture = Random.nextBytes(3_000_000)
-    val photo = owner.saveInPieces(photoKey, picture.inputStream())
+    val unnamed = Key("IMG_1.jpg", context = "photos")
+    owner.saveInPieces(unnamed, picture.inputStream())
+    val photo = owner.rename(unnamed, photoKey)
     takeTurns(listOf(owner) + guardians) {
         listOf(note, photo).all { owner.saveState(it) == SaveState.ACKNOWLEDGED }
     }

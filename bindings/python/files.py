@@ -31,6 +31,16 @@ async def carry_out(phone: Phone, verb: str, name: str, path: Path) -> None:
             for entry in await phone.list(Scope.LATEST, prefix=name, count=KEYS_MAX):
                 file = path / entry.key.name.removeprefix(name)
                 file.write_bytes(await phone.read(entry.versions[0]))
+        case "changes":
+            pages = [await phone.changes(name)]
+            while pages[-1].more:
+                pages.append(await phone.changes(pages[-1].token))
+            path.write_text("".join(f"{key.name}\n" for it in pages for key in it.keys or []))
+        case "pending":
+            pending = [await phone.list_pending()]
+            while pending[-1].next:
+                pending.append(await phone.list_pending(after=pending[-1].next))
+            path.write_text("".join(f"{it.key.name}\n" for page in pending for it in page.entries))
         case "sync":
             assert (await phone.sync(timedelta(minutes=5))).caught_up
         case _:

@@ -71,6 +71,22 @@ async def read_in_pieces(phone: Phone, key: Key) -> bytes:
     return b"".join(pieces)
 
 
+async def rename(phone: Phone, old: Key, new: Key) -> kinfold.SaveId:
+    """No device and no recovery finds the value under both names, or under neither."""
+    token = (await phone.changes()).token
+    [version] = await phone.get(old, Scope.LATEST)
+    upload, index = await phone.begin_put_if(new, []), 0
+    while (piece := await phone.read_chunk(version, index)) is not None:
+        await upload.write(piece)
+        index += 1
+    edits = [kinfold.Edit.PUT_UPLOAD(upload), kinfold.Edit.DELETE(old)]
+    saves = await phone.apply(edits, [kinfold.Expected(key=old, saves=[version.save])])
+    assert (await phone.changes(token)).keys == [old, new]
+    pending = await phone.list_pending(context=new.context)
+    assert [len(entry.versions) for entry in pending.entries] == [0, 1]
+    return saves[0]
+
+
 async def approve(guardian: Phone, recovery: kinfold.Recovery) -> None:
     asked = await guardian.hand_request(recovery.request)
     [question] = [question for question in await guardian.questions() if question.id == asked]
@@ -155,7 +171,9 @@ async def story(folder: Path) -> None:
 
     identity = await seat_guardians(owner, guardians)
     picture = os.urandom(3_000_000)
-    photo = await save_in_pieces(owner, PHOTO, picture)
+    unnamed = Key(name="IMG_1.jpg", context="photos")
+    await save_in_pieces(owner, unnamed, picture)
+    photo = await rename(owner, unnamed, PHOTO)
     await acknowledge([owner, *guardians], owner, note, photo)
     print(f"identity {identity[:8]}: a note and a photo are acknowledged")
 

@@ -170,6 +170,28 @@ class Data(OnePhone):
         values = [await self.owner.value(key, Scope.LATEST) for key in (NOTE, moved)]
         self.assertEqual(values, [None, b"text"])
 
+    async def test_an_upload_that_a_batch_has_taken_is_over(self) -> None:
+        upload = await self.owner.begin_put(NOTE)
+        await upload.write(bytes(200_000))
+        await self.owner.apply([Edit.PUT_UPLOAD(upload)], [])
+        self.assertEqual(await self.owner.value(NOTE, Scope.LATEST), bytes(200_000))
+        with self.assertRaises(KinfoldError.Invalid):
+            await self.owner.apply([Edit.DELETE(NOTE), Edit.PUT_UPLOAD(upload)], [])
+
+    async def test_changes_and_pending_keys_come_in_pages(self) -> None:
+        start, keys = await self.owner.changes(), [Key(name=name) for name in "abc"]
+        await self.owner.put_many([kinfold.Item(key=key, value=b"v") for key in keys])
+        first = await self.owner.changes(start.token, count=2)
+        rest = await self.owner.changes(first.token)
+        self.assertEqual([start.keys, first.keys, rest.keys], [None, keys[:2], keys[2:]])
+        self.assertEqual([first.more, rest.more], [True, False])
+        with self.assertRaisesRegex(KinfoldError.Invalid, "cut short"):
+            await self.owner.changes(rest.token[:-3])
+        page = await self.owner.list_pending(count=2)
+        last = await self.owner.list_pending(after=page.next)
+        self.assertEqual([it.key for it in page.entries + last.entries], keys)
+        self.assertIsNone(last.next)
+
     async def test_an_edit_replaces_only_the_versions_that_it_names(self) -> None:
         first = await self.owner.put_if(NOTE, b"first", [])
         upload = await self.owner.begin_put_if(NOTE, [first])

@@ -63,6 +63,25 @@ func readInPieces(_ phone: Phone, _ key: Key) async throws -> Data? {
     return value
 }
 
+/// No device and no recovery finds the value under both names, or under neither.
+func renameValue(_ phone: Phone, _ old: Key, to new: Key) async throws -> SaveId {
+    let token = try await phone.changes().token
+    let version = try await phone.get(key: old, scope: .latest)[0]
+    let upload = try await phone.beginPutIf(key: new, replaces: [])
+    var index: UInt64 = 0
+    while let piece = try await phone.readChunk(version: version, index: index) {
+        try await upload.write(bytes: piece)
+        index += 1
+    }
+    let saves = try await phone.apply(
+        changes: [.putUpload(upload: upload), .delete(key: old)],
+        expected: [Expected(key: old, saves: [version.save])])
+    try check(await phone.changes(since: token).keys == [old, new], "both names have changed")
+    let pending = try await phone.listPending(context: new.context)
+    try check(pending.entries.map { $0.versions.count } == [0, 1], "both are pending")
+    return saves[0]
+}
+
 func approve(_ guardian: Phone, _ recovery: Recovery) async throws {
     let asked = try await guardian.handRequest(request: recovery.request)
     for question in try await guardian.questions() where question.id == asked {
@@ -102,7 +121,9 @@ func story(_ folder: URL) async throws {
 
     let identity = try await seatGuardians(owner, guardians)
     let picture = Data((0..<3_000_000).map { UInt8($0 % 251) })
-    let photo = try await saveInPieces(owner, photoKey, picture)
+    let unnamed = Key(name: "IMG_1.jpg", context: "photos")
+    _ = try await saveInPieces(owner, unnamed, picture)
+    let photo = try await renameValue(owner, unnamed, to: photoKey)
     for save in [note, photo] {
         try await takeTurns([owner] + guardians) {
             try await owner.saveState(save: save) == .acknowledged

@@ -3,7 +3,10 @@
 //! `cargo bench -p kinfold-cli` prints medians in milliseconds. Each program figure is a whole
 //! process, from spawn to exit. All columns read and write the same files, with real fsyncs, and each
 //! has two relays. For Python's, add `-- $PWD/target/bindings/python` after `bindings/build python`.
+//! With `-- changes KEYS` before that, it times `changes` and `list --pending` among that many keys.
 
+#[path = "cli/changes.rs"]
+mod changes;
 #[path = "../../kinfold/benches/size/mod.rs"]
 mod size;
 
@@ -34,6 +37,8 @@ const VALUES: [(&str, usize, usize); 3] = [
 const FOLDER_FILES: usize = size(5000, 50);
 const FOLDER_FILE_BYTES: usize = 2000;
 const FOLDER_RUNS: usize = size(5, 1);
+/// The default of the bindings.
+const PAGE_KEYS: usize = 1000;
 const SYNC_RUNS: usize = size(31, 1);
 
 /// One way to reach a phone.
@@ -44,12 +49,20 @@ trait Way {
     fn export(&self, prefix: &str, dir: &Path) -> Result;
     fn list(&self, prefix: &str, file: &Path) -> Result;
     fn sync(&self) -> Result;
+    fn changes(&self, since: &str, file: &Path) -> Result;
+    fn pending(&self, file: &Path) -> Result;
 }
 
 fn main() -> Result {
     let scratch = tempfile::tempdir()?;
     let dir = scratch.path();
-    let bindings = std::env::args().nth(1).filter(|it| !it.starts_with("--"));
+    let arguments = Vec::from_iter(std::env::args().skip(1).filter(|it| !it.starts_with("--")));
+    if let [mode, keys, bindings @ ..] = &arguments[..]
+        && mode == "changes"
+    {
+        return changes::run(dir, keys.parse()?, bindings.first().map(Path::new));
+    }
+    let bindings = arguments.first();
     let names = ["library", "through serve", "alone"].into_iter();
     let names = Vec::from_iter(names.chain(bindings.as_ref().map(|_| "Python")));
     let mut clusters = Vec::new();
@@ -156,6 +169,27 @@ impl Library {
 }
 
 impl Way for Library {
+    fn changes(&self, since: &str, file: &Path) -> Result {
+        let (mut since, mut names) = (Some(since.parse()?), String::new());
+        while since.is_some() {
+            let page = self.runtime.block_on(self.phone.changes(since.as_ref(), PAGE_KEYS))?;
+            names.extend(page.keys.into_iter().flatten().map(|it| it.name + "\n"));
+            since = page.more.then_some(page.token);
+        }
+        Ok(fs::write(file, names)?)
+    }
+
+    fn pending(&self, file: &Path) -> Result {
+        let (all, mut after, mut names) = (Key::default(), Some(String::new()), String::new());
+        while after.is_some() {
+            let page = self.phone.list_pending(&all, after.as_deref(), PAGE_KEYS, Scope::Latest);
+            let (entries, next) = self.runtime.block_on(page)?;
+            names.extend(entries.into_iter().map(|it| it.key.name + "\n"));
+            after = next;
+        }
+        Ok(fs::write(file, names)?)
+    }
+
     fn sync(&self) -> Result {
         assert!(self.runtime.block_on(self.phone.sync(Duration::from_mins(5)))?.caught_up);
         Ok(())
@@ -212,6 +246,14 @@ impl Program {
 }
 
 impl Way for Program {
+    fn changes(&self, since: &str, file: &Path) -> Result {
+        self.run(&["changes", since], None, File::create(file)?)
+    }
+
+    fn pending(&self, file: &Path) -> Result {
+        self.run(&["list", "--pending"], None, File::create(file)?)
+    }
+
     fn sync(&self) -> Result {
         self.run(&["sync"], None, Stdio::null())
     }
@@ -263,6 +305,14 @@ impl Drop for Python {
 }
 
 impl Way for Python {
+    fn changes(&self, since: &str, file: &Path) -> Result {
+        self.call("changes", since, file)
+    }
+
+    fn pending(&self, file: &Path) -> Result {
+        self.call("pending", "", file)
+    }
+
     fn put(&self, key: &str, file: &Path) -> Result {
         self.call("put", key, file)
     }
