@@ -9,8 +9,8 @@ use clap::{CommandFactory, Parser, Subcommand};
 
 use crate::cluster::{demo, up};
 use crate::commands::{
-    batch, care, chain, changes, data, folders, list, moving, operations, orphans, passes, people,
-    push_token, recovery, relay, requests, running, service, sign_in, space, stale, status,
+    batch, care, chain, changes, data, export, folders, list, moving, operations, orphans, passes,
+    people, push_token, recovery, relay, requests, running, service, sign_in, space, stale, status,
     succession,
 };
 use crate::control::Client;
@@ -148,7 +148,7 @@ pub enum Command {
     /// Save every file in a folder
     Import(folders::Import),
     /// Write every value to a folder
-    Export(folders::Export),
+    Export(export::Export),
     /// Write out what a phone that has lost its seat still holds, which may be out of date
     ExportStale(stale::Export),
     /// Stay online until every save is acknowledged

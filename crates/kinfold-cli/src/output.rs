@@ -20,12 +20,28 @@ pub struct Report {
     pub json: String,
     lines: Vec<String>,
     hints: Vec<String>,
+    long: Option<LongList>,
 }
+
+/// A field's name, and its items, each as JSON and as a line.
+type LongList = (&'static str, Box<dyn Iterator<Item = Result<(String, String)>> + Send>);
 
 impl Report {
     /// A report that is `json` under `--json`, and so far says nothing to people.
     pub fn new(json: impl Serialize) -> Self {
-        Self { json: json_line(&json), lines: Vec::new(), hints: Vec::new() }
+        Self { json: json_line(&json), lines: Vec::new(), hints: Vec::new(), long: None }
+    }
+
+    /// Puts first a list that need not fit in memory. The report's JSON must be an object with fields.
+    pub fn led_by<T: Serialize + 'static>(
+        mut self,
+        field: &'static str,
+        items: impl Iterator<Item = Result<T>> + Send + 'static,
+        line: fn(&T) -> String,
+    ) -> Self {
+        let items = items.map(move |item| item.map(|it| (json_line(&it), line(&it))));
+        self.long = Some((field, Box::new(items)));
+        self
     }
 
     /// Adds a line of standard output.
@@ -64,11 +80,20 @@ pub struct Output {
 
 impl Output {
     /// Prints `report`.
-    pub fn show(self, report: Report) -> Result<()> {
+    pub fn show(self, mut report: Report) -> Result<()> {
         let mut out = io::BufWriter::new(io::stdout().lock());
-        if self.json {
+        if let (true, Some((field, items))) = (self.json, &mut report.long) {
+            write!(out, "{{\"{field}\":[")?;
+            for (index, item) in items.enumerate() {
+                write!(out, "{}{}", if index == 0 { "" } else { "," }, item?.0)?;
+            }
+            writeln!(out, "],{}", &report.json[1..])?;
+        } else if self.json {
             writeln!(out, "{}", report.json)?;
         } else {
+            for item in report.long.into_iter().flat_map(|(_, items)| items) {
+                writeln!(out, "{}", escape(&item?.1))?;
+            }
             report.lines.iter().try_for_each(|line| writeln!(out, "{}", escape(line)))?;
         }
         out.flush()?;

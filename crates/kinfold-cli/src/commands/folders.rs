@@ -1,4 +1,4 @@
-//! `import` and `export`.
+//! `import`.
 
 use std::collections::{HashMap, HashSet};
 use std::fs::{self, File};
@@ -16,11 +16,11 @@ use serde_json::json;
 use walkdir::WalkDir;
 
 use super::SYNC_HINT;
-use super::data::{Reading, Writing, why_outdated};
+use super::data::Writing;
 use super::values::{self, Saves};
 use crate::arguments::Globals;
 use crate::control::{Client, PIECE_BYTES};
-use crate::destination::{ASIDE, Destination, Why, own_folders};
+use crate::destination::{ASIDE, own_folders};
 use crate::failure::{About, Kind, Result};
 use crate::output::{Report, counted, word};
 use crate::source::{self, Steady};
@@ -132,92 +132,6 @@ impl Import {
             if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
         Err(Kind::Failed.because(format!("the rest was saved, but not {name} ({why}){others}")))
     }
-}
-
-#[derive(clap::Args)]
-pub struct Export {
-    /// Each key becomes a path in it
-    dir: PathBuf,
-    /// Only keys that start with this, which is taken off
-    #[arg(long, default_value = "", hide_default_value = true)]
-    prefix: String,
-    /// Allow a folder that is not empty, and replace its files
-    #[arg(long)]
-    overwrite: bool,
-    #[command(flatten)]
-    reading: Reading,
-}
-
-impl Export {
-    pub fn run(self, globals: &Globals) -> Result<Report> {
-        let mut phone = globals.phone()?;
-        let prefix = self.reading.context.key(&self.prefix);
-        let (mut outdated, mut after) = (why_outdated(&mut phone)?, None);
-        let mut page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
-        let mut other_contexts = phone.contexts_within(self.reading.scope())?;
-        other_contexts.retain(|context| *context != prefix.context);
-
-        let bar = globals.output.bytes_bar("Exporting", 0);
-        let (mut files, mut bytes) = (0usize, 0);
-        let mut destination = Destination::open(&self.dir, self.overwrite, &globals.home()?)?;
-        loop {
-            outdated = outdated.or(why_outdated(&mut phone)?);
-            if page.is_empty() {
-                break;
-            }
-            bar.inc_length(page.iter().flat_map(|entry| &entry.versions).map(|it| it.bytes).sum());
-            let all = page.iter().flat_map(|entry| {
-                let versions = entry.versions.iter().cloned().enumerate();
-                versions.map(|(index, version)| ((&entry.key, index == 0), version))
-            });
-            values::read_each(&mut phone, all, |phone, (key, preferred), version, value| {
-                let path = match self.reading.scope() {
-                    _ if preferred => Ok(key.name.strip_prefix(&self.prefix).unwrap_or(&key.name)),
-                    Scope::History => Err(Why::EarlierValue),
-                    Scope::Latest | Scope::Settled | Scope::Restored => Err(Why::ConcurrentValue),
-                };
-                let fill = |file: &mut dyn io::Write| match value {
-                    Some(value) => Ok(io::Write::write_all(&mut bar.wrap_write(file), value)?),
-                    None => values::read(phone, version, bar.wrap_write(file)),
-                };
-                if destination.write(key, path, version.save.fact, fill).about(&key.name)? {
-                    (files, bytes) = (files + 1, bytes + version.bytes);
-                }
-                Ok(())
-            })?;
-            page = values::entries(&mut phone, &prefix, &mut after, self.reading.scope())?;
-        }
-        bar.finish_and_clear();
-        let unreadable = destination.unreadable();
-        let aside = destination.finish().at(&self.dir)?;
-        let moved =
-            aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
-        let report = Report::new(json!({
-            "files": files, "bytes": bytes, "set_aside": aside, "other_contexts": other_contexts,
-            "may_be_outdated": outdated.is_some(), "unreadable": unreadable,
-        }));
-        let report = report
-            .lines(moved)
-            .line(format!("Exported {} ({}).", counted(files, "file"), HumanBytes(bytes)))
-            .hint_if(
-                !other_contexts.is_empty(),
-                format!("Other contexts have keys too, so pass --context: {other_contexts:?}."),
-            );
-        let report = fail_if_unreadable(globals, report, &unreadable)?;
-        let Some(why) = outdated else { return Ok(report) };
-        globals.output.show(report)?;
-        Err(Kind::Busy.because(format!("{why}, so some files may be old or missing")))
-    }
-}
-
-/// Passes on the report of an export, or shows it and fails if the values of some `keys` are not in it.
-pub fn fail_if_unreadable(globals: &Globals, report: Report, keys: &[String]) -> Result<Report> {
-    let Some(first) = keys.first() else { return Ok(report) };
-    globals.output.show(report.lines(keys.iter().map(|key| format!("Not exported: {key}"))))?;
-    let count = counted(keys.len(), "value");
-    Err(Kind::Failed.because(format!(
-        "the rest was exported, but this phone no longer holds {count}, first that of {first}"
-    )))
 }
 
 /// What is under `dir`, apart from the phone's `home`. Refuses, before anything is saved, a file

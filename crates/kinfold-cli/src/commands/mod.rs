@@ -6,6 +6,7 @@ mod cells;
 pub mod chain;
 pub mod changes;
 pub mod data;
+pub mod export;
 pub mod folders;
 pub mod list;
 pub mod moving;

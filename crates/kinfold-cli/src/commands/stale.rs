@@ -6,12 +6,12 @@ use indicatif::HumanBytes;
 use kinfold::{Entry, Key};
 use serde_json::json;
 
-use super::folders::fail_if_unreadable;
+use super::export::{fail_if_unreadable, with_set_aside};
 use super::values::PAGE_ENTRIES;
 use crate::arguments::Globals;
-use crate::destination::{ASIDE, Destination, Why};
+use crate::destination::{Destination, Why};
 use crate::failure::{About, Result};
-use crate::output::{Report, counted, word};
+use crate::output::{Report, counted};
 
 const WARNING: &str = "These may be out of date, and newer keys may be missing.";
 
@@ -50,15 +50,17 @@ impl Export {
         }
         let unreadable = destination.unreadable();
         let aside = destination.finish().at(&self.dir)?;
-        let moved =
-            aside.iter().map(|a| format!("Set aside in {ASIDE}: {} ({})", a.key, word(a.why)));
         let report = json!({
-            "files": files, "bytes": bytes, "set_aside": aside, "may_be_stale": true,
+            "files": files, "bytes": bytes, "may_be_stale": true,
             "unreadable": unreadable,
         });
         let (files, bytes) = (counted(files, "file"), HumanBytes(bytes));
         let done = format!("Exported {files} ({bytes}). {WARNING}");
-        fail_if_unreadable(globals, Report::new(report).lines(moved).line(done), &unreadable)
+        fail_if_unreadable(
+            globals,
+            with_set_aside(Report::new(report), aside)?.line(done),
+            &unreadable,
+        )
     }
 }
 

@@ -107,7 +107,9 @@ pub fn read_each<T>(
 /// The values of `key`, the preferred or the latest one first.
 pub fn versions(phone: &mut Client, key: &Key, scope: Scope) -> Result<Vec<Version>> {
     match scope {
-        Scope::History => extend_history(phone, key, Vec::new()),
+        Scope::History => all_pages(Vec::new(), |last: Option<&Version>, count| {
+            phone.history(key.clone(), last.map(|last| last.save), count)
+        }),
         Scope::Latest | Scope::Settled | Scope::Restored => phone.get(key.clone(), scope),
     }
 }
@@ -127,22 +129,15 @@ pub fn all_pages<T>(
     }
 }
 
-fn extend_history(phone: &mut Client, key: &Key, latest: Vec<Version>) -> Result<Vec<Version>> {
-    all_pages(latest, |last, count| phone.history(key.clone(), last.map(|last| last.save), count))
-}
-
 /// The page of keys of `prefix`'s context that start with its name and come `after` one, in order.
-/// It moves `after` on, and is empty at the end.
+/// It moves `after` on, and is empty at the end. An entry may have [`more`](Entry::more) versions.
 pub fn entries(
     phone: &mut Client,
     prefix: &Key,
     after: &mut Option<String>,
     scope: Scope,
 ) -> Result<Vec<Entry>> {
-    let mut entries = phone.list(prefix.clone(), after.clone(), PAGE_ENTRIES, scope)?;
-    for entry in entries.iter_mut().filter(|entry| entry.more) {
-        entry.versions = extend_history(phone, &entry.key, std::mem::take(&mut entry.versions))?;
-    }
+    let entries = phone.list(prefix.clone(), after.clone(), PAGE_ENTRIES, scope)?;
     *after = entries.last().map(|entry| entry.key.name.clone()).or(after.take());
     Ok(entries)
 }

@@ -22,53 +22,74 @@ const ACL: &str = "system.posix_acl_access";
 pub type Inode = (u64, u64);
 
 /// Fills a new file, puts it at `name` and returns its inode, or `None` if the disk takes no such
-/// name. That never writes through a link of either kind.
+/// name. That never writes through a link of either kind, and outlasts a power cut.
 pub fn replace(
     folder: &Dir,
     name: &str,
     fill: impl FnOnce(&mut File) -> Result<()>,
 ) -> Result<Option<Inode>> {
-    let create = |name: &str, flags| {
-        let flags = flags | OFlags::WRONLY | OFlags::CLOEXEC;
-        openat(folder, name, flags, Mode::RUSR | Mode::WUSR).map(File::from)
-    };
     let prepare = |file: &mut File| -> Result<Inode> {
         fill(file)?;
         inherit(folder, name, file)?;
         file.sync_all()?;
-        Ok(file.metadata().map(|made| (made.dev(), made.ino()))?)
+        Ok(inode_of(file)?)
     };
-    // A file without a name goes with its process, however that ends.
-    let mut file = match create(".", OFlags::TMPFILE) {
-        // Some file systems have no such files, FAT among them.
-        Err(Errno::OPNOTSUPP) => {
-            return by_rename(folder, name, |partial| {
-                prepare(
-                    &mut create(partial, OFlags::CREATE | OFlags::EXCL).map_err(io::Error::from)?,
-                )
-            });
+    let inode = match unnamed(folder)? {
+        Some(mut file) => {
+            let inode = prepare(&mut file)?;
+            link_over(folder, name, &file)?.then_some(inode)
         }
-        created => created.map_err(io::Error::from)?,
+        None => by_rename(folder, name, |partial| {
+            prepare(&mut create(folder, partial, OFlags::CREATE | OFlags::EXCL)?)
+        })?,
     };
-    let inode = prepare(&mut file)?;
-    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-    let link = |name: &str| linkat(CWD, &path, folder, name, AtFlags::SYMLINK_FOLLOW);
-    match link(name) {
-        Err(Errno::EXIST) => {
-            by_rename(folder, name, |it| Ok(link(it).map(|()| inode).map_err(io::Error::from)?))
-        }
-        linked => Ok(named(folder, linked.map_err(io::Error::from))?.then_some(inode)),
+    open_folder(folder)?.sync_all()?;
+    Ok(inode)
+}
+
+/// A file without a name, which goes with its process, however that ends. Some file systems have
+/// no such files, FAT among them.
+pub fn unnamed(folder: &Dir) -> io::Result<Option<File>> {
+    match create(folder, ".", OFlags::TMPFILE) {
+        Err(error) if Errno::from_io_error(&error) == Some(Errno::OPNOTSUPP) => Ok(None),
+        created => created.map(Some),
     }
 }
 
-/// Makes a new name in `folder` durable, and says whether the disk took that name.
-pub fn named(folder: &Dir, naming: io::Result<()>) -> io::Result<bool> {
-    if naming.as_ref().is_err_and(refuses_name) {
-        return Ok(false);
+/// Gives an [`unnamed`] file a name that nothing has.
+pub fn link(folder: &Dir, name: &str, file: &File) -> io::Result<()> {
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    Ok(linkat(CWD, path, folder, name, AtFlags::SYMLINK_FOLLOW)?)
+}
+
+/// Like [`link`], but in place of whatever file has that name. Says whether the disk took the name.
+pub fn link_over(folder: &Dir, name: &str, file: &File) -> Result<bool> {
+    match link(folder, name, file) {
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            Ok(by_rename(folder, name, |partial| Ok(link(folder, partial, file)?))?.is_some())
+        }
+        linked => Ok(is_named(linked)?),
     }
-    naming?;
+}
+
+/// Whether the disk took a name.
+pub fn is_named(naming: io::Result<()>) -> io::Result<bool> {
+    if naming.as_ref().is_err_and(refuses_name) { Ok(false) } else { naming.map(|()| true) }
+}
+
+/// Opens `folder` so that it can be synced.
+pub fn open_folder(folder: &Dir) -> io::Result<File> {
     let flags = OFlags::RDONLY | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    File::from(openat(folder, ".", flags, Mode::empty())?).sync_all().map(|()| true)
+    Ok(openat(folder, ".", flags, Mode::empty())?.into())
+}
+
+pub fn inode_of(file: &File) -> io::Result<Inode> {
+    file.metadata().map(|it| (it.dev(), it.ino()))
+}
+
+fn create(folder: &Dir, name: &str, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::RDWR | OFlags::CLOEXEC;
+    Ok(openat(folder, name, flags, Mode::RUSR | Mode::WUSR)?.into())
 }
 
 /// Whether a disk takes no such name, as FAT and NTFS take none with a colon.
@@ -84,9 +105,8 @@ fn by_rename<T>(
 ) -> Result<Option<T>> {
     let partial = format!(".kinfold-{}.partial", std::process::id());
     stop::hold_back(|| {
-        let made = make(&partial).and_then(|made| {
-            Ok(named(folder, folder.rename(&partial, folder, name))?.then_some(made))
-        });
+        let made = make(&partial)
+            .and_then(|made| Ok(is_named(folder.rename(&partial, folder, name))?.then_some(made)));
         if !matches!(made, Ok(Some(_))) {
             // The first failure is the one to report, and there may be no file.
             drop(folder.remove_file(&partial));
@@ -97,7 +117,7 @@ fn by_rename<T>(
 
 /// Gives `file` the owner, group and permissions of the file at `name`, if there is one. Where it
 /// cannot have them all, it stays private.
-fn inherit(folder: &Dir, name: &str, file: &File) -> io::Result<()> {
+pub fn inherit(folder: &Dir, name: &str, file: &File) -> io::Result<()> {
     let flags = OFlags::RDONLY | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
     let Ok(old) = openat(folder, name, flags, Mode::empty()).map(File::from) else { return Ok(()) };
     let (found, mut list) = (old.metadata()?, [0; 4096]);

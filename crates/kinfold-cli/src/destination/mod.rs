@@ -1,58 +1,74 @@
 //! The folder that `export` writes. Keys are arbitrary text, so this decides which of them can be
 //! paths, and sets the rest aside. Every access goes through a handle that cannot leave the folder.
+//!
+//! Files are filled without names, a batch at a time. One sync brings a batch to the disk, and only
+//! then do its files get their names (journal/export-in-batches.md).
 
+mod aside;
 mod file;
+mod syncs;
+#[cfg(test)]
+mod tests;
 
-use std::collections::HashSet;
-use std::io::{self, ErrorKind, Write};
+use std::collections::{HashMap, HashSet};
+use std::fs::File;
+use std::io::{self, ErrorKind, Seek, Write};
 use std::os::unix::fs::{DirBuilderExt, MetadataExt as _};
 use std::path::Path;
+use std::rc::Rc;
 
 use cap_std::fs::{Dir, DirBuilder, DirBuilderExt as _, Metadata, MetadataExt};
 use kinfold::{FactId, Key};
-use serde::Serialize;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use self::file::{Inode, named, refuses_name, replace};
+pub use self::aside::{ASIDE, AsideList, Why};
+use self::aside::{SetAside, aside_name};
+use self::file::{
+    Inode, inherit, inode_of, is_named, link, link_over, open_folder, refuses_name, replace,
+    unnamed,
+};
+use self::syncs::Unsynced;
 use crate::failure::{About, Failure, Kind, Result};
 
-/// The folder for values that cannot go where their keys say.
-pub const ASIDE: &str = "kinfold-set-aside";
-/// The file in [`ASIDE`] that gives each value's key.
-const INDEX: &str = "index.jsonl";
 /// The longest file name that common file systems take.
 const FILE_NAME_BYTES_MAX: usize = 255;
+/// A batch ends at this many files or bytes.
+const BATCH_FILES_MAX: u64 = 16_000;
+const BATCH_BYTES_FULL: u64 = 64 << 20;
+/// So many fit in the table of open files that the process has anyway.
+const FEW_FILES: usize = 100;
 
 /// An open export folder.
 pub struct Destination {
-    root: Dir,
+    root: Rc<Dir>,
     /// The phone's own folders, and the files that this export made. Two keys can name one file
     /// where letter case is ignored.
     taken: HashSet<Inode>,
-    aside: Vec<SetAside>,
+    /// The folders that the batch's files go to, by their paths.
+    folders: HashMap<String, Rc<Dir>>,
+    batch: Vec<Filled>,
+    batch_paths: HashSet<String>,
+    batch_bytes: u64,
+    batch_files_max: usize,
+    unsynced: Unsynced,
+    aside: Option<AsideList>,
     unreadable: Vec<String>,
 }
 
-/// A value that is not at the path of its key.
-#[derive(Debug, Serialize)]
-pub struct SetAside {
-    pub key: String,
-    pub context: String,
-    pub path: String,
-    pub why: Why,
+/// One value of a key, and where it goes.
+struct Placed {
+    key: Key,
+    fact: FactId,
+    folder: Rc<Dir>,
+    path: String,
+    why_aside: Option<Why>,
+    replaces: bool,
 }
 
-/// Why a value was set aside.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Why {
-    /// Another value of the same key is preferred.
-    ConcurrentValue,
-    /// It is further down in its key's history.
-    EarlierValue,
-    /// The key is absolute, or has a part that is empty, `.`, `..` or no name that the disk takes.
-    NotAPlainPath,
-    /// A file, folder or link is in the way.
-    PathTaken,
+/// A file that is whole, and waits for its name.
+struct Filled {
+    file: File,
+    placed: Placed,
 }
 
 /// A phone's home, and its two folders, which may be links to other disks.
@@ -89,14 +105,27 @@ impl Destination {
             Some(_) if taken.contains(&inode(&root.dir_metadata().at(path)?)) => {
                 "this is the phone's own folder"
             }
-            _ => return Ok(Self { root, taken, aside: Vec::new(), unreadable: Vec::new() }),
+            _ => {
+                return Ok(Self {
+                    root: root.into(),
+                    taken,
+                    folders: HashMap::new(),
+                    batch: Vec::new(),
+                    batch_paths: HashSet::new(),
+                    batch_bytes: 0,
+                    batch_files_max: batch_files_max(),
+                    unsynced: Unsynced::default(),
+                    aside: Some(AsideList::new(path)),
+                    unreadable: Vec::new(),
+                });
+            }
         };
         Err(Kind::Invalid.because(problem)).at(path)
     }
 
     /// Writes one value of `key` through `fill`, at `path` unless that is a reason to set it aside,
-    /// and says whether it did. Its file appears only when whole. A value that the phone no longer
-    /// holds is noted, so that the others still get out.
+    /// and says whether it did. Its file appears when it is whole and on the disk. A value that the
+    /// phone no longer holds is noted, so that the others still get out.
     pub fn write(
         &mut self,
         key: &Key,
@@ -104,12 +133,22 @@ impl Destination {
         fact: FactId,
         mut fill: impl FnMut(&mut dyn Write) -> Result<()>,
     ) -> Result<bool> {
+        let placed = self.place(key, path, fact)?;
         let mut is_gone = false;
-        let fill =
-            |file: &mut dyn Write| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
-        match self.write_somewhere(key, path, fact, fill) {
+        let mut fill =
+            |file: &mut File| fill(file).inspect_err(|it| is_gone = it.kind == Kind::NotFound);
+        let written = match unnamed(&placed.folder)? {
+            Some(mut file) => fill(&mut file).and_then(|()| self.add_to_batch(file, placed)),
+            None => self.write_at_once(placed, &mut fill),
+        };
+        match written {
             Err(_) if is_gone => self.unreadable.push(key.name.clone()),
             written => written?,
+        }
+        if self.batch.len() + self.folders.len() >= self.batch_files_max
+            || self.batch_bytes >= BATCH_BYTES_FULL
+        {
+            self.end_batch()?;
         }
         Ok(!is_gone)
     }
@@ -119,106 +158,194 @@ impl Destination {
         self.unreadable.clone()
     }
 
-    /// Adds what was set aside to the index, and returns it.
-    pub fn finish(self) -> Result<Vec<SetAside>> {
-        if self.aside.is_empty() {
-            return Ok(self.aside);
+    /// Returns what was set aside, once that is in the index and all files would outlast a power cut.
+    pub fn finish(mut self) -> Result<AsideList> {
+        self.end_batch()?;
+        self.unsynced.sync()?;
+        let mut aside = self.aside.take().expect("only this takes it");
+        if !aside.is_empty() {
+            let folder = self.aside_folder()?;
+            let is_earlier = |it: Metadata| !self.taken.contains(&inode(&it));
+            aside.write_index(&folder, |path| self.root.metadata(path).is_ok_and(is_earlier))?;
         }
-        let folder = self.aside_folder()?;
-        let earlier = match folder.read_to_string(INDEX) {
-            Err(error) if error.kind() == ErrorKind::NotFound => String::new(),
-            read => read.about(INDEX)?,
-        };
-        let rewritten: HashSet<&str> = self.aside.iter().map(|entry| &*entry.path).collect();
-        let stays = |line: &&str| {
-            let entry = serde_json::from_str::<serde_json::Value>(line).unwrap_or_default();
-            entry["path"].as_str().is_some_and(|it| !rewritten.contains(it) && self.root.exists(it))
-        };
-        replace(&folder, INDEX, |file| {
-            earlier.lines().filter(stays).try_for_each(|line| writeln!(file, "{line}"))?;
-            for entry in &self.aside {
-                writeln!(file, "{}", serde_json::to_string(entry)?)?;
-            }
-            Ok(())
-        })?
-        .ok_or_else(no_such_name)?;
-        Ok(self.aside)
+        Ok(aside)
     }
 
-    fn write_somewhere(
-        &mut self,
-        key: &Key,
-        path: Result<&str, Why>,
-        fact: FactId,
-        mut fill: impl FnMut(&mut dyn Write) -> Result<()>,
-    ) -> Result<()> {
-        let why = match path.map_or_else(|why| Ok(Err(why)), |path| self.place(path))? {
-            Ok((folder, name)) => match replace(&folder, &name, |file| fill(file))? {
-                Some(inode) => {
-                    self.taken.insert(inode);
-                    return Ok(());
-                }
-                None => Why::NotAPlainPath,
-            },
-            Err(why) => why,
-        };
-        let name = aside_name(&key.name, fact);
-        replace(&self.aside_folder()?, &name, |file| fill(file))?.ok_or_else(no_such_name)?;
-        let (path, Key { context, name: key }) = (format!("{ASIDE}/{name}"), key.clone());
-        self.aside.push(SetAside { key, context, path, why });
+    fn add_to_batch(&mut self, mut file: File, placed: Placed) -> Result<()> {
+        if placed.replaces {
+            inherit(&placed.folder, placed.name(), &file)?;
+        }
+        if self.batch.len() == FEW_FILES {
+            // Each doubling of the table of open files stalls for some 25 ms, so grow it once.
+            drop(rustix::io::fcntl_dupfd_cloexec(&file, self.batch_files_max as i32));
+        }
+        self.batch_bytes += file.stream_position()?;
+        self.batch_paths.insert(placed.path.clone());
+        self.unsynced.add(&file)?;
+        self.batch.push(Filled { file, placed });
         Ok(())
     }
 
-    /// The folder and file name for `key`, or why it has none.
-    fn place(&self, key: &str) -> io::Result<Result<(Dir, String), Why>> {
+    /// The names reach the disk with the next batch.
+    fn end_batch(&mut self) -> Result<()> {
+        let batch = std::mem::take(&mut self.batch);
+        self.unsynced.sync()?;
+        for Filled { mut file, placed } in batch {
+            let (folder, name) = (&placed.folder, placed.name());
+            let why = match link(folder, name, &file) {
+                Err(error) if error.kind() == ErrorKind::AlreadyExists => {
+                    let is_free =
+                        placed.why_aside.is_some() || self.may_take(folder, name)?.is_ok();
+                    (!(is_free && link_over(folder, name, &file)?)).then_some(Why::PathTaken)
+                }
+                linked => (!is_named(linked).about(&placed.path)?).then_some(Why::NotAPlainPath),
+            };
+            let Some(why) = why else {
+                self.note(inode_of(&file)?, placed)?;
+                continue;
+            };
+            // The folder for those may be on another disk.
+            let placed = self.place(&placed.key, Err(why), placed.fact)?;
+            file.rewind()?;
+            self.write_at_once(placed, &mut |copy| Ok(io::copy(&mut file, copy).map(drop)?))?;
+        }
+        for (_, folder) in self.folders.drain() {
+            self.unsynced.add(&open_folder(&folder)?)?;
+        }
+        self.batch_paths.clear();
+        self.batch_bytes = 0;
+        Ok(())
+    }
+
+    fn write_at_once(
+        &mut self,
+        placed: Placed,
+        fill: &mut dyn FnMut(&mut File) -> Result<()>,
+    ) -> Result<()> {
+        match replace(&placed.folder, placed.name(), &mut *fill)? {
+            Some(inode) => self.note(inode, placed),
+            None if placed.why_aside.is_some() => Err(no_such_name()),
+            None => {
+                let placed = self.place(&placed.key, Err(Why::NotAPlainPath), placed.fact)?;
+                self.write_at_once(placed, fill)
+            }
+        }
+    }
+
+    /// Notes a file that has its name.
+    fn note(&mut self, inode: Inode, placed: Placed) -> Result<()> {
+        self.taken.insert(inode);
+        let Placed { key: Key { context, name: key }, path, why_aside, .. } = placed;
+        match (why_aside, &mut self.aside) {
+            (Some(why), Some(aside)) => aside.add(&SetAside { key, context, path, why }),
+            _ => Ok(()),
+        }
+    }
+
+    fn place(&mut self, key: &Key, path: Result<&str, Why>, fact: FactId) -> Result<Placed> {
+        let key = key.clone();
+        let why = match path {
+            Ok(path) => match self.folder_for(path)? {
+                Ok((folder, replaces)) => {
+                    let path = path.into();
+                    return Ok(Placed { key, fact, folder, path, why_aside: None, replaces });
+                }
+                Err(why) => why,
+            },
+            Err(why) => why,
+        };
+        let (folder, name) = (self.aside_folder()?, aside_name(&key.name, fact));
+        let (replaces, path) = (folder.exists(&name), format!("{ASIDE}/{name}"));
+        Ok(Placed { key, fact, folder, path, why_aside: Some(why), replaces })
+    }
+
+    /// The folder for a file at `path` and whether that replaces another, or why there can be none.
+    fn folder_for(&mut self, path: &str) -> io::Result<Result<(Rc<Dir>, bool), Why>> {
         let plain = |part: &str| {
             !matches!(part, "" | "." | "..")
                 && part.len() <= FILE_NAME_BYTES_MAX
                 && !part.contains('\0')
         };
-        if !key.split('/').all(plain) {
+        if !path.split('/').all(plain) {
             return Ok(Err(Why::NotAPlainPath));
         }
-        if key.split('/').next().is_some_and(|first| first.eq_ignore_ascii_case(ASIDE)) {
+        if path.split('/').next().is_some_and(|first| first.eq_ignore_ascii_case(ASIDE)) {
             return Ok(Err(Why::PathTaken));
         }
-        let mut parts = key.split('/');
-        let name = parts.next_back().unwrap_or(key);
-        let mut folder = self.root.try_clone()?;
-        for part in parts {
-            folder = match self.enter(&folder, part)? {
-                Ok(inner) => inner,
-                Err(why) => return Ok(Err(why)),
-            };
-        }
-        let free = match folder.symlink_metadata(name) {
-            Ok(old) => old.is_file() && !self.taken.contains(&inode(&old)),
-            Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => true,
-            Err(error) => return Err(error),
-        };
-        Ok(if free { Ok((folder, name.into())) } else { Err(Why::PathTaken) })
+        let (parent, name) = path.rsplit_once('/').unwrap_or(("", path));
+        Ok(match self.folder(parent)? {
+            Ok(folder) => self.may_take(&folder, name)?.map(|replaces| (folder, replaces)),
+            Err(why) => Err(why),
+        })
     }
 
-    fn aside_folder(&self) -> Result<Dir> {
-        self.enter(&self.root, ASIDE)?.map_err(|_| {
+    /// Whether a new file at `name` replaces another, or why there can be none.
+    fn may_take(&self, folder: &Dir, name: &str) -> io::Result<Result<bool, Why>> {
+        match folder.symlink_metadata(name) {
+            Ok(old) if old.is_file() && !self.taken.contains(&inode(&old)) => Ok(Ok(true)),
+            Ok(_) => Ok(Err(Why::PathTaken)),
+            Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => {
+                Ok(Ok(false))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn aside_folder(&mut self) -> Result<Rc<Dir>> {
+        self.folder(ASIDE)?.map_err(|_| {
             Kind::Invalid.because(format!("{ASIDE} is not a folder; move it out of the way"))
         })
     }
 
-    /// Opens the folder `name`, making it if need be, or says why no value can go there.
-    fn enter(&self, parent: &Dir, name: &str) -> io::Result<Result<Dir, Why>> {
-        match parent.symlink_metadata(name) {
-            Ok(found) if found.is_dir() && !self.taken.contains(&inode(&found)) => {}
-            Ok(_) => return Ok(Err(Why::PathTaken)),
-            Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => {
-                if !named(parent, parent.create_dir_with(name, DirBuilder::new().mode(0o700)))? {
-                    return Ok(Err(Why::NotAPlainPath));
-                }
-            }
-            Err(error) => return Err(error),
+    /// Opens the folder at `path`, making it if need be, or says why no value can go there.
+    fn folder(&mut self, path: &str) -> io::Result<Result<Rc<Dir>, Why>> {
+        if let Some(folder) = self.folders.get(path) {
+            return Ok(Ok(folder.clone()));
         }
-        parent.open_dir(name).map(Ok)
+        let (mut folder, mut end) = (self.root.clone(), 0);
+        for name in path.split_terminator('/') {
+            end += name.len() + 1;
+            match folder.symlink_metadata(name) {
+                _ if self.batch_paths.contains(&path[..end - 1]) => return Ok(Err(Why::PathTaken)),
+                Ok(found) if found.is_dir() && !self.taken.contains(&inode(&found)) => {}
+                Ok(_) => return Ok(Err(Why::PathTaken)),
+                Err(error) if error.kind() == ErrorKind::NotFound || refuses_name(&error) => {
+                    if !is_named(folder.create_dir_with(name, DirBuilder::new().mode(0o700)))? {
+                        return Ok(Err(Why::NotAPlainPath));
+                    }
+                    self.unsynced.add(&open_folder(&folder)?)?;
+                }
+                Err(error) => return Err(error),
+            }
+            folder = folder.open_dir(name)?.into();
+        }
+        self.folders.insert(path.into(), folder.clone());
+        Ok(Ok(folder))
     }
+}
+
+/// An export that fails still leaves the files that were whole by then.
+impl Drop for Destination {
+    fn drop(&mut self) {
+        if !self.batch.is_empty() {
+            // The failure that ended the export is the one to report.
+            drop(self.end_batch());
+        }
+    }
+}
+
+impl Placed {
+    fn name(&self) -> &str {
+        self.path.rsplit('/').next().unwrap_or_default()
+    }
+}
+
+/// Each file and folder of a batch is open, so this raises the limit on open files as far as it may.
+fn batch_files_max() -> usize {
+    let Rlimit { current, maximum } = getrlimit(Resource::Nofile);
+    let is_raised = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }).is_ok();
+    let limit = if is_raised { maximum } else { current };
+    (limit.unwrap_or(u64::MAX).saturating_sub(64) / 2).min(BATCH_FILES_MAX) as usize
 }
 
 fn inode(found: &Metadata) -> Inode {
@@ -227,153 +354,4 @@ fn inode(found: &Metadata) -> Inode {
 
 fn no_such_name() -> Failure {
     Kind::Failed.because("the disk takes no file of that name")
-}
-
-/// A name that is unique to the put, and ends as the key does so that it keeps its extension.
-fn aside_name(key: &str, fact: FactId) -> String {
-    let tame = |c: char| if c.is_ascii_alphanumeric() || c == '.' { c } else { '_' };
-    let tail: String = key.chars().skip(key.chars().count().saturating_sub(64)).map(tame).collect();
-    // Windows takes no name that ends with a dot.
-    format!("{fact:.32}-{}", tail.trim_end_matches('.'))
-}
-
-#[cfg(test)]
-mod tests {
-    use std::fs;
-
-    use super::*;
-
-    /// Exports each key with itself as its value, and checks that every value can be found.
-    fn export(path: &Path, keys: &[&str]) -> Vec<(String, Why)> {
-        let mut destination = Destination::open(path, true, &path.join("home")).unwrap();
-        for (index, key) in keys.iter().enumerate() {
-            let at = if keys[..index].contains(key) { Err(Why::ConcurrentValue) } else { Ok(*key) };
-            let fill = |file: &mut dyn Write| Ok(file.write_all(key.as_bytes())?);
-            destination.write(&(*key).into(), at, FactId([index as u8; 32]), fill).unwrap();
-        }
-        let aside = destination.finish().unwrap();
-        for key in keys {
-            let moved = aside.iter().find(|entry| entry.key == *key);
-            let file = path.join(moved.map_or(*key, |entry| &entry.path));
-            assert_eq!(fs::read_to_string(file).unwrap(), *key);
-        }
-        aside.into_iter().map(|entry| (entry.key, entry.why)).collect()
-    }
-
-    #[test]
-    fn keys_that_are_not_plain_paths_stay_inside() {
-        let outer = tempfile::tempdir().unwrap();
-        let absolute = format!("{}/absolute", outer.path().display());
-        let long = "é".repeat(200);
-        let keys = ["../up", "a/../../up", &absolute, "", ".", "a//b", "a/", "a\0b", &long];
-        let aside = export(&outer.path().join("out"), &keys);
-        assert_eq!(aside, keys.map(|key| (key.to_owned(), Why::NotAPlainPath)));
-        assert_eq!(fs::read_dir(outer.path()).unwrap().count(), 1);
-    }
-
-    #[test]
-    fn clashes_and_concurrent_values_lose_nothing() {
-        let out = tempfile::tempdir().unwrap();
-        let index = format!("{ASIDE}/{INDEX}");
-        let aside = export(out.path(), &["a", "a/b", "c/d", "c", "e", "e", &index]);
-        let taken = |key: &str| (key.to_owned(), Why::PathTaken);
-        let concurrent = ("e".to_owned(), Why::ConcurrentValue);
-        assert_eq!(aside, [taken("a/b"), taken("c"), concurrent, taken(&index)]);
-        assert_eq!(fs::read_to_string(out.path().join(index)).unwrap().lines().count(), 4);
-    }
-
-    #[test]
-    fn the_phones_own_files_are_never_replaced() {
-        let out = tempfile::tempdir().unwrap();
-        let home = out.path().join("home");
-        fs::create_dir(&home).unwrap();
-        fs::write(home.join("phone.toml"), "before").unwrap();
-        let aside = export(out.path(), &["home/phone.toml"]);
-        assert_eq!(aside, [("home/phone.toml".into(), Why::PathTaken)]);
-        assert_eq!(fs::read_to_string(home.join("phone.toml")).unwrap(), "before");
-        assert!(Destination::open(&home, true, &home).is_err());
-    }
-
-    #[test]
-    fn the_index_keeps_what_an_earlier_export_set_aside() {
-        let out = tempfile::tempdir().unwrap();
-        ["/a", "/b", "/b"].iter().for_each(|key| drop(export(out.path(), &[key])));
-        let index = fs::read_to_string(out.path().join(ASIDE).join(INDEX)).unwrap();
-        assert_eq!(index.lines().count(), 2);
-    }
-
-    #[test]
-    fn a_name_that_the_disk_refuses_is_no_failure_and_leaves_nothing() {
-        let out = tempfile::tempdir().unwrap();
-        let folder = Dir::open_ambient_dir(out.path(), cap_std::ambient_authority()).unwrap();
-        let name = "x".repeat(FILE_NAME_BYTES_MAX + 1);
-        assert_eq!(replace(&folder, &name, |_| Ok(())).unwrap(), None);
-        assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
-    }
-
-    #[test]
-    fn links_are_never_written_through() {
-        let (outside, out) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-        let kept = outside.path().join("kept");
-        fs::write(&kept, "before").unwrap();
-        std::os::unix::fs::symlink(outside.path(), out.path().join("folder")).unwrap();
-        std::os::unix::fs::symlink(&kept, out.path().join("soft")).unwrap();
-        fs::hard_link(&kept, out.path().join("hard")).unwrap();
-        assert_eq!(export(out.path(), &["folder/kept", "folder/new", "soft", "hard"]).len(), 3);
-        assert_eq!(fs::read_to_string(kept).unwrap(), "before");
-        assert_eq!(fs::read_dir(outside.path()).unwrap().count(), 1);
-    }
-
-    #[test]
-    fn a_replaced_file_keeps_its_mode_and_a_new_one_is_private() {
-        use std::os::unix::fs::PermissionsExt;
-        let out = tempfile::tempdir().unwrap();
-        let old = [("private", 0o600), ("shared", 0o640), ("program", 0o755), ("fixed", 0o400)];
-        for (name, mode) in old {
-            fs::write(out.path().join(name), "old").unwrap();
-            fs::set_permissions(out.path().join(name), PermissionsExt::from_mode(mode)).unwrap();
-        }
-        assert_eq!(export(out.path(), &["private", "shared", "program", "fixed", "a/new"]), []);
-        for (name, mode) in old.into_iter().chain([("a", 0o700), ("a/new", 0o600)]) {
-            assert_eq!(
-                out.path().join(name).metadata().unwrap().permissions().mode() & 0o777,
-                mode
-            );
-        }
-    }
-
-    #[test]
-    fn a_file_has_no_name_until_it_is_whole() {
-        let out = tempfile::tempdir().unwrap();
-        let fill = |file: &mut dyn Write| {
-            file.write_all(b"half")?;
-            assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
-            Ok(())
-        };
-        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
-        destination.write(&"a".into(), Ok("a"), FactId::default(), fill).unwrap();
-    }
-
-    #[test]
-    fn a_value_that_is_gone_is_named_and_the_rest_is_written() {
-        let out = tempfile::tempdir().unwrap();
-        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
-        let gone = |file: &mut dyn Write| {
-            file.write_all(b"half")?;
-            Err(Kind::NotFound.because("gone"))
-        };
-        assert!(!destination.write(&"a".into(), Ok("a"), FactId::default(), gone).unwrap());
-        assert!(destination.write(&"b".into(), Ok("b"), FactId::default(), |_| Ok(())).unwrap());
-        assert_eq!(destination.unreadable(), ["a"]);
-        assert!(!out.path().join("a").exists() && out.path().join("b").exists());
-    }
-
-    #[test]
-    fn a_failed_read_leaves_no_file() {
-        let out = tempfile::tempdir().unwrap();
-        let mut destination = Destination::open(out.path(), false, Path::new("/")).unwrap();
-        let failing = |_: &mut dyn Write| Err(Kind::Failed.because("cut"));
-        assert!(destination.write(&"a".into(), Ok("a"), FactId::default(), failing).is_err());
-        assert_eq!(fs::read_dir(out.path()).unwrap().count(), 0);
-    }
 }

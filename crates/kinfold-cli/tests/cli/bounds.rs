@@ -79,25 +79,31 @@ fn ten_times_the_keys_take_a_listing_little_more_memory() {
 
 #[test]
 fn ten_times_the_keys_take_an_import_little_more_memory() {
-    const PEAK: &str = "import resource as r, subprocess as s, sys
-s.run(sys.argv[1:], check=True)
-print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)";
     let (world, folder) = (World::draft(), tempfile::tempdir().unwrap());
     // This key is on the last page.
     fs::write(folder.path().join("999"), [7; 500]).unwrap();
     let peaks_kib = [4_000, 40_000].map(|keys| {
         save_many(&world, keys, 1);
-        let mut import = world.command(OWNER);
-        import.args(["import", "--json", "--context", "context-0", str(folder.path())]);
-        let envs = import.get_envs().filter_map(|(name, value)| Some((name, value?)));
-        let mut python = Command::new("python3");
-        python.args(["-c", PEAK]).arg(import.get_program()).args(import.get_args()).envs(envs);
-        let output = python.output().unwrap();
-        let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        let words = ["import", "--context", "context-0", str(folder.path())];
+        let (report, peak_kib) = report_and_peak_kib(&world, &words);
         assert_eq!(report["unchanged"], 1);
-        String::from_utf8(output.stderr).unwrap().trim().parse::<u64>().unwrap()
+        peak_kib
     });
     assert!(peaks_kib[1] < peaks_kib[0] + 10 * 1024, "{peaks_kib:?}");
+}
+
+#[test]
+fn a_longer_history_of_one_key_takes_an_export_little_more_memory() {
+    let peaks_kib = [17_000, 40_000].map(|saves| {
+        let (world, folder) = (World::draft(), tempfile::tempdir().unwrap());
+        save_each(&world, (0..saves).map(|_| ("counter".into(), vec![7])).collect());
+        let (report, peak_kib) =
+            report_and_peak_kib(&world, &["export", "--history", str(folder.path())]);
+        assert_eq!(report["files"], saves);
+        assert_eq!(report["set_aside"].as_array().unwrap().len(), saves - 1);
+        peak_kib
+    });
+    assert!(peaks_kib[1] < peaks_kib[0] + 15 * 1024, "{peaks_kib:?}");
 }
 
 #[test]
@@ -203,16 +209,34 @@ fn await_state(process: u32, state: &str) {
     }
 }
 
-#[tokio::main(flavor = "current_thread")]
-async fn save_many(world: &World, count: usize, contexts: usize) {
-    let options = PhoneOptions { online: false, ..PhoneOptions::new(world.home(OWNER)) };
-    let phone = Phone::open(options).await.unwrap();
+fn save_many(world: &World, count: usize, contexts: usize) {
     let item = |index| {
         (Key::new(format!("context-{}", index % contexts), format!("{index}")), vec![7; 500])
     };
-    let saves = phone.put_many((0..count).map(item).collect()).await.unwrap();
+    save_each(world, (0..count).map(item).collect());
+}
+
+#[tokio::main(flavor = "current_thread")]
+async fn save_each(world: &World, items: Vec<(Key, Vec<u8>)>) {
+    let options = PhoneOptions { online: false, ..PhoneOptions::new(world.home(OWNER)) };
+    let phone = Phone::open(options).await.unwrap();
+    let saves = phone.put_many(items).await.unwrap();
     assert!(saves.iter().all(Result::is_ok));
     phone.close().await.unwrap();
+}
+
+/// Runs the owner's command to its end.
+fn report_and_peak_kib(world: &World, words: &[&str]) -> (serde_json::Value, u64) {
+    const PEAK: &str = "import resource as r, subprocess as s, sys
+s.run(sys.argv[1:], check=True)
+print(r.getrusage(r.RUSAGE_CHILDREN).ru_maxrss, file=sys.stderr)";
+    let command = world.command(OWNER);
+    let envs = command.get_envs().filter_map(|(name, value)| Some((name, value?)));
+    let mut python = Command::new("python3");
+    python.args(["-c", PEAK]).arg(command.get_program()).args(command.get_args()).envs(envs);
+    let output = python.arg("--json").args(words).output().unwrap();
+    let peak_kib = String::from_utf8(output.stderr).unwrap().trim().parse().unwrap();
+    (serde_json::from_slice(&output.stdout).unwrap(), peak_kib)
 }
 
 /// The most memory that a process has had resident.

@@ -1,4 +1,4 @@
-//! A whole relay on one thread, driven as a [`Node`](crate::Node) is. Simulators use it.
+//! A whole relay on one thread, driven as a phone is. Simulators use it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};

@@ -1,0 +1,30 @@
+# An export syncs once for a batch
+
+**Problem.** `export` synced each file and then its folder. 10,000 files of 2 KB took 12 s, where `cp -r` and one `syncfs` take 0.56 s.
+With `--history` it also kept every version and every line of its report: 1.4 KB for each earlier value.
+
+**What must stay true.** A file has no name until it is whole and on the disk. A stopped export leaves nothing but such files.
+When the command ends, all names are on the disk.
+
+| Option | Verdict |
+| --- | --- |
+| Write under the final names, and sync once at the end | A power cut leaves empty or cut files that look whole. |
+| Write in a hidden folder, sync, and rename | A kill leaves that folder, with plaintext in it. |
+| **Fill files without names, sync once, and then link them** | Taken. Each waits as an open file, so the limit on those bounds a batch. |
+
+`syncfs` also waits for what other programs wrote. So up to 16 files are still synced one by one.
+A disk without unnamed files, such as FAT, keeps two syncs for each file.
+
+Development builds, at a load of 35 to 60 on 32 cores, in turns with the copy:
+
+| | Seconds | Against the copy |
+| --- | --- | --- |
+| Before, once | 12.0 | 20 |
+| Batches of 8,192, three times | 0.87 to 0.96 | 1.4 to 1.7 |
+| The table of open files grown once, and batches of 16,000, five times | 0.77 to 0.88 | 1.4 to 1.5 |
+
+The second step was a surprise. In a process with threads, Linux waits about 25 ms each time that it doubles that table.
+The kernel's time is now the copy's. The other 0.11 s decrypt the values.
+
+**Memory.** A key's history is read a page at a time. What is set aside goes to a spool, from which both the index and the report are streamed.
+What still grows is one inode for each file.
