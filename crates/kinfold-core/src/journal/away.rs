@@ -19,6 +19,13 @@ use crate::{Hash, Head, LogId, Result};
 /// A shorter body takes less room than the word on where it has gone.
 const BODY_BYTES_MIN: usize = 64;
 
+impl FactBody {
+    /// Whether an object takes it. An upload and a haul must agree, or a twin could not borrow what another has kept in its rows.
+    pub(crate) fn may_leave(&self) -> bool {
+        self.bytes().len() >= BODY_BYTES_MIN
+    }
+}
+
 /// Names one object of one journal. It is random, and each is written once at most.
 pub type ObjectName = [u8; 8];
 
@@ -93,7 +100,7 @@ impl Load {
     /// Neighbours become one row, as they would travel, so that a small fact leaves little behind.
     fn add(&mut self, branch: usize, mut segment: Segment) {
         for body in &mut segment.run.bodies {
-            if body.bytes().len() >= BODY_BYTES_MIN {
+            if body.may_leave() {
                 let (at, bytes) = (self.bytes.len() as u32, body.bytes().len() as u32);
                 self.bytes.extend_from_slice(body.bytes());
                 *body = FactBody::Away(Away { hash: body.hash(), object: self.object, at, bytes });

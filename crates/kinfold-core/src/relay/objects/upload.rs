@@ -137,8 +137,8 @@ impl Upload {
             let (written, inbox) = (Arc::new(OnceLock::new()), inbox.clone());
             self.stage = Stage::Writing(name, written.clone());
             self.queue = Some(relay.objects.queue.clone());
-            let bytes =
-                Vec::from_iter(runs.flat_map(|run| &run.bodies).map(FactBody::bytes)).concat();
+            let bodies = runs.flat_map(|run| &run.bodies).filter(|body| body.may_leave());
+            let bytes = Vec::from_iter(bodies.map(FactBody::bytes)).concat();
             let deliver = move |result| {
                 written.get_or_init(|| result);
                 inbox.wake();
@@ -152,7 +152,7 @@ impl Upload {
         let mut at = 0;
         for message in messages {
             let Message::Run(run) = message else { continue };
-            for body in run.bodies.iter_mut().filter(|body| !body.bytes().is_empty()) {
+            for body in run.bodies.iter_mut().filter(|body| body.may_leave()) {
                 let bytes = body.bytes().len() as u32;
                 *body = FactBody::Away(Away { hash: body.hash(), object, at, bytes });
                 at += bytes;
