@@ -1,7 +1,7 @@
 //! How long saves wait in a mailbox for a quorum of receipts. It is for the operator, and no rule reads it.
 //!
 //! A wait lasts hours, and any relay of a service may see its end. So its start is a row of the mailbox, which
-//! changes only together with a save or a receipt. The relay whose swap removes the start reports the wait.
+//! changes only together with a save or a receipt. In a cell, one twin times each journal.
 
 use std::sync::Arc;
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Mailboxes;
 use super::checkout::Post;
 use crate::journal::{Journal, News, Place};
+use crate::layout::Site;
 use crate::rows::{RowKey, Rows, Table};
 use crate::{LogId, Result, Time};
 
@@ -53,7 +54,7 @@ impl Mailboxes {
     ) -> Result<Option<Post>> {
         let matters =
             journal.news.iter().any(|news| !matches!(news, News::Statement(_) | News::Word(_)));
-        let Some(tell) = self.timekeeper.get().filter(|_| matters) else { return Ok(None) };
+        let Some(tell) = self.timekeeper_of(journal).filter(|_| matters) else { return Ok(None) };
         let before: Vec<Start> = rows.get(&row())?.unwrap_or_default();
         let with = |has_ended| before.iter().filter(move |it| it.has_ended(journal) == has_ended);
         let mut open = Vec::from_iter(with(Some(false)).copied());
@@ -83,12 +84,17 @@ impl Mailboxes {
 
     /// The sweep comes to every mailbox in turn, so it also shows the waits that never end.
     pub(super) fn time_swept(&self, journal: &Journal, rows: &mut Rows, now: Time) -> Result<()> {
-        if let Some(tell) = self.timekeeper.get() {
+        if let Some(tell) = self.timekeeper_of(journal) {
             let starts: Vec<Start> = rows.get(&row())?.unwrap_or_default();
             let open = starts.iter().filter(|it| it.has_ended(journal) == Some(false));
             (tell.swept)(open.map(|it| it.age_s(now)).max().unwrap_or(0));
         }
         Ok(())
+    }
+
+    fn timekeeper_of(&self, journal: &Journal) -> Option<&Timekeeper> {
+        let site = Site::in_turn(journal.id.0[31].into());
+        self.timekeeper.get().filter(|_| self.membership().is_none_or(|it| it.site == site))
     }
 }
 

@@ -339,6 +339,7 @@ impl Mailbox {
             self.effects.is_urgent = true;
             self.effects.posts.push(needs);
         }
+        relay.time_news((journal, rows), now)?.into_iter().for_each(|tell| tell());
         self.follow_news((journal, rows), before, (relay, None), now)?;
         Ok(match taken.has_missed {
             _ if is_unknown => Fate::Dropped,
